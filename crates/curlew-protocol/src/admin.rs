@@ -1,0 +1,84 @@
+//! Administrative requests and their responses.
+//!
+//! Over HTTP a request is `POST /v1/admin` with an [`AdminRequest`] as its JSON body, such as
+//! `{"init": {}}`. Success is status 200 with the documented response, and failure is the error
+//! body of a call. A deploy is a mutation instead: see [`DEPLOY_PROCEDURE`].
+
+use curlew_types::{NodeName, Seq};
+use serde::{Deserialize, Serialize};
+
+/// The built-in, admin-only mutation that deploys. It takes [`DeployArguments`] and returns
+/// [`DeployReport`].
+pub const DEPLOY_PROCEDURE: &str = "$deploy";
+
+/// A request that only an admin may make.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum AdminRequest {
+    /// Creates the cluster from its empty nodes. Responds `{}`.
+    Init {},
+    /// Hashes every member's state at one sequence number. Responds [`VerifyReport`].
+    Verify {},
+    /// Reads retained committed records. Responds [`LogPage`].
+    ReadLog {
+        /// The first record to return, or `None` for the oldest retained one.
+        from: Option<Seq>,
+    },
+    /// Adds a node as a learner, which votes once it has caught up. Responds `{}`.
+    AddMember {
+        /// The node's name.
+        name: NodeName,
+        /// Its `HOST:PORT` for peers.
+        peer_address: String,
+    },
+    /// Removes a member. Responds `{}`.
+    RemoveMember {
+        /// The node's name.
+        name: NodeName,
+    },
+    /// Starts a new epoch from the newest log among the members that answer, though acknowledged
+    /// writes may be missing from it. Responds `{}`.
+    Recover {},
+}
+
+/// The arguments of [`DEPLOY_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct DeployArguments {
+    /// The bundle's JavaScript.
+    pub code: String,
+    /// The bundle's source map.
+    pub source_map: String,
+    /// The tables, `table.field`s and tasks whose data the deploy may drop.
+    pub allow_drop: Vec<String>,
+    /// Whether to report the changes without making them.
+    pub dry_run: bool,
+}
+
+/// The result of [`DEPLOY_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeployReport {
+    /// One description for each change.
+    pub changes: Vec<String>,
+}
+
+/// The response to [`AdminRequest::Verify`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VerifyReport {
+    /// The sequence number at which the states were hashed.
+    pub seq: Seq,
+    /// Each member's hash, or `None` if it reported none in time.
+    pub hashes: Vec<(NodeName, Option<String>)>,
+}
+
+/// The response to [`AdminRequest::ReadLog`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct LogPage {
+    /// The records, each as one line of JSON.
+    pub lines: Vec<String>,
+    /// The `from` of the next page.
+    pub next: Seq,
+    /// The node's last applied record.
+    pub applied_seq: Seq,
+}

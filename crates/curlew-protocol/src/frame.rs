@@ -1,0 +1,225 @@
+//! The frames of the WebSocket protocol. `docs/protocol.md` specifies them for client authors.
+//!
+//! One WebSocket message holds one frame: an object whose only key is the frame's name. A text
+//! message is JSON and a binary message is MessagePack; `hello` chooses the connection's encoding.
+
+use std::sync::Arc;
+
+use curlew_types::{
+    CallError, Cursor, Epoch, ErrorOutcome, ErrorSource, GapReason, NodeName, Payload, RoomAddress, Seq,
+    SessionId,
+};
+use serde::{Deserialize, Serialize};
+
+/// The version that `hello` must carry.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// A frame from a client. Queries, mutations, joins and resumes take their `id` from one counter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum ClientFrame {
+    /// The first frame. Answered by `welcome`, `unavailable` or `closed`.
+    Hello {
+        /// [`PROTOCOL_VERSION`].
+        version: u32,
+        /// The caller's token, if it has one.
+        token: Option<String>,
+    },
+    /// Replaces the token with one for the same subject, and checks each room's access again.
+    Authenticate {
+        /// The new token.
+        token: String,
+    },
+    /// Calls a query.
+    Query {
+        /// Echoed in `reply`.
+        id: u64,
+        /// The query's name.
+        name: Arc<str>,
+        /// Its arguments.
+        args: Payload,
+        /// The newest cursor that the client has seen. Without one, the node takes a read barrier.
+        after: Option<Cursor>,
+    },
+    /// Calls a mutation. A resend repeats every field except `previous` and `lowest`.
+    Mutate {
+        /// The call number, which starts at 1 and increases within `session`. Echoed in `reply`.
+        id: u64,
+        /// The mutation's name.
+        name: Arc<str>,
+        /// Its arguments.
+        args: Payload,
+        /// The client's session.
+        session: SessionId,
+        /// The epoch in which the call was first sent.
+        epoch: Epoch,
+        /// The client's estimate of cluster time at the call's first send.
+        first_sent_ms: u64,
+        /// The highest lower mutation `id` that the client still awaits, or 0.
+        previous: u64,
+        /// The lowest mutation `id` that the client still awaits.
+        lowest: u64,
+    },
+    /// Joins all of `rooms` or none. Answered by `joined`, or by a `reply` with an error.
+    Join {
+        /// Echoed in the answer.
+        id: u64,
+        /// The rooms. Joining one that the connection is already in changes nothing for it.
+        rooms: Vec<RoomAddress>,
+        /// A query whose result is taken exactly where the rooms' events start.
+        query: Option<JoinQuery>,
+        /// As in `query`.
+        after: Option<Cursor>,
+    },
+    /// Joins `rooms` from `cursor` on. Allowed only while the connection is in no room. Answered by
+    /// `left` for each room that is now refused and then `joined`, or by a `reply` with an error.
+    Resume {
+        /// Echoed in the answer.
+        id: u64,
+        /// The rooms whose `joined` arrived on earlier connections.
+        rooms: Vec<RoomAddress>,
+        /// The cursor of the last `joined`, `event` or `heartbeat`.
+        cursor: Cursor,
+    },
+    /// Leaves rooms. Events that were already sent still arrive. Not answered.
+    Leave {
+        /// The rooms.
+        rooms: Vec<RoomAddress>,
+    },
+    /// Proves that the client is alive. Answered by `heartbeat`.
+    Ping {},
+}
+
+/// The query that a join carries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinQuery {
+    /// The query's name.
+    pub name: Arc<str>,
+    /// Its arguments.
+    pub args: Payload,
+}
+
+/// A frame from a gateway. `joined`, `event`, `gap`, `left` and `heartbeat` are in stream order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum ServerFrame {
+    /// Accepts `hello`.
+    Welcome {
+        /// The node or gateway that serves the connection.
+        name: NodeName,
+        /// The cluster's epoch. The gateway ends the connection when it changes.
+        epoch: Epoch,
+        /// Cluster time.
+        time_ms: u64,
+        /// Each side sends a frame at least this often, and gives up after two silent intervals.
+        heartbeat_ms: u64,
+        /// When the token expires, in Unix milliseconds.
+        token_expires_ms: Option<u64>,
+    },
+    /// Accepts `authenticate`.
+    Authenticated {
+        /// When the new token expires, in Unix milliseconds.
+        token_expires_ms: Option<u64>,
+    },
+    /// Answers a call, or refuses a join or resume. It never advances the stream's cursor.
+    Reply {
+        /// The request's `id`.
+        id: u64,
+        /// The return value. Absent if there is an error.
+        result: Option<Payload>,
+        /// The error.
+        error: Option<ErrorBody>,
+        /// The call's record, or the prefix that a query read. A mutation's reply has it exactly
+        /// when it reports the stored outcome.
+        seq: Option<Seq>,
+        /// The cursor at the end of `seq`.
+        cursor: Option<Cursor>,
+    },
+    /// Accepts a join or resume: every event of its rooms after `cursor` follows, or a gap notice.
+    Joined {
+        /// The request's `id`.
+        id: u64,
+        /// The result of the join's query, read at `seq`.
+        result: Option<Payload>,
+        /// The record that `cursor` points into.
+        seq: Seq,
+        /// The stream's cursor.
+        cursor: Cursor,
+    },
+    /// A committed event.
+    Event {
+        /// Its room.
+        room: RoomAddress,
+        /// Its declared name.
+        name: Arc<str>,
+        /// Its data.
+        data: Payload,
+        /// Its record.
+        seq: Seq,
+        /// The stream's cursor.
+        cursor: Cursor,
+    },
+    /// Events of `rooms` up to `seq` may be missing. It does not advance the cursor.
+    Gap {
+        /// The affected rooms.
+        rooms: Vec<RoomAddress>,
+        /// Why they are missing.
+        reason: GapReason,
+        /// The last record whose events may be missing.
+        seq: Seq,
+    },
+    /// The connection is no longer in `room`, because its access rule now refuses the caller.
+    Left {
+        /// The room.
+        room: RoomAddress,
+        /// The refusal.
+        error: ErrorBody,
+    },
+    /// Proves that the gateway is alive, and advances the stream's cursor.
+    Heartbeat {
+        /// The record that `cursor` points into.
+        seq: Option<Seq>,
+        /// The stream's cursor. Absent while the connection is in no room.
+        cursor: Option<Cursor>,
+        /// Cluster time.
+        time_ms: u64,
+    },
+    /// The gateway cannot serve now, and closes the connection. Resume on another node.
+    Unavailable {
+        /// Why, such as `no_majority` or `shutting_down`.
+        reason: String,
+    },
+    /// The gateway closes the connection because of the client's token or one of its frames.
+    Closed {
+        /// Why.
+        error: ErrorBody,
+    },
+}
+
+/// An error as clients see it, in frames and in HTTP bodies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// Who raised it.
+    pub source: ErrorSource,
+    /// The application's code, or a system code.
+    pub code: Box<str>,
+    /// A description.
+    pub message: Box<str>,
+    /// What it says about the call's effects.
+    pub outcome: ErrorOutcome,
+    /// The third argument of `AppError`.
+    pub data: Option<Payload>,
+}
+
+impl ErrorBody {
+    /// Converts `error` for a caller. Only an admin sees its `admin_message`.
+    pub fn new(error: CallError, is_admin: bool) -> Self {
+        Self {
+            source: error.source_kind,
+            code: error.code,
+            message: error.admin_message.filter(|_| is_admin).unwrap_or(error.message),
+            outcome: error.outcome,
+            data: error.data,
+        }
+    }
+}

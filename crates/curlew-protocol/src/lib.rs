@@ -1,0 +1,6 @@
+//! The messages that cross process boundaries above the replica: client frames, the link between a
+//! gateway and a node, and the bodies of administrative requests.
+
+pub mod admin;
+pub mod frame;
+pub mod link;

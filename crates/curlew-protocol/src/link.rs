@@ -1,0 +1,300 @@
+//! The link between a gateway and a node: a reliable, ordered pair of message streams that carries
+//! many clients' requests, and one *event stream* for the rooms that the gateway subscribes to.
+//!
+//! The event stream has a *frontier*: the position through which the node has sent every event of
+//! every subscribed room, or a gap notice for it. The frontier never moves backwards within a link.
+
+use std::sync::Arc;
+
+use curlew_types::{
+    Arguments, Auth, CallError, CallId, CallResult, Cursor, Epoch, Event, Gap, NodeName, Position,
+    RoomAddress, Seq, SessionCall,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::AdminRequest;
+
+/// How often a node sends [`LinkResponse::Status`].
+pub const STATUS_INTERVAL_MS: u64 = 100;
+
+/// The bytes of event data that a node sends ahead of [`LinkRequest::Acknowledge`]. Past it the
+/// stream pauses, and later continues from the history.
+pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
+
+/// Matches a response to its request. The gateway chooses it, uniquely within the link.
+pub type RequestId = u64;
+
+/// A message from a gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkRequest {
+    /// Starts the event stream, once per link. Answered by `StreamStarted` when the node is
+    /// available and has applied `after`. The node replays the history from there for the rooms
+    /// that are subscribed by then, so a gateway that switches nodes sends `Subscribe` first.
+    StartStream {
+        /// The frontier of the gateway's previous link, or `None` to start at the present.
+        after: Option<Cursor>,
+    },
+    /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access.
+    Subscribe {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The rooms.
+        rooms: Vec<RoomAddress>,
+    },
+    /// Removes rooms from the event stream.
+    Unsubscribe {
+        /// The rooms.
+        rooms: Vec<RoomAddress>,
+    },
+    /// Reports that the gateway has processed an `Events` message.
+    Acknowledge {
+        /// That message's `window_bytes`.
+        window_bytes: u64,
+    },
+    /// Calls a procedure. Answered by `Reply` within `CALL_TIMEOUT_MS`.
+    Call {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The call.
+        call: Call,
+    },
+    /// Checks access to rooms and runs a query, both on one version. Answered by `Authorized`.
+    Authorize {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The caller.
+        auth: Arc<Auth>,
+        /// The rooms.
+        rooms: Vec<RoomAddress>,
+        /// The query, which runs only if every room is allowed.
+        query: Option<(Arc<str>, Arguments)>,
+        /// The version includes this cursor. Without one, or if it is of another epoch or ahead of
+        /// the node, the version includes everything that committed before the request.
+        after: Option<Cursor>,
+    },
+    /// Reads a page of the history, up to the frontier at most. Answered by `History`, in stream
+    /// order. Allowed only after `StreamStarted`.
+    ReadHistory {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The rooms.
+        rooms: Vec<RoomAddress>,
+        /// The page starts after this position of the stream's epoch.
+        after: Position,
+        /// The page ends at the first event that takes its data past this size.
+        max_bytes: u32,
+    },
+    /// An admin's request. The gateway has checked the role. Answered by `Admin`.
+    Admin {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The request.
+        request: AdminRequest,
+    },
+}
+
+/// A procedure call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    /// The caller.
+    pub auth: Arc<Auth>,
+    /// The procedure's name.
+    pub name: Arc<str>,
+    /// Its arguments.
+    pub arguments: Arguments,
+    /// How the node runs it.
+    pub mode: CallMode,
+}
+
+/// How a node runs a [`Call`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CallMode {
+    /// As a query, on a version chosen as for [`LinkRequest::Authorize`].
+    Query {
+        /// The newest cursor that the caller has seen.
+        after: Option<Cursor>,
+    },
+    /// As a session's mutation. Every refusal by the application is stored as its outcome.
+    Session {
+        /// A [`CallId::Session`].
+        call_id: CallId,
+        /// Its relation to the session's other calls.
+        order: SessionCall,
+        /// The epoch of its first send.
+        epoch: Epoch,
+        /// The cluster time of its first send.
+        first_sent_ms: u64,
+    },
+    /// As whichever kind the procedure is, for HTTP.
+    Any {
+        /// A mutation's [`CallId::Key`] or [`CallId::Generated`]. A gateway resends a mutation on
+        /// another link only within `CALL_TIMEOUT_MS` of the first send, and in the same epoch.
+        call_id: CallId,
+        /// The cursor for a query.
+        after: Option<Cursor>,
+    },
+}
+
+/// A message from a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkResponse {
+    /// Sent first, on every change of `unavailable`, and every [`STATUS_INTERVAL_MS`].
+    Status(Box<LinkStatus>),
+    /// The event stream starts, or restarts because the epoch changed. Subscriptions are kept.
+    StreamStarted {
+        /// The frontier: `StartStream`'s `after` if it is of this epoch, or else the present.
+        frontier: Cursor,
+    },
+    /// The next part of the event stream. Also sent without events, to advance the frontier.
+    Events {
+        /// Notices that precede `events`.
+        gaps: Vec<Gap>,
+        /// The subscribed rooms' events after the previous frontier, in order.
+        events: Vec<Event>,
+        /// The new frontier.
+        frontier: Position,
+        /// What to return in `Acknowledge`, unless it is 0.
+        window_bytes: u64,
+    },
+    /// Every `Events` after this message includes the rooms.
+    Subscribed {
+        /// The request's id.
+        id: RequestId,
+    },
+    /// Answers `Call`.
+    Reply {
+        /// The request's id.
+        id: RequestId,
+        /// The return value or error.
+        result: CallResult,
+        /// The end of the mutation's record, or of the prefix that the query read. A mutation has
+        /// it exactly when `result` is its stored outcome.
+        cursor: Option<Cursor>,
+    },
+    /// Answers `Authorize`. Its version is at or after the frontier at which the node read the
+    /// request. It is not in stream order: the frontier may be before or after that version.
+    Authorized {
+        /// The request's id.
+        id: RequestId,
+        /// The verdicts, or why there are none.
+        result: Result<Authorization, CallError>,
+    },
+    /// Answers `ReadHistory`.
+    History {
+        /// The request's id.
+        id: RequestId,
+        /// Notices that precede `events`.
+        gaps: Vec<Gap>,
+        /// The rooms' events after the request's position, in order.
+        events: Vec<Event>,
+        /// The position through which the page is complete. If it equals the frontier, the event
+        /// stream continues the page.
+        through: Position,
+    },
+    /// Answers `Admin`.
+    Admin {
+        /// The request's id.
+        id: RequestId,
+        /// The JSON text of the response body.
+        result: Result<String, CallError>,
+    },
+}
+
+/// The result of [`LinkRequest::Authorize`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Authorization {
+    /// The end of the version that was read.
+    pub cursor: Cursor,
+    /// The rooms that the caller may not join.
+    pub refused: Vec<(RoomAddress, CallError)>,
+    /// The query's result, if it ran.
+    pub query_result: Option<CallResult>,
+}
+
+/// A node's state, as its gateways see it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// Why the node refuses calls and pauses its event stream, or `None` if it serves.
+    pub unavailable: Option<UnavailableReason>,
+    /// The node's estimate of cluster time.
+    pub time_ms: u64,
+    /// The body of `GET /v1/status`.
+    pub node: NodeStatus,
+}
+
+/// Why a node does not serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnavailableReason {
+    /// `curlew init` has not run.
+    Uninitialized,
+    /// It has had no proof of a live majority for `MAJORITY_TIMEOUT_MS`. Listeners must be told.
+    NoMajority,
+    /// It is in touch with a majority but behind it. Its gateway switches to another node if it
+    /// can, and otherwise keeps its listeners, which the stream serves once the node has caught up.
+    CatchingUp,
+    /// It is about to exit, or was removed from the cluster.
+    ShuttingDown,
+}
+
+/// The body of `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct NodeStatus {
+    /// The node's name.
+    pub name: NodeName,
+    /// Its role.
+    pub role: Role,
+    /// The leader's name, if it knows one.
+    pub leader: Option<NodeName>,
+    /// Its Raft term.
+    pub term: u64,
+    /// The cluster's epoch, as far as it has applied.
+    pub epoch: Epoch,
+    /// The last record that it has applied.
+    pub applied_seq: Seq,
+    /// Whether it is a caught-up voter in touch with a majority.
+    pub ready: bool,
+    /// What it is waiting for, if it is not ready.
+    pub detail: Option<String>,
+    /// The members that it knows of.
+    pub members: Vec<MemberStatus>,
+}
+
+/// What a process does in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It orders and executes mutations.
+    Leader,
+    /// It votes, and follows a leader.
+    Follower,
+    /// It seeks election.
+    Candidate,
+    /// It follows a leader and does not vote.
+    Learner,
+    /// It does not yet trust its disk.
+    Recovering,
+    /// It belongs to no cluster yet.
+    Uninitialized,
+    /// It is a standalone gateway.
+    Gateway,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberStatus {
+    /// The node's name.
+    pub name: NodeName,
+    /// Its `HOST:PORT` for peers and gateways.
+    pub peer_address: String,
+    /// Whether it votes.
+    pub voter: bool,
+    /// Its role when it last reported, or `None` if the reporting node has not heard from it lately.
+    pub role: Option<Role>,
+    /// The last record that it reported as applied.
+    pub applied_seq: Option<Seq>,
+    /// Whether it reported that it is ready.
+    pub ready: bool,
+}

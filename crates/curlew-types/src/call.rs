@@ -1,0 +1,79 @@
+//! The parts of a procedure call: who makes it, with what, and under which id.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CallError, Payload, SessionId};
+
+/// The role that every access rule allows.
+pub const ADMIN_ROLE: &str = "admin";
+
+/// A procedure's return value, or its error.
+pub type CallResult = Result<Payload, CallError>;
+
+/// A caller's verified identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Auth {
+    /// The token's subject, or `None` without a token and in tasks.
+    pub subject: Option<Arc<str>>,
+    /// The token's roles.
+    pub roles: Vec<String>,
+    /// All of the token's claims, as an object.
+    pub claims: Payload,
+}
+
+impl Auth {
+    /// The identity of a caller without a token.
+    pub const ANONYMOUS: Self = Self { subject: None, roles: Vec::new(), claims: Payload::EMPTY_OBJECT };
+
+    /// Returns whether the caller has the `admin` role.
+    pub fn is_admin(&self) -> bool {
+        self.roles.iter().any(|role| role == ADMIN_ROLE)
+    }
+}
+
+/// The encoding that a value arrived in, which decides how `bigint` and `bytes` are spelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dialect {
+    /// Transcoded from JSON: a `bigint` is a decimal string, and `bytes` are a base64 string.
+    Json,
+    /// Sent as MessagePack: a `bigint` is the extension type or an integer.
+    MessagePack,
+    /// Produced by the interpreter or by validation: a `bigint` is the extension type only.
+    Native,
+}
+
+/// A call's arguments, not yet validated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arguments {
+    /// The value that the caller sent.
+    pub payload: Payload,
+    /// The encoding that the caller sent it in.
+    pub dialect: Dialect,
+}
+
+/// Names a mutation, within its caller's subject, so that it commits at most once.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CallId {
+    /// Call `number` of a client's session.
+    Session {
+        /// The session.
+        session: SessionId,
+        /// The call's number, which increases within the session.
+        number: u64,
+    },
+    /// The caller's idempotency key.
+    Key(Arc<str>),
+    /// A random id that a gateway made for a call without a key.
+    Generated(u128),
+}
+
+/// What a session's call says about the session's other calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionCall {
+    /// The highest lower mutation number that the client still awaits, or 0. That call runs first.
+    pub previous: u64,
+    /// The lowest mutation number that the client still awaits. Outcomes below it are freed.
+    pub lowest: u64,
+}

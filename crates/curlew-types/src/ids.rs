@@ -1,0 +1,166 @@
+//! Identifiers and positions. Each is a distinct type, so that one cannot be passed for another.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_counter {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl $name {
+            /// Returns the value that follows this one.
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+/// Serializes a type as its `Display` text, because JavaScript numbers cannot hold 64 bits.
+macro_rules! serialize_as_text {
+    ($name:ident) => {
+        impl Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.serialize_str(&self.to_string())
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+
+define_counter! {
+    /// The sequence number of a record. The first record has 1, and 0 names the empty prefix.
+    Seq
+}
+define_counter! {
+    /// A Raft term.
+    Term
+}
+define_counter! {
+    /// The index of a Raft log entry. One entry holds a batch of records.
+    LogIndex
+}
+
+/// The name that the operator gave a node. It outlives the node's Raft ids.
+pub type NodeName = Arc<str>;
+
+/// The text is not an identifier of the named kind.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the value is not a valid {0}")]
+pub struct ParseIdError(&'static str);
+
+/// A random name for one history. A restore or a forced recovery starts a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Epoch(pub u64);
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+impl FromStr for Epoch {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self).map_err(|_| ParseIdError("epoch"))
+    }
+}
+
+serialize_as_text!(Epoch);
+
+/// The random id that a client chooses for its sequence of mutations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u128);
+
+impl fmt::Display for SessionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl FromStr for SessionId {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(text, 16).map(Self).map_err(|_| ParseIdError("session id"))
+    }
+}
+
+serialize_as_text!(SessionId);
+
+/// A point in the order of one epoch's events: it follows event `index` of record `seq`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The record.
+    pub seq: Seq,
+    /// The event's index in the record, or `u32::MAX` for the end of the record.
+    pub index: u32,
+}
+
+impl Position {
+    /// Returns the position that follows every event of record `seq`.
+    pub const fn end_of(seq: Seq) -> Self {
+        Self { seq, index: u32::MAX }
+    }
+}
+
+/// A position together with its epoch. Clients treat its text as opaque.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Cursor {
+    /// The history that `position` points into.
+    pub epoch: Epoch,
+    /// The position within that history.
+    pub position: Position,
+}
+
+impl Cursor {
+    /// Returns the cursor that follows every event of record `seq`.
+    pub const fn end_of(epoch: Epoch, seq: Seq) -> Self {
+        Self { epoch, position: Position::end_of(seq) }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.epoch, self.position.seq)?;
+        match self.position.index {
+            u32::MAX => Ok(()),
+            index => write!(formatter, "-{index}"),
+        }
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_parts = || {
+            let mut parts = text.splitn(3, '-');
+            let epoch = parts.next()?.parse().ok()?;
+            let seq = Seq(parts.next()?.parse().ok()?);
+            let index = parts.next().map_or(Some(u32::MAX), |part| part.parse().ok())?;
+            Some(Self { epoch, position: Position { seq, index } })
+        };
+        parse_parts().ok_or(ParseIdError("cursor"))
+    }
+}
+
+serialize_as_text!(Cursor);

@@ -1,0 +1,14 @@
+//! The vocabulary that every other crate shares: values, schemas, encodings, ids, limits and errors.
+
+mod call;
+mod error;
+mod event;
+mod ids;
+pub mod limits;
+mod payload;
+
+pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, SessionCall};
+pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
+pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
+pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};
+pub use payload::Payload;

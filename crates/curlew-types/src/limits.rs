@@ -1,0 +1,68 @@
+//! Every limit that an application or a client can reach. `docs/limits.md` lists them for users.
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+/// The size of a WebSocket message or an HTTP body from a client.
+pub const MAX_REQUEST_BYTES: usize = 4 * MIB;
+/// The size of a deploy request: the bundle and its source map.
+pub const MAX_DEPLOY_BYTES: usize = 16 * MIB;
+/// The depth of arrays and objects in any value.
+pub const MAX_NESTING_DEPTH: usize = 64;
+/// The length of a procedure, table, field, index, room or event name.
+pub const MAX_NAME_BYTES: usize = 128;
+/// The length of a room address, a task key, an idempotency key or a subject.
+pub const MAX_IDENTIFIER_BYTES: usize = 256;
+/// The length of a token.
+pub const MAX_TOKEN_BYTES: usize = 8 * KIB;
+/// The rooms of one connection.
+pub const MAX_ROOMS_PER_CONNECTION: usize = 4096;
+/// The unanswered requests of one connection.
+pub const MAX_REQUESTS_PER_CONNECTION: usize = 1024;
+
+/// The encoded size of one row.
+pub const MAX_ROW_BYTES: usize = MIB;
+/// The encoded size of a primary key, and of an index's fields.
+pub const MAX_KEY_BYTES: usize = 2 * KIB;
+/// The encoded size of one event's data.
+pub const MAX_EVENT_BYTES: usize = MIB;
+/// The length of an error's message. A longer one is truncated.
+pub const MAX_ERROR_MESSAGE_BYTES: usize = 4 * KIB;
+
+/// The rows that one call reads.
+pub const MAX_ROWS_READ_PER_CALL: usize = 32_000;
+/// The rows that one call writes.
+pub const MAX_ROWS_WRITTEN_PER_CALL: usize = 4_000;
+/// The tasks that one call schedules or cancels.
+pub const MAX_TASK_CHANGES_PER_CALL: usize = 4_000;
+/// The events that one call emits.
+pub const MAX_EVENTS_PER_CALL: usize = 4_000;
+/// The bytes of rows, events, tasks and result that one call produces.
+pub const MAX_OUTPUT_BYTES_PER_CALL: usize = 8 * MIB;
+/// The time for which one call runs.
+pub const MAX_CALL_DURATION_MS: u64 = 1_000;
+/// The interpreter memory that one call allocates.
+pub const MAX_CALL_MEMORY_BYTES: usize = 128 * MIB;
+/// The interpreter stack that one call uses.
+pub const MAX_CALL_STACK_BYTES: usize = MIB;
+
+/// How long a node holds a call before it answers `outcome_unknown` or `unavailable`.
+pub const CALL_TIMEOUT_MS: u64 = 10_000;
+/// How long after a node accepts a call without a session the leader may still run it.
+pub const MAX_FORWARDED_CALL_AGE_MS: u64 = 30_000;
+/// How long after its commit a retry with the same idempotency key gets the stored outcome.
+pub const IDEMPOTENCY_WINDOW_MS: u64 = 10 * 60_000;
+/// How long after its first send a session's call may run, and its outcome is kept.
+pub const SESSION_RETENTION_MS: u64 = 60 * 60_000;
+/// The size of the outcome table at which nodes refuse new mutations.
+pub const MAX_OUTCOME_TABLE_BYTES: u64 = 2 << 30;
+/// The size of one subject's outcomes at which nodes refuse its new mutations.
+pub const MAX_OUTCOME_BYTES_PER_SUBJECT: u64 = 1 << 30;
+
+/// How long events stay in the history.
+pub const HISTORY_RETENTION_MS: u64 = 10 * 60_000;
+/// The size of the history.
+pub const MAX_HISTORY_BYTES: u64 = 1 << 30;
+
+/// How long a node serves without proof of a live majority.
+pub const MAJORITY_TIMEOUT_MS: u64 = 1_000;
