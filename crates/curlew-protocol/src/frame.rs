@@ -7,12 +7,16 @@ use std::sync::Arc;
 
 use curlew_types::{
     CallError, Cursor, Epoch, ErrorOutcome, ErrorSource, GapReason, NodeName, Payload, RoomAddress, Seq,
-    SessionId,
+    SessionId, inline,
 };
 use serde::{Deserialize, Serialize};
 
 /// The version that `hello` must carry.
 pub const PROTOCOL_VERSION: u32 = 1;
+
+fn get_empty_arguments() -> Payload {
+    Payload::EMPTY_OBJECT
+}
 
 /// A frame from a client. Queries, mutations, joins and resumes take their `id` from one counter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +27,7 @@ pub enum ClientFrame {
         /// [`PROTOCOL_VERSION`].
         version: u32,
         /// The caller's token, if it has one.
+        #[serde(skip_serializing_if = "Option::is_none")]
         token: Option<String>,
     },
     /// Replaces the token with one for the same subject, and checks each room's access again.
@@ -37,8 +42,10 @@ pub enum ClientFrame {
         /// The query's name.
         name: Arc<str>,
         /// Its arguments.
+        #[serde(default = "get_empty_arguments", with = "inline")]
         args: Payload,
         /// The newest cursor that the client has seen. Without one, the node takes a read barrier.
+        #[serde(skip_serializing_if = "Option::is_none")]
         after: Option<Cursor>,
     },
     /// Calls a mutation. A resend repeats every field except `previous` and `lowest`.
@@ -48,6 +55,7 @@ pub enum ClientFrame {
         /// The mutation's name.
         name: Arc<str>,
         /// Its arguments.
+        #[serde(default = "get_empty_arguments", with = "inline")]
         args: Payload,
         /// The client's session.
         session: SessionId,
@@ -67,8 +75,10 @@ pub enum ClientFrame {
         /// The rooms. Joining one that the connection is already in changes nothing for it.
         rooms: Vec<RoomAddress>,
         /// A query whose result is taken exactly where the rooms' events start.
+        #[serde(skip_serializing_if = "Option::is_none")]
         query: Option<JoinQuery>,
         /// As in `query`.
+        #[serde(skip_serializing_if = "Option::is_none")]
         after: Option<Cursor>,
     },
     /// Joins `rooms` from `cursor` on. Allowed only while the connection is in no room. Answered by
@@ -96,6 +106,7 @@ pub struct JoinQuery {
     /// The query's name.
     pub name: Arc<str>,
     /// Its arguments.
+    #[serde(default = "get_empty_arguments", with = "inline")]
     pub args: Payload,
 }
 
@@ -114,11 +125,13 @@ pub enum ServerFrame {
         /// Each side sends a frame at least this often, and gives up after two silent intervals.
         heartbeat_ms: u64,
         /// When the token expires, in Unix milliseconds.
+        #[serde(skip_serializing_if = "Option::is_none")]
         token_expires_ms: Option<u64>,
     },
     /// Accepts `authenticate`.
     Authenticated {
         /// When the new token expires, in Unix milliseconds.
+        #[serde(skip_serializing_if = "Option::is_none")]
         token_expires_ms: Option<u64>,
     },
     /// Answers a call, or refuses a join or resume. It never advances the stream's cursor.
@@ -126,13 +139,17 @@ pub enum ServerFrame {
         /// The request's `id`.
         id: u64,
         /// The return value. Absent if there is an error.
+        #[serde(default, skip_serializing_if = "Option::is_none", with = "inline::optional")]
         result: Option<Payload>,
         /// The error.
+        #[serde(skip_serializing_if = "Option::is_none")]
         error: Option<ErrorBody>,
         /// The call's record, or the prefix that a query read. A mutation's reply has it exactly
         /// when it reports the stored outcome.
+        #[serde(skip_serializing_if = "Option::is_none")]
         seq: Option<Seq>,
         /// The cursor at the end of `seq`.
+        #[serde(skip_serializing_if = "Option::is_none")]
         cursor: Option<Cursor>,
     },
     /// Accepts a join or resume: every event of its rooms after `cursor` follows, or a gap notice.
@@ -140,6 +157,7 @@ pub enum ServerFrame {
         /// The request's `id`.
         id: u64,
         /// The result of the join's query, read at `seq`.
+        #[serde(default, skip_serializing_if = "Option::is_none", with = "inline::optional")]
         result: Option<Payload>,
         /// The record that `cursor` points into.
         seq: Seq,
@@ -153,6 +171,7 @@ pub enum ServerFrame {
         /// Its declared name.
         name: Arc<str>,
         /// Its data.
+        #[serde(with = "inline")]
         data: Payload,
         /// Its record.
         seq: Seq,
@@ -178,8 +197,10 @@ pub enum ServerFrame {
     /// Proves that the gateway is alive, and advances the stream's cursor.
     Heartbeat {
         /// The record that `cursor` points into.
+        #[serde(skip_serializing_if = "Option::is_none")]
         seq: Option<Seq>,
         /// The stream's cursor. Absent while the connection is in no room.
+        #[serde(skip_serializing_if = "Option::is_none")]
         cursor: Option<Cursor>,
         /// Cluster time.
         time_ms: u64,
@@ -208,6 +229,7 @@ pub struct ErrorBody {
     /// What it says about the call's effects.
     pub outcome: ErrorOutcome,
     /// The third argument of `AppError`.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "inline::optional")]
     pub data: Option<Payload>,
 }
 

@@ -2,5 +2,9 @@
 //! gateway and a node, and the bodies of administrative requests.
 
 pub mod admin;
+pub mod codec;
 pub mod frame;
+pub mod http;
 pub mod link;
+
+pub use codec::{CodecError, Encoding};

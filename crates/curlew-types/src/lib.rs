@@ -4,11 +4,18 @@ mod call;
 mod error;
 mod event;
 mod ids;
+pub mod inline;
+pub mod json;
 pub mod limits;
+pub mod msgpack;
+mod number;
 mod payload;
+mod secret;
 
 pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, SessionCall};
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};
+pub use msgpack::ValueError;
 pub use payload::Payload;
+pub use secret::{ClusterSecret, SecretError};

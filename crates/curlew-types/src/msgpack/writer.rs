@@ -1,0 +1,116 @@
+//! Appends MessagePack tokens to a buffer, each in its shortest form.
+
+use rmp::encode;
+
+use super::{BIGINT_EXTENSION, NULL_BYTE, Token};
+
+const INFALLIBLE: &str = "writing to a Vec cannot fail";
+
+/// Appends `null`.
+#[inline]
+pub fn write_null(output: &mut Vec<u8>) {
+    output.push(NULL_BYTE);
+}
+
+/// Appends a boolean.
+#[inline]
+pub fn write_bool(output: &mut Vec<u8>, value: bool) {
+    encode::write_bool(output, value).expect(INFALLIBLE);
+}
+
+/// Appends an integer.
+#[inline]
+pub fn write_int(output: &mut Vec<u8>, value: i64) {
+    encode::write_sint(output, value).expect(INFALLIBLE);
+}
+
+/// Appends a `bigint`.
+#[inline]
+pub fn write_bigint(output: &mut Vec<u8>, value: i64) {
+    encode::write_ext_meta(output, 8, BIGINT_EXTENSION).expect(INFALLIBLE);
+    output.extend_from_slice(&value.to_be_bytes());
+}
+
+/// Appends a 64-bit float. Readers refuse NaN and infinities.
+#[inline]
+pub fn write_float(output: &mut Vec<u8>, value: f64) {
+    encode::write_f64(output, value).expect(INFALLIBLE);
+}
+
+/// Appends a string.
+#[inline]
+pub fn write_str(output: &mut Vec<u8>, value: &str) {
+    encode::write_str(output, value).expect(INFALLIBLE);
+}
+
+/// Appends a byte string.
+#[inline]
+pub fn write_bin(output: &mut Vec<u8>, value: &[u8]) {
+    encode::write_bin(output, value).expect(INFALLIBLE);
+}
+
+/// Appends the header of an array of `length` values.
+#[inline]
+pub fn write_array_len(output: &mut Vec<u8>, length: u32) {
+    encode::write_array_len(output, length).expect(INFALLIBLE);
+}
+
+/// Appends the header of a map of `length` key and value pairs.
+#[inline]
+pub fn write_map_len(output: &mut Vec<u8>, length: u32) {
+    encode::write_map_len(output, length).expect(INFALLIBLE);
+}
+
+/// Appends any token.
+#[inline]
+pub fn write_token(output: &mut Vec<u8>, token: Token<'_>) {
+    match token {
+        Token::Null => write_null(output),
+        Token::Bool(value) => write_bool(output, value),
+        Token::Int(value) => write_int(output, value),
+        Token::BigInt(value) => write_bigint(output, value),
+        Token::Float(value) => write_float(output, value),
+        Token::Str(value) => write_str(output, value),
+        Token::Bin(value) => write_bin(output, value),
+        Token::Array(length) => write_array_len(output, length),
+        Token::Map(length) => write_map_len(output, length),
+    }
+}
+
+/// The header of an array or map whose length is known only after its items are written.
+#[derive(Debug)]
+#[must_use = "the header is invalid until it is finished"]
+pub struct PendingHeader {
+    offset: usize,
+}
+
+impl PendingHeader {
+    /// Reserves the header at the end of `output`.
+    #[inline]
+    pub fn reserve(output: &mut Vec<u8>) -> Self {
+        output.push(0);
+        Self { offset: output.len() - 1 }
+    }
+
+    /// Makes the bytes written since [`Self::reserve`] an array of `length` values.
+    #[inline]
+    pub fn finish_array(self, output: &mut Vec<u8>, length: u32) {
+        self.finish(output, Token::Array(length));
+    }
+
+    /// Makes the bytes written since [`Self::reserve`] a map of `length` pairs.
+    #[inline]
+    pub fn finish_map(self, output: &mut Vec<u8>, length: u32) {
+        self.finish(output, Token::Map(length));
+    }
+
+    #[inline]
+    fn finish(self, output: &mut Vec<u8>, header: Token<'_>) {
+        let end = output.len();
+        write_token(output, header);
+        // The marker fills the reserved byte. Any length bytes rotate in behind it.
+        output[self.offset] = output.remove(end);
+        let length_bytes = output.len() - end;
+        output[self.offset + 1..].rotate_right(length_bytes);
+    }
+}
