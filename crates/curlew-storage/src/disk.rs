@@ -1,0 +1,47 @@
+//! The interface to a node's data directory, which the real file system and the simulator implement.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+/// Distinguishes a file from its copies. It survives a rename and a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileIdentity {
+    /// The inode number.
+    pub inode: u64,
+    /// The creation time, or 0 if the file system does not record it.
+    pub birth_time_ns: u64,
+}
+
+/// A flat directory of files.
+///
+/// A crash may undo any subset of the creations, renames and removals since the last
+/// [`Disk::sync_directory`]. A full disk is reported as [`io::ErrorKind::StorageFull`].
+pub trait Disk: Send + Sync {
+    /// Creates an empty file with a new identity, replacing any file called `name`.
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    /// Renames a file atomically, replacing any file called `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Returns the names of all directory entries, in any order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file. After a crash, each byte written since the last sync has its old or its new value.
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `data` at `offset`. After an error, a prefix of `data` may have been written.
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Makes the file's contents and size durable.
+    fn sync(&self) -> io::Result<()>;
+    /// Returns the file's size.
+    fn get_size_bytes(&self) -> io::Result<u64>;
+    /// Returns the file's identity.
+    fn get_identity(&self) -> io::Result<FileIdentity>;
+}

@@ -1,0 +1,19 @@
+//! Durable storage for one node: the write-ahead log and checkpoints, over an abstract [`Disk`].
+//!
+//! `docs/storage-format.md` describes the files.
+
+mod directory;
+mod disk;
+mod envelope;
+mod error;
+mod file_name;
+#[cfg(feature = "memory-disk")]
+mod memory_disk;
+mod wal;
+
+pub use disk::{Disk, DiskFile, FileIdentity};
+pub use error::{Damage, StorageError};
+pub use file_name::{NODE_FILE_PREFIX, check_directory};
+#[cfg(feature = "memory-disk")]
+pub use memory_disk::{DiskImage, MemoryDisk};
+pub use wal::{LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRecovery};

@@ -1,0 +1,137 @@
+//! The slow work of the log, which another thread can do: preparing and removing segments.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+
+use super::WalConfig;
+use super::marker::{Anchor, Marker};
+use super::segment::{self, FIRST_FRAME_OFFSET, SegmentHeader};
+use crate::directory::Directory;
+use crate::error::{Result, StorageError};
+use crate::file_name::FileName;
+
+/// A handle with which any thread prepares the next segment and removes compacted ones.
+///
+/// Without one, the [`Wal`](super::Wal) does the same work inline. Dropping the `Wal` waits for a
+/// running step and disables the handle.
+#[derive(Clone)]
+pub struct WalMaintenance(pub(super) Arc<SharedLog>);
+
+pub(super) struct SharedLog {
+    pub directory: Directory,
+    pub marker: Marker,
+    config: WalConfig,
+    /// The durable anchor, or `None` once the log is closed. It is locked for the whole of a step.
+    anchor: Mutex<Option<Anchor>>,
+    /// Copies of the anchor's fields, which the log reads without waiting for a step.
+    first_segment: AtomicU64,
+    last_segment: AtomicU64,
+    /// The segment that frames are written to, or 0 before the first frame.
+    pub active_segment: AtomicU64,
+    /// The segments below this one are no longer needed.
+    pub first_needed_segment: AtomicU64,
+    has_sync_failed: AtomicBool,
+}
+
+impl WalMaintenance {
+    /// Returns whether [`WalMaintenance::run`] has anything to do. It never blocks.
+    pub fn has_work(&self) -> bool {
+        let log = &self.0;
+        log.last_segment.load(SeqCst) <= log.active_segment.load(SeqCst)
+            || log.first_segment.load(SeqCst) < log.first_needed_segment.load(SeqCst)
+    }
+
+    /// Removes compacted segments, and prepares the segment after the active one if it is missing.
+    pub fn run(&self) -> Result<()> {
+        self.0.remove_compacted_segments()?;
+        self.0.prepare_segment(self.0.active_segment.load(SeqCst) + 1)
+    }
+}
+
+impl SharedLog {
+    pub fn new(
+        directory: Directory,
+        config: WalConfig,
+        marker: Marker,
+        anchor: Anchor,
+        active_segment: u64,
+    ) -> Self {
+        Self {
+            directory,
+            marker,
+            config,
+            anchor: Mutex::new(Some(anchor)),
+            first_segment: anchor.first_segment.into(),
+            last_segment: anchor.last_segment.into(),
+            active_segment: active_segment.into(),
+            first_needed_segment: anchor.first_segment.into(),
+            has_sync_failed: false.into(),
+        }
+    }
+
+    /// Runs `operation` unless a sync has failed. A later sync could succeed although data was dropped.
+    pub fn guard_sync<T>(&self, operation: impl FnOnce() -> Result<T>) -> Result<T> {
+        if self.has_sync_failed.load(SeqCst) {
+            let source = std::io::Error::other("an earlier sync of the log failed");
+            return Err(StorageError::SyncFailed { file_name: ".".into(), source });
+        }
+        operation().inspect_err(|error| {
+            self.has_sync_failed.fetch_or(matches!(error, StorageError::SyncFailed { .. }), SeqCst);
+        })
+    }
+
+    fn run_step(&self, step: impl FnOnce(&mut Anchor) -> Result<()>) -> Result<()> {
+        self.anchor.lock().as_mut().map_or(Ok(()), |anchor| self.guard_sync(|| step(anchor)))
+    }
+
+    fn replace_anchor(&self, anchor: &mut Anchor, new_anchor: Anchor) -> Result<()> {
+        self.marker.write_anchor(&new_anchor)?;
+        *anchor = new_anchor;
+        self.first_segment.store(anchor.first_segment, SeqCst);
+        self.last_segment.store(anchor.last_segment, SeqCst);
+        Ok(())
+    }
+
+    /// Ensures that segment `number` exists, and that the anchor lists it before any frame is in it.
+    pub fn prepare_segment(&self, number: u64) -> Result<()> {
+        if number <= self.last_segment.load(SeqCst) {
+            return Ok(());
+        }
+        self.run_step(|anchor| {
+            if number <= anchor.last_segment {
+                return Ok(());
+            }
+            let doubled_bytes = self.config.initial_segment_bytes.saturating_mul(1 << (number - 1).min(32));
+            let size_bytes = doubled_bytes.min(self.config.max_segment_bytes).max(FIRST_FRAME_OFFSET as u64);
+            SegmentHeader { log_id: anchor.log_id, number, size_bytes }.create_segment(&self.directory)?;
+            self.replace_anchor(anchor, Anchor { last_segment: number, ..*anchor })
+        })
+    }
+
+    pub fn remove_compacted_segments(&self) -> Result<()> {
+        self.run_step(|anchor| {
+            let compacted = anchor.first_segment..self.first_needed_segment.load(SeqCst);
+            if !compacted.is_empty() {
+                self.replace_anchor(anchor, Anchor { first_segment: compacted.end, ..*anchor })?;
+            }
+            compacted.into_iter().try_for_each(|number| self.directory.remove_file(FileName::Segment(number)))
+        })
+    }
+
+    pub fn adopt_files(&self) -> Result<()> {
+        self.run_step(|anchor| {
+            for number in anchor.first_segment..=anchor.last_segment {
+                let file = self.directory.open_file(FileName::Segment(number))?;
+                segment::write_identity(&file)?;
+                file.sync()?;
+            }
+            self.replace_anchor(anchor, Anchor { identity: self.marker.file.get_identity()?, ..*anchor })
+        })
+    }
+
+    pub fn close(&self) {
+        *self.anchor.lock() = None;
+    }
+}

@@ -1,0 +1,293 @@
+//! The write-ahead log: Raft entries and an opaque hard state, with group commit.
+//!
+//! [`Wal::sync`] writes everything appended since the last sync as one checksummed frame. So a group is
+//! atomic, at most one frame is ever torn, and a frame's number is the count of completed syncs.
+
+mod maintenance;
+mod marker;
+mod recovery;
+mod segment;
+mod tail;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use curlew_types::{LogIndex, Term};
+use serde::{Deserialize, Serialize};
+
+use self::maintenance::SharedLog;
+pub use self::maintenance::WalMaintenance;
+use self::marker::Marker;
+use self::segment::{FIRST_FRAME_OFFSET, SegmentHeader, encode_frame};
+use self::tail::{IndexRange, LogTail};
+use crate::directory::{Directory, File};
+use crate::disk::Disk;
+use crate::envelope::Enveloped;
+use crate::error::{Damage, Result, StorageError};
+use crate::file_name::{FileName, check_directory};
+
+/// The frame buffer keeps this capacity between syncs.
+const RETAINED_BUFFER_BYTES: usize = 4 << 20;
+
+/// One Raft log entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// The entry's index.
+    pub index: LogIndex,
+    /// The term in which the entry was proposed.
+    pub term: Term,
+    /// The entry's type, which the log does not interpret.
+    pub kind: u8,
+    /// The entry's contents.
+    pub data: Bytes,
+}
+
+/// The index and term of an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The entry's index.
+    pub index: LogIndex,
+    /// The entry's term.
+    pub term: Term,
+}
+
+/// An atomic change to the log. The fields take effect in their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalBatch {
+    /// Discards every entry, and continues the log after this position.
+    pub reset: Option<LogPosition>,
+    /// Consecutive entries. They replace any suffix of the log from their first index.
+    pub entries: Vec<LogEntry>,
+    /// Replaces the opaque hard state.
+    pub state: Option<Bytes>,
+}
+
+impl WalBatch {
+    /// Returns whether the batch changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.reset.is_none() && self.entries.is_empty() && self.state.is_none()
+    }
+
+    fn get_last_position(&self) -> Option<LogPosition> {
+        self.entries.last().map(|entry| LogPosition { index: entry.index, term: entry.term }).or(self.reset)
+    }
+}
+
+/// The sizes of segments. Each is twice as large as the previous one, so a new node starts quickly.
+#[derive(Clone, Copy, Debug)]
+pub struct WalConfig {
+    /// The size of the first segment.
+    pub initial_segment_bytes: u64,
+    /// The size at which segments stop growing.
+    pub max_segment_bytes: u64,
+}
+
+impl Default for WalConfig {
+    fn default() -> Self {
+        Self { initial_segment_bytes: 1 << 20, max_segment_bytes: 32 << 20 }
+    }
+}
+
+/// The durable contents of a log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WalContents {
+    /// The position before the first entry. Compaction removes whole segments, so it may be lower than
+    /// the index that was passed to [`Wal::compact`].
+    pub base: LogPosition,
+    /// The consecutive entries after `base`.
+    pub entries: Vec<LogEntry>,
+    /// The last state, if any batch had one.
+    pub state: Option<Bytes>,
+    /// The number of completed syncs. It is at least the last value that [`Wal::sync`] returned.
+    pub sync_count: u64,
+}
+
+/// What [`Wal::open`] found.
+pub enum WalRecovery {
+    /// Nothing was ever synced. Continue with [`Wal::create`].
+    Empty,
+    /// The log is whole, and its files are the ones that this node wrote.
+    Intact(Wal, WalContents),
+    /// The log is whole, but its files are copies, so it may be old. It opens as `Copied` until
+    /// [`Wal::adopt_files`] is called.
+    Copied(Wal, WalContents),
+    /// Synced data is corrupt or missing. The files are unchanged. Continue with [`Wal::create`].
+    Damaged {
+        /// The first damage that was found.
+        reason: Damage,
+        /// The last readable state. It may be older than the last synced one.
+        state: Option<Bytes>,
+    },
+}
+
+/// An open write-ahead log.
+pub struct Wal {
+    shared: Arc<SharedLog>,
+    /// `None` until the first frame is written.
+    active: Option<ActiveSegment>,
+    tail: LogTail,
+    /// The index range after the pending batches.
+    range: IndexRange,
+    pending_batches: Vec<WalBatch>,
+    frame: Vec<u8>,
+}
+
+struct ActiveSegment {
+    file: File,
+    header: SegmentHeader,
+    next_offset: usize,
+    /// A failed write left part of a frame at `next_offset`. The retry, which is at least as long, must
+    /// overwrite it: otherwise two segments could hold a frame with the same number.
+    has_partial_frame: bool,
+}
+
+impl Wal {
+    /// Reads the log on `disk`, drops a torn tail, and makes what it returns durable.
+    ///
+    /// A directory with foreign files or an unknown format version is refused and left unchanged.
+    pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<WalRecovery> {
+        check_directory(&*disk)?;
+        recovery::recover_log(&Directory(disk), config)
+    }
+
+    /// Discards any log on `disk`, and starts an empty one whose sync count is 0. Checkpoints stay.
+    ///
+    /// Drop any open `Wal` first. After a crash, the disk opens as before, as damaged or as empty.
+    pub fn create(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
+        check_directory(&*disk)?;
+        let directory = Directory(disk);
+        if let Err(error @ StorageError::UnknownVersion { .. }) = Marker::open(&directory) {
+            return Err(error);
+        }
+        // Without the marker, no subset of the old segments passes for a log.
+        directory.remove_file(FileName::Marker)?;
+        directory.sync()?;
+        recovery::remove_log_files(&directory, |_| true)?;
+        Marker::create(&directory)?;
+        let (marker, anchor, _) = Marker::open(&directory)?;
+        let shared = SharedLog::new(directory, config, marker, anchor, 0);
+        Ok(Self::new(shared, None, LogTail::default(), LogIndex(0)))
+    }
+
+    fn new(shared: SharedLog, active: Option<ActiveSegment>, tail: LogTail, base_index: LogIndex) -> Self {
+        let range = IndexRange { base_index, last_index: tail.end.last.index };
+        Self { shared: Arc::new(shared), active, tail, range, pending_batches: Vec::new(), frame: Vec::new() }
+    }
+
+    /// Adds `batch` to the group that the next [`Wal::sync`] writes. It does no I/O, so the caller
+    /// bounds the size of a group.
+    ///
+    /// # Panics
+    /// If the entries are not consecutive, leave a gap, or replace a compacted entry.
+    pub fn append(&mut self, batch: &WalBatch) {
+        if batch.is_empty() {
+            return;
+        }
+        let IndexRange { base_index, last_index } = self.range;
+        self.range = self.range.advance(batch).unwrap_or_else(|| {
+            let first_index = batch.entries[0].index;
+            panic!("entries from index {first_index} do not continue the log ({base_index}, {last_index}]")
+        });
+        self.pending_batches.push(batch.clone());
+    }
+
+    /// Makes all appended batches durable, atomically, and returns the count of completed syncs. With
+    /// nothing appended, it does no I/O and the count stays.
+    ///
+    /// After [`StorageError::DiskFull`] the batches stay appended: call `sync` again later. Any other
+    /// error is fatal.
+    pub fn sync(&mut self) -> Result<u64> {
+        Arc::clone(&self.shared).guard_sync(|| {
+            if !self.pending_batches.is_empty() {
+                self.write_frame()?;
+            }
+            Ok(self.tail.sync_count)
+        })
+    }
+
+    fn write_frame(&mut self) -> Result<()> {
+        let active = self.encode_pending_batches()?;
+        let active = self.active.insert(active);
+        let sync_count = self.tail.sync_count + 1;
+        active.header.seal_frame(active.next_offset, sync_count, &mut self.frame);
+        active.has_partial_frame = true;
+        active.file.write_at(active.next_offset as u64, &self.frame)?;
+        active.file.sync()?;
+
+        // The commit point: the frame is durable.
+        if active.next_offset == FIRST_FRAME_OFFSET {
+            self.tail.begin_segment(active.header.number);
+        }
+        active.has_partial_frame = false;
+        active.next_offset += self.frame.len();
+        self.frame.clear();
+        self.frame.shrink_to(RETAINED_BUFFER_BYTES);
+        self.pending_batches.drain(..).for_each(|batch| self.tail.apply_batch(&batch));
+        self.tail.sync_count = sync_count;
+        self.shared.marker.note_sync_count(sync_count)
+    }
+
+    /// Encodes the pending batches into `self.frame`, and takes the segment that the frame belongs in.
+    fn encode_pending_batches(&mut self) -> Result<ActiveSegment> {
+        if let Some(active) = &self.active {
+            let start = (active.next_offset == FIRST_FRAME_OFFSET).then_some(&self.tail.end);
+            encode_frame(start, &self.pending_batches, &mut self.frame);
+        }
+        let frame_bytes = self.frame.len();
+        if let Some(active) = self.active.take_if(|active| {
+            active.has_partial_frame || (active.next_offset + frame_bytes) as u64 <= active.header.size_bytes
+        }) {
+            return Ok(active);
+        }
+        let number = self.shared.active_segment.load(SeqCst) + 1;
+        self.shared.prepare_segment(number)?;
+        let file = self.shared.directory.open_file(FileName::Segment(number))?;
+        let header = SegmentHeader::decode(file.name, &file.read_at(0, FIRST_FRAME_OFFSET)?)?;
+        self.shared.active_segment.store(number, SeqCst);
+        encode_frame(Some(&self.tail.end), &self.pending_batches, &mut self.frame);
+        Ok(ActiveSegment { file, header, next_offset: FIRST_FRAME_OFFSET, has_partial_frame: false })
+    }
+
+    /// Returns the count of completed syncs.
+    pub fn get_sync_count(&self) -> u64 {
+        self.tail.sync_count
+    }
+
+    /// Removes the segments that hold no entry after `through`. It works on a full disk.
+    ///
+    /// A durable checkpoint must cover `through`, and no later batch may replace an entry up to it.
+    pub fn compact(&mut self, through: LogIndex) -> Result<()> {
+        self.schedule_compaction(through);
+        self.shared.remove_compacted_segments()
+    }
+
+    /// Like [`Wal::compact`], but leaves the I/O to [`WalMaintenance::run`].
+    pub fn schedule_compaction(&mut self, through: LogIndex) {
+        // A pending batch may still replace a durable entry that a segment names as its base.
+        let first_entries = self.pending_batches.iter().filter_map(|batch| batch.entries.first());
+        let through = first_entries.map(|entry| LogIndex(entry.index.0 - 1)).fold(through, LogIndex::min);
+        if let Some(segment) = self.tail.find_first_needed_segment(through) {
+            self.shared.first_needed_segment.store(segment, SeqCst);
+            if self.pending_batches.iter().all(|batch| batch.reset.is_none()) {
+                self.range.base_index = self.range.base_index.max(self.tail.get_first_base_index());
+            }
+        }
+    }
+
+    /// Returns the handle with which another thread prepares and removes segments.
+    pub fn get_maintenance(&self) -> WalMaintenance {
+        WalMaintenance(Arc::clone(&self.shared))
+    }
+
+    /// Declares copied files to be this node's own, so that the log opens as intact from now on.
+    pub fn adopt_files(&mut self) -> Result<()> {
+        self.shared.adopt_files()
+    }
+}
+
+impl Drop for Wal {
+    fn drop(&mut self) {
+        self.shared.close();
+    }
+}

@@ -1,0 +1,205 @@
+//! Replays the log at startup, and distinguishes a torn tail from damage.
+//!
+//! Frame `n + 1` is written only after frame `n` is durable. So an unreadable frame is damage if the
+//! marker notes its number, or if the header of any later frame survives. Otherwise it is a torn tail.
+
+use bytes::Bytes;
+
+use super::maintenance::SharedLog;
+use super::marker::{Anchor, Marker};
+use super::segment::{self, FIRST_FRAME_OFFSET, Frame, SegmentHeader};
+use super::tail::{IndexRange, LogTail};
+use super::{ActiveSegment, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalRecovery};
+use crate::directory::{Directory, File};
+use crate::envelope::Enveloped;
+use crate::error::{Result, StorageError};
+use crate::file_name::FileName;
+
+pub(super) fn recover_log(directory: &Directory, config: WalConfig) -> Result<WalRecovery> {
+    if directory.list_files()?.complete.is_empty() {
+        return Ok(WalRecovery::Empty);
+    }
+    match replay_log(directory, config) {
+        Err(StorageError::Damaged(reason)) => {
+            Ok(WalRecovery::Damaged { reason, state: salvage_state(directory)? })
+        }
+        result => result,
+    }
+}
+
+fn replay_log(directory: &Directory, config: WalConfig) -> Result<WalRecovery> {
+    let (marker, anchor, noted_sync_count) = Marker::open(directory)?;
+    let mut replay = Replay { is_copy: marker.file.get_identity()? != anchor.identity, ..Replay::default() };
+    for number in anchor.first_segment..=anchor.last_segment {
+        replay.replay_segment(directory, &anchor, number)?;
+    }
+    let Replay { tail, base, entries, is_copy, mut open_segments } = replay;
+    if tail.sync_count < noted_sync_count || (tail.sync_count == 0 && anchor.first_segment > 1) {
+        let name = open_segments.first().map_or(FileName::Marker, |segment| segment.file.name);
+        let detail = format!("the log ends at sync {}, but later syncs had completed", tail.sync_count);
+        return Err(StorageError::damaged(name, detail));
+    }
+    if tail.sync_count == 0 {
+        return Ok(WalRecovery::Empty);
+    }
+
+    // What was read may be only in the page cache. After a failed sync its pages even count as clean, so
+    // they are written again. Zeroing the torn frame keeps its remains out of later recoveries.
+    for segment in &open_segments {
+        segment.file.write_at(segment.rewrite_offset as u64, &segment.rewrite_bytes)?;
+        segment.file.sync()?;
+    }
+    marker.note_sync_count(tail.sync_count)?;
+    marker.write_anchor(&anchor)?;
+    let segments = anchor.first_segment..=anchor.last_segment;
+    remove_log_files(directory, |number| !segments.contains(&number))?;
+
+    let OpenSegment { file, header, next_offset, .. } = open_segments.swap_remove(0);
+    let active = ActiveSegment { file, header, next_offset, has_partial_frame: false };
+    let contents = WalContents { base, entries, state: tail.end.state.clone(), sync_count: tail.sync_count };
+    let shared = SharedLog::new(directory.clone(), config, marker, anchor, header.number);
+    let wal = Wal::new(shared, Some(active), tail, base.index);
+    Ok(if is_copy { WalRecovery::Copied(wal, contents) } else { WalRecovery::Intact(wal, contents) })
+}
+
+/// Durably removes the log's temporary files, and the segments whose number `is_obsolete` accepts.
+pub(super) fn remove_log_files(directory: &Directory, is_obsolete: impl Fn(u64) -> bool) -> Result<()> {
+    let listing = directory.list_files()?;
+    for name in listing.temporary.into_iter().filter(|name| name.is_log_file()) {
+        directory.remove_temporary_file(name)?;
+    }
+    for name in listing.complete {
+        if matches!(name, FileName::Segment(number) if is_obsolete(number)) {
+            directory.remove_file(name)?;
+        }
+    }
+    directory.sync()
+}
+
+#[derive(Default)]
+struct Replay {
+    tail: LogTail,
+    base: LogPosition,
+    entries: Vec<LogEntry>,
+    is_copy: bool,
+    /// The segment of the last valid frame, and those after it.
+    open_segments: Vec<OpenSegment>,
+}
+
+struct OpenSegment {
+    file: File,
+    header: SegmentHeader,
+    next_offset: usize,
+    rewrite_offset: usize,
+    /// The segment's last valid frame, followed by zeros that cover a torn frame.
+    rewrite_bytes: Vec<u8>,
+}
+
+impl Replay {
+    fn replay_segment(&mut self, directory: &Directory, anchor: &Anchor, number: u64) -> Result<()> {
+        let file = directory.open_file(FileName::Segment(number))?;
+        let bytes = file.read_all()?;
+        let header = SegmentHeader::decode(file.name, &bytes)?;
+        if (header.log_id, header.number) != (anchor.log_id, number) {
+            return Err(StorageError::damaged(file.name, "the header is that of another segment"));
+        }
+        if (bytes.len() as u64) < header.size_bytes.max(FIRST_FRAME_OFFSET as u64) {
+            return Err(StorageError::damaged(file.name, "the file is truncated"));
+        }
+        self.is_copy |= segment::is_copy(&file, &bytes)?;
+
+        let mut last_frame = FIRST_FRAME_OFFSET..FIRST_FRAME_OFFSET;
+        for frame in header.scan_frames(&bytes) {
+            let is_log_start = number == anchor.first_segment && frame.offset == FIRST_FRAME_OFFSET;
+            let is_next = frame.offset == last_frame.end
+                && (is_log_start || self.tail.sync_count.checked_add(1) == Some(frame.sync_count));
+            match is_next.then(|| self.replay_frame(&frame, number, is_log_start)) {
+                Some(FrameOutcome::Applied) => last_frame = frame.offset..frame.end_offset,
+                Some(FrameOutcome::Torn) if !is_log_start || frame.sync_count == 1 => {}
+                _ => {
+                    let detail = format!(
+                        "frame {} at offset {} does not follow frame {}, the last valid one",
+                        frame.sync_count, frame.offset, self.tail.sync_count
+                    );
+                    return Err(StorageError::damaged(file.name, detail));
+                }
+            }
+        }
+
+        if !last_frame.is_empty() {
+            self.open_segments.clear();
+        }
+        // A crash can cut off the padding of a frame that extends the file.
+        let mut rewrite_bytes = bytes[last_frame.start..last_frame.end.min(bytes.len())].to_vec();
+        let used_bytes = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |offset| offset + 1);
+        rewrite_bytes.resize(used_bytes.max(last_frame.end) - last_frame.start, 0);
+        let (rewrite_offset, next_offset) = (last_frame.start, last_frame.end);
+        self.open_segments.push(OpenSegment { file, header, next_offset, rewrite_offset, rewrite_bytes });
+        Ok(())
+    }
+
+    fn replay_frame(&mut self, frame: &Frame<'_>, segment: u64, is_log_start: bool) -> FrameOutcome {
+        let Some((start, batches)) = frame.decode() else { return FrameOutcome::Torn };
+        match start {
+            Some(start) if is_log_start || start == self.tail.end => {
+                if is_log_start {
+                    self.base = start.last;
+                    self.tail.end = start;
+                }
+                self.tail.begin_segment(segment);
+            }
+            None if frame.offset != FIRST_FRAME_OFFSET => {}
+            _ => return FrameOutcome::Inconsistent,
+        }
+        self.tail.sync_count = frame.sync_count;
+        batches
+            .into_iter()
+            .try_for_each(|batch| self.replay_batch(batch))
+            .map_or(FrameOutcome::Inconsistent, |()| FrameOutcome::Applied)
+    }
+
+    fn replay_batch(&mut self, batch: WalBatch) -> Option<()> {
+        IndexRange { base_index: self.base.index, last_index: self.tail.end.last.index }.advance(&batch)?;
+        self.tail.apply_batch(&batch);
+        if let Some(base) = batch.reset {
+            self.base = base;
+            self.entries.clear();
+        }
+        if let Some(first) = batch.entries.first() {
+            self.entries.truncate((first.index.0 - self.base.index.0 - 1) as usize);
+            self.entries.extend(batch.entries);
+        }
+        Some(())
+    }
+}
+
+enum FrameOutcome {
+    Applied,
+    /// The payload is unreadable.
+    Torn,
+    /// The payload is readable, but does not continue the log.
+    Inconsistent,
+}
+
+/// Returns the last state in any readable frame.
+fn salvage_state(directory: &Directory) -> Result<Option<Bytes>> {
+    let marker_log_id = Marker::open(directory).ok().map(|(_, anchor, _)| anchor.log_id);
+    for name in directory.list_files()?.complete.into_iter().rev() {
+        let FileName::Segment(number) = name else { continue };
+        let bytes = directory.open_file(name)?.read_all()?;
+        let header_log_id = match SegmentHeader::decode(name, &bytes) {
+            Err(StorageError::Damaged(_)) => None,
+            result => Some(result?.log_id),
+        };
+        let Some(log_id) = marker_log_id.or(header_log_id) else { continue };
+        let header = SegmentHeader { log_id, number, size_bytes: bytes.len() as u64 };
+        let states = header.scan_frames(&bytes).filter_map(|frame| {
+            let (start, batches) = frame.decode()?;
+            batches.into_iter().rev().find_map(|batch| batch.state).or_else(|| start?.state)
+        });
+        if let Some(state) = states.last() {
+            return Ok(Some(state));
+        }
+    }
+    Ok(None)
+}
