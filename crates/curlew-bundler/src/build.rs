@@ -1,0 +1,158 @@
+//! Configures and runs rolldown, and converts its output and diagnostics.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rolldown::{
+    AttachDebugInfo, Bundler, BundlerOptions, CodeSplittingMode, ExperimentalOptions, OutputFormat, Platform,
+    ResolveOptions, SourceMapType, StrictMode,
+};
+use rolldown_common::Output;
+use rolldown_error::{BuildDiagnostic, DiagnosticOptions, EventKind};
+
+use crate::plugin::AliasPlugin;
+use crate::{Bundle, BundleError};
+
+/// The embedded package's name, which is also the directory of its modules in source maps.
+const SERVER_PACKAGE: &str = "@curlew/server";
+/// The specifier under which the entry module of `@curlew/server` imports the application.
+const APPLICATION_SPECIFIER: &str = "curlew:application";
+/// The parser recurses on nested expressions, so its threads get more than the default stack.
+const WORKER_STACK_BYTES: usize = 64 << 20;
+
+/// Where a bundle runs.
+#[derive(Clone, Copy)]
+pub(crate) enum Target {
+    Application,
+    Browser,
+}
+
+/// Bundles the file `entry` for `target`.
+pub(crate) fn build_bundle(
+    entry: &Path,
+    target: Target,
+    aliases: &[(&str, &Path)],
+) -> Result<Bundle, BundleError> {
+    let entry_id = resolve_module_id(entry)?;
+    let directory = Path::new(&entry_id).parent().unwrap_or(Path::new("/")).to_owned();
+    let aliases = aliases
+        .iter()
+        .map(|&(specifier, path)| Ok((specifier.to_owned(), resolve_module_id(path)?)))
+        .collect::<Result<Vec<_>, BundleError>>()?;
+    let embedded_prefix = format!("{}/", directory.join(SERVER_PACKAGE).display());
+    let mut plugin = AliasPlugin { aliases, embedded_prefix };
+    let input = match target {
+        Target::Browser => entry_id,
+        Target::Application => {
+            plugin.aliases.push((SERVER_PACKAGE.to_owned(), plugin.format_embedded_id("index")));
+            plugin.aliases.push((APPLICATION_SPECIFIER.to_owned(), entry_id));
+            plugin.format_embedded_id("entry")
+        }
+    };
+    let build = run_rolldown(create_options(input, &directory, target), plugin, &directory);
+
+    // A runtime cannot block a thread of another runtime, which the caller's may be.
+    std::thread::scope(|scope| {
+        let run_build = || {
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(2)
+                .thread_stack_size(WORKER_STACK_BYTES)
+                .build();
+            runtime.map_err(BundleError::Runtime)?.block_on(build)
+        };
+        let thread =
+            std::thread::Builder::new().stack_size(WORKER_STACK_BYTES).spawn_scoped(scope, run_build);
+        thread.map_err(BundleError::Runtime)?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+fn resolve_module_id(path: &Path) -> Result<String, BundleError> {
+    match path.canonicalize() {
+        Ok(absolute_path) => Ok(absolute_path.to_string_lossy().into_owned()),
+        Err(error) => Err(BundleError::MissingFile { path: path.to_owned(), error }),
+    }
+}
+
+fn create_options(input: String, directory: &Path, target: Target) -> BundlerOptions {
+    let (platform, format, main_fields): (_, _, &[&str]) = match target {
+        Target::Application => (Platform::Neutral, OutputFormat::Iife, &["module", "main"]),
+        Target::Browser => (Platform::Browser, OutputFormat::Esm, &["browser", "module", "main"]),
+    };
+    BundlerOptions {
+        input: Some(vec![input.into()]),
+        cwd: Some(directory.to_owned()),
+        // Source map paths are relative to this output directory. Nothing is written to it.
+        dir: Some(".".to_owned()),
+        platform: Some(platform),
+        format: Some(format),
+        strict: Some(StrictMode::Always),
+        code_splitting: Some(CodeSplittingMode::Bool(false)),
+        sourcemap: Some(SourceMapType::Hidden),
+        sourcemap_exclude_sources: Some(true),
+        // Packages test this variable without checking that `process` exists.
+        define: Some(
+            [("process.env.NODE_ENV".to_owned(), "\"production\"".to_owned())].into_iter().collect(),
+        ),
+        resolve: Some(ResolveOptions {
+            main_fields: Some(main_fields.iter().map(|&field| field.to_owned()).collect()),
+            ..Default::default()
+        }),
+        experimental: Some(ExperimentalOptions {
+            attach_debug_info: Some(AttachDebugInfo::None),
+            ..Default::default()
+        }),
+        ..Default::default()
+    }
+}
+
+async fn run_rolldown(
+    options: BundlerOptions,
+    plugin: AliasPlugin,
+    directory: &Path,
+) -> Result<Bundle, BundleError> {
+    let create_error = |diagnostics: Vec<BuildDiagnostic>, input_files| {
+        let mut messages: Vec<_> =
+            diagnostics.iter().map(|item| format_diagnostic(item, directory)).collect();
+        messages.sort();
+        BundleError::InvalidSource { messages, input_files }
+    };
+    let mut bundler = Bundler::with_plugins(options, vec![Arc::new(plugin)])
+        .map_err(|errors| create_error(errors.into_vec(), Vec::new()))?;
+    let result = bundler.generate().await;
+    let mut input_files: Vec<_> = bundler
+        .watch_files()
+        .iter()
+        .map(|id| PathBuf::from(id.as_str()))
+        .filter(|path| path.is_absolute() && !path.starts_with(directory.join(SERVER_PACKAGE)))
+        .collect();
+    input_files.sort();
+
+    let mut output = match result {
+        Ok(output) => output,
+        Err(errors) => return Err(create_error(errors.into_vec(), input_files)),
+    };
+    // rolldown assumes that the platform supplies an unresolved package, and only warns.
+    output.warnings.retain(|warning| matches!(warning.kind(), EventKind::UnresolvedImport));
+    if !output.warnings.is_empty() {
+        return Err(create_error(output.warnings, input_files));
+    }
+    let chunk = output.assets.iter().find_map(|asset| match asset {
+        Output::Chunk(chunk) => Some(chunk),
+        Output::Asset(_) => None,
+    });
+    let chunk = chunk.expect("one entry without code splitting produces one chunk");
+    let source_map = chunk.map.as_ref().map(|map| map.to_json_string()).unwrap_or_default();
+    Ok(Bundle { code: chunk.code.clone(), source_map, input_files })
+}
+
+fn format_diagnostic(diagnostic: &BuildDiagnostic, directory: &Path) -> String {
+    let options = DiagnosticOptions { cwd: directory.to_owned() };
+    let mut message = diagnostic.to_message_with(&options);
+    if matches!(diagnostic.kind(), EventKind::UnresolvedImport) {
+        message.push_str(" (check the path or install the package; Node built-in modules are not available)");
+    }
+    match diagnostic.to_diagnostic_with(&options).get_primary_location() {
+        Some((file, line, column, _)) => format!("{file}:{line}:{}: {message}", column + 1),
+        None => message,
+    }
+}

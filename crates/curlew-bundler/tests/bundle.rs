@@ -1,0 +1,91 @@
+//! Bundles small directories of TypeScript and checks the output and the errors.
+
+use std::fs;
+
+use curlew_bundler::{BundleError, bundle_application, bundle_browser_script};
+use tempfile::TempDir;
+
+fn write_files(files: &[(&str, &str)]) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    for (name, text) in files {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    directory
+}
+
+#[track_caller]
+fn check_error(source: &str, expected_parts: &[&str]) {
+    let directory = write_files(&[("app.ts", source), ("other.ts", "export const one = 1;")]);
+    let error = bundle_application(directory.path()).unwrap_err();
+    let message = error.to_string();
+    assert!(expected_parts.iter().all(|part| message.contains(part)), "{message}");
+    let BundleError::InvalidSource { input_files, .. } = error else { panic!("{message}") };
+    assert!(input_files.iter().any(|path| path.ends_with("app.ts")), "{input_files:?}");
+}
+
+const APPLICATION: &[(&str, &str)] = &[
+    (
+        "app/app.ts",
+        r#"import { query } from "@curlew/server";
+        import double from "double";
+        import { base } from "../shared/base.js";
+        export const compute = query({ handler: (): number => double(base()) });"#,
+    ),
+    ("shared/base.ts", "export function base(): number { return 21; }"),
+    ("node_modules/double/package.json", r#"{"main": "lib.js"}"#),
+    ("node_modules/double/lib.js", "module.exports = (value) => value * 2;"),
+];
+
+#[test]
+fn bundles_outside_files_and_packages_without_absolute_paths() {
+    let directory = write_files(APPLICATION);
+    let root = directory.path().canonicalize().unwrap();
+    let bundle = bundle_application(&root.join("app")).unwrap();
+
+    let map: serde_json::Value = serde_json::from_str(&bundle.source_map).unwrap();
+    for source in ["app.ts", "../shared/base.ts", "../node_modules/double/lib.js", "@curlew/server/types.ts"]
+    {
+        assert!(map["sources"].as_array().unwrap().contains(&source.into()), "{}", map["sources"]);
+    }
+    let expected_files = ["app/app.ts", "node_modules/double/lib.js", "shared/base.ts"];
+    assert_eq!(bundle.input_files, expected_files.map(|name| root.join(name)));
+
+    let other_directory = write_files(APPLICATION);
+    let other_bundle = bundle_application(&other_directory.path().join("app")).unwrap();
+    assert_eq!((bundle.code, bundle.source_map), (other_bundle.code, other_bundle.source_map));
+}
+
+#[test]
+fn errors_name_the_file_and_line() {
+    check_error("\n\nexport const = 1;", &["app.ts:3:"]);
+    check_error(
+        "\nimport fs from 'node:fs';\nexport const a = fs;",
+        &["app.ts:2:", "node:fs", "Node built-in"],
+    );
+    check_error("import fs from 'fs';\nexport const a = fs;", &["app.ts:1:", "fs"]);
+    check_error("export const a = require('path');", &["app.ts:1:", "path"]);
+    check_error("export * from './missing';", &["app.ts:1:", "./missing"]);
+    check_error("export { two } from './other';", &["app.ts:1:", "two"]);
+    check_error("export { nothing } from '@curlew/server';", &["app.ts:1:", "nothing"]);
+    check_error("\nexport const a = await 1;", &["app.ts:2:", "await"]);
+}
+
+#[test]
+fn a_directory_without_an_entry_is_refused() {
+    let error = bundle_application(write_files(&[]).path()).unwrap_err();
+    assert!(matches!(&error, BundleError::MissingFile { path, .. } if path.ends_with("app.ts")), "{error}");
+}
+
+#[tokio::test]
+async fn browser_script_resolves_aliases_inside_an_asynchronous_runtime() {
+    let directory = write_files(&[
+        ("page.ts", "import { connect } from '@curlew/client'; connect();"),
+        ("sdk/index.ts", "export function connect(): void { document.title = 'connected'; }"),
+    ]);
+    let client = directory.path().join("sdk/index.ts");
+    let bundle =
+        bundle_browser_script(&directory.path().join("page.ts"), &[("@curlew/client", &client)]).unwrap();
+    assert!(bundle.code.contains("document.title = \"connected\""), "{}", bundle.code);
+}

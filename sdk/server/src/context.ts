@@ -1,0 +1,160 @@
+// The types of the `ctx` that handlers receive. The interpreter implements them.
+
+import type { FieldValues, Key, NewRow, Patch, Room, RoomKey, Row, Table, Task } from "./declarations.js";
+import type { InferInput, InferInputFields, Json, Value } from "./types.js";
+
+/** The caller's verified identity. */
+export interface Auth<Subject = string | null> {
+  /**
+   * The token's subject. It is `null` in tasks and for a caller without a token, which only `"public"` and
+   * access functions can allow.
+   */
+  readonly subject: Subject;
+  readonly roles: readonly string[];
+  readonly claims: { readonly [name: string]: Json | undefined };
+}
+
+/** Every way to split the key `Values` into a prefix and a bounded field. */
+type Bounds<Values, Prefix extends readonly unknown[] = readonly []> = Values extends readonly [
+  infer Next,
+  ...infer Rest,
+]
+  ?
+      | (PrefixOption<Prefix> & { from?: Next | undefined; to?: Next | undefined })
+      | Bounds<Rest, readonly [...Prefix, Next]>
+  : { prefix: Prefix; from?: undefined; to?: undefined };
+
+type PrefixOption<Prefix> = Prefix extends readonly [] ? { prefix?: Prefix } : { prefix: Prefix };
+
+type IndexName<T extends Table> = keyof T["indexes"] & string;
+
+type KeyFields<T extends Table, I> = I extends string
+  ? T["indexes"][I]["fields"]
+  : T["primaryKey"] extends string
+    ? readonly [T["primaryKey"]]
+    : T["primaryKey"];
+
+/**
+ * The rows of index `I`, or of the primary key, that start with `prefix`. `from` (inclusive) and `to`
+ * (exclusive) bound the field after the prefix.
+ */
+export type Range<T extends Table, I = undefined> = { index?: I } & Bounds<
+  FieldValues<T, KeyFields<T, NoInfer<I>>>
+>;
+
+/** A range, and the page of it to return. */
+export type ScanOptions<T extends Table, I = undefined> = Range<T, I> & {
+  order?: "asc" | "desc" | undefined;
+  limit?: number | undefined;
+  /** The last row of the previous page. */
+  after?: Row<T> | null | undefined;
+};
+
+/** Reads see the call's own writes and return copies. */
+export interface DatabaseReader {
+  get<T extends Table>(table: T, key: Key<T>): Row<T> | null;
+  scan<T extends Table, I extends IndexName<T> | undefined = undefined>(
+    table: T,
+    options?: ScanOptions<T, I>,
+  ): Row<T>[];
+  count<T extends Table, I extends IndexName<T> | undefined = undefined>(
+    table: T,
+    range?: Range<T, I>,
+  ): number;
+}
+
+/** Writes commit together when the handler returns. */
+export interface DatabaseWriter extends DatabaseReader {
+  /** Throws `duplicate_key` if the primary key or a unique index's key exists. */
+  insert<T extends Table>(table: T, row: NewRow<T>): Row<T>;
+  /** Inserts `row`, or replaces the row with its primary key. */
+  upsert<T extends Table>(table: T, row: NewRow<T>): Row<T>;
+  /** Sets the fields in `patch`. Throws `row_not_found` if the row does not exist. */
+  update<T extends Table>(table: T, key: Key<T>, patch: Patch<T>): Row<T>;
+  /** Returns whether the row existed. */
+  delete<T extends Table>(table: T, key: Key<T>): boolean;
+}
+
+/** When a task runs. It replaces any task that has the same `key`. */
+export type Schedule = { key?: string } & (
+  | { atMs?: number; delayMs?: undefined; everyMs?: undefined }
+  | { atMs?: undefined; delayMs: number; everyMs?: undefined }
+  | { atMs?: undefined; delayMs?: undefined; everyMs: number }
+);
+
+/** A task that waits to run, or that has failed its last attempt. */
+export interface ScheduledTask {
+  readonly key: string;
+  /** The task's exported name. */
+  readonly name: string;
+  readonly args: { readonly [name: string]: Value };
+  readonly dueMs: number;
+  readonly everyMs: number | null;
+  /** The number of the next attempt, from 1. */
+  readonly attempt: number;
+  readonly failed: boolean;
+}
+
+/** Reads scheduled tasks. */
+export interface TaskReader {
+  get(key: string): ScheduledTask | null;
+}
+
+/** Task changes commit with the call's writes. */
+export interface TaskScheduler extends TaskReader {
+  /** Returns the task's key, which is generated if `schedule` has none. */
+  schedule<T extends Task>(task: T, args: InferInputFields<T["args"]>, schedule: Schedule): string;
+  /** Returns whether the task existed. */
+  cancel(key: string): boolean;
+}
+
+/** A wall-clock time in one time zone. */
+export interface LocalTime {
+  readonly year: number;
+  /** From 1 for January. */
+  readonly month: number;
+  readonly day: number;
+  readonly hour: number;
+  readonly minute: number;
+  readonly second: number;
+  readonly millisecond: number;
+  /** From 1 for Monday to 7 for Sunday. */
+  readonly weekday: number;
+  /** The offset from UTC, positive to the east. */
+  readonly offsetMinutes: number;
+}
+
+/** The context of a query or an access function. */
+export interface QueryContext<Subject = string | null> {
+  readonly db: DatabaseReader;
+  readonly tasks: TaskReader;
+  readonly auth: Auth<Subject>;
+  /** Cluster time in Unix milliseconds. It is constant during a call. */
+  readonly now: number;
+  /** Converts Unix milliseconds to the time in an IANA time zone, such as `Europe/Paris`. */
+  toLocalTime(timeMs: number, timeZone: string): LocalTime;
+}
+
+/** The context of a mutation. */
+export interface MutationContext<Subject = string | null> extends QueryContext<Subject> {
+  readonly db: DatabaseWriter;
+  readonly tasks: TaskScheduler;
+  /** Sends an event to the room's listeners if the call commits. */
+  emit<R extends Room, Name extends keyof R["events"] & string>(
+    room: R,
+    key: RoomKey<R>,
+    eventName: Name,
+    data: InferInput<R["events"][Name]>,
+  ): void;
+}
+
+/** The context of a task. */
+export interface TaskContext extends MutationContext<null> {
+  readonly task: {
+    readonly key: string;
+    /** When this occurrence was due. */
+    readonly dueMs: number;
+    /** The number of this attempt, from 1. */
+    readonly attempt: number;
+  };
+}

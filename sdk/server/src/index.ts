@@ -1,0 +1,36 @@
+// The public API of `@curlew/server`.
+
+export type {
+  Auth,
+  DatabaseReader,
+  DatabaseWriter,
+  LocalTime,
+  MutationContext,
+  QueryContext,
+  Range,
+  ScanOptions,
+  Schedule,
+  ScheduledTask,
+  TaskContext,
+  TaskReader,
+  TaskScheduler,
+} from "./context.js";
+export type {
+  Access,
+  Index,
+  Key,
+  Mutation,
+  NewRow,
+  Patch,
+  Procedure,
+  Query,
+  Room,
+  RoomKey,
+  Row,
+  Table,
+  Task,
+} from "./declarations.js";
+export { mutation, query, room, table, task } from "./declarations.js";
+export { AppError } from "./errors.js";
+export type { Fields, Infer, InferFields, InferInput, InferInputFields, Json, Type } from "./types.js";
+export { t } from "./types.js";

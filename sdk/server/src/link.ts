@@ -1,0 +1,20 @@
+// Collects an application's exports into the object that the interpreter reads.
+
+import { type Declaration, isDeclaration } from "./declarations.js";
+import { AppError } from "./errors.js";
+
+/** The version of the object that `linkApplication` returns. Bundles are stored, so they outlive a release. */
+const BUNDLE_FORMAT_VERSION = 1;
+
+/** Returns the declarations among `exports` with their names. Other exports are ignored. */
+export function linkApplication(exports: object): object {
+  const names = new Map<Declaration, string>();
+  for (const [name, value] of Object.entries(exports)) {
+    if (!isDeclaration(value)) continue;
+    if (names.has(value))
+      throw new TypeError(`one ${value.kind} is exported as ${names.get(value)} and ${name}`);
+    names.set(value, name);
+  }
+  const declarations = Array.from(names, ([declaration, name]) => ({ name, declaration }));
+  return { formatVersion: BUNDLE_FORMAT_VERSION, declarations, appErrorPrototype: AppError.prototype };
+}
