@@ -1,0 +1,297 @@
+//! The `async` API: handles that talk to a task, which owns the [`Driver`].
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use curlew_protocol::frame::JoinQuery;
+use curlew_types::{CallError, Cursor, Payload, RoomAddress, SystemCode};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::driver::{Driver, TokenSource};
+use crate::endpoint::Endpoints;
+use crate::sans_io::{ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, SubscriptionItem};
+
+/// The settings of a [`Client`].
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Where its tokens come from.
+    pub token: TokenSource,
+    /// Its timeout and the limits of its request queue.
+    pub core: CoreConfig,
+    /// The unread items past which a subscription ends with `overloaded`.
+    pub max_buffered_items: usize,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { token: TokenSource::Anonymous, core: CoreConfig::default(), max_buffered_items: 65_536 }
+    }
+}
+
+/// A connection to a cluster that moves between nodes by itself. Clones share it, and it closes
+/// when the last clone and the last [`Subscription`] are dropped.
+///
+/// A request is queued when its method is called, not when its future is first polled, so
+/// mutations run in the order of their calls. Dropping a call's future does not cancel it.
+#[derive(Clone)]
+pub struct Client {
+    requests: mpsc::Sender<Request>,
+    /// Unbounded so that `Drop` cannot fail. It holds at most one id per subscription.
+    leaves: mpsc::UnboundedSender<RequestId>,
+    state: watch::Receiver<ConnectionState>,
+}
+
+enum Request {
+    Call { is_mutation: bool, name: Arc<str>, args: Payload, reply: oneshot::Sender<Reply> },
+    Join { rooms: Vec<RoomAddress>, query: Option<JoinQuery>, join: PendingJoin },
+}
+
+struct PendingJoin {
+    client: Client,
+    result: oneshot::Sender<Result<Subscription, CallError>>,
+}
+
+impl Client {
+    /// Starts connecting in the background. Must be called within a tokio runtime.
+    pub fn new(endpoints: Endpoints, options: ClientOptions) -> Self {
+        let (requests, request_receiver) = mpsc::channel(options.core.max_pending_requests.max(1));
+        let (leaves, leave_receiver) = mpsc::unbounded_channel();
+        let (state_sender, state) = watch::channel(ConnectionState::Connecting);
+        let task = ClientTask {
+            driver: Driver::new(endpoints, options.token, options.core),
+            max_buffered_items: options.max_buffered_items.max(1),
+            state: state_sender,
+            calls: HashMap::new(),
+            joins: HashMap::new(),
+            subscriptions: HashMap::new(),
+        };
+        tokio::spawn(task.run(request_receiver, leave_receiver));
+        Self { requests, leaves, state }
+    }
+
+    /// Calls a query. It sees every write and event that this client has seen.
+    pub fn query(&self, name: &str, args: Payload) -> impl Future<Output = Reply> + Send + use<> {
+        self.submit_call(false, name, args)
+    }
+
+    /// Calls a mutation, which runs at most once and never before this client's earlier ones.
+    pub fn mutate(&self, name: &str, args: Payload) -> impl Future<Output = Reply> + Send + use<> {
+        self.submit_call(true, name, args)
+    }
+
+    /// Subscribes to all of `rooms` or none. `query` is read exactly where their events start.
+    pub fn join(
+        &self,
+        rooms: Vec<RoomAddress>,
+        query: Option<JoinQuery>,
+    ) -> impl Future<Output = Result<Subscription, CallError>> + Send + use<> {
+        let (result, receiver) = oneshot::channel();
+        let join = PendingJoin { client: self.clone(), result };
+        let submission = self.submit_request(Request::Join { rooms, query, join });
+        async move {
+            submission?;
+            receiver.await.map_err(|_| create_stopped_error(SystemCode::Unavailable))?
+        }
+    }
+
+    /// Returns a receiver of the connection state.
+    pub fn watch_state(&self) -> watch::Receiver<ConnectionState> {
+        self.state.clone()
+    }
+
+    fn submit_call(
+        &self,
+        is_mutation: bool,
+        name: &str,
+        args: Payload,
+    ) -> impl Future<Output = Reply> + use<> {
+        let (reply, receiver) = oneshot::channel();
+        let submission = self.submit_request(Request::Call { is_mutation, name: name.into(), args, reply });
+        async move {
+            match submission {
+                Ok(()) => {
+                    receiver.await.unwrap_or_else(|_| create_stopped_error(SystemCode::OutcomeUnknown).into())
+                }
+                Err(error) => error.into(),
+            }
+        }
+    }
+
+    fn submit_request(&self, request: Request) -> Result<(), CallError> {
+        self.requests.try_send(request).map_err(|error| match error {
+            TrySendError::Full(_) => {
+                let limit = self.requests.max_capacity();
+                let message = format!("the client's queue is full (max_pending_requests is {limit})");
+                CallError::system(SystemCode::Overloaded, message)
+            }
+            TrySendError::Closed(_) => create_stopped_error(SystemCode::Unavailable),
+        })
+    }
+}
+
+fn create_stopped_error(code: SystemCode) -> CallError {
+    CallError::system(code, "the client's tokio runtime has stopped")
+}
+
+/// The stream of some rooms. Dropping it leaves them.
+pub struct Subscription {
+    id: RequestId,
+    client: Client,
+    joined: Joined,
+    /// Closed at the latest after a `Removed` for every room.
+    items: mpsc::Receiver<SubscriptionItem>,
+    overflow: oneshot::Receiver<Vec<SubscriptionItem>>,
+    last_items: std::vec::IntoIter<SubscriptionItem>,
+}
+
+impl Subscription {
+    /// Returns the result of the join's query, if it had one.
+    pub fn result(&self) -> Option<&Payload> {
+        self.joined.result.as_ref()
+    }
+
+    /// Returns the cursor after which the events start.
+    pub fn start_cursor(&self) -> Cursor {
+        self.joined.cursor
+    }
+
+    /// Returns the next item, or `None` once every room was removed. Cancel-safe.
+    pub async fn next_item(&mut self) -> Option<SubscriptionItem> {
+        if let Some(item) = self.items.recv().await {
+            return Some(item);
+        }
+        if let Ok(items) = self.overflow.try_recv() {
+            self.last_items = items.into_iter();
+        }
+        self.last_items.next()
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        // The send fails only if the task has stopped, and its connection with it.
+        let _ = self.client.leaves.send(self.id);
+    }
+}
+
+/// The task's end of a [`Subscription`].
+struct SubscriptionSender {
+    items: mpsc::Sender<SubscriptionItem>,
+    overflow: oneshot::Sender<Vec<SubscriptionItem>>,
+    rooms: Vec<RoomAddress>,
+}
+
+/// A failed send to a handle means that the application dropped it, so those errors are ignored.
+struct ClientTask {
+    driver: Driver,
+    max_buffered_items: usize,
+    state: watch::Sender<ConnectionState>,
+    calls: HashMap<RequestId, oneshot::Sender<Reply>>,
+    joins: HashMap<RequestId, (Vec<RoomAddress>, PendingJoin)>,
+    subscriptions: HashMap<RequestId, SubscriptionSender>,
+}
+
+impl ClientTask {
+    async fn run(
+        mut self,
+        mut requests: mpsc::Receiver<Request>,
+        mut leaves: mpsc::UnboundedReceiver<RequestId>,
+    ) {
+        let mut has_handles = true;
+        while has_handles || !self.calls.is_empty() {
+            tokio::select! {
+                request = requests.recv(), if has_handles => {
+                    has_handles = request.is_some();
+                    // Take what is waiting, so that it shares one socket write.
+                    let waiting_count = requests.len();
+                    let waiting = std::iter::from_fn(|| requests.try_recv().ok()).take(waiting_count);
+                    request.into_iter().chain(waiting).for_each(|request| self.handle_request(request));
+                }
+                Some(id) = leaves.recv() => {
+                    self.subscriptions.remove(&id);
+                    self.driver.core_mut().leave(id);
+                }
+                notification = self.driver.next_notification() => self.handle_notification(notification),
+            }
+        }
+    }
+
+    fn handle_request(&mut self, request: Request) {
+        let now = self.driver.now();
+        let core = self.driver.core_mut();
+        match request {
+            Request::Call { is_mutation, name, args, reply } => {
+                match if is_mutation { core.mutate(now, name, args) } else { core.query(now, name, args) } {
+                    Ok(id) => drop(self.calls.insert(id, reply)),
+                    Err(error) => drop(reply.send(error.into())),
+                }
+            }
+            Request::Join { mut rooms, query, join } => {
+                rooms.sort_unstable();
+                rooms.dedup();
+                match core.join(now, rooms.clone(), query) {
+                    Ok(id) => drop(self.joins.insert(id, (rooms, join))),
+                    Err(error) => drop(join.result.send(Err(error))),
+                }
+            }
+        }
+    }
+
+    fn handle_notification(&mut self, notification: Notification) {
+        match notification {
+            Notification::Reply { id, reply } => {
+                drop(self.calls.remove(&id).map(|sender| sender.send(reply)))
+            }
+            Notification::Joined { id, result } => {
+                let Some((rooms, PendingJoin { client, result: sender })) = self.joins.remove(&id) else {
+                    return;
+                };
+                let _ = sender.send(result.map(|joined| self.open_subscription(id, client, joined, rooms)));
+            }
+            Notification::Item { id, item } => self.deliver_item(id, item),
+            Notification::State(state) => drop(self.state.send_replace(state)),
+        }
+    }
+
+    fn open_subscription(
+        &mut self,
+        id: RequestId,
+        client: Client,
+        joined: Joined,
+        rooms: Vec<RoomAddress>,
+    ) -> Subscription {
+        let (item_sender, items) = mpsc::channel(self.max_buffered_items);
+        let (overflow_sender, overflow) = oneshot::channel();
+        self.subscriptions
+            .insert(id, SubscriptionSender { items: item_sender, overflow: overflow_sender, rooms });
+        Subscription { id, client, joined, items, overflow, last_items: Vec::new().into_iter() }
+    }
+
+    /// Never waits for the application, whose next step may be to await a reply.
+    fn deliver_item(&mut self, id: RequestId, item: SubscriptionItem) {
+        let Some(sender) = self.subscriptions.get_mut(&id) else { return };
+        let Ok(permit) = sender.items.try_reserve() else { return self.end_overflowed_subscription(id) };
+        if let SubscriptionItem::Removed { room, .. } = &item {
+            sender.rooms.retain(|other| other != room);
+        }
+        permit.send(item);
+        if sender.rooms.is_empty() {
+            self.subscriptions.remove(&id);
+        }
+    }
+
+    fn end_overflowed_subscription(&mut self, id: RequestId) {
+        self.driver.core_mut().leave(id);
+        let Some(SubscriptionSender { items, overflow, rooms }) = self.subscriptions.remove(&id) else {
+            return;
+        };
+        let message =
+            format!("the subscription has max_buffered_items ({}) unread items", self.max_buffered_items);
+        let error = CallError::system(SystemCode::Overloaded, message);
+        let removals = rooms.into_iter().map(|room| SubscriptionItem::Removed { room, error: error.clone() });
+        let _ = overflow.send(removals.collect());
+        // The reader looks at `overflow` when `items` closes, so it closes last.
+        drop(items);
+    }
+}

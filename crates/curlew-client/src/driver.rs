@@ -1,0 +1,189 @@
+//! Connects a [`ClientCore`] to tokio's sockets and timers.
+
+use std::fmt::Display;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
+use tokio::time::{Instant, Sleep};
+
+use crate::endpoint::Endpoints;
+use crate::sans_io::{ClientCore, Command, CoreConfig, Notification};
+use crate::socket::{Socket, SocketError};
+
+type TokenFuture = BoxFuture<'static, Result<String, String>>;
+
+/// Where a client's tokens come from.
+#[derive(Clone, Default)]
+pub enum TokenSource {
+    /// The client has no token.
+    #[default]
+    Anonymous,
+    /// One token. The client closes when it expires.
+    Fixed(String),
+    /// A function that is called at the start, before each expiry and upon `token_expired`.
+    Provider(Arc<dyn Fn() -> TokenFuture + Send + Sync>),
+}
+
+impl TokenSource {
+    /// Wraps an `async` function, whose tokens must all have one subject. Its errors are retried.
+    pub fn from_provider<F, E>(fetch_token: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<String, E>> + Send + 'static,
+        E: Display,
+    {
+        Self::Provider(Arc::new(move || fetch_token().map_err(|error| error.to_string()).boxed()))
+    }
+}
+
+enum Transport {
+    Absent,
+    Connecting(BoxFuture<'static, Result<Socket, SocketError>>),
+    Open(Box<Socket>),
+}
+
+/// A core with its socket and timer. It makes progress only while it is polled.
+pub struct Driver {
+    core: ClientCore,
+    endpoints: Endpoints,
+    token_source: TokenSource,
+    token_future: Option<TokenFuture>,
+    transport: Transport,
+    origin: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Driver {
+    /// Creates a driver with a random session. Must be called within a tokio runtime.
+    pub fn new(endpoints: Endpoints, token_source: TokenSource, config: CoreConfig) -> Self {
+        let (endpoint_count, seed) = (endpoints.urls().len(), rand::random());
+        let core = match &token_source {
+            TokenSource::Anonymous => ClientCore::new(config, endpoint_count, None, seed),
+            TokenSource::Fixed(token) => ClientCore::new(config, endpoint_count, Some(token.clone()), seed),
+            TokenSource::Provider(_) => ClientCore::with_token_provider(config, endpoint_count, seed),
+        };
+        let origin = Instant::now();
+        let timer = Box::pin(tokio::time::sleep_until(origin));
+        Self {
+            core,
+            endpoints,
+            token_source,
+            token_future: None,
+            transport: Transport::Absent,
+            origin,
+            timer,
+        }
+    }
+
+    /// Returns the `now` to pass to the core.
+    pub fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    /// Returns the core, for making requests. The next poll sends them.
+    pub fn core_mut(&mut self) -> &mut ClientCore {
+        &mut self.core
+    }
+
+    /// Runs the connection until the core has a notification. Cancel-safe.
+    pub async fn next_notification(&mut self) -> Notification {
+        poll_fn(|context| self.poll_notification(context)).await
+    }
+
+    /// The polling form of [`next_notification`](Self::next_notification).
+    pub fn poll_notification(&mut self, context: &mut Context<'_>) -> Poll<Notification> {
+        loop {
+            self.run_commands();
+            if let Transport::Open(socket) = &mut self.transport
+                && let Poll::Ready(Err(error)) = socket.poll_write(context)
+            {
+                self.report_failure(&error);
+                continue;
+            }
+            if let Some(notification) = self.core.poll_notification() {
+                return Poll::Ready(notification);
+            }
+            if self.poll_token(context) {
+                continue;
+            }
+            // The socket comes first, so that a process that was stalled does not blame the node.
+            // The timer is polled regardless, so that a flood of events cannot starve it.
+            let has_received = self.poll_transport(context);
+            if !self.poll_timer(context) && !has_received {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn run_commands(&mut self) {
+        while let Some(command) = self.core.poll_command() {
+            match (command, &mut self.transport) {
+                (Command::Connect { endpoint_index }, transport) => {
+                    *transport = Transport::Connecting(
+                        Socket::connect(self.endpoints.clone(), endpoint_index).boxed(),
+                    );
+                }
+                (Command::Send(frame), Transport::Open(socket)) => socket.queue_frame(frame),
+                (Command::Send(_), _) => {}
+                (Command::Close, transport) => *transport = Transport::Absent,
+                (Command::FetchToken, _) => {
+                    if let TokenSource::Provider(fetch_token) = &self.token_source {
+                        self.token_future = Some(fetch_token());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the core got an input, as do the other `poll_` functions below.
+    fn poll_token(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(Poll::Ready(token)) = self.token_future.as_mut().map(|future| future.poll_unpin(context))
+        else {
+            return false;
+        };
+        self.token_future = None;
+        self.core.handle_token(self.now(), token);
+        true
+    }
+
+    fn poll_transport(&mut self, context: &mut Context<'_>) -> bool {
+        let poll = match &mut self.transport {
+            Transport::Absent => Poll::Pending,
+            Transport::Connecting(future) => future.poll_unpin(context).map_ok(|socket| {
+                self.transport = Transport::Open(Box::new(socket));
+                self.core.handle_connected();
+            }),
+            Transport::Open(socket) => {
+                socket.poll_frame(context).map_ok(|frame| self.core.handle_frame(self.now(), frame))
+            }
+        };
+        if let Poll::Ready(Err(error)) = &poll {
+            self.report_failure(error);
+        }
+        poll.is_ready()
+    }
+
+    /// Moves the timer only to an earlier time, or after it fired: most frames postpone the core's
+    /// timeout, and an early wake-up is harmless.
+    fn poll_timer(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(timeout) = self.core.next_timeout() else { return false };
+        let deadline = self.origin + timeout;
+        if deadline < self.timer.deadline() || (self.timer.is_elapsed() && deadline > self.timer.deadline()) {
+            self.timer.as_mut().reset(deadline);
+        }
+        let is_due = self.timer.poll_unpin(context).is_ready();
+        if is_due {
+            self.core.handle_timeout(self.now());
+        }
+        is_due
+    }
+
+    fn report_failure(&mut self, error: &SocketError) {
+        self.transport = Transport::Absent;
+        self.core.handle_disconnected(self.now(), error.to_string());
+    }
+}

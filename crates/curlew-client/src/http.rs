@@ -1,0 +1,336 @@
+//! Calls, status and administrative requests over HTTP, with retries on other nodes.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use curlew_protocol::Encoding;
+use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
+use curlew_protocol::http::CallResponse;
+use curlew_protocol::link::NodeStatus;
+use curlew_types::limits::{CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
+use curlew_types::{CallError, Cursor, ErrorOutcome, Payload, SystemCode};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::{Method, StatusCode};
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use url::Url;
+
+use crate::endpoint::{Endpoints, is_loopback};
+use crate::failure::{convert_error_body, draw_backoff, is_transient, report_unstored};
+use crate::sans_io::Reply;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Half of the window, so that even a delayed last retry finds the first attempt's outcome.
+const MAX_TIMEOUT: Duration = Duration::from_millis(IDEMPOTENCY_WINDOW_MS / 2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node answers a call within `CALL_TIMEOUT_MS` of receiving it.
+const CALL_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
+/// The upload rate that an attempt's timeout allows for.
+const MIN_UPLOAD_BYTES_PER_S: usize = 128 << 10;
+
+/// Why a request has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum HttpError {
+    /// A node refused a status or administrative request.
+    #[error(transparent)]
+    Refused(CallError),
+    /// No connection could be opened, so the request had no effect.
+    #[error("cannot connect to {url}: {reason}")]
+    Unreachable {
+        /// The last endpoint that was tried.
+        url: String,
+        /// What failed.
+        reason: String,
+    },
+    /// The request was sent, and no valid response arrived. It may have had its effect.
+    #[error("no valid response from {url}: {reason}")]
+    NoResponse {
+        /// The last endpoint that was tried.
+        url: String,
+        /// What failed.
+        reason: String,
+    },
+    /// The request cannot be built, and was not sent.
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+}
+
+/// The optional headers of a call.
+#[derive(Clone, Debug, Default)]
+pub struct CallOptions {
+    /// Identifies a mutation across retries. Without one, each `call` makes a random key.
+    pub idempotency_key: Option<String>,
+    /// A cursor that a query's version must include, in place of a read barrier.
+    pub after: Option<Cursor>,
+}
+
+/// An HTTP client of a cluster. It stays with one endpoint until that one fails. Clones share
+/// their connections.
+#[derive(Clone, Debug)]
+pub struct HttpClient {
+    endpoints: Endpoints,
+    authorization: Option<HeaderValue>,
+    timeout: Duration,
+    /// For loopback endpoints, which no proxy could reach.
+    direct_client: reqwest::Client,
+    /// For the others. It honours the proxy environment variables.
+    proxied_client: reqwest::Client,
+    endpoint_index: Arc<AtomicUsize>,
+}
+
+struct Request<'a> {
+    method: Method,
+    path: &'a [&'a str],
+    headers: HeaderMap,
+    body: bytes::Bytes,
+    attempt_timeout: Duration,
+    /// Whether it may be sent again after an attempt whose effect is unknown.
+    is_idempotent: bool,
+}
+
+enum Response {
+    /// The body of status 200.
+    Success(bytes::Bytes),
+    Failure(CallError, Option<Cursor>),
+}
+
+impl HttpClient {
+    /// Creates a client that authenticates with `token`, and starts with the first endpoint.
+    pub fn new(endpoints: Endpoints, token: Option<&str>) -> Result<Self, HttpError> {
+        let build_client = |builder: reqwest::ClientBuilder| {
+            builder
+                .use_preconfigured_tls(rustls::ClientConfig::clone(endpoints.tls_config()))
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .build()
+                .map_err(|error| HttpError::InvalidRequest(describe_error(&error)))
+        };
+        let mut authorization =
+            token.map(|token| parse_header("token", &format!("Bearer {token}"))).transpose()?;
+        authorization.iter_mut().for_each(|value| value.set_sensitive(true));
+        Ok(Self {
+            direct_client: build_client(reqwest::Client::builder().no_proxy())?,
+            proxied_client: build_client(reqwest::Client::builder())?,
+            endpoints,
+            authorization,
+            timeout: DEFAULT_TIMEOUT,
+            endpoint_index: Arc::default(),
+        })
+    }
+
+    /// Sets how long a request is retried: 30 s by default, and at most 5 min.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: timeout.min(MAX_TIMEOUT), ..self }
+    }
+
+    /// Returns the endpoints.
+    pub fn endpoints(&self) -> &Endpoints {
+        &self.endpoints
+    }
+
+    /// Calls a query or mutation. A mutation runs at most once, however often it is retried.
+    ///
+    /// `Err` means that the call had no effect. Every other failure is in [`Reply::result`].
+    pub async fn call(&self, name: &str, args: &Payload, options: &CallOptions) -> Result<Reply, HttpError> {
+        let body = args.to_json().map_err(|error| HttpError::InvalidRequest(format!("args: {error}")))?;
+        let max_bytes = if name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
+        if body.len() > max_bytes {
+            let message = format!("the request has {} bytes, and the limit is {max_bytes}", body.len());
+            return Ok(CallError::system(SystemCode::RequestTooLarge, message).into());
+        }
+        let key =
+            options.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let mut headers = HeaderMap::new();
+        headers.insert("idempotency-key", parse_header("idempotency_key", &key)?);
+        if let Some(cursor) = options.after {
+            headers.insert("curlew-after", parse_header("after", &cursor.to_string())?);
+        }
+        let upload_time = Duration::from_secs((body.len() / MIN_UPLOAD_BYTES_PER_S) as u64);
+        let request = Request {
+            method: Method::POST,
+            path: &["v1", "call", name],
+            headers,
+            body: body.into(),
+            attempt_timeout: CALL_ATTEMPT_TIMEOUT + upload_time,
+            is_idempotent: true,
+        };
+        let response = self.send_with_retries(&request).await.and_then(|response| match response {
+            Response::Success(body) => {
+                let CallResponse { result, cursor, .. } = decode_body(self.get_current_url(), &body)?;
+                Ok(Reply { result: Ok(result.unwrap_or(Payload::NULL)), cursor })
+            }
+            Response::Failure(error, cursor) => Ok(Reply { result: Err(error), cursor }),
+        });
+        response.or_else(|error| match error {
+            HttpError::NoResponse { .. } => {
+                Ok(CallError::system(SystemCode::OutcomeUnknown, error.to_string()).into())
+            }
+            _ => Err(error),
+        })
+    }
+
+    /// Sends an administrative request. `T` is its documented response, or `serde_json::Value`.
+    pub async fn send_admin<T: DeserializeOwned>(&self, request: &AdminRequest) -> Result<T, HttpError> {
+        let request = Request {
+            method: Method::POST,
+            path: &["v1", "admin"],
+            headers: HeaderMap::new(),
+            body: serde_json::to_vec(request).expect("an admin request is valid JSON").into(),
+            attempt_timeout: self.timeout,
+            is_idempotent: matches!(request, AdminRequest::Verify {} | AdminRequest::ReadLog { .. }),
+        };
+        let response = self.send_with_retries(&request).await?;
+        decode_response(self.get_current_url(), response)
+    }
+
+    /// Returns the status of the first endpoint that answers.
+    pub async fn get_status(&self) -> Result<NodeStatus, HttpError> {
+        let mut result = self.get_endpoint_status(0).await;
+        for index in 1..self.endpoints.urls().len() {
+            if result.is_err() {
+                result = self.get_endpoint_status(index).await;
+            }
+        }
+        result
+    }
+
+    /// Returns the status of endpoint `index`, in one attempt.
+    ///
+    /// # Panics
+    ///
+    /// If there is no such endpoint.
+    pub async fn get_endpoint_status(&self, index: usize) -> Result<NodeStatus, HttpError> {
+        let request = Request {
+            method: Method::GET,
+            path: &["v1", "status"],
+            headers: HeaderMap::new(),
+            body: bytes::Bytes::new(),
+            attempt_timeout: STATUS_TIMEOUT,
+            is_idempotent: true,
+        };
+        let response = self.send_attempt(index, &request, request.attempt_timeout).await?;
+        decode_response(&self.endpoints.urls()[index], response)
+    }
+
+    fn get_current_url(&self) -> &Url {
+        &self.endpoints.urls()[self.endpoint_index.load(Ordering::Relaxed)]
+    }
+
+    /// Tries the endpoints in turn until the timeout, but only once each if none can be reached.
+    async fn send_with_retries(&self, request: &Request<'_>) -> Result<Response, HttpError> {
+        let deadline = Instant::now() + self.timeout;
+        let endpoint_count = self.endpoints.urls().len();
+        let mut index = self.endpoint_index.load(Ordering::Relaxed);
+        let (mut attempt_count, mut has_connected, mut may_have_run) = (0, false, false);
+        // The last result from a node that was reached says more than a refused connection does.
+        let mut last_failure = None;
+        loop {
+            let timeout = request.attempt_timeout.min(deadline.saturating_duration_since(Instant::now()));
+            let result = self.send_attempt(index, request, timeout).await;
+            let is_unreachable = matches!(result, Err(HttpError::Unreachable { .. }));
+            let is_transient = match &result {
+                Ok(Response::Success(_) | Response::Failure(_, Some(_))) => return result,
+                Ok(Response::Failure(error, None)) => {
+                    may_have_run |= error.outcome == ErrorOutcome::Unknown;
+                    is_transient(error)
+                }
+                Err(_) => {
+                    may_have_run |= !is_unreachable;
+                    true
+                }
+            };
+            attempt_count += 1;
+            has_connected |= !is_unreachable;
+            let failure = last_failure.take().filter(|_| is_unreachable).unwrap_or(result);
+            let round_count = attempt_count / endpoint_count;
+            let delay = draw_backoff(&mut rand::rng(), round_count as u32);
+            if !is_transient
+                || (may_have_run && !request.is_idempotent)
+                || (!has_connected && round_count > 0)
+                || Instant::now() + delay >= deadline
+            {
+                return match failure {
+                    Ok(Response::Failure(error, _)) => {
+                        Ok(Response::Failure(report_unstored(error, may_have_run), None))
+                    }
+                    failure => failure,
+                };
+            }
+            last_failure = Some(failure);
+            index = (index + 1) % endpoint_count;
+            self.endpoint_index.store(index, Ordering::Relaxed);
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn send_attempt(
+        &self,
+        index: usize,
+        request: &Request<'_>,
+        timeout: Duration,
+    ) -> Result<Response, HttpError> {
+        let base_url = &self.endpoints.urls()[index];
+        let client = if is_loopback(base_url) { &self.direct_client } else { &self.proxied_client };
+        let mut builder = client
+            .request(request.method.clone(), self.endpoints.build_url(index, request.path))
+            .headers(request.headers.clone())
+            .header(CONTENT_TYPE, "application/json")
+            .body(request.body.clone())
+            .timeout(timeout);
+        if let Some(authorization) = &self.authorization {
+            builder = builder.header(AUTHORIZATION, authorization);
+        }
+        let convert_error = |error: reqwest::Error| {
+            let (url, reason) = (base_url.to_string(), describe_error(&error));
+            if error.is_connect() {
+                HttpError::Unreachable { url, reason }
+            } else {
+                HttpError::NoResponse { url, reason }
+            }
+        };
+        let response = builder.send().await.map_err(convert_error)?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(convert_error)?;
+        if status == StatusCode::OK {
+            return Ok(Response::Success(body));
+        }
+        match Encoding::Json.decode(&body) {
+            Ok(CallResponse { error: Some(error), cursor, .. }) => {
+                Ok(Response::Failure(convert_error_body(error), cursor))
+            }
+            _ => Err(HttpError::NoResponse {
+                url: base_url.to_string(),
+                reason: format!("status {status} without an error body"),
+            }),
+        }
+    }
+}
+
+fn decode_response<T: DeserializeOwned>(url: &Url, response: Response) -> Result<T, HttpError> {
+    match response {
+        Response::Success(body) => decode_body(url, &body),
+        Response::Failure(error, _) => Err(HttpError::Refused(error)),
+    }
+}
+
+fn decode_body<T: DeserializeOwned>(url: &Url, body: &[u8]) -> Result<T, HttpError> {
+    Encoding::Json
+        .decode(body)
+        .map_err(|error| HttpError::NoResponse { url: url.to_string(), reason: error.to_string() })
+}
+
+fn parse_header(parameter: &str, text: &str) -> Result<HeaderValue, HttpError> {
+    HeaderValue::from_str(text).map_err(|_| {
+        HttpError::InvalidRequest(format!("{parameter} has a character that a header cannot hold"))
+    })
+}
+
+/// Returns the root cause, since the errors that wrap it only repeat the URL.
+fn describe_error(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
+    causes.last().map(ToString::to_string).unwrap_or_default()
+}

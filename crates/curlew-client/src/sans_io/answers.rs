@@ -1,0 +1,250 @@
+//! What [`ClientCore`] does with each frame from a node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_protocol::frame::ServerFrame;
+use curlew_types::{
+    CallError, CallResult, Cursor, Epoch, ErrorOutcome, GapReason, Payload, RoomAddress, Seq, SessionId,
+    SystemCode,
+};
+use rand::Rng;
+
+use super::liveness::Liveness;
+use super::requests::Body;
+use super::{
+    ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, RoomEvent,
+    SubscriptionItem,
+};
+use crate::failure::{convert_error_body, draw_backoff, is_transient};
+
+/// How often one node may refuse one request as `unavailable` before the client tries another.
+const MAX_REFUSALS_PER_NODE: u32 = 3;
+
+impl ClientCore {
+    /// Reports a frame from the open WebSocket.
+    pub fn handle_frame(&mut self, now: Duration, frame: ServerFrame) {
+        match (&mut self.phase, frame) {
+            (Phase::Waiting { .. } | Phase::Closed(_), _) => return,
+            (_, ServerFrame::Unavailable { reason }) => {
+                self.handle_disconnected(now, format!("the node is unavailable: {reason}"));
+            }
+            (_, ServerFrame::Closed { error }) => {
+                self.handle_connection_error(now, convert_error_body(error))
+            }
+            (
+                Phase::Connecting { .. },
+                ServerFrame::Welcome { name, epoch, time_ms, heartbeat_ms, token_expires_ms },
+            ) => {
+                self.phase = Phase::Open(Connection {
+                    node: name,
+                    opened_at: now,
+                    liveness: Liveness::new(now, heartbeat_ms, self.failed_probe_count),
+                    clock: (time_ms, now),
+                    resume: Resume::Done,
+                    unanswered_joins: BTreeMap::new(),
+                });
+                self.enter_epoch(epoch);
+                self.schedule_token_refresh(now, token_expires_ms);
+                self.start_resume(now, 0);
+            }
+            (Phase::Connecting { .. }, _) | (_, ServerFrame::Welcome { .. }) => {
+                self.handle_disconnected(now, "the node did not send welcome as its first frame only");
+            }
+            (_, ServerFrame::Authenticated { token_expires_ms }) => {
+                self.schedule_token_refresh(now, token_expires_ms);
+            }
+            (_, ServerFrame::Reply { id, result, error, cursor, .. }) => {
+                let result =
+                    error.map_or(Ok(result.unwrap_or(Payload::NULL)), |error| Err(convert_error_body(error)));
+                self.handle_reply(now, id, result, cursor);
+            }
+            (_, ServerFrame::Joined { id, result, cursor, .. }) => {
+                self.handle_joined(id, Joined { result, cursor })
+            }
+            (_, ServerFrame::Event { room, name, data, cursor, .. }) => {
+                self.handle_event(RoomEvent { room, name, data, cursor });
+            }
+            (_, ServerFrame::Gap { rooms, reason, seq }) => self.handle_gap(rooms, reason, seq),
+            (_, ServerFrame::Left { room, error }) => self.evict_room(&room, &convert_error_body(error)),
+            (Phase::Open(connection), ServerFrame::Heartbeat { cursor, time_ms, .. }) => {
+                connection.clock = (time_ms, now);
+                if let Some(cursor) = cursor.filter(|_| connection.resume == Resume::Done) {
+                    self.advance_stream(cursor);
+                }
+            }
+        }
+        if let Phase::Open(connection) = &mut self.phase {
+            let is_answer_owed = self.requests.is_answer_owed() || !connection.unanswered_joins.is_empty();
+            connection.liveness.record_received(now, is_answer_owed);
+        }
+        self.flush_requests(now);
+    }
+
+    /// Starts a new session if the epoch changed: the old one's outcomes may have been lost.
+    fn enter_epoch(&mut self, epoch: Epoch) {
+        if self.epoch == epoch {
+            return;
+        }
+        let error = CallError::system(
+            SystemCode::CallExpired,
+            "the cluster was restored or recovered after the call was sent, so it may have committed",
+        );
+        for id in self.requests.list_sent_mutations() {
+            self.abandon_request(id, error.clone());
+        }
+        self.epoch = epoch;
+        self.session = SessionId(self.rng.random());
+        self.newest_cursor = None;
+    }
+
+    fn schedule_token_refresh(&mut self, now: Duration, expires_ms: Option<u64>) {
+        let Phase::Open(connection) = &self.phase else { return };
+        let time_ms = connection.estimate_cluster_time_ms(now);
+        let lifetime = expires_ms.map(|expires_ms| Duration::from_millis(expires_ms.saturating_sub(time_ms)));
+        self.token.schedule_refresh(now, lifetime, &mut self.rng);
+    }
+
+    fn can_refresh_token(&self, error: &CallError) -> bool {
+        self.token.has_provider() && error.system_code() == Some(SystemCode::TokenExpired)
+    }
+
+    fn handle_connection_error(&mut self, now: Duration, error: CallError) {
+        if self.can_refresh_token(&error) {
+            self.token.discard_expired(now, &mut self.rng);
+        } else if !is_transient(&error) {
+            return self.close_with(error);
+        }
+        self.handle_disconnected(now, error.to_string());
+    }
+
+    fn handle_reply(&mut self, now: Duration, id: RequestId, result: CallResult, cursor: Option<Cursor>) {
+        let resume_failure_count = self.record_answer(id, false);
+        if let Some(cursor) = cursor {
+            self.observe_cursor(cursor);
+        }
+        let is_call =
+            self.requests.get_mut(id).is_some_and(|request| !matches!(request.body, Body::Join { .. }));
+        match (result, resume_failure_count) {
+            (Err(error), Some(failure_count)) => self.handle_refused_resume(now, error, failure_count),
+            (Err(error), None) if cursor.is_none() || !is_call => self.handle_unstored_error(now, id, error),
+            (result, _) if is_call => {
+                self.requests.remove_request(id);
+                self.notifications.push_back(Notification::Reply { id, reply: Reply { result, cursor } });
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_unstored_error(&mut self, now: Duration, id: RequestId, error: CallError) {
+        let can_refresh_token = self.can_refresh_token(&error);
+        let Some(request) = self.requests.get_mut(id) else { return };
+        if error.outcome != ErrorOutcome::Unknown {
+            request.unrefused_attempt_count = request.unrefused_attempt_count.saturating_sub(1);
+        }
+        if !can_refresh_token && !is_transient(&error) {
+            return self.abandon_request(id, error);
+        }
+        let failure_count = request.failure_count;
+        request.failure_count += 1;
+        request.last_error = Some(Box::new(error.clone()));
+        if can_refresh_token || self.should_switch_node(&error, failure_count) {
+            self.handle_connection_error(now, error);
+        } else {
+            self.requests.schedule_retry(id, now + draw_backoff(&mut self.rng, failure_count));
+        }
+    }
+
+    fn should_switch_node(&self, error: &CallError, earlier_failure_count: u32) -> bool {
+        self.endpoint_count > 1
+            && earlier_failure_count + 1 >= MAX_REFUSALS_PER_NODE
+            && error.system_code() == Some(SystemCode::Unavailable)
+    }
+
+    fn handle_refused_resume(&mut self, now: Duration, error: CallError, failure_count: u32) {
+        if self.can_refresh_token(&error) || self.should_switch_node(&error, failure_count) {
+            self.handle_connection_error(now, error);
+        } else if !is_transient(&error) {
+            for room in self.rooms.list_addresses() {
+                self.evict_room(&room, &error);
+            }
+            self.finish_resume();
+        } else if let Phase::Open(connection) = &mut self.phase {
+            let retry_at = now + draw_backoff(&mut self.rng, failure_count);
+            connection.resume = Resume::Waiting { retry_at, failure_count: failure_count + 1 };
+        }
+    }
+
+    fn handle_joined(&mut self, id: RequestId, joined: Joined) {
+        let cursor = joined.cursor;
+        if let Phase::Open(connection) = &self.phase
+            && let Some(rooms) = connection.unanswered_joins.get(&id)
+            && self.requests.remove_request(id).is_some()
+        {
+            self.rooms.add_subscription(id, rooms.clone());
+            self.notifications.push_back(Notification::Joined { id, result: Ok(joined) });
+        }
+        match self.record_answer(id, true) {
+            // The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
+            Some(_) => self.finish_resume(),
+            None => self.advance_stream(cursor),
+        }
+    }
+
+    /// Frees what the answered frame held. Returns its earlier failures if it was the resume.
+    fn record_answer(&mut self, id: RequestId, is_joined: bool) -> Option<u32> {
+        let Phase::Open(connection) = &mut self.phase else { return None };
+        self.failed_probe_count = 0;
+        let resume = connection.resume;
+        if let Some(rooms) = connection.unanswered_joins.remove(&id) {
+            let rooms_to_leave = self.rooms.unpin_rooms(&rooms, is_joined);
+            self.send_leave(rooms_to_leave);
+        }
+        match resume {
+            Resume::Sent { id: resume_id, failure_count } if resume_id == id => Some(failure_count),
+            _ => {
+                self.requests.record_answer();
+                None
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: RoomEvent) {
+        self.advance_stream(event.cursor);
+        let Some((&last_id, other_ids)) = self.rooms.get_subscribers(&event.room).split_last() else {
+            return;
+        };
+        for &id in other_ids {
+            self.notifications
+                .push_back(Notification::Item { id, item: SubscriptionItem::Event(event.clone()) });
+        }
+        self.notifications
+            .push_back(Notification::Item { id: last_id, item: SubscriptionItem::Event(event) });
+    }
+
+    fn handle_gap(&mut self, rooms: Vec<RoomAddress>, reason: GapReason, seq: Seq) {
+        let mut rooms_by_subscription = BTreeMap::<RequestId, Vec<RoomAddress>>::new();
+        for room in rooms {
+            for &id in self.rooms.get_subscribers(&room) {
+                rooms_by_subscription.entry(id).or_default().push(room.clone());
+            }
+        }
+        for (id, rooms) in rooms_by_subscription {
+            self.notifications
+                .push_back(Notification::Item { id, item: SubscriptionItem::Gap { rooms, reason, seq } });
+        }
+    }
+
+    fn advance_stream(&mut self, cursor: Cursor) {
+        self.stream_cursor = Some(cursor);
+        self.observe_cursor(cursor);
+    }
+
+    fn observe_cursor(&mut self, cursor: Cursor) {
+        if cursor.epoch == self.epoch
+            && self.newest_cursor.is_none_or(|newest| cursor.position > newest.position)
+        {
+            self.newest_cursor = Some(cursor);
+        }
+    }
+}

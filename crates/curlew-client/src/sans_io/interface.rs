@@ -1,0 +1,171 @@
+//! The configuration and the outputs of [`ClientCore`](super::ClientCore).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::frame::ClientFrame;
+use curlew_types::{CallError, CallResult, Cursor, GapReason, NodeName, Payload, RoomAddress, Seq};
+
+/// Names a query, a mutation or a join. A join's id also names its subscription.
+pub type RequestId = u64;
+
+/// The settings of a [`ClientCore`](super::ClientCore).
+#[derive(Clone, Debug)]
+pub struct CoreConfig {
+    /// The index of the endpoint to try first, or `None` for a random one.
+    pub first_endpoint_index: Option<usize>,
+    /// How long a call or join is retried before it fails.
+    pub call_timeout: Duration,
+    /// The number of pending requests past which new ones fail with `overloaded`.
+    pub max_pending_requests: usize,
+    /// The total size of pending requests past which new ones fail with `overloaded`.
+    pub max_pending_bytes: usize,
+}
+
+impl Default for CoreConfig {
+    fn default() -> Self {
+        Self {
+            first_endpoint_index: None,
+            call_timeout: Duration::from_secs(30),
+            max_pending_requests: 16_384,
+            max_pending_bytes: 64 << 20,
+        }
+    }
+}
+
+/// I/O that the core asks its caller to perform, in order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    /// Open a WebSocket, then call `handle_connected` or `handle_disconnected`.
+    Connect {
+        /// Which endpoint to connect to.
+        endpoint_index: usize,
+    },
+    /// Send a frame on the open WebSocket.
+    Send(ClientFrame),
+    /// Drop the WebSocket, or the attempt to open it, and report nothing more about it.
+    Close,
+    /// Ask the token provider, then call `handle_token`.
+    FetchToken,
+}
+
+/// Something that the application should know. Those of subscriptions are in stream order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Notification {
+    /// A query or mutation has ended.
+    Reply {
+        /// The call.
+        id: RequestId,
+        /// Its result.
+        reply: Reply,
+    },
+    /// A join has ended. On success, the subscription's items follow.
+    Joined {
+        /// The join.
+        id: RequestId,
+        /// Where the subscription starts, or why it does not.
+        result: Result<Joined, CallError>,
+    },
+    /// A subscription has an item. Subscriptions that share a room each get its events.
+    Item {
+        /// The subscription.
+        id: RequestId,
+        /// The item.
+        item: SubscriptionItem,
+    },
+    /// The connection state has changed.
+    State(ConnectionState),
+}
+
+/// The final result of a call.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reply {
+    /// The return value or error.
+    pub result: CallResult,
+    /// The end of the mutation's record, or of the prefix that the query read. A mutation has it
+    /// exactly when `result` is its stored outcome.
+    pub cursor: Option<Cursor>,
+}
+
+impl Reply {
+    /// Returns the sequence number that `cursor` points into.
+    pub fn seq(&self) -> Option<Seq> {
+        self.cursor.map(|cursor| cursor.position.seq)
+    }
+}
+
+impl From<CallError> for Reply {
+    fn from(error: CallError) -> Self {
+        Self { result: Err(error), cursor: None }
+    }
+}
+
+/// The start of a subscription.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Joined {
+    /// The result of the join's query at `cursor`, if it had one.
+    pub result: Option<Payload>,
+    /// Every event after this cursor follows, or a gap notice.
+    pub cursor: Cursor,
+}
+
+/// One element of a subscription's stream.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SubscriptionItem {
+    /// A committed event.
+    Event(RoomEvent),
+    /// Events may be missing. The subscription continues.
+    Gap {
+        /// The subscription's affected rooms.
+        rooms: Vec<RoomAddress>,
+        /// Why events are missing.
+        reason: GapReason,
+        /// The last record whose events may be missing.
+        seq: Seq,
+    },
+    /// The subscription gets no more events of `room`, because access was withdrawn or the client
+    /// was closed. It ends with its last room.
+    Removed {
+        /// The room.
+        room: RoomAddress,
+        /// The reason.
+        error: CallError,
+    },
+}
+
+/// A committed event, as a client sees it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RoomEvent {
+    /// Its room.
+    pub room: RoomAddress,
+    /// Its declared name.
+    pub name: Arc<str>,
+    /// Its data.
+    pub data: Payload,
+    /// Its position, which includes its record's sequence number.
+    pub cursor: Cursor,
+}
+
+/// Whether the client is served.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ConnectionState {
+    /// The first connection is being opened.
+    Connecting,
+    /// A node has accepted the connection and resumed its rooms.
+    Connected {
+        /// The node's or gateway's name.
+        node: NodeName,
+        /// Its index among the endpoints.
+        endpoint_index: usize,
+    },
+    /// The last connection or attempt failed, and another follows.
+    Reconnecting {
+        /// Why it failed.
+        reason: String,
+    },
+    /// The client has stopped permanently.
+    Closed {
+        /// Why it stopped.
+        error: CallError,
+    },
+}

@@ -1,0 +1,450 @@
+//! The client's protocol logic as a deterministic state machine: its API and its connection's life.
+
+mod answers;
+mod interface;
+mod liveness;
+mod requests;
+mod rooms;
+mod token;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::frame::{ClientFrame, JoinQuery, PROTOCOL_VERSION};
+use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
+use curlew_types::{CallError, Cursor, Epoch, NodeName, Payload, RoomAddress, SessionId, SystemCode};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use self::interface::{
+    Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RoomEvent, SubscriptionItem,
+};
+use self::liveness::{Liveness, Verdict};
+use self::requests::{Body, Requests, SendContext};
+use self::rooms::Rooms;
+use self::token::Token;
+use crate::failure::{draw_backoff, report_unstored};
+
+/// How long a connection may take to reach `welcome`. Each failure in a row adds a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a connection must last to reset the backoff.
+const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+
+enum Phase {
+    /// Without a socket, until `connect_at` and until there is a token.
+    Waiting {
+        connect_at: Duration,
+    },
+    /// Between `Command::Connect` and `welcome`.
+    Connecting {
+        deadline: Duration,
+    },
+    Open(Connection),
+    Closed(CallError),
+}
+
+struct Connection {
+    node: NodeName,
+    opened_at: Duration,
+    liveness: Liveness,
+    /// Cluster time, and the monotonic time at which the node's report of it arrived.
+    clock: (u64, Duration),
+    resume: Resume,
+    /// The rooms of each unanswered join or resume, abandoned ones included. They are pinned.
+    unanswered_joins: BTreeMap<RequestId, Vec<RoomAddress>>,
+}
+
+impl Connection {
+    fn estimate_cluster_time_ms(&self, now: Duration) -> u64 {
+        let (time_ms, received_at) = self.clock;
+        time_ms.saturating_add(now.saturating_sub(received_at).as_millis() as u64)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Resume {
+    Sent { id: RequestId, failure_count: u32 },
+    Waiting { retry_at: Duration, failure_count: u32 },
+    Done,
+}
+
+/// One client, without I/O, a clock or OS randomness.
+///
+/// After any `&mut` call, drain [`poll_command`](Self::poll_command) before reporting more about
+/// the socket, drain [`poll_notification`](Self::poll_notification), and arrange for
+/// [`handle_timeout`](Self::handle_timeout) at [`next_timeout`](Self::next_timeout). `now` is
+/// monotonic time from any origin. The first timeout is due at once, and starts the connection.
+pub struct ClientCore {
+    config: CoreConfig,
+    rng: ChaCha8Rng,
+    endpoint_count: usize,
+    endpoint_index: usize,
+    phase: Phase,
+    /// The connections in a row that failed before they were stable.
+    failure_count: u32,
+    /// The connections since the last answer that were dropped for an unanswered ping.
+    failed_probe_count: u32,
+    token: Token,
+    /// The epoch of the last `welcome`, and of every pending mutation that was sent.
+    epoch: Epoch,
+    session: SessionId,
+    requests: Requests,
+    rooms: Rooms,
+    /// Every event of every subscription up to this cursor was delivered, or a gap notice for it.
+    stream_cursor: Option<Cursor>,
+    /// The newest cursor of `epoch` in any frame.
+    newest_cursor: Option<Cursor>,
+    commands: VecDeque<Command>,
+    notifications: VecDeque<Notification>,
+}
+
+impl ClientCore {
+    /// Creates a client of `endpoint_count` endpoints with a fixed `token`, or with none.
+    ///
+    /// `seed` determines the session id, so no two clients of one subject may share it.
+    ///
+    /// # Panics
+    ///
+    /// If `endpoint_count` is 0.
+    pub fn new(config: CoreConfig, endpoint_count: usize, token: Option<String>, seed: u128) -> Self {
+        assert!(endpoint_count > 0, "endpoint_count must be positive");
+        let mut seed_bytes = [0; 32];
+        seed_bytes[..16].copy_from_slice(&seed.to_le_bytes());
+        let mut rng = ChaCha8Rng::from_seed(seed_bytes);
+        let first_index = config.first_endpoint_index.unwrap_or_else(|| rng.random_range(0..endpoint_count));
+        Self {
+            config,
+            session: SessionId(rng.random()),
+            rng,
+            endpoint_count,
+            endpoint_index: first_index % endpoint_count,
+            phase: Phase::Waiting { connect_at: Duration::ZERO },
+            failure_count: 0,
+            failed_probe_count: 0,
+            token: Token::from_value(token),
+            epoch: Epoch::default(),
+            requests: Requests::default(),
+            rooms: Rooms::default(),
+            stream_cursor: None,
+            newest_cursor: None,
+            commands: VecDeque::new(),
+            notifications: VecDeque::new(),
+        }
+    }
+
+    /// As [`new`](Self::new), but tokens come from [`Command::FetchToken`]. They must all have one
+    /// subject, because call ids are scoped to it.
+    pub fn with_token_provider(config: CoreConfig, endpoint_count: usize, seed: u128) -> Self {
+        Self { token: Token::from_provider(), ..Self::new(config, endpoint_count, None, seed) }
+    }
+
+    /// Calls a query. It ends with [`Notification::Reply`].
+    pub fn query(&mut self, now: Duration, name: Arc<str>, args: Payload) -> Result<RequestId, CallError> {
+        check_call(&name, &args)?;
+        self.submit_request(now, Body::Query { name, args })
+    }
+
+    /// Calls a mutation, which runs at most once and never before this client's earlier ones. It
+    /// ends with [`Notification::Reply`].
+    pub fn mutate(&mut self, now: Duration, name: Arc<str>, args: Payload) -> Result<RequestId, CallError> {
+        check_call(&name, &args)?;
+        self.submit_request(now, Body::Mutation { name, args, first_sent_ms: None })
+    }
+
+    /// Subscribes to all of `rooms` or none. It ends with [`Notification::Joined`].
+    pub fn join(
+        &mut self,
+        now: Duration,
+        mut rooms: Vec<RoomAddress>,
+        query: Option<JoinQuery>,
+    ) -> Result<RequestId, CallError> {
+        rooms.sort_unstable();
+        rooms.dedup();
+        if rooms.is_empty() {
+            return Err(CallError::system(SystemCode::MalformedRequest, "rooms must not be empty"));
+        }
+        rooms.iter().try_for_each(|room| check_length("a room address", room, MAX_IDENTIFIER_BYTES))?;
+        query.iter().try_for_each(|query| check_call(&query.name, &query.args))?;
+        let room_count = self.rooms.count_with(&rooms);
+        if room_count > MAX_ROOMS_PER_CONNECTION {
+            let message =
+                format!("the join makes {room_count} rooms, and the limit is {MAX_ROOMS_PER_CONNECTION}");
+            return Err(CallError::system(SystemCode::RequestTooLarge, message));
+        }
+        self.submit_request(now, Body::Join { rooms, query })
+    }
+
+    /// Ends a subscription, or cancels its join. No notification for `id` is queued afterwards.
+    pub fn leave(&mut self, id: RequestId) {
+        if self.requests.get_mut(id).is_some_and(|request| matches!(request.body, Body::Join { .. })) {
+            self.requests.remove_request(id);
+        }
+        let rooms = self.rooms.remove_subscription(id);
+        self.send_leave(rooms);
+    }
+
+    /// Stops permanently. Pending requests fail, and subscriptions lose their rooms.
+    pub fn close(&mut self) {
+        self.close_with(CallError::system(SystemCode::Unavailable, "the client is closed"));
+    }
+
+    /// Reports that the WebSocket of [`Command::Connect`] is open.
+    pub fn handle_connected(&mut self) {
+        if let Phase::Connecting { .. } = self.phase {
+            let token = self.token.take_for_hello();
+            self.commands.push_back(Command::Send(ClientFrame::Hello { version: PROTOCOL_VERSION, token }));
+        }
+    }
+
+    /// Reports that the WebSocket was lost or could not be opened. The core then commands `Close`.
+    pub fn handle_disconnected(&mut self, now: Duration, reason: impl Into<String>) {
+        match &self.phase {
+            Phase::Waiting { .. } | Phase::Closed(_) => return,
+            Phase::Open(connection) if now >= connection.opened_at + STABLE_CONNECTION_AGE => {
+                self.failure_count = 0;
+            }
+            Phase::Open(_) | Phase::Connecting { .. } => {}
+        }
+        if let Phase::Open(_) = self.phase {
+            self.requests.reset_connection();
+            self.rooms.reset_connection();
+        }
+        // A random first step spreads a dead node's clients. Later steps visit every endpoint.
+        let is_first_step = self.failure_count == 0 && self.endpoint_count > 1;
+        let step = if is_first_step { self.rng.random_range(1..self.endpoint_count) } else { 1 };
+        self.endpoint_index = (self.endpoint_index + step) % self.endpoint_count;
+        self.phase = Phase::Waiting { connect_at: now + draw_backoff(&mut self.rng, self.failure_count) };
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.commands.push_back(Command::Close);
+        self.notify_state(ConnectionState::Reconnecting { reason: reason.into() });
+    }
+
+    /// Answers [`Command::FetchToken`] with a token, or with why there is none.
+    pub fn handle_token(&mut self, now: Duration, token: Result<String, String>) {
+        match token {
+            Ok(token) => {
+                self.token.set_value(token);
+                self.flush_requests(now);
+            }
+            Err(error) => {
+                self.token.retry_fetch(now, &mut self.rng);
+                if let Phase::Waiting { .. } = self.phase {
+                    let reason = format!("the token provider failed: {error}");
+                    self.notify_state(ConnectionState::Reconnecting { reason });
+                }
+            }
+        }
+    }
+
+    /// Does what is due at `now`. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        if let Phase::Closed(_) = self.phase {
+            return;
+        }
+        if self.token.start_due_fetch(now) {
+            self.commands.push_back(Command::FetchToken);
+        }
+        while let Some(id) = self.requests.find_expired(now) {
+            let last_error = self.requests.get_mut(id).and_then(|request| request.last_error.take());
+            let cause = last_error.map_or_else(
+                || {
+                    let message =
+                        format!("no node answered within call_timeout ({:?})", self.config.call_timeout);
+                    CallError::system(SystemCode::Unavailable, message)
+                },
+                |error| *error,
+            );
+            self.abandon_request(id, cause);
+        }
+        self.requests.release_due_retries(now);
+        self.check_connection_timers(now);
+        self.flush_requests(now);
+    }
+
+    /// Returns when `handle_timeout` is next due, or `None` if the client is closed.
+    pub fn next_timeout(&self) -> Option<Duration> {
+        let phase_timeout = match &self.phase {
+            Phase::Closed(_) => return None,
+            Phase::Waiting { connect_at } => Some(*connect_at).filter(|_| !self.token.is_missing()),
+            Phase::Connecting { deadline } => Some(*deadline),
+            Phase::Open(Connection { liveness, resume: Resume::Waiting { retry_at, .. }, .. }) => {
+                Some(liveness.next_timeout().min(*retry_at))
+            }
+            Phase::Open(connection) => Some(connection.liveness.next_timeout()),
+        };
+        [phase_timeout, self.token.next_timeout(), self.requests.next_timeout()].into_iter().flatten().min()
+    }
+
+    /// Returns the next I/O to perform.
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.commands.pop_front()
+    }
+
+    /// Returns the next notification for the application.
+    pub fn poll_notification(&mut self) -> Option<Notification> {
+        self.notifications.pop_front()
+    }
+
+    /// Returns the id of the current session, which changes with the epoch.
+    pub fn session(&self) -> SessionId {
+        self.session
+    }
+
+    /// Returns the cursor through which every subscription's items have been queued.
+    pub fn stream_cursor(&self) -> Option<Cursor> {
+        self.stream_cursor
+    }
+
+    /// Returns the number of calls and joins that have not ended.
+    pub fn pending_count(&self) -> usize {
+        self.requests.pending_count()
+    }
+
+    fn submit_request(&mut self, now: Duration, body: Body) -> Result<RequestId, CallError> {
+        if let Phase::Closed(error) = &self.phase {
+            return Err(error.clone());
+        }
+        let id = self.requests.insert_request(now, body, &self.config)?;
+        self.flush_requests(now);
+        Ok(id)
+    }
+
+    /// Sends a new token, and the ready requests that fit the window.
+    fn flush_requests(&mut self, now: Duration) {
+        let Phase::Open(connection) = &mut self.phase else { return };
+        if let Some(token) = self.token.take_unsent() {
+            self.commands.push_back(Command::Send(ClientFrame::Authenticate { token }));
+        }
+        let context = SendContext {
+            session: self.session,
+            epoch: self.epoch,
+            cluster_time_ms: connection.estimate_cluster_time_ms(now),
+            after: self.newest_cursor,
+            is_resuming: connection.resume != Resume::Done,
+        };
+        while let Some(frame) = self.requests.pop_frame(&context) {
+            if let ClientFrame::Join { id, rooms, .. } = &frame {
+                self.rooms.pin_rooms(rooms);
+                connection.unanswered_joins.insert(*id, rooms.clone());
+            }
+            connection.liveness.record_request(now);
+            self.commands.push_back(Command::Send(frame));
+        }
+    }
+
+    fn check_connection_timers(&mut self, now: Duration) {
+        match &mut self.phase {
+            Phase::Waiting { connect_at } if now >= *connect_at && !self.token.is_missing() => {
+                let timeout = CONNECT_TIMEOUT + Duration::from_secs(self.failure_count.min(7).into());
+                self.phase = Phase::Connecting { deadline: now + timeout };
+                self.commands.push_back(Command::Connect { endpoint_index: self.endpoint_index });
+            }
+            Phase::Connecting { deadline } if now >= *deadline => {
+                self.handle_disconnected(now, "the connection attempt timed out");
+            }
+            Phase::Open(connection) => {
+                let resume = connection.resume;
+                match connection.liveness.check_timers(now) {
+                    Verdict::Healthy => {}
+                    Verdict::SendPing => self.commands.push_back(Command::Send(ClientFrame::Ping {})),
+                    Verdict::Silent => {
+                        self.handle_disconnected(now, "the node sent nothing for two heartbeat intervals");
+                    }
+                    Verdict::Unresponsive => {
+                        self.failed_probe_count = self.failed_probe_count.saturating_add(1);
+                        self.handle_disconnected(now, "the node answered neither a request nor a ping");
+                    }
+                }
+                if let Resume::Waiting { retry_at, failure_count } = resume
+                    && now >= retry_at
+                {
+                    self.start_resume(now, failure_count);
+                }
+            }
+            Phase::Waiting { .. } | Phase::Connecting { .. } | Phase::Closed(_) => {}
+        }
+    }
+
+    fn start_resume(&mut self, now: Duration, failure_count: u32) {
+        let Phase::Open(connection) = &mut self.phase else { return };
+        let rooms = self.rooms.list_addresses();
+        let Some(cursor) = self.stream_cursor.filter(|_| !rooms.is_empty()) else {
+            return self.finish_resume();
+        };
+        let id = self.requests.allocate_id();
+        self.rooms.pin_rooms(&rooms);
+        connection.unanswered_joins.insert(id, rooms.clone());
+        connection.resume = Resume::Sent { id, failure_count };
+        connection.liveness.record_request(now);
+        self.commands.push_back(Command::Send(ClientFrame::Resume { id, rooms, cursor }));
+    }
+
+    fn finish_resume(&mut self) {
+        let Phase::Open(connection) = &mut self.phase else { return };
+        connection.resume = Resume::Done;
+        let node = connection.node.clone();
+        self.notify_state(ConnectionState::Connected { node, endpoint_index: self.endpoint_index });
+    }
+
+    /// Ends a request that has no stored outcome.
+    fn abandon_request(&mut self, id: RequestId, cause: CallError) {
+        let Some(request) = self.requests.remove_request(id) else { return };
+        let error = report_unstored(cause, request.may_have_run());
+        if let Body::Mutation { .. } = request.body {
+            self.requests.resend_successor(id);
+        }
+        self.notifications.push_back(match request.body {
+            Body::Join { .. } => Notification::Joined { id, result: Err(error) },
+            Body::Query { .. } | Body::Mutation { .. } => Notification::Reply { id, reply: error.into() },
+        });
+    }
+
+    fn evict_room(&mut self, room: &RoomAddress, error: &CallError) {
+        for id in self.rooms.evict_room(room) {
+            let item = SubscriptionItem::Removed { room: room.clone(), error: error.clone() };
+            self.notifications.push_back(Notification::Item { id, item });
+        }
+    }
+
+    fn send_leave(&mut self, rooms: Vec<RoomAddress>) {
+        if !rooms.is_empty() {
+            self.commands.push_back(Command::Send(ClientFrame::Leave { rooms }));
+        }
+    }
+
+    fn close_with(&mut self, error: CallError) {
+        match self.phase {
+            Phase::Closed(_) => return,
+            Phase::Waiting { .. } => {}
+            Phase::Connecting { .. } | Phase::Open(_) => self.commands.push_back(Command::Close),
+        }
+        self.phase = Phase::Closed(error.clone());
+        for id in self.requests.list_ids() {
+            self.abandon_request(id, error.clone());
+        }
+        for room in self.rooms.list_addresses() {
+            self.evict_room(&room, &error);
+        }
+        self.notify_state(ConnectionState::Closed { error });
+    }
+
+    fn notify_state(&mut self, state: ConnectionState) {
+        self.notifications.push_back(Notification::State(state));
+    }
+}
+
+/// Refuses what would make the node close the connection, and so fail every other request.
+fn check_call(name: &str, args: &Payload) -> Result<(), CallError> {
+    check_length("name", name, MAX_NAME_BYTES)?;
+    curlew_types::msgpack::validate_value(&args.0)
+        .map_err(|error| CallError::system(SystemCode::InvalidArguments, format!("args: {error}")))
+}
+
+fn check_length(description: &str, text: &str, max_bytes: usize) -> Result<(), CallError> {
+    if text.len() <= max_bytes {
+        return Ok(());
+    }
+    let message = format!("{description} has {} bytes, and the limit is {max_bytes}", text.len());
+    Err(CallError::system(SystemCode::RequestTooLarge, message))
+}

@@ -1,0 +1,92 @@
+//! Holds the client's token and decides when to fetch another.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::failure::draw_backoff;
+
+/// How long the provider may take before it is asked again.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most that a refresh precedes the expiry.
+const MAX_REFRESH_LEAD: Duration = Duration::from_secs(120);
+/// Bounds the rate of refreshes when the provider keeps returning a token that is about to expire.
+const MIN_REFRESH_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct Token {
+    value: Option<String>,
+    has_provider: bool,
+    /// Whether the current connection has yet to see `value`.
+    is_unsent: bool,
+    fetch_at: Option<Duration>,
+    failure_count: u32,
+}
+
+impl Token {
+    pub(super) fn from_value(value: Option<String>) -> Self {
+        Self { value, has_provider: false, is_unsent: false, fetch_at: None, failure_count: 0 }
+    }
+
+    pub(super) fn from_provider() -> Self {
+        Self { has_provider: true, fetch_at: Some(Duration::ZERO), ..Self::from_value(None) }
+    }
+
+    pub(super) fn has_provider(&self) -> bool {
+        self.has_provider
+    }
+
+    /// Returns whether a connection must wait for the provider.
+    pub(super) fn is_missing(&self) -> bool {
+        self.has_provider && self.value.is_none()
+    }
+
+    pub(super) fn next_timeout(&self) -> Option<Duration> {
+        self.fetch_at
+    }
+
+    /// Returns whether to ask the provider now.
+    pub(super) fn start_due_fetch(&mut self, now: Duration) -> bool {
+        let is_due = self.fetch_at.is_some_and(|time| now >= time);
+        if is_due {
+            self.fetch_at = Some(now + FETCH_TIMEOUT);
+        }
+        is_due
+    }
+
+    pub(super) fn set_value(&mut self, value: String) {
+        self.value = Some(value);
+        self.is_unsent = true;
+        self.fetch_at = None;
+    }
+
+    pub(super) fn retry_fetch(&mut self, now: Duration, rng: &mut impl Rng) {
+        self.fetch_at = Some(now + draw_backoff(rng, self.failure_count));
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    /// Drops the token that a node refused as expired, unless a newer one has replaced it.
+    pub(super) fn discard_expired(&mut self, now: Duration, rng: &mut impl Rng) {
+        if !self.is_unsent {
+            self.value = None;
+            self.retry_fetch(now, rng);
+        }
+    }
+
+    pub(super) fn take_for_hello(&mut self) -> Option<String> {
+        self.is_unsent = false;
+        self.value.clone()
+    }
+
+    pub(super) fn take_unsent(&mut self) -> Option<String> {
+        if self.is_unsent { self.take_for_hello() } else { None }
+    }
+
+    /// Schedules the refresh of a token that a node has accepted for `lifetime` more.
+    pub(super) fn schedule_refresh(&mut self, now: Duration, lifetime: Option<Duration>, rng: &mut impl Rng) {
+        self.failure_count = 0;
+        self.fetch_at = lifetime.filter(|_| self.has_provider).map(|lifetime| {
+            let max_lead = (lifetime / 2).min(MAX_REFRESH_LEAD);
+            now + (lifetime - rng.random_range(max_lead / 2..=max_lead)).max(MIN_REFRESH_DELAY)
+        });
+    }
+}
