@@ -10,7 +10,9 @@ pub mod limits;
 pub mod msgpack;
 mod number;
 mod payload;
+mod schema;
 mod secret;
+mod table;
 
 pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, SessionCall};
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
@@ -18,4 +20,6 @@ pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};
 pub use msgpack::ValueError;
 pub use payload::Payload;
+pub use schema::*;
 pub use secret::{ClusterSecret, SecretError};
+pub use table::*;

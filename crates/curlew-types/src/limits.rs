@@ -20,6 +20,12 @@ pub const MAX_ROOMS_PER_CONNECTION: usize = 4096;
 /// The unanswered requests of one connection.
 pub const MAX_REQUESTS_PER_CONNECTION: usize = 1024;
 
+/// The fields of one table or object type, and the indexes of one table.
+pub const MAX_FIELDS_PER_TYPE: usize = 256;
+/// The values of one enum.
+pub const MAX_ENUM_VALUES: usize = 4096;
+/// The encoded size of a value after its defaults are filled in.
+pub const MAX_CHECKED_VALUE_BYTES: usize = 32 * MIB;
 /// The encoded size of one row.
 pub const MAX_ROW_BYTES: usize = MIB;
 /// The encoded size of a primary key, and of an index's fields.

@@ -77,6 +77,18 @@ impl<'a> Reader<'a> {
         self.remaining.strip_prefix(bytes).map(|rest| self.remaining = rest).is_some()
     }
 
+    /// Consumes the next token if it is the string `text`, and returns whether it was.
+    #[inline]
+    pub fn skip_string(&mut self, text: &str) -> bool {
+        let mut lookahead = *self;
+        let is_match = matches!(self.remaining.first(), Some(0xa0..=0xbf | 0xd9..=0xdb))
+            && matches!(lookahead.decode_token::<false>(), Ok(Token::Bin(bytes)) if bytes == text.as_bytes());
+        if is_match {
+            *self = lookahead;
+        }
+        is_match
+    }
+
     /// Skips one value and returns its bytes. It does not recurse, and checks neither strings, map
     /// keys nor depth: [`Self::read_valid_value`] does.
     #[inline]

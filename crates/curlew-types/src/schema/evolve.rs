@@ -1,0 +1,200 @@
+//! Derives a table's new schema from its old one, so that no stored row has to be rewritten.
+
+use super::deploy::match_renames;
+use super::{DeployError, Field, Name, PrimaryKey, TableDefinition, Type};
+use crate::msgpack;
+use crate::table::Column;
+use crate::{Payload, TableId, TableSchema};
+
+/// Returns the schema of a new table, without indexes.
+pub(super) fn create_table(id: TableId, definition: &TableDefinition) -> TableSchema {
+    let columns = definition.fields.iter().map(|field| create_column(field, None)).collect();
+    assemble_table(id, definition, columns)
+}
+
+/// Returns the schema that reads `old`'s rows as `definition` declares them, without indexes.
+pub(super) fn evolve_table(
+    old: &TableSchema,
+    definition: &TableDefinition,
+    allow_drop: &[String],
+    descriptions: &mut Vec<String>,
+) -> Result<TableSchema, DeployError> {
+    let format_path = |field_name: &str| format!("{}.{field_name}", definition.name);
+    let is_drop_allowed = |field_name: &str| allow_drop.contains(&format_path(field_name));
+    let live_indexes: Vec<usize> =
+        (0..old.columns.len()).filter(|&index| !old.columns[index].is_dropped).collect();
+    let sources = match_renames(
+        live_indexes.iter().map(|&index| (&old.columns[index].name, &old.columns[index].renamed_from)),
+        definition.fields.iter().map(|field| (&field.name, &field.renamed_from)),
+    )?;
+
+    let mut columns = old.columns.clone();
+    columns.iter_mut().for_each(|column| column.is_dropped = true);
+    let mut replaced_indexes = Vec::new();
+    for (field, source) in definition.fields.iter().zip(sources) {
+        let path = format_path(&field.name);
+        if let Some(index) = source.map(|source| live_indexes[source]) {
+            match evolve_column(&old.columns[index], field) {
+                Ok(column) => {
+                    describe_column_change(&path, &old.columns[index], &column, descriptions);
+                    columns[index] = column;
+                    continue;
+                }
+                Err(_) if is_drop_allowed(&field.name) => replaced_indexes.push(index),
+                Err(reason) => {
+                    let can_replace = field.value_type.get_missing_value().is_some();
+                    let name = if can_replace { path.clone() } else { definition.name.to_string() };
+                    return Err(DeployError::DropNotAllowed { reason: format!("{path}: {reason}"), name });
+                }
+            }
+        }
+        let absent_value =
+            field.value_type.get_missing_value().ok_or_else(|| DeployError::DropNotAllowed {
+                reason: format!(
+                    "{path}: a field that is added to an existing table must be nullable or have a default"
+                ),
+                name: definition.name.to_string(),
+            })?;
+        columns.push(create_column(field, Some(Payload::copy_from_slice(absent_value))));
+        descriptions.push(format!("add field {path}: {}", field.value_type));
+    }
+    for index in live_indexes.into_iter().filter(|&index| columns[index].is_dropped) {
+        let name = &columns[index].name;
+        if !is_drop_allowed(name) && !replaced_indexes.contains(&index) {
+            let reason = format!("the field {} is no longer declared", format_path(name));
+            return Err(DeployError::DropNotAllowed { reason, name: format_path(name) });
+        }
+        descriptions.push(format!("drop field {} and its data", format_path(name)));
+    }
+
+    let table = assemble_table(old.id, definition, columns);
+    if table.primary_key != old.primary_key {
+        let reason = format!("{}: the primary key cannot change", definition.name);
+        return Err(DeployError::DropNotAllowed { reason, name: definition.name.to_string() });
+    }
+    Ok(table)
+}
+
+fn assemble_table(id: TableId, definition: &TableDefinition, columns: Vec<Column>) -> TableSchema {
+    let mut table = TableSchema {
+        id,
+        name: definition.name.clone(),
+        indexes: Vec::new(),
+        columns,
+        primary_key: Vec::new(),
+        has_tuple_key: matches!(definition.primary_key, PrimaryKey::Tuple(_)),
+        renamed_from: definition.renamed_from.clone(),
+    };
+    table.primary_key = table.resolve_columns(definition.primary_key.field_names());
+    table
+}
+
+fn create_column(field: &Field, absent_value: Option<Payload>) -> Column {
+    let mut column = Column {
+        name: field.name.clone(),
+        value_type: field.value_type.clone(),
+        is_dropped: false,
+        renamed_from: field.renamed_from.clone(),
+        absent_value,
+        enum_values: Vec::new(),
+        upgrade_type: None,
+    };
+    append_enum_values(&mut column);
+    column
+}
+
+/// Gives each enum value that has no ordinal the next one.
+fn append_enum_values(column: &mut Column) {
+    let Type::Enum(values) = column.value_type.strip_modifiers().0 else { return };
+    for value in values {
+        if column.enum_values.iter().all(|(known, _)| known != value) {
+            let mut encoded = Vec::new();
+            msgpack::write_str(&mut encoded, value);
+            column.enum_values.push((value.clone(), Payload(encoded.into())));
+        }
+    }
+}
+
+fn evolve_column(old: &Column, field: &Field) -> Result<Column, String> {
+    let mut has_added_field = old.upgrade_type.is_some();
+    let stored_type = old.upgrade_type.as_ref().unwrap_or(&old.value_type);
+    let upgrade_type = merge_types(stored_type, &field.value_type, &mut has_added_field)?;
+    let mut column = Column {
+        name: field.name.clone(),
+        value_type: field.value_type.clone(),
+        renamed_from: field.renamed_from.clone(),
+        upgrade_type: has_added_field.then_some(upgrade_type),
+        ..old.clone()
+    };
+    append_enum_values(&mut column);
+    Ok(column)
+}
+
+fn describe_column_change(path: &str, old: &Column, new: &Column, descriptions: &mut Vec<String>) {
+    if old.name != new.name {
+        descriptions.push(format!("rename field {} to {path}", old.name));
+    }
+    if old.value_type != new.value_type {
+        descriptions.push(format!("change the type or default of field {path}: {}", new.value_type));
+    }
+}
+
+/// Returns a type that turns every value stored under `old` into a value of `new`, or why there is
+/// none. A nested field keeps the default that it was added with, so that old rows never change.
+fn merge_types(old: &Type, new: &Type, has_added_field: &mut bool) -> Result<Type, String> {
+    let ((old_base, was_nullable), (new_base, is_nullable)) = (old.strip_modifiers(), new.strip_modifiers());
+    let describe_mismatch = || format!("the type cannot change from {old} to {new}");
+    let merged = match (old_base, new_base) {
+        _ if was_nullable && !is_nullable => return Err(describe_mismatch()),
+        (Type::Enum(old_values), Type::Enum(new_values)) => {
+            match old_values.iter().find(|value| !new_values.contains(value)) {
+                Some(value) => return Err(format!("the enum value {value:?} is no longer declared")),
+                None => new_base.clone(),
+            }
+        }
+        (Type::Array(old_element), Type::Array(new_element)) => {
+            Type::Array(Box::new(merge_types(old_element, new_element, has_added_field)?))
+        }
+        (Type::Object(old_fields), Type::Object(new_fields)) => {
+            Type::Object(merge_fields(old_fields, new_fields, has_added_field)?)
+        }
+        (Type::Serial, Type::Int) => Type::Int,
+        _ if old_base == new_base => new_base.clone(),
+        _ => return Err(describe_mismatch()),
+    };
+    let inner = Box::new(if is_nullable { Type::Nullable(Box::new(merged)) } else { merged });
+    let Some(old_default) = old.get_missing_value() else { return Ok(*inner) };
+    // The old default may itself lack a field that is added now.
+    let value = super::check_payload(&inner, old_default, crate::Dialect::Native)
+        .map_err(|error| error.to_string())?;
+    Ok(Type::Default { inner, value })
+}
+
+fn merge_fields(
+    old_fields: &[Field],
+    new_fields: &[Field],
+    has_added_field: &mut bool,
+) -> Result<Vec<Field>, String> {
+    let find_index = |fields: &[Field], name: &Name| fields.iter().position(|field| field.name == *name);
+    if let Some(removed) = old_fields.iter().find(|field| find_index(new_fields, &field.name).is_none()) {
+        return Err(format!("the nested field {:?} cannot be removed or renamed", removed.name));
+    }
+    let merge_field = |field: &Field| {
+        let value_type = match find_index(old_fields, &field.name) {
+            Some(index) => merge_types(&old_fields[index].value_type, &field.value_type, has_added_field)
+                .map_err(|reason| format!("{}: {reason}", field.name))?,
+            None if field.value_type.get_missing_value().is_some() => {
+                *has_added_field = true;
+                field.value_type.clone()
+            }
+            None => {
+                return Err(format!(
+                    "the added nested field {:?} must be nullable or have a default",
+                    field.name
+                ));
+            }
+        };
+        Ok(Field::new(&field.name, value_type))
+    };
+    new_fields.iter().map(merge_field).collect()
+}

@@ -1,0 +1,171 @@
+//! Checks a manifest on its own, and normalizes its defaults.
+
+use std::collections::BTreeSet;
+
+use super::check::check_value_at_depth;
+use super::room::ADDRESS_SEPARATOR;
+use super::{Field, Manifest, Name, Room, RoomKey, TableDefinition, Type};
+use crate::limits::{MAX_ENUM_VALUES, MAX_FIELDS_PER_TYPE, MAX_NAME_BYTES, MAX_NESTING_DEPTH};
+use crate::{DeployError, Dialect, Payload};
+
+/// Starts the names of built-in procedures.
+const RESERVED_PREFIX: char = '$';
+
+type Validation = Result<(), DeployError>;
+
+/// Fails with `reason` for the declaration at `path` unless `condition` holds.
+fn require(condition: bool, path: &str, reason: impl FnOnce() -> String) -> Validation {
+    if condition {
+        Ok(())
+    } else {
+        Err(DeployError::InvalidDeclaration { path: path.into(), reason: reason() })
+    }
+}
+
+pub(super) fn validate_manifest(manifest: &mut Manifest) -> Validation {
+    let export_names = (manifest.tables.iter().map(|table| &table.name))
+        .chain(manifest.rooms.iter().map(|room| &room.name))
+        .chain(manifest.procedures.iter().map(|procedure| &procedure.name))
+        .chain(manifest.tasks.iter().map(|task| &task.name));
+    validate_names("app", "export", export_names, usize::MAX)?;
+    validate_names("app", "room", manifest.rooms.iter().map(|room| &room.address_name), usize::MAX)?;
+    manifest.tables.iter_mut().try_for_each(validate_table)?;
+    manifest.rooms.iter_mut().try_for_each(validate_room)?;
+    for procedure in &mut manifest.procedures {
+        let name = &procedure.name;
+        require(!name.starts_with(RESERVED_PREFIX), name, || {
+            format!("names that start with {RESERVED_PREFIX} are reserved")
+        })?;
+        validate_arguments(name, &mut procedure.args)?;
+        if let Some(returns) = &mut procedure.returns {
+            validate_type(&format!("{name}.returns"), returns, 0)?;
+        }
+    }
+    for task in &mut manifest.tasks {
+        validate_arguments(&task.name, &mut task.args)?;
+        require(task.retry.max_attempts > 0, &task.name, || "retry.maxAttempts must be at least 1".into())?;
+    }
+    Ok(())
+}
+
+fn validate_names<'a>(
+    path: &str,
+    kind: &str,
+    names: impl Iterator<Item = &'a Name>,
+    max_count: usize,
+) -> Validation {
+    let mut seen_names = BTreeSet::new();
+    for name in names {
+        require((1..=MAX_NAME_BYTES).contains(&name.len()), path, || {
+            format!("a {kind} name has {} bytes, expected 1 to {MAX_NAME_BYTES}", name.len())
+        })?;
+        // Assigning `__proto__` changes a JavaScript object's prototype instead of adding a property.
+        require(&**name != "__proto__" && !name.contains(char::is_control), path, || {
+            format!("{name:?} is not a valid {kind} name")
+        })?;
+        require(seen_names.insert(name), path, || format!("the {kind} name {name:?} is used twice"))?;
+        require(seen_names.len() <= max_count, path, || {
+            format!("more than {max_count} {kind} names are declared")
+        })?;
+    }
+    Ok(())
+}
+
+fn validate_arguments(name: &str, args: &mut Type) -> Validation {
+    let path = format!("{name}.args");
+    require(matches!(args, Type::Object(_)), &path, || format!("expected an object type, got {args}"))?;
+    validate_type(&path, args, 0)
+}
+
+/// Checks a type whose values are nested in `depth` arrays and objects.
+fn validate_type(path: &str, value_type: &mut Type, depth: usize) -> Validation {
+    require(depth <= MAX_NESTING_DEPTH, path, || {
+        format!("the type is nested more than {MAX_NESTING_DEPTH} levels deep")
+    })?;
+    match value_type {
+        Type::Enum(values) => {
+            require((1..=MAX_ENUM_VALUES).contains(&values.len()), path, || {
+                format!("the enum has {} values, expected 1 to {MAX_ENUM_VALUES}", values.len())
+            })?;
+            let mut seen_values = BTreeSet::new();
+            values.iter().try_for_each(|value| {
+                require(seen_values.insert(value), path, || format!("the enum value {value:?} is used twice"))
+            })
+        }
+        Type::Nullable(inner) => validate_type(path, inner, depth),
+        Type::Array(inner) => validate_type(&format!("{path}[]"), inner, depth + 1),
+        Type::Object(fields) => validate_fields(path, "field", fields, depth + 1),
+        Type::Default { inner, value } => {
+            validate_type(path, inner, depth)?;
+            let mut normalized = Vec::new();
+            check_value_at_depth(inner, &value.0, Dialect::Json, depth, &mut normalized).map_err(
+                |error| DeployError::InvalidDeclaration {
+                    path: path.into(),
+                    reason: format!("invalid default: {error}"),
+                },
+            )?;
+            *value = Payload(normalized.into());
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn validate_fields(path: &str, kind: &str, fields: &mut [Field], depth: usize) -> Validation {
+    validate_names(path, kind, fields.iter().map(|field| &field.name), MAX_FIELDS_PER_TYPE)?;
+    fields
+        .iter_mut()
+        .try_for_each(|field| validate_type(&format!("{path}.{}", field.name), &mut field.value_type, depth))
+}
+
+fn validate_table(table: &mut TableDefinition) -> Validation {
+    validate_fields(&table.name, "field", &mut table.fields, 1)?;
+    let key_names = table.primary_key.field_names();
+    validate_key_fields(&format!("{}.primaryKey", table.name), table, key_names, false)?;
+    for field in table.fields.iter().filter(|field| *field.value_type.strip_modifiers().0 == Type::Serial) {
+        let is_primary_key = field.value_type == Type::Serial && key_names == [field.name.clone()];
+        require(is_primary_key, &format!("{}.{}", table.name, field.name), || {
+            "t.serial() must be the table's whole primary key, without a default".into()
+        })?;
+    }
+    validate_names(&table.name, "index", table.indexes.iter().map(|index| &index.name), MAX_FIELDS_PER_TYPE)?;
+    table.indexes.iter().try_for_each(|index| {
+        validate_key_fields(&format!("{}.indexes.{}", table.name, index.name), table, &index.fields, true)
+    })
+}
+
+fn validate_key_fields(path: &str, table: &TableDefinition, names: &[Name], allow_null: bool) -> Validation {
+    require(!names.is_empty(), path, || "expected at least one field".into())?;
+    validate_names(path, "field", names.iter(), MAX_FIELDS_PER_TYPE)?;
+    for name in names {
+        let field = table.fields.iter().find(|field| field.name == *name);
+        require(field.is_some(), path, || format!("the table has no field {name:?}"))?;
+        if let Some(Field { value_type, .. }) = field {
+            let (base_type, is_nullable) = value_type.strip_modifiers();
+            let is_scalar = !matches!(base_type, Type::Json | Type::Array(_) | Type::Object(_));
+            require(is_scalar && (allow_null || !is_nullable), path, || {
+                format!("the field {name:?} has type {value_type}, which cannot be part of this key")
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn validate_room(room: &mut Room) -> Validation {
+    let name = &room.name;
+    require(!room.address_name.contains(ADDRESS_SEPARATOR), name, || {
+        format!("the room name {:?} contains {ADDRESS_SEPARATOR:?}", room.address_name)
+    })?;
+    if let RoomKey::Typed(key_type) = &mut room.key {
+        let path = format!("{name}.key");
+        validate_type(&path, key_type, 0)?;
+        let is_supported = matches!(
+            key_type,
+            Type::Int | Type::Serial | Type::BigInt | Type::String | Type::Enum(_) | Type::Bool
+        );
+        require(is_supported, &path, || {
+            format!("expected int, bigint, string, enum or bool, got {key_type}")
+        })?;
+    }
+    validate_fields(&format!("{name}.events"), "event", &mut room.events, 0)
+}

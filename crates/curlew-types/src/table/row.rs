@@ -1,0 +1,227 @@
+//! The row encoding: one normalized MessagePack value for each column, concatenated without names.
+//!
+//! A column of an enum type holds the value's ordinal, or its string if a patch copied the default
+//! of an added column. A row ends before the columns that were added after it was written.
+
+use std::borrow::Cow;
+
+use super::{Column, ColumnId, TableError, TableSchema};
+use crate::limits::MAX_ROW_BYTES;
+use crate::msgpack::{self, PendingHeader, Reader, Token};
+use crate::schema::check::{Checker, append_atomically, get_missing_value, visit_fields};
+use crate::{Dialect, Payload, Type, TypeError, check_value};
+
+const VALID_ROW: &str = "a stored row matches its table's schema";
+
+/// The depth of a column's value within the row's object.
+const COLUMN_DEPTH: usize = 1;
+
+impl Column {
+    /// Returns the native value for what a row holds in this column, or for a row that ends before it.
+    #[inline]
+    fn resolve_value<'a>(&'a self, stored: Option<&'a [u8]>) -> &'a [u8] {
+        let Some(stored) = stored else { return &self.absent_value.as_ref().expect(VALID_ROW).0 };
+        if !self.enum_values.is_empty()
+            && let Ok(Token::Int(ordinal)) = Reader::new(stored).read_token()
+        {
+            return &self.enum_values[ordinal as usize].1.0;
+        }
+        stored
+    }
+
+    /// Checks the next value of `reader` and appends its stored form.
+    #[inline]
+    fn write_value(&self, reader: &mut Reader<'_>, checker: &mut Checker<'_>) -> Result<(), TypeError> {
+        match self.enum_values.iter().position(|(value, _)| reader.skip_string(value)) {
+            Some(ordinal) => {
+                msgpack::write_int(checker.output, ordinal as i64);
+                Ok(())
+            }
+            None => checker.check_next(&self.value_type, reader, COLUMN_DEPTH),
+        }
+    }
+}
+
+/// Returns the next column's stored value, or `None` at the end of the row.
+#[inline]
+fn read_stored_value<'a>(row: &mut Reader<'a>) -> Option<&'a [u8]> {
+    (!row.is_empty()).then(|| row.skip_value().expect(VALID_ROW))
+}
+
+/// The live columns of a row, each with its native value.
+///
+/// A value is owned only in a column whose nested object type has gained a field.
+#[derive(Clone, Debug)]
+pub struct RowFields<'a> {
+    columns: std::slice::Iter<'a, Column>,
+    row: Reader<'a>,
+}
+
+impl<'a> Iterator for RowFields<'a> {
+    type Item = (&'a Column, Cow<'a, [u8]>);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let column = self.columns.next()?;
+            let stored = read_stored_value(&mut self.row);
+            if column.is_dropped {
+                continue;
+            }
+            let value = column.resolve_value(stored);
+            let Some(upgrade_type) = &column.upgrade_type else {
+                return Some((column, Cow::Borrowed(value)));
+            };
+            let mut upgraded = Vec::new();
+            // Added defaults can take a value past the size limit. It is then read as it was stored.
+            let result = check_value(upgrade_type, value, Dialect::Native, &mut upgraded);
+            return Some((column, result.map_or(Cow::Borrowed(value), |()| Cow::Owned(upgraded))));
+        }
+    }
+}
+
+impl TableSchema {
+    /// Checks `object` and appends its row. `next_serial` is called if a `t.serial()` field is missing.
+    pub fn encode_row(
+        &self,
+        object: &[u8],
+        dialect: Dialect,
+        mut next_serial: impl FnMut() -> i64,
+        output: &mut Vec<u8>,
+    ) -> Result<(), TableError> {
+        self.write_columns(object, dialect, output, |column, value, checker| match value {
+            Some(reader) => column.write_value(reader, checker),
+            None if column.is_dropped => {
+                msgpack::write_null(checker.output);
+                Ok(())
+            }
+            None if column.value_type == Type::Serial => {
+                let mut serial = Vec::new();
+                msgpack::write_int(&mut serial, next_serial());
+                column.write_value(&mut Reader::new(&serial), checker)
+            }
+            None => column.write_value(&mut Reader::new(get_missing_value(&column.value_type)?), checker),
+        })
+    }
+
+    /// Appends `row` with the fields of the object `patch` replaced. The patch may repeat the primary
+    /// key's fields, but not change them.
+    pub fn patch_row(
+        &self,
+        row: &[u8],
+        patch: &[u8],
+        dialect: Dialect,
+        output: &mut Vec<u8>,
+    ) -> Result<(), TableError> {
+        let mut row = Reader::new(row);
+        let mut next_id = 0;
+        self.write_columns(patch, dialect, output, |column, value, checker| {
+            let id = ColumnId(next_id);
+            next_id += 1;
+            match (value, read_stored_value(&mut row)) {
+                (Some(reader), stored) => {
+                    let start = checker.output.len();
+                    column.write_value(reader, checker)?;
+                    if self.primary_key.contains(&id) && !is_same_scalar(stored, &checker.output[start..]) {
+                        return Err(TypeError::new(
+                            "the row's primary key, which cannot change",
+                            "another value",
+                        ));
+                    }
+                }
+                (None, _) if column.is_dropped => msgpack::write_null(checker.output),
+                (None, Some(stored)) => checker.output.extend_from_slice(stored),
+                (None, None) => checker.output.extend_from_slice(column.resolve_value(None)),
+            }
+            Ok(())
+        })
+    }
+
+    /// Calls `write_column` for every column, dropped ones included, with its value in `object`.
+    #[inline]
+    fn write_columns(
+        &self,
+        object: &[u8],
+        dialect: Dialect,
+        output: &mut Vec<u8>,
+        mut write_column: impl FnMut(&Column, Option<&mut Reader<'_>>, &mut Checker<'_>) -> Result<(), TypeError>,
+    ) -> Result<(), TableError> {
+        let mut write_row = |output: &mut Vec<u8>| {
+            let mut reader = Reader::new(object);
+            let entry_count = read_object_header(&mut reader)?;
+            let mut checker = Checker::new(dialect, output);
+            visit_fields(
+                &self.columns,
+                |column| (!column.is_dropped).then_some(&column.name),
+                entry_count,
+                &mut reader,
+                |column, value| write_column(column, value, &mut checker),
+            )?;
+            Ok(reader.expect_end()?)
+        };
+        append_atomically(output, |output| {
+            let start = output.len();
+            write_row(output).map_err(|error| self.locate_error(error))?;
+            match output.len() - start {
+                bytes if bytes > MAX_ROW_BYTES => {
+                    Err(TableError::RowTooLarge { table: self.name.clone(), bytes })
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// Iterates the live columns of `row`.
+    #[inline]
+    pub fn read_fields<'a>(&'a self, row: &'a [u8]) -> RowFields<'a> {
+        RowFields { columns: self.columns.iter(), row: Reader::new(row) }
+    }
+
+    /// Appends `row` as a native object.
+    pub fn write_object(&self, row: &[u8], output: &mut Vec<u8>) {
+        let header = PendingHeader::reserve(output);
+        let mut field_count = 0;
+        for (column, value) in self.read_fields(row) {
+            msgpack::write_str(output, &column.name);
+            output.extend_from_slice(&value);
+            field_count += 1;
+        }
+        header.finish_map(output, field_count);
+    }
+
+    /// Returns `row` as a native object.
+    pub fn row_to_payload(&self, row: &[u8]) -> Payload {
+        let mut object = Vec::with_capacity(2 * row.len());
+        self.write_object(row, &mut object);
+        Payload(object.into())
+    }
+
+    /// Returns the primary key of `row` if it is a `t.serial()`, whether assigned or given by the caller.
+    pub fn read_serial(&self, row: &[u8]) -> Option<i64> {
+        match self.has_serial_key().then(|| self.read_scalar(row, self.primary_key[0]))? {
+            Token::Int(serial) => Some(serial),
+            token => panic!("{VALID_ROW}, but its serial is {token:?}"),
+        }
+    }
+
+    /// Returns the native value of a key's column.
+    #[inline]
+    pub(super) fn read_scalar<'a>(&'a self, row: &'a [u8], id: ColumnId) -> Token<'a> {
+        let mut reader = Reader::new(row);
+        let stored = std::iter::from_fn(|| read_stored_value(&mut reader)).nth(id.0 as usize);
+        Reader::new(self.get_column(id).resolve_value(stored)).read_token().expect(VALID_ROW)
+    }
+}
+
+/// Compares tokens instead of bytes, because the float keys 0 and -0 are equal.
+fn is_same_scalar(stored: Option<&[u8]>, written: &[u8]) -> bool {
+    stored.is_some_and(|stored| Reader::new(stored).read_token() == Reader::new(written).read_token())
+}
+
+/// Reads the header of a caller's row object, and returns its entry count.
+pub(super) fn read_object_header(reader: &mut Reader<'_>) -> Result<u32, TypeError> {
+    match reader.read_token()? {
+        Token::Map(entry_count) => Ok(entry_count),
+        token => Err(TypeError::from_token("an object", token)),
+    }
+}
