@@ -1,0 +1,130 @@
+//! The data directory on the real file system.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use curlew_storage::{Disk, DiskFile, FileIdentity};
+
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The data directory could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenDiskError {
+    /// Another process holds the directory's lock.
+    #[error("the data directory {} is in use by another process; stop it, or choose another directory", .0.display())]
+    Locked(PathBuf),
+    /// The directory could not be created, opened or locked.
+    #[error("cannot open the data directory {}: {source}", path.display())]
+    Io {
+        /// The directory.
+        path: PathBuf,
+        /// The operating system's error.
+        source: io::Error,
+    },
+}
+
+/// A data directory that this process has locked exclusively.
+#[derive(Debug)]
+pub struct FileDisk {
+    path: PathBuf,
+    /// Holds the lock. Locking the directory itself leaves no file behind in one that is then refused.
+    directory: File,
+}
+
+impl FileDisk {
+    /// Opens and locks the directory at `path`, creating it if necessary. New directories and files are
+    /// accessible to their owner only.
+    ///
+    /// A killed process holds its lock until the kernel has freed its memory, which can take seconds, so
+    /// this waits up to `lock_timeout`.
+    pub fn open(path: &Path, lock_timeout: Duration) -> Result<Self, OpenDiskError> {
+        let convert_error = |source| OpenDiskError::Io { path: path.to_owned(), source };
+        let absolute_path = std::path::absolute(path).map_err(convert_error)?;
+        create_directory(&absolute_path).map_err(convert_error)?;
+        let directory = File::open(&absolute_path).map_err(convert_error)?;
+        let deadline = Instant::now() + lock_timeout;
+        loop {
+            match directory.try_lock() {
+                Ok(()) => return Ok(Self { path: absolute_path, directory }),
+                Err(TryLockError::Error(error)) => return Err(convert_error(error)),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL);
+                }
+                Err(TryLockError::WouldBlock) => return Err(OpenDiskError::Locked(path.to_owned())),
+            }
+        }
+    }
+
+    fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(DataFile(options.read(true).write(true).open(self.path.join(name))?)))
+    }
+}
+
+/// Creates `path` and its missing ancestors. Each parent is synced, or a power loss could lose them all.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for FileDisk {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        // Truncating an existing file would keep its identity.
+        match self.remove_file(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.open_with(name, OpenOptions::new().create_new(true).mode(0o600)),
+        }
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.open_with(name, &mut OpenOptions::new())
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+struct DataFile(File);
+
+impl DiskFile for DataFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn get_size_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn get_identity(&self) -> io::Result<FileIdentity> {
+        // The device number is left out, because it can change at a reboot.
+        let metadata = self.0.metadata()?;
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let birth_time_ns = birth_time.map_or(0, |time| time.as_nanos() as u64);
+        Ok(FileIdentity { inode: metadata.ino(), birth_time_ns })
+    }
+}

@@ -1,0 +1,58 @@
+//! An established connection, and its receiving loop.
+
+use std::io::BufReader;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use curlew_types::NodeName;
+
+use super::handshake::Session;
+use super::record::Decoder;
+use super::{MessageSender, TransportConfig, TransportError};
+
+const READ_BUFFER_BYTES: usize = 128 << 10;
+
+/// A reliable, ordered, authenticated stream of messages in both directions. Dropping it closes it.
+pub struct Connection {
+    socket: Arc<TcpStream>,
+    remote_name: NodeName,
+    decoder: Decoder,
+    sender: MessageSender,
+}
+
+impl Connection {
+    pub(super) fn start(config: &TransportConfig, session: Session) -> Result<Self, TransportError> {
+        let Session { socket, remote, encoder, decoder, .. } = session;
+        socket.set_read_timeout(Some(config.idle_timeout))?;
+        let sender = MessageSender::start(config, Arc::clone(&socket), encoder)?;
+        Ok(Self { socket, remote_name: remote.name, decoder, sender })
+    }
+
+    /// Returns the name of the node or gateway at the other end.
+    pub fn get_remote_name(&self) -> &NodeName {
+        &self.remote_name
+    }
+
+    /// Returns a handle that sends on this connection, or closes it.
+    pub fn get_sender(&self) -> MessageSender {
+        self.sender.clone()
+    }
+
+    /// Calls `handle_message` on this thread for each message until the connection ends, and returns why
+    /// it ended. While `handle_message` blocks, the other end's queue fills.
+    pub fn receive_messages(mut self, mut handle_message: impl FnMut(Vec<u8>)) -> TransportError {
+        let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, &*self.socket);
+        loop {
+            match self.decoder.read_message(&mut input) {
+                Ok(message) => handle_message(message),
+                Err(error) => return self.sender.take_close_reason().unwrap_or(error),
+            }
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.sender.close();
+    }
+}

@@ -1,0 +1,232 @@
+//! The handshake: a cleartext preamble, then Noise `NNpsk0`, then one record that confirms the keys.
+//!
+//! The dialer's preamble names the version and the purpose, and is Noise's prologue, so it cannot be
+//! altered. The first Noise message could be a replay, so the acceptor trusts nothing before the
+//! confirming record, which needs the dialer's ephemeral key. Names that must differ stop a reflection.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Instant;
+
+use curlew_types::NodeName;
+use serde::{Deserialize, Serialize};
+use snow::HandshakeState;
+
+use super::record::{Decoder, Encoder, append_record, read_record};
+use super::{Lane, TransportConfig, TransportError};
+
+const MAGIC: [u8; 8] = *b"CURLEWPP";
+const VERSION: u16 = 1;
+const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+/// An ephemeral key and a tag.
+const NOISE_OVERHEAD_BYTES: usize = 32 + 16;
+
+/// The last byte of the acceptor's preamble.
+const STATUS_ACCEPTED: u8 = 0;
+const STATUS_REFUSED: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Peer(Lane),
+    GatewayLink,
+}
+
+impl Purpose {
+    const ALL: [Self; 3] = [Self::Peer(Lane::Control), Self::Peer(Lane::Bulk), Self::GatewayLink];
+
+    /// Returns the last byte of the dialer's preamble.
+    fn get_code(self) -> u8 {
+        match self {
+            Self::Peer(Lane::Control) => 1,
+            Self::Peer(Lane::Bulk) => 2,
+            Self::GatewayLink => 3,
+        }
+    }
+
+    fn build_noise(self, config: &TransportConfig, is_dialer: bool) -> Result<HandshakeState, snow::Error> {
+        let key = config.secret.derive_key(match self {
+            Self::Peer(_) => "peer connection",
+            Self::GatewayLink => "gateway link",
+        });
+        let prologue = encode_preamble(self.get_code());
+        let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?).psk(0, &key)?.prologue(&prologue)?;
+        if is_dialer { builder.build_initiator() } else { builder.build_responder() }
+    }
+}
+
+/// The payload of both Noise messages.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub name: NodeName,
+    pub advertised_address: Option<String>,
+    /// The name that a dialing node expects the acceptor to have.
+    expected_name: Option<NodeName>,
+}
+
+/// A socket whose handshake is complete.
+pub(super) struct Session {
+    pub socket: Arc<TcpStream>,
+    pub purpose: Purpose,
+    pub remote: Hello,
+    pub encoder: Encoder,
+    pub decoder: Decoder,
+}
+
+pub(super) fn dial(
+    config: &TransportConfig,
+    address: &str,
+    purpose: Purpose,
+    expected_name: Option<NodeName>,
+) -> Result<Session, TransportError> {
+    let mut handshake = Handshake::new(config, Arc::new(connect_socket(config, address)?))?;
+    let mut noise = purpose.build_noise(config, true)?;
+    handshake.write_hello(&mut noise, purpose.get_code(), expected_name.clone())?;
+    if handshake.read_preamble()? != STATUS_ACCEPTED {
+        return Err(TransportError::AuthenticationFailed);
+    }
+    let remote = handshake.read_hello(&mut noise)?;
+    check_name(expected_name, &remote.name)?;
+    let mut session = handshake.create_session(noise, purpose, remote)?;
+    session.encoder.seal_record();
+    (&*session.socket).write_all(&std::mem::take(&mut session.encoder.output))?;
+    Ok(session)
+}
+
+pub(super) fn accept(config: &TransportConfig, socket: Arc<TcpStream>) -> Result<Session, TransportError> {
+    let mut handshake = Handshake::new(config, socket)?;
+    let (mut noise, purpose, remote) = handshake.read_request().inspect_err(|error| {
+        if matches!(error, TransportError::UnknownVersion { .. } | TransportError::AuthenticationFailed) {
+            handshake.write_refusal();
+        }
+    })?;
+    // The reply precedes the check of the name, so that the dialer can report whom it reached.
+    handshake.write_hello(&mut noise, STATUS_ACCEPTED, None)?;
+    if purpose != Purpose::GatewayLink {
+        let expected_name = remote.expected_name.clone().ok_or(TransportError::UnknownProtocol)?;
+        check_name(Some(expected_name), &config.name)?;
+        if remote.name == config.name {
+            return Err(TransportError::AuthenticationFailed);
+        }
+    }
+    let mut session = handshake.create_session(noise, purpose, remote)?;
+    session.decoder.open_record(&mut handshake)?;
+    Ok(session)
+}
+
+/// Resolves `address` anew, and connects to the first of its IP addresses that answers.
+fn connect_socket(config: &TransportConfig, address: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other(format!("{address} resolves to no IP address"));
+    for socket_address in address.to_socket_addrs()? {
+        match TcpStream::connect_timeout(&socket_address, config.handshake_timeout) {
+            Ok(socket) => return Ok(socket),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+fn check_name(expected: Option<NodeName>, actual: &NodeName) -> Result<(), TransportError> {
+    match expected {
+        Some(expected) if expected != *actual => {
+            Err(TransportError::WrongNode { expected, actual: actual.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
+fn encode_preamble(code: u8) -> Vec<u8> {
+    [&MAGIC[..], &VERSION.to_le_bytes(), &[code]].concat()
+}
+
+/// A socket during its handshake. Reads share one deadline, so a trickle of bytes cannot prolong it.
+struct Handshake<'a> {
+    config: &'a TransportConfig,
+    socket: Arc<TcpStream>,
+    deadline: Instant,
+}
+
+impl<'a> Handshake<'a> {
+    fn new(config: &'a TransportConfig, socket: Arc<TcpStream>) -> io::Result<Self> {
+        // On some systems an accepted socket inherits the listener's non-blocking mode.
+        socket.set_nonblocking(false)?;
+        socket.set_nodelay(true)?;
+        Ok(Self { config, socket, deadline: Instant::now() + config.handshake_timeout })
+    }
+
+    fn read_request(&mut self) -> Result<(HandshakeState, Purpose, Hello), TransportError> {
+        let code = self.read_preamble()?;
+        let purpose = Purpose::ALL.into_iter().find(|purpose| purpose.get_code() == code);
+        let purpose = purpose.ok_or(TransportError::UnknownProtocol)?;
+        let mut noise = purpose.build_noise(self.config, false)?;
+        let remote = self.read_hello(&mut noise)?;
+        Ok((noise, purpose, remote))
+    }
+
+    /// Checks the magic and the version, and returns the purpose or the status.
+    fn read_preamble(&mut self) -> Result<u8, TransportError> {
+        let mut preamble = [0; MAGIC.len() + 3];
+        self.read_exact(&mut preamble)?;
+        let [magic @ .., version_low, version_high, code] = preamble;
+        match (magic, u16::from_le_bytes([version_low, version_high])) {
+            (MAGIC, VERSION) => Ok(code),
+            (MAGIC, version) => Err(TransportError::UnknownVersion { version, supported_version: VERSION }),
+            _ => Err(TransportError::UnknownProtocol),
+        }
+    }
+
+    fn read_hello(&mut self, noise: &mut HandshakeState) -> Result<Hello, TransportError> {
+        let mut record = Vec::new();
+        read_record(self, &mut record)?;
+        let mut payload = vec![0; record.len()];
+        let length = noise.read_message(&record, &mut payload)?;
+        postcard::from_bytes(&payload[..length]).map_err(|_| TransportError::UnknownProtocol)
+    }
+
+    fn write_hello(
+        &self,
+        noise: &mut HandshakeState,
+        code: u8,
+        expected_name: Option<NodeName>,
+    ) -> Result<(), TransportError> {
+        let advertised_address = self.config.advertised_address.clone();
+        let hello = Hello { name: self.config.name.clone(), advertised_address, expected_name };
+        let payload = postcard::to_stdvec(&hello).expect("a hello is serializable");
+        let mut output = encode_preamble(code);
+        append_record(&mut output, payload.len() + NOISE_OVERHEAD_BYTES, |record| {
+            noise.write_message(&payload, record)
+        })?;
+        Ok((&*self.socket).write_all(&output)?)
+    }
+
+    /// Tells the dialer this build's version. Closing with unread input would send a reset that can
+    /// overtake the refusal, so the input is drained. The connection has failed, so errors are ignored.
+    fn write_refusal(&mut self) {
+        if (&*self.socket).write_all(&encode_preamble(STATUS_REFUSED)).is_ok() {
+            let _ = self.socket.shutdown(std::net::Shutdown::Write);
+            let _ = io::copy(&mut self.take(u16::MAX.into()), &mut io::sink());
+        }
+    }
+
+    fn create_session(
+        &self,
+        noise: HandshakeState,
+        purpose: Purpose,
+        remote: Hello,
+    ) -> Result<Session, snow::Error> {
+        let cipher = Arc::new(noise.into_stateless_transport_mode()?);
+        let (encoder, decoder) = (Encoder::new(Arc::clone(&cipher)), Decoder::new(cipher));
+        Ok(Session { socket: Arc::clone(&self.socket), purpose, remote, encoder, decoder })
+    }
+}
+
+impl Read for Handshake<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let timeout = self.deadline.saturating_duration_since(Instant::now());
+        if timeout.is_zero() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        self.socket.set_read_timeout(Some(timeout))?;
+        (&*self.socket).read(buffer)
+    }
+}

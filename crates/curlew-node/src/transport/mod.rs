@@ -1,0 +1,74 @@
+//! Authenticated, encrypted TCP connections between nodes, and from gateways to nodes.
+//!
+//! [`PeerTransport`] owns a node's peer port. It keeps two connections to each peer and may lose
+//! messages, as Raft permits. A gateway link is one [`Connection`], which closes instead of losing one.
+
+mod connection;
+mod error;
+mod handshake;
+mod listener;
+mod peers;
+mod record;
+mod sender;
+
+use std::time::Duration;
+
+use curlew_types::{ClusterSecret, NodeName};
+
+pub use self::connection::Connection;
+pub use self::error::{SendError, TransportError};
+use self::handshake::Purpose;
+pub use self::peers::{Lane, PeerTransport, TransportHandler};
+pub use self::sender::MessageSender;
+
+/// The size of one message.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// The identity and limits of one end of a connection.
+#[derive(Clone)]
+pub struct TransportConfig {
+    /// The name of this node or gateway.
+    pub name: NodeName,
+    /// The `HOST:PORT` of this node's peer port, which its peers learn. A gateway has none.
+    pub advertised_address: Option<String>,
+    /// The secret from which the keys are derived.
+    pub secret: ClusterSecret,
+    /// The unsent bytes of one connection. An empty queue accepts a message of any permitted size.
+    pub max_queue_bytes: usize,
+    /// The time for opening a TCP connection, and again for the handshake.
+    pub handshake_timeout: Duration,
+    /// The time after which an idle connection sends a keepalive.
+    pub keepalive_interval: Duration,
+    /// The time without any received byte after which a connection is closed.
+    pub idle_timeout: Duration,
+    /// The number of accepted connections in their handshake. One more closes the oldest.
+    pub max_pending_handshakes: usize,
+}
+
+impl TransportConfig {
+    /// Returns the default configuration for the node or gateway called `name`.
+    pub fn new(name: NodeName, secret: ClusterSecret) -> Self {
+        Self {
+            name,
+            advertised_address: None,
+            secret,
+            max_queue_bytes: 64 << 20,
+            handshake_timeout: Duration::from_secs(2),
+            keepalive_interval: Duration::from_millis(500),
+            idle_timeout: Duration::from_secs(3),
+            max_pending_handshakes: 256,
+        }
+    }
+}
+
+/// Opens a gateway link to the node whose peer port is at `address`. It blocks until the handshake ends.
+pub fn dial_gateway_link(config: &TransportConfig, address: &str) -> Result<Connection, TransportError> {
+    Connection::start(config, handshake::dial(config, address, Purpose::GatewayLink, None)?)
+}
+
+fn spawn_thread(
+    name: &str,
+    run: impl FnOnce() + Send + 'static,
+) -> std::io::Result<std::thread::JoinHandle<()>> {
+    std::thread::Builder::new().name(name.to_owned()).spawn(run)
+}

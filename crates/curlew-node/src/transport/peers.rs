@@ -1,0 +1,269 @@
+//! Keeps a node connected to its peers, and routes messages to them by name.
+//!
+//! A connection carries both directions, so acknowledgements ride on replies, and a peer is reachable
+//! the moment that it connects. Either end dials when a lane has no connection. If both do so at once,
+//! both connections stay open, and both ends send on the one that the lower name dialed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use curlew_types::NodeName;
+use parking_lot::{Condvar, Mutex};
+
+use super::handshake::{self, Purpose, Session};
+use super::listener::Listener;
+use super::{Connection, MessageSender, SendError, TransportConfig, TransportError, spawn_thread};
+
+/// The time between dials doubles from the first value to the second.
+const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_DIAL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Each lane has its own connection and queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Raft messages and forwarded calls.
+    Control,
+    /// Checkpoint transfers, which must not delay `Control`.
+    Bulk,
+}
+
+/// Receives what arrives at the peer port. Every method runs on a connection's own reader thread.
+pub trait TransportHandler: Send + Sync + 'static {
+    /// Handles a peer's message. While it blocks, that connection is not read.
+    fn handle_message(&self, peer: &NodeName, lane: Lane, message: Vec<u8>);
+
+    /// Reports that the last `Control` connection to `peer` has closed or timed out.
+    fn handle_peer_disconnected(&self, peer: &NodeName);
+
+    /// Serves a gateway's link, usually by calling [`Connection::receive_messages`] on this thread.
+    fn serve_gateway_link(&self, link: Connection);
+}
+
+/// A node's peer port and its connections. Dropping it closes them all, gateway links included.
+///
+/// Messages on one lane arrive in order while its connection lasts. Around a reconnect they may be lost
+/// or reordered, but never duplicated.
+pub struct PeerTransport {
+    shared: Arc<SharedTransport>,
+    _listener: Listener,
+}
+
+struct SharedTransport {
+    config: TransportConfig,
+    handler: Arc<dyn TransportHandler>,
+    state: Mutex<TransportState>,
+    /// Wakes the dialers when an address changes or a connection closes.
+    has_changed: Condvar,
+}
+
+#[derive(Default)]
+struct TransportState {
+    /// The listed peers. Each has one dialer thread for each lane.
+    targets: BTreeMap<NodeName, Arc<DialTarget>>,
+    /// The connected peers, listed or not.
+    routes: BTreeMap<NodeName, Route>,
+    gateway_links: Vec<MessageSender>,
+    is_stopped: bool,
+}
+
+struct DialTarget {
+    name: NodeName,
+    address: String,
+    last_error: Mutex<Option<String>>,
+}
+
+#[derive(Default)]
+struct Route {
+    advertised_address: Option<String>,
+    /// For each lane, the connection that the lower name dialed, then the one that the higher dialed.
+    senders: [[Option<MessageSender>; 2]; 2],
+}
+
+impl PeerTransport {
+    /// Starts accepting peers and gateway links on `socket`.
+    pub fn start(
+        config: TransportConfig,
+        socket: TcpListener,
+        handler: Arc<dyn TransportHandler>,
+    ) -> io::Result<Self> {
+        let shared = Arc::new(SharedTransport {
+            config,
+            handler,
+            state: Mutex::default(),
+            has_changed: Condvar::new(),
+        });
+        let acceptor = Arc::clone(&shared);
+        let listener = Listener::start(shared.config.clone(), socket, move |session| {
+            let peer = session.remote.name.clone();
+            if let Err(error) = acceptor.serve_session(session, false) {
+                tracing::warn!(%peer, %error, "cannot serve an accepted connection");
+            }
+        })?;
+        Ok(Self { shared, _listener: listener })
+    }
+
+    /// Replaces the list of peers to dial, given as name and `HOST:PORT`. This node's own name is ignored.
+    ///
+    /// Open connections stay open, and a peer that is not listed can still connect and be answered.
+    pub fn set_peers(&self, peers: impl IntoIterator<Item = (NodeName, String)>) -> io::Result<()> {
+        let mut addresses: BTreeMap<_, _> = peers.into_iter().collect();
+        addresses.remove(&self.shared.config.name);
+        let mut state = self.shared.state.lock();
+        state.targets.retain(|name, target| addresses.get(name) == Some(&target.address));
+        self.shared.has_changed.notify_all();
+        addresses.retain(|name, _| !state.targets.contains_key(name));
+        for (name, address) in addresses {
+            let target = Arc::new(DialTarget { name: name.clone(), address, last_error: Mutex::default() });
+            for lane in [Lane::Control, Lane::Bulk] {
+                let (shared, target) = (Arc::clone(&self.shared), Arc::clone(&target));
+                spawn_thread("net-dialer", move || shared.run_dialer(&target, lane))?;
+            }
+            state.targets.insert(name, target);
+        }
+        Ok(())
+    }
+
+    /// Sends `message` to `peer` without blocking. On an error the message is dropped.
+    pub fn send(&self, peer: &str, lane: Lane, message: Vec<u8>) -> Result<(), SendError> {
+        let sender = self.shared.state.lock().find_sender(peer, lane).cloned();
+        sender.ok_or(SendError::Disconnected)?.send_or_drop(message)
+    }
+
+    /// Returns whether `lane` has an open connection to `peer`.
+    pub fn is_connected(&self, peer: &str, lane: Lane) -> bool {
+        self.shared.state.lock().find_sender(peer, lane).is_some()
+    }
+
+    /// Returns the address that a connected `peer` gave in its handshake.
+    pub fn get_advertised_address(&self, peer: &str) -> Option<String> {
+        self.shared.state.lock().routes.get(peer)?.advertised_address.clone()
+    }
+
+    /// Returns why the last dial to a listed, disconnected `peer` failed.
+    pub fn get_dial_error(&self, peer: &str) -> Option<String> {
+        let state = self.shared.state.lock();
+        let target = state.targets.get(peer).filter(|_| state.find_sender(peer, Lane::Control).is_none())?;
+        target.last_error.lock().clone()
+    }
+}
+
+impl Drop for PeerTransport {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.is_stopped = true;
+        state.targets.clear();
+        let peer_senders = state.routes.values().flat_map(|route| route.senders.iter().flatten().flatten());
+        peer_senders.chain(&state.gateway_links).for_each(MessageSender::close);
+        self.shared.has_changed.notify_all();
+    }
+}
+
+impl TransportState {
+    fn find_sender(&self, peer: &str, lane: Lane) -> Option<&MessageSender> {
+        self.routes.get(peer)?.senders[lane as usize].iter().flatten().next()
+    }
+
+    /// Removes `sender` unless it was replaced, and returns whether that left `lane` without a connection.
+    fn remove_sender(&mut self, peer: &str, lane: Lane, sender: &MessageSender) -> bool {
+        let Some(route) = self.routes.get_mut(peer) else { return false };
+        let mut slots = route.senders[lane as usize].iter_mut();
+        let was_removed = slots.any(|slot| slot.take_if(|other| other.is_same_connection(sender)).is_some());
+        if route.senders.iter().flatten().all(Option::is_none) {
+            self.routes.remove(peer);
+        }
+        was_removed && self.find_sender(peer, lane).is_none()
+    }
+}
+
+impl SharedTransport {
+    fn run_dialer(&self, target: &Arc<DialTarget>, lane: Lane) {
+        let mut dial_interval = MIN_DIAL_INTERVAL;
+        let mut next_dial = Instant::now();
+        while self.wait_until_dial_is_due(target, lane, next_dial) {
+            // An interval that counts from the start of an attempt adds nothing to one that timed out.
+            next_dial = Instant::now() + dial_interval;
+            let result = handshake::dial(
+                &self.config,
+                &target.address,
+                Purpose::Peer(lane),
+                Some(target.name.clone()),
+            )
+            .and_then(|session| self.serve_session(session, true));
+            let has_lasted = result.is_ok() && Instant::now() > next_dial;
+            dial_interval =
+                if has_lasted { MIN_DIAL_INTERVAL } else { MAX_DIAL_INTERVAL.min(dial_interval * 2) };
+            if lane == Lane::Control {
+                target.record_error(result.err());
+            }
+        }
+    }
+
+    /// Waits until `lane` has no connection and `next_dial` has passed. Returns false if `target` is obsolete.
+    fn wait_until_dial_is_due(&self, target: &Arc<DialTarget>, lane: Lane, next_dial: Instant) -> bool {
+        let mut state = self.state.lock();
+        while state.targets.get(&target.name).is_some_and(|current| Arc::ptr_eq(current, target)) {
+            if state.find_sender(&target.name, lane).is_some() {
+                self.has_changed.wait(&mut state);
+            } else if Instant::now() < next_dial {
+                self.has_changed.wait_until(&mut state, next_dial);
+            } else {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Registers the connection, and reads it on this thread until it ends.
+    fn serve_session(&self, session: Session, is_dialer: bool) -> Result<(), TransportError> {
+        let (purpose, advertised_address) = (session.purpose, session.remote.advertised_address.clone());
+        let connection = Connection::start(&self.config, session)?;
+        let (peer, sender) = (connection.get_remote_name().clone(), connection.get_sender());
+        let mut state = self.state.lock();
+        if state.is_stopped {
+            return Ok(());
+        }
+        let Purpose::Peer(lane) = purpose else {
+            state.gateway_links.retain(|link| !link.is_closed());
+            state.gateway_links.push(sender);
+            drop(state);
+            self.handler.serve_gateway_link(connection);
+            return Ok(());
+        };
+        let route = state.routes.entry(peer.clone()).or_default();
+        route.advertised_address = advertised_address;
+        let slot = usize::from(is_dialer != (self.config.name < peer));
+        // An end dials only when it has no connection, so its earlier one is dead.
+        if let Some(replaced) = route.senders[lane as usize][slot].replace(sender.clone()) {
+            replaced.close();
+        }
+        drop(state);
+
+        tracing::debug!(%peer, ?lane, "connected to a peer");
+        let reason = connection.receive_messages(|message| self.handler.handle_message(&peer, lane, message));
+
+        let mut state = self.state.lock();
+        let is_disconnected = state.remove_sender(&peer, lane, &sender) && !state.is_stopped;
+        drop(state);
+        self.has_changed.notify_all();
+        if is_disconnected && lane == Lane::Control {
+            tracing::info!(%peer, %reason, "lost the connection to a peer");
+            self.handler.handle_peer_disconnected(&peer);
+        }
+        Ok(())
+    }
+}
+
+impl DialTarget {
+    /// Stores the outcome of a dial, and logs a failure unless it repeats the previous one.
+    fn record_error(&self, error: Option<TransportError>) {
+        let message = error.map(|error| error.to_string());
+        let mut last_error = self.last_error.lock();
+        if let Some(error) = message.as_ref().filter(|_| message != *last_error) {
+            tracing::warn!(peer = %self.name, address = %self.address, %error, "cannot connect to a peer");
+        }
+        *last_error = message;
+    }
+}
