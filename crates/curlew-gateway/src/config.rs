@@ -1,0 +1,79 @@
+//! A gateway's settings.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{ClusterSecret, NodeName};
+
+/// The nodes that a gateway starts from. It learns the other members from them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Topology {
+    /// The gateway runs inside a node, and prefers it.
+    Embedded,
+    /// The gateway runs alone, against these `HOST:PORT` peer addresses.
+    Standalone(Vec<Arc<str>>),
+}
+
+/// A gateway's settings. Budgets are for the whole process, and its shards take equal shares.
+#[derive(Clone)]
+pub struct GatewayConfig {
+    /// The name of the embedding node, or of the standalone gateway.
+    pub name: NodeName,
+    /// The secret from which the token key is derived.
+    pub secret: ClusterSecret,
+    /// The nodes to use.
+    pub topology: Topology,
+    /// The threads that own WebSocket and Server-Sent Events connections, each with its own link.
+    pub shard_count: usize,
+    /// The threads that accept connections and parse HTTP requests.
+    pub http_thread_count: usize,
+    /// The client connections that may be open at once. The process's limit on descriptors, less a reserve,
+    /// applies too.
+    pub max_connection_count: usize,
+    /// How often each connection gets a heartbeat. A client that is silent for twice as long is
+    /// disconnected.
+    pub heartbeat_interval: Duration,
+    /// How long a WebSocket may stay open without `hello`.
+    pub hello_timeout: Duration,
+    /// How long the gateway waits for an HTTP request's head, and again for its body.
+    pub request_read_timeout: Duration,
+    /// How long a connection's socket may accept no bytes before it is disconnected.
+    pub stall_timeout: Duration,
+    /// The period over which a draining gateway spreads its disconnections.
+    pub drain_spread: Duration,
+    /// The socket writes per second past which hot rooms' deliveries are delayed and batched.
+    pub paced_writes_per_s: u64,
+    /// The longest that pacing delays a delivery.
+    pub max_pacing_delay: Duration,
+    /// The rate at which resumed and slow listeners are served from the history.
+    pub history_bytes_per_s: u64,
+    /// The size of the shared room buffers.
+    pub room_buffer_bytes: usize,
+    /// The size of each of these pools: unanswered requests, partly received requests, and output
+    /// that sockets have not accepted.
+    pub queue_bytes: usize,
+}
+
+impl GatewayConfig {
+    /// Returns the default settings.
+    pub fn new(name: NodeName, secret: ClusterSecret, topology: Topology) -> Self {
+        Self {
+            name,
+            secret,
+            topology,
+            shard_count: 4,
+            http_thread_count: 2,
+            max_connection_count: 1 << 20,
+            heartbeat_interval: Duration::from_secs(10),
+            hello_timeout: Duration::from_secs(10),
+            request_read_timeout: Duration::from_secs(30),
+            stall_timeout: Duration::from_secs(30),
+            drain_spread: Duration::from_secs(1),
+            paced_writes_per_s: 120_000,
+            max_pacing_delay: Duration::from_millis(70),
+            history_bytes_per_s: 128 << 20,
+            room_buffer_bytes: 256 << 20,
+            queue_bytes: 1 << 30,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Admin requests. Each has a link of its own, so that a switch of nodes does not interrupt it.
+
+use std::time::Duration;
+
+use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
+use curlew_types::limits::CALL_TIMEOUT_MS;
+use curlew_types::{CallError, SystemCode};
+
+use super::Core;
+use super::output::{DisconnectReason, LinkId, Output};
+
+const MAX_ADMIN_LINKS: usize = 64;
+/// A request may take any time, but its node must keep sending statuses.
+const ADMIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
+
+pub(super) struct AdminLink {
+    request: RequestId,
+    heard_at: Duration,
+}
+
+impl Core {
+    /// Sends an admin's request, once. [`Output::AdminReply`] answers it.
+    pub fn start_admin_request(&mut self, now: Duration, admin_request: AdminRequest) -> RequestId {
+        self.now = now;
+        let request = self.requests.allocate_id();
+        let error = match self.upstream.get_admin_target(now) {
+            Some(target) if self.admin_links.len() < MAX_ADMIN_LINKS => {
+                let link = self.outputs.open_link(target);
+                let requests = vec![LinkRequest::Admin { id: request, request: admin_request }];
+                self.outputs.push(Output::Send { link, requests });
+                self.admin_links.insert(link, AdminLink { request, heard_at: now });
+                return request;
+            }
+            Some(_) => CallError::system(SystemCode::Overloaded, "too many admin requests are in progress"),
+            None => DisconnectReason::Unreachable.to_error(),
+        };
+        self.outputs.push(Output::AdminReply { request, result: Err(error) });
+        request
+    }
+
+    pub(super) fn handle_admin_response(&mut self, link: LinkId, response: LinkResponse) {
+        if let LinkResponse::Admin { result, .. } = response {
+            self.finish_admin_request(link, result);
+        } else if let Some(admin_link) = self.admin_links.get_mut(&link) {
+            admin_link.heard_at = self.now;
+        }
+    }
+
+    pub(super) fn expire_admin_links(&mut self) {
+        let is_silent = |admin_link: &AdminLink| self.now >= admin_link.heard_at + ADMIN_SILENCE_TIMEOUT;
+        let silent_links: Vec<_> = self
+            .admin_links
+            .iter()
+            .filter(|(_, admin_link)| is_silent(admin_link))
+            .map(|(&link, _)| link)
+            .collect();
+        for link in silent_links {
+            self.fail_admin_request(link);
+        }
+    }
+
+    pub(super) fn fail_admin_request(&mut self, link: LinkId) {
+        let message = "the link to the node was lost before it answered";
+        self.finish_admin_request(link, Err(CallError::system(SystemCode::OutcomeUnknown, message)));
+    }
+
+    fn finish_admin_request(&mut self, link: LinkId, result: Result<String, CallError>) {
+        if let Some(AdminLink { request, .. }) = self.admin_links.remove(&link) {
+            self.outputs.push(Output::Disconnect { link });
+            self.outputs.push(Output::AdminReply { request, result });
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! A contiguous queue of bytes that holds no memory while it is empty.
+
+#[derive(Default)]
+pub(super) struct ByteQueue {
+    bytes: Vec<u8>,
+    /// The length of the consumed prefix of `bytes`.
+    start: usize,
+}
+
+impl ByteQueue {
+    pub fn as_slice(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Lets `write` append to the queue, and returns the number of bytes that it added.
+    pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let previous_length = self.bytes.len();
+        write(&mut self.bytes);
+        self.bytes.len() - previous_length
+    }
+
+    /// Removes the first `byte_count` bytes, in amortized time proportional to `byte_count`.
+    pub fn consume(&mut self, byte_count: usize) {
+        self.start += byte_count;
+        if self.start >= self.len() {
+            *self = Self { bytes: self.as_slice().to_vec(), start: 0 };
+        }
+    }
+}

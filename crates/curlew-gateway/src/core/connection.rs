@@ -1,0 +1,352 @@
+//! A connection's state and lifetime: opening, timeouts, heartbeats, draining and closing.
+
+use std::time::Duration;
+
+use curlew_protocol::Encoding;
+use curlew_protocol::frame::{ErrorBody, ServerFrame};
+use curlew_types::{CallError, Cursor, RoomAddress, SystemCode};
+use rand::Rng;
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::batch::BATCH_BYTES;
+use super::byte_queue::ByteQueue;
+use super::history::HistoryState;
+use super::operations::{Operation, OperationKind, OperationQueue};
+use super::output::{DisconnectReason, Output};
+use super::rooms::Listener;
+use super::schedule::{FlushState, Priority};
+use super::{ConnectionId, Core};
+use crate::token::{Identity, create_expiry_error};
+use crate::websocket::{self, MessageReader};
+use crate::wire::Format;
+
+/// The unwritten replies past which a connection is ended. It still gets those replies.
+const MAX_OUTBOX_BYTES: usize = 64 << 20;
+/// How long a stalled connection delays a drain.
+const DRAIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    AwaitingHello,
+    /// It is authenticated, and the shard does not know the epoch yet.
+    AwaitingStream,
+    Open,
+    /// Its last frame is in its outbox.
+    Closing,
+}
+
+pub(super) struct Connection {
+    pub format: Format,
+    pub phase: Phase,
+    pub identity: Identity,
+    pub listener: Listener,
+    pub reader: MessageReader,
+    /// Its own frames, and the rest of a partly written event.
+    pub outbox: ByteQueue,
+    /// Whether it is an event stream whose HTTP status is not yet decided.
+    pub needs_response_head: bool,
+    pub flush_state: FlushState,
+    pub history_state: HistoryState,
+    pub operations: Option<Box<OperationQueue>>,
+    pub call_count: u32,
+    /// When it was opened until `hello` arrives, and then when it last sent anything.
+    pub heard_at: Duration,
+    /// Since when its socket has accepted no bytes.
+    pub stalled_since: Option<Duration>,
+    heartbeat_at: Duration,
+    /// When a draining shard stops taking its requests.
+    drain_at: Option<Duration>,
+    /// The time of its entry in the shard's timers. No deadline of the connection is earlier.
+    timer_at: Duration,
+}
+
+impl Connection {
+    pub fn describe_error(&self, error: CallError) -> ErrorBody {
+        ErrorBody::new(error, self.identity.auth.is_admin())
+    }
+
+    pub fn is_draining(&self, now: Duration) -> bool {
+        self.drain_at.is_some_and(|drain_at| now >= drain_at)
+    }
+}
+
+/// A request for a Server-Sent Events stream.
+#[derive(Debug)]
+pub struct EventStreamRequest {
+    /// The caller.
+    pub identity: Identity,
+    /// The rooms to join.
+    pub rooms: Vec<RoomAddress>,
+    /// The cursor to resume from.
+    pub after: Option<Cursor>,
+}
+
+impl Core {
+    /// Adds a WebSocket connection. `handshake_response` is written ahead of its frames.
+    pub fn open_websocket(&mut self, now: Duration, handshake_response: &[u8]) -> ConnectionId {
+        let id = self.open_connection(now, Format::WebSocket(Encoding::Json), self.anonymous.clone());
+        self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(handshake_response));
+        id
+    }
+
+    /// Adds a Server-Sent Events connection. The core writes its whole HTTP response.
+    pub fn open_event_stream(&mut self, now: Duration, request: EventStreamRequest) -> ConnectionId {
+        let id = self.open_connection(now, Format::EventStream, request.identity);
+        let kind = match request.after {
+            Some(cursor) => OperationKind::Resume { id: 0, cursor },
+            None => OperationKind::Join { id: 0, query: None, after: None },
+        };
+        self.enqueue_operation(id, Operation { kind, rooms: request.rooms });
+        self.admit_connection(id);
+        id
+    }
+
+    fn open_connection(&mut self, now: Duration, format: Format, identity: Identity) -> ConnectionId {
+        self.now = now;
+        let id = self.connections.insert(Connection {
+            format,
+            phase: Phase::AwaitingHello,
+            identity,
+            listener: Listener::new(),
+            reader: MessageReader::default(),
+            outbox: ByteQueue::default(),
+            needs_response_head: format == Format::EventStream,
+            flush_state: FlushState::Idle,
+            history_state: HistoryState::Idle,
+            operations: None,
+            call_count: 0,
+            heard_at: now,
+            stalled_since: None,
+            heartbeat_at: now + self.config.heartbeat_interval,
+            drain_at: self.is_draining.then_some(now),
+            timer_at: Duration::MAX,
+        });
+        self.update_timer(id);
+        id
+    }
+
+    /// Welcomes or refuses an authenticated connection, or lets it wait for the stream to start.
+    pub(super) fn admit_connection(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id];
+        if connection.phase == Phase::Closing {
+            return;
+        }
+        connection.phase = Phase::AwaitingStream;
+        connection.heard_at = self.now;
+        if let Some(reason) = self.is_draining.then_some(DisconnectReason::ShuttingDown).or(self.call_refusal)
+        {
+            return self.disconnect(id, reason);
+        }
+        self.update_timer(id);
+        if self.frontier.is_some() {
+            self.welcome_connection(id);
+        } else {
+            self.awaiting_stream.insert(id);
+        }
+    }
+
+    pub(super) fn welcome_connection(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id];
+        let Some(frontier) = self.frontier.filter(|_| connection.phase == Phase::AwaitingStream) else {
+            return;
+        };
+        connection.phase = Phase::Open;
+        if connection.format != Format::EventStream {
+            let welcome = ServerFrame::Welcome {
+                name: self.config.name.clone(),
+                epoch: frontier.epoch,
+                time_ms: self.upstream.get_cluster_time_ms(self.now),
+                heartbeat_ms: self.config.heartbeat_interval.as_millis() as u64,
+                token_expires_ms: connection.identity.expires_ms,
+            };
+            self.send_frame(id, &welcome);
+        }
+        self.advance_operations(id);
+    }
+
+    pub(super) fn send_heartbeat(&mut self, id: ConnectionId) {
+        let limit = self.get_stream_limit(id);
+        let connection = &mut self.connections[id];
+        let Some(limit) =
+            limit.filter(|_| connection.phase == Phase::Open && !connection.needs_response_head)
+        else {
+            return;
+        };
+        let listener = &mut connection.listener;
+        listener.skip_to(limit.position);
+        let cursor =
+            (listener.get_room_count() > 0).then_some(Cursor { position: listener.position, ..limit });
+        let time_ms = self.upstream.get_cluster_time_ms(self.now);
+        self.send_frame(
+            id,
+            &ServerFrame::Heartbeat { seq: cursor.map(|cursor| cursor.position.seq), cursor, time_ms },
+        );
+    }
+
+    /// Moves the timer of connection `id` forward to its earliest deadline. A timer whose deadline has
+    /// since moved back fires early and is set again, so ordinary traffic never touches the timers.
+    pub(super) fn update_timer(&mut self, id: ConnectionId) {
+        let connection = &self.connections[id];
+        let is_live = connection.phase != Phase::Closing;
+        let deadlines = [
+            self.get_stall_deadline(connection),
+            self.get_silence_deadline(connection),
+            self.get_token_deadline(connection),
+            (is_live && connection.outbox.len() > MAX_OUTBOX_BYTES).then_some(self.now),
+            is_live.then_some(connection.heartbeat_at),
+            connection.drain_at.filter(|&drain_at| drain_at > self.now),
+        ];
+        if let Some(deadline) = deadlines.into_iter().flatten().min()
+            && deadline < connection.timer_at
+        {
+            self.timers.remove(&(connection.timer_at, id));
+            self.timers.insert((deadline, id));
+            self.connections[id].timer_at = deadline;
+        }
+    }
+
+    fn get_stall_deadline(&self, connection: &Connection) -> Option<Duration> {
+        let is_over_budget =
+            self.outbox_bytes > self.queue_limit_bytes && connection.outbox.len() > BATCH_BYTES;
+        let timeout = match () {
+            () if is_over_budget => Duration::ZERO,
+            () if self.is_draining => self.config.stall_timeout.min(DRAIN_STALL_TIMEOUT),
+            () => self.config.stall_timeout,
+        };
+        Some(connection.stalled_since? + timeout)
+    }
+
+    fn get_silence_deadline(&self, connection: &Connection) -> Option<Duration> {
+        match connection.phase {
+            Phase::Closing => None,
+            _ if connection.format == Format::EventStream => None,
+            Phase::AwaitingHello => Some(connection.heard_at + self.config.hello_timeout),
+            Phase::AwaitingStream | Phase::Open => {
+                Some(connection.heard_at + 2 * self.config.heartbeat_interval)
+            }
+        }
+    }
+
+    pub(super) fn get_token_deadline(&self, connection: &Connection) -> Option<Duration> {
+        let expires_ms = connection.identity.expires_ms.filter(|_| connection.phase != Phase::Closing)?;
+        Some(
+            self.now
+                .saturating_add(Duration::from_millis(expires_ms.saturating_sub(self.get_unix_time_ms()))),
+        )
+    }
+
+    pub(super) fn fire_timers(&mut self) {
+        while let Some(&(timer_at, id)) = self.timers.first()
+            && timer_at <= self.now
+        {
+            self.timers.pop_first();
+            self.connections[id].timer_at = Duration::MAX;
+            self.check_deadlines(id);
+            if self.connections.contains_key(id) {
+                self.update_timer(id);
+            }
+        }
+    }
+
+    fn check_deadlines(&mut self, id: ConnectionId) {
+        let connection = &self.connections[id];
+        let now = self.now;
+        let has_passed = |deadline: Option<Duration>| deadline.is_some_and(|deadline| now >= deadline);
+        if has_passed(self.get_stall_deadline(connection)) {
+            self.finish_connection(id, false);
+        } else if has_passed(self.get_token_deadline(connection)) {
+            self.close_with_error(id, create_expiry_error(), CloseCode::Policy);
+        } else if has_passed(self.get_silence_deadline(connection)) {
+            if connection.phase == Phase::AwaitingHello {
+                let message = format!("hello did not arrive within {:?}", self.config.hello_timeout);
+                self.close_with_error(
+                    id,
+                    CallError::system(SystemCode::Unauthenticated, message),
+                    CloseCode::Policy,
+                );
+            } else {
+                self.disconnect(id, DisconnectReason::HeartbeatTimeout);
+            }
+        } else if connection.outbox.len() > MAX_OUTBOX_BYTES {
+            self.disconnect(id, DisconnectReason::SlowConsumer);
+        } else {
+            if now >= connection.heartbeat_at {
+                self.connections[id].heartbeat_at = now + self.config.heartbeat_interval;
+                self.send_heartbeat(id);
+            }
+            self.close_if_drained(id);
+        }
+    }
+
+    /// Starts to shut down. Each connection, at a random time within the configured spread, takes no
+    /// more requests, gets the answers that it awaits, and is told to go elsewhere.
+    pub fn begin_drain(&mut self, now: Duration) {
+        self.now = now;
+        self.is_draining = true;
+        for id in self.connections.keys().collect::<Vec<_>>() {
+            let delay = self.config.drain_spread.mul_f64(self.rng.random());
+            self.connections[id].drain_at.get_or_insert(now + delay);
+            self.update_timer(id);
+            self.close_if_drained(id);
+        }
+    }
+
+    pub(super) fn close_if_drained(&mut self, id: ConnectionId) {
+        let connection = &self.connections[id];
+        if connection.is_draining(self.now) && connection.call_count == 0 && connection.operations.is_none() {
+            self.disconnect(id, DisconnectReason::ShuttingDown);
+        }
+    }
+
+    /// Ends every connection that has passed `hello`. The others are refused when it arrives.
+    pub(super) fn disconnect_all(&mut self, reason: DisconnectReason) {
+        for id in self.connections.keys().collect::<Vec<_>>() {
+            if self.connections[id].phase != Phase::AwaitingHello {
+                self.disconnect(id, reason);
+            }
+        }
+    }
+
+    /// Tells connection `id` to resume elsewhere, and closes it.
+    pub(super) fn disconnect(&mut self, id: ConnectionId, reason: DisconnectReason) {
+        self.send_frame(id, &reason.to_frame());
+        self.close_with_code(id, CloseCode::Away);
+    }
+
+    /// Tells connection `id` what is wrong with its token or its frames, and closes it.
+    pub(super) fn close_with_error(&mut self, id: ConnectionId, error: CallError, code: CloseCode) {
+        self.send_frame(id, &ServerFrame::Closed { error: ErrorBody::new(error, false) });
+        self.close_with_code(id, code);
+    }
+
+    pub(super) fn close_with_code(&mut self, id: ConnectionId, code: CloseCode) {
+        if self.connections[id].format != Format::EventStream {
+            self.append_output(id, Priority::Urgent, |bytes| websocket::write_close(code, bytes));
+        }
+        self.begin_closing(id);
+    }
+
+    pub(super) fn begin_closing(&mut self, id: ConnectionId) {
+        self.release_rooms(id);
+        self.awaiting_stream.remove(&id);
+        let connection = &mut self.connections[id];
+        connection.phase = Phase::Closing;
+        self.partial_input_bytes -= std::mem::take(&mut connection.reader).get_buffered_bytes();
+    }
+
+    pub(super) fn finish_connection(&mut self, id: ConnectionId, is_graceful: bool) {
+        self.remove_connection(id);
+        self.outputs.push(Output::Close { connection: id, is_graceful });
+    }
+
+    /// Forgets connection `id`, whose socket has closed or failed. Its calls may still commit.
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        if self.connections.contains_key(id) {
+            self.begin_closing(id);
+        }
+        if let Some(connection) = self.connections.remove(id) {
+            self.timers.remove(&(connection.timer_at, id));
+            self.outbox_bytes -= connection.outbox.len();
+        }
+    }
+}

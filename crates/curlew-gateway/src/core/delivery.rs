@@ -1,0 +1,196 @@
+//! Writes to connections: their own frames from their outboxes, and events from the shared buffers.
+
+use std::time::Duration;
+
+use curlew_protocol::frame::ServerFrame;
+use curlew_types::{Cursor, Position};
+use rand::Rng;
+
+use super::batch::BATCH_BYTES;
+use super::connection::Phase;
+use super::history::HistoryState;
+use super::schedule::{FlushState, Priority};
+use super::{ConnectionId, Core};
+use crate::sse;
+use crate::wire::Format;
+
+/// The writes of each lower priority that one [`Core::flush`] makes at least, if they are due. Input is
+/// read between flushes, so this bounds how long a sweep delays a reply.
+const SLICE_WRITE_COUNT: usize = 16;
+
+impl Core {
+    /// Writes to every connection with a reply or a quiet room's event, and then to some of the others.
+    ///
+    /// `write` returns how many bytes the socket accepted. After a short write, the connection gets no
+    /// more until [`Core::handle_writable`].
+    pub fn flush(&mut self, now: Duration, mut write: impl FnMut(ConnectionId, &[u8]) -> usize) {
+        self.now = now;
+        let mut urgent_count = 0;
+        while let Some(id) = self.flush_queue.pop_urgent() {
+            self.flush_connection(id, Priority::Urgent, &mut write);
+            urgent_count += 1;
+        }
+        // The slice grows with the urgent work, so that replies cannot starve a hot room.
+        for _ in 0..SLICE_WRITE_COUNT.max(urgent_count) {
+            let (paced_id, backlog_id) = (self.flush_queue.pop_paced(now), self.flush_queue.pop_backlog());
+            if paced_id.is_none() && backlog_id.is_none() {
+                break;
+            }
+            if let Some(id) = paced_id {
+                self.flush_connection(id, Priority::Paced, &mut write);
+            }
+            if let Some(id) = backlog_id {
+                self.flush_connection(id, Priority::Backlog, &mut write);
+            }
+        }
+        self.request_history_pages();
+    }
+
+    /// Reports that the socket of connection `id` accepts bytes again.
+    pub fn handle_writable(&mut self, now: Duration, id: ConnectionId) {
+        self.now = now;
+        if let Some(connection) = self.connections.get_mut(id)
+            && connection.flush_state == FlushState::Blocked
+        {
+            connection.flush_state = FlushState::Idle;
+            self.flush_queue.push(now, id, &mut connection.flush_state, Priority::Backlog);
+        }
+    }
+
+    fn flush_connection(
+        &mut self,
+        id: ConnectionId,
+        priority: Priority,
+        write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
+    ) {
+        if self
+            .connections
+            .get(id)
+            .is_none_or(|connection| connection.flush_state != FlushState::Queued(priority))
+        {
+            return;
+        }
+        let is_written = self.write_connection(id, write);
+        let connection = &mut self.connections[id];
+        if !is_written {
+            connection.flush_state = FlushState::Blocked;
+            connection.stalled_since.get_or_insert(self.now);
+            self.update_timer(id);
+            return;
+        }
+        connection.flush_state = FlushState::Idle;
+        if connection.phase == Phase::Closing {
+            self.finish_connection(id, true);
+        } else {
+            self.advance_operations(id);
+            self.continue_stream(id, Priority::Backlog);
+        }
+    }
+
+    /// Makes one write with all that connection `id` is owed. Returns whether the socket took all of it.
+    fn write_connection(
+        &mut self,
+        id: ConnectionId,
+        write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
+    ) -> bool {
+        let limit = self.get_stream_limit(id);
+        let connection = &mut self.connections[id];
+        let (listener, outbox, format) =
+            (&mut connection.listener, &mut connection.outbox, connection.format);
+        let event_limit = limit.filter(|limit| {
+            listener.has_unread()
+                && listener.position < limit.position
+                && outbox.len() < BATCH_BYTES
+                && !self.rooms.needs_history(listener)
+        });
+        let bytes = match event_limit {
+            Some(limit) => {
+                self.rooms.encode_unread_rooms(listener, format, limit.epoch);
+                self.batch.fill(outbox.as_slice(), &self.rooms, listener, format, limit.position);
+                self.batch.as_slice()
+            }
+            None => outbox.as_slice(),
+        };
+        let written_bytes = if bytes.is_empty() { 0 } else { write(id, bytes) };
+        let is_written = written_bytes == bytes.len();
+        if written_bytes > 0 || is_written {
+            connection.stalled_since = None;
+        }
+        let consumed_bytes = written_bytes.min(outbox.len());
+        outbox.consume(consumed_bytes);
+        self.outbox_bytes -= consumed_bytes;
+        if let Some(limit) = event_limit {
+            if is_written && self.batch.is_complete() {
+                listener.position = limit.position;
+            } else if let Some((position, rest)) =
+                self.batch.find_last_started(&self.rooms, format, written_bytes)
+            {
+                listener.position = position;
+                self.outbox_bytes += outbox.append(|bytes| bytes.extend_from_slice(rest));
+            }
+        }
+        self.rooms.park_memberships(listener);
+        is_written
+    }
+
+    /// Returns how far the stream of connection `id` may advance now, if the shard has a stream.
+    pub(super) fn get_stream_limit(&self, id: ConnectionId) -> Option<Cursor> {
+        let frontier = self.frontier?;
+        let hold: Option<Position> = self.connections[id].get_hold();
+        Some(Cursor {
+            position: hold.map_or(frontier.position, |hold| hold.min(frontier.position)),
+            ..frontier
+        })
+    }
+
+    /// Arranges for connection `id` to get its next events, from the buffers or from the history.
+    pub(super) fn continue_stream(&mut self, id: ConnectionId, priority: Priority) {
+        if self.connections.get(id).is_none_or(|connection| !connection.listener.has_unread()) {
+            return;
+        }
+        let limit = self.get_stream_limit(id);
+        let connection = &mut self.connections[id];
+        if limit.is_none_or(|limit| connection.listener.position >= limit.position) {
+            return;
+        }
+        if !self.rooms.needs_history(&connection.listener) {
+            self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
+        } else if connection.history_state == HistoryState::Idle && connection.outbox.is_empty() {
+            // Otherwise the flush that empties the outbox gets here, so a stalled listener reads no pages.
+            connection.history_state = HistoryState::Queued;
+            self.history.push(id);
+        }
+    }
+
+    /// Queues `frame` behind the events that connection `id` has been given so far.
+    pub(super) fn send_frame(&mut self, id: ConnectionId, frame: &ServerFrame) {
+        let connection = &mut self.connections[id];
+        let format = connection.format;
+        let needs_head = std::mem::take(&mut connection.needs_response_head);
+        if format == Format::EventStream && (needs_head || matches!(frame, ServerFrame::Unavailable { .. })) {
+            let retry_ms = self.rng.random_range(sse::RETRY_RANGE_MS);
+            self.append_output(id, Priority::Urgent, |bytes| {
+                sse::write_preamble(needs_head, retry_ms, bytes)
+            });
+        }
+        self.append_output(id, Priority::Urgent, |bytes| format.encode_frame(frame, bytes));
+    }
+
+    /// Lets `write` append to the outbox of connection `id`, unless it already holds its last frame.
+    pub(super) fn append_output(
+        &mut self,
+        id: ConnectionId,
+        priority: Priority,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let connection = &mut self.connections[id];
+        if connection.phase == Phase::Closing {
+            return;
+        }
+        self.outbox_bytes += connection.outbox.append(write);
+        self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
+        if connection.outbox.len() > BATCH_BYTES {
+            self.update_timer(id);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Handles what a WebSocket client sends: bytes, then messages, then frames.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::Encoding;
+use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION};
+use curlew_protocol::link::{Call, CallMode, LinkRequest};
+use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
+use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::connection::Phase;
+use super::operations::{Operation, OperationKind};
+use super::output::DisconnectReason;
+use super::requests::Requester;
+use super::schedule::Priority;
+use super::{ConnectionId, Core};
+use crate::token::create_expiry_error;
+use crate::validation::{
+    UNPOOLED_INPUT_BYTES, create_malformed_error, validate_procedure_name, validate_rooms,
+};
+use crate::websocket::{self, Message};
+use crate::wire::Format;
+
+impl Core {
+    /// Handles bytes from the socket of connection `id`, and unmasks them in place.
+    pub fn handle_bytes(&mut self, now: Duration, id: ConnectionId, bytes: &mut [u8]) {
+        self.now = now;
+        if !self.record_input(id) {
+            return;
+        }
+        let mut reader = std::mem::take(&mut self.connections[id].reader);
+        self.partial_input_bytes -= reader.get_buffered_bytes();
+        let result = reader.read(bytes, |message| self.handle_message(id, message));
+        let buffered_bytes = reader.get_buffered_bytes();
+        if let Err(error) = result {
+            self.close_with_error(id, error.to_call_error(), error.get_close_code());
+        } else if buffered_bytes > UNPOOLED_INPUT_BYTES && self.partial_input_bytes > self.queue_limit_bytes {
+            self.disconnect(id, DisconnectReason::Overloaded);
+        } else if self.connections[id].phase != Phase::Closing {
+            self.partial_input_bytes += buffered_bytes;
+            self.connections[id].reader = reader;
+        }
+    }
+
+    /// Handles a frame that connection `id` sent in `encoding`, for callers that simulate no bytes.
+    pub fn handle_frame(&mut self, now: Duration, id: ConnectionId, encoding: Encoding, frame: ClientFrame) {
+        self.now = now;
+        if self.record_input(id) {
+            self.handle_decoded_frame(id, encoding, Ok(frame));
+        }
+    }
+
+    /// Notes that connection `id` is alive, and returns whether it takes input.
+    fn record_input(&mut self, id: ConnectionId) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else { return false };
+        if connection.phase != Phase::AwaitingHello {
+            connection.heard_at = self.now;
+        }
+        connection.phase != Phase::Closing && connection.format != Format::EventStream
+    }
+
+    fn handle_message(&mut self, id: ConnectionId, message: Message<'_>) {
+        match message {
+            _ if self.connections[id].phase == Phase::Closing => {}
+            Message::Data(encoding, bytes) => {
+                let frame = encoding.decode(bytes).map_err(|error| create_malformed_error(error.to_string()));
+                self.handle_decoded_frame(id, encoding, frame);
+            }
+            Message::Ping(payload) => {
+                self.append_output(id, Priority::Urgent, |bytes| websocket::write_pong(payload, bytes));
+            }
+            Message::Close(code) => self.close_with_code(id, code),
+        }
+    }
+
+    fn handle_decoded_frame(
+        &mut self,
+        id: ConnectionId,
+        encoding: Encoding,
+        frame: Result<ClientFrame, CallError>,
+    ) {
+        let connection = &mut self.connections[id];
+        if connection.phase == Phase::AwaitingHello {
+            connection.format = Format::WebSocket(encoding);
+        }
+        let result = if connection.format != Format::WebSocket(encoding) {
+            Err(create_malformed_error("every message must be of the same type as hello: text or binary"))
+        } else if self.get_token_deadline(&self.connections[id]).is_some_and(|deadline| self.now >= deadline)
+        {
+            Err(create_expiry_error())
+        } else {
+            frame.and_then(|frame| self.dispatch_frame(id, encoding, frame))
+        };
+        if let Err(error) = result {
+            self.close_with_error(id, error, CloseCode::Policy);
+        }
+    }
+
+    /// Acts on `frame`. An error closes the connection.
+    fn dispatch_frame(
+        &mut self,
+        id: ConnectionId,
+        encoding: Encoding,
+        frame: ClientFrame,
+    ) -> Result<(), CallError> {
+        let expects_hello = self.connections[id].phase == Phase::AwaitingHello;
+        if expects_hello != matches!(frame, ClientFrame::Hello { .. }) {
+            return Err(create_malformed_error("hello must be the first frame, and must be sent only once"));
+        }
+        let to_arguments = |payload| Arguments { payload, dialect: encoding.dialect() };
+        match frame {
+            ClientFrame::Hello { version, token } => self.handle_hello(id, version, token.as_deref())?,
+            ClientFrame::Authenticate { token } => self.refresh_token(id, &token)?,
+            ClientFrame::Query { id: frame_id, name, args, after } => {
+                self.forward_call(id, frame_id, name, to_arguments(args), CallMode::Query { after });
+            }
+            ClientFrame::Mutate {
+                id: number,
+                name,
+                args,
+                session,
+                epoch,
+                first_sent_ms,
+                previous,
+                lowest,
+            } => {
+                if previous >= number || lowest > number {
+                    return Err(create_malformed_error("mutate requires previous < id and lowest <= id"));
+                }
+                let (call_id, order) =
+                    (CallId::Session { session, number }, SessionCall { previous, lowest });
+                let mode = CallMode::Session { call_id, order, epoch, first_sent_ms };
+                self.forward_call(id, number, name, to_arguments(args), mode);
+            }
+            ClientFrame::Join { id: frame_id, rooms, query, after } => {
+                match query.as_ref().map_or(Ok(()), |query| validate_procedure_name(&query.name)) {
+                    Ok(()) => {
+                        let query = query.map(|query| (query.name, to_arguments(query.args)));
+                        self.request_rooms(
+                            id,
+                            frame_id,
+                            OperationKind::Join { id: frame_id, query, after },
+                            rooms,
+                        );
+                    }
+                    Err(error) => self.send_reply(id, frame_id, Err(error), None),
+                }
+            }
+            ClientFrame::Resume { id: frame_id, rooms, cursor } => {
+                self.request_rooms(id, frame_id, OperationKind::Resume { id: frame_id, cursor }, rooms);
+            }
+            ClientFrame::Leave { rooms } => {
+                self.enqueue_operation(id, Operation { kind: OperationKind::Leave, rooms })
+            }
+            ClientFrame::Ping {} => self.send_heartbeat(id),
+        }
+        Ok(())
+    }
+
+    fn handle_hello(&mut self, id: ConnectionId, version: u32, token: Option<&str>) -> Result<(), CallError> {
+        if version != PROTOCOL_VERSION {
+            let message =
+                format!("protocol version {version} is not supported; use version {PROTOCOL_VERSION}");
+            return Err(create_malformed_error(message));
+        }
+        if let Some(token) = token {
+            self.connections[id].identity = self.token_key.verify(token, self.get_unix_time_ms())?;
+        }
+        self.admit_connection(id);
+        Ok(())
+    }
+
+    fn refresh_token(&mut self, id: ConnectionId, token: &str) -> Result<(), CallError> {
+        let identity = self.token_key.verify(token, self.get_unix_time_ms())?;
+        let connection = &mut self.connections[id];
+        if identity.auth.subject != connection.identity.auth.subject {
+            let message = "the new token must have the connection's subject";
+            return Err(CallError::system(SystemCode::InvalidToken, message));
+        }
+        connection.identity = identity;
+        self.update_timer(id);
+        self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() });
+        Ok(())
+    }
+
+    fn request_rooms(
+        &mut self,
+        id: ConnectionId,
+        frame_id: u64,
+        kind: OperationKind,
+        rooms: Vec<RoomAddress>,
+    ) {
+        match validate_rooms(&rooms) {
+            Ok(()) => self.enqueue_operation(id, Operation { kind, rooms }),
+            Err(error) => self.send_reply(id, frame_id, Err(error), None),
+        }
+    }
+
+    fn forward_call(
+        &mut self,
+        id: ConnectionId,
+        frame_id: u64,
+        name: Arc<str>,
+        arguments: Arguments,
+        mode: CallMode,
+    ) {
+        let result = validate_procedure_name(&name).and_then(|()| self.admit_request(id)).and_then(|()| {
+            let call = Call { auth: self.connections[id].identity.auth.clone(), name, arguments, mode };
+            let request_id = self.requests.allocate_id();
+            self.submit_request(
+                request_id,
+                LinkRequest::Call { id: request_id, call },
+                Requester::Frame(id, frame_id),
+            )
+        });
+        match result {
+            Ok(()) => self.connections[id].call_count += 1,
+            Err(error) => self.send_reply(id, frame_id, Err(error), None),
+        }
+    }
+
+    /// Checks that connection `id` may start another call or operation.
+    pub(super) fn admit_request(&self, id: ConnectionId) -> Result<(), CallError> {
+        let connection = &self.connections[id];
+        if connection.is_draining(self.now) {
+            return Err(DisconnectReason::ShuttingDown.to_error());
+        }
+        if connection.call_count as usize + connection.get_operation_count() >= MAX_REQUESTS_PER_CONNECTION {
+            let message =
+                format!("a connection can have at most {MAX_REQUESTS_PER_CONNECTION} unanswered requests");
+            return Err(CallError::system(SystemCode::Overloaded, message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,307 @@
+//! One shard of a gateway as a state machine. It has no socket, thread, clock or source of randomness,
+//! so the same inputs always give the same outputs.
+//!
+//! After each batch of `open_*`, `start_*` and `handle_*` calls, the caller runs [`Core::handle_timeout`]
+//! and [`Core::flush`], and empties [`Core::poll_output`]. It does so again by [`Core::poll_timeout`].
+//! A caller that simulates clients passes their frames to [`Core::handle_frame`], and decodes what
+//! `flush` writes with a [`FrameDecoder`](crate::FrameDecoder).
+
+mod admin;
+mod batch;
+mod byte_queue;
+mod connection;
+mod delivery;
+mod frames;
+mod history;
+mod operations;
+mod output;
+mod requests;
+mod room_buffer;
+mod rooms;
+mod schedule;
+mod stream;
+mod upstream;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use curlew_protocol::link::{LinkRequest, LinkResponse, NodeStatus, RequestId, Role};
+use curlew_types::{Cursor, Epoch, Position, Seq};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use slotmap::{SlotMap, new_key_type};
+
+use self::admin::AdminLink;
+use self::batch::Batch;
+use self::connection::Connection;
+pub use self::connection::EventStreamRequest;
+use self::history::HistoryQueue;
+pub(crate) use self::output::DisconnectReason;
+use self::output::OutputQueue;
+pub use self::output::{LinkId, Output};
+use self::requests::{RequestTable, Requester};
+use self::rooms::{RoomKey, RoomTable};
+use self::schedule::FlushQueue;
+use self::upstream::Upstream;
+use crate::GatewayConfig;
+use crate::token::{Identity, TokenKey};
+
+/// How often the core checks its links, requests and buffers.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A tick that is this late shows that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
+
+new_key_type! {
+    /// Names a client's connection. A core does not reuse one.
+    pub struct ConnectionId;
+}
+
+/// The connections, rooms, pending requests and links of one shard.
+pub struct Core {
+    config: GatewayConfig,
+    /// The shard's share of [`GatewayConfig::queue_bytes`].
+    queue_limit_bytes: usize,
+    room_buffer_limit_bytes: usize,
+    token_key: TokenKey,
+    anonymous: Identity,
+    rng: ChaCha8Rng,
+    outputs: OutputQueue,
+
+    /// The time of the current input.
+    now: Duration,
+    /// A Unix time in milliseconds, and the monotonic time at which it held.
+    unix_time: (u64, Duration),
+    next_tick_at: Duration,
+    is_draining: bool,
+
+    upstream: Upstream,
+    /// The link that the stream and the requests in flight are on. It follows the active link.
+    stream_link: Option<LinkId>,
+    /// Whether `stream_link` has started its stream.
+    is_streaming: bool,
+    /// Whether new requests are sent at once rather than held.
+    is_forwarding: bool,
+    /// Why new requests and connections are refused, while no node has served for some time.
+    call_refusal: Option<DisconnectReason>,
+    /// Whether the connections were ended for the current outage.
+    has_refused_listeners: bool,
+    /// Every event of the confirmed rooms through here has arrived. `None` until a stream of the current
+    /// epoch starts. It outlives a link.
+    frontier: Option<Cursor>,
+    requests: RequestTable,
+    /// The rooms of each unanswered `Subscribe`.
+    subscriptions: BTreeMap<RequestId, Vec<RoomKey>>,
+    admin_links: BTreeMap<LinkId, AdminLink>,
+
+    rooms: RoomTable,
+    connections: SlotMap<ConnectionId, Connection>,
+    timers: BTreeSet<(Duration, ConnectionId)>,
+    awaiting_stream: BTreeSet<ConnectionId>,
+    /// Connections whose operation may finish once the frontier is at the position.
+    waiting_joins: BTreeSet<(Position, ConnectionId)>,
+    flush_queue: FlushQueue,
+    history: HistoryQueue,
+    batch: Batch,
+    outbox_bytes: usize,
+    partial_input_bytes: usize,
+}
+
+impl Core {
+    /// Creates one of `config.shard_count` shards. `seed` decides its jitter and its order of nodes, and
+    /// `unix_time_ms` is the time against which tokens expire.
+    pub fn new(now: Duration, unix_time_ms: u64, config: GatewayConfig, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let shard_count = config.shard_count.max(1);
+        Self {
+            queue_limit_bytes: config.queue_bytes / shard_count,
+            room_buffer_limit_bytes: config.room_buffer_bytes / shard_count,
+            token_key: TokenKey::new(&config.secret),
+            anonymous: Identity::create_anonymous(),
+            outputs: OutputQueue::default(),
+            now,
+            unix_time: (unix_time_ms, now),
+            next_tick_at: now,
+            is_draining: false,
+            upstream: Upstream::new(now, &config.topology, &mut rng),
+            stream_link: None,
+            is_streaming: false,
+            is_forwarding: false,
+            call_refusal: None,
+            has_refused_listeners: false,
+            frontier: None,
+            requests: RequestTable::default(),
+            subscriptions: BTreeMap::new(),
+            admin_links: BTreeMap::new(),
+            rooms: RoomTable::default(),
+            connections: SlotMap::default(),
+            timers: BTreeSet::new(),
+            awaiting_stream: BTreeSet::new(),
+            waiting_joins: BTreeSet::new(),
+            flush_queue: FlushQueue::new(
+                config.paced_writes_per_s / shard_count as u64,
+                config.max_pacing_delay,
+            ),
+            history: HistoryQueue::new(config.history_bytes_per_s / shard_count as u64),
+            batch: Batch::default(),
+            outbox_bytes: 0,
+            partial_input_bytes: 0,
+            rng,
+            config,
+        }
+    }
+
+    /// Corrects the time against which tokens expire, after the system clock was stepped.
+    pub fn set_unix_time(&mut self, now: Duration, unix_time_ms: u64) {
+        self.unix_time = (unix_time_ms, now);
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        let (unix_time_ms, set_at) = self.unix_time;
+        unix_time_ms + self.now.saturating_sub(set_at).as_millis() as u64
+    }
+
+    /// Handles the next response of `link`. Those of a link that the core has closed are ignored.
+    pub fn handle_link_response(&mut self, now: Duration, link: LinkId, response: LinkResponse) {
+        self.now = now;
+        if self.admin_links.contains_key(&link) {
+            return self.handle_admin_response(link, response);
+        }
+        self.upstream.record_activity(now, link);
+        match response {
+            LinkResponse::Status(status) => {
+                self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
+                self.update_upstream();
+            }
+            _ if self.stream_link != Some(link) => {}
+            LinkResponse::StreamStarted { frontier } => self.handle_stream_started(frontier),
+            LinkResponse::Events { gaps, events, frontier, window_bytes } => {
+                self.handle_events(&gaps, events, frontier);
+                if window_bytes > 0 {
+                    self.upstream.send(LinkRequest::Acknowledge { window_bytes });
+                }
+            }
+            LinkResponse::Subscribed { id } => self.handle_subscribed(id),
+            LinkResponse::Reply { id, result, cursor } => self.handle_reply(id, result, cursor),
+            LinkResponse::Authorized { id, result } => {
+                if !result.as_ref().is_err_and(|error| self.hold_for_next_node(id, error))
+                    && let Some(Requester::Operation(connection)) = self.requests.complete(id)
+                {
+                    self.handle_authorization(connection, result);
+                }
+            }
+            LinkResponse::History { id, gaps, events, through } => {
+                self.handle_history_page(id, &gaps, &events, through);
+            }
+            LinkResponse::Admin { .. } => {}
+        }
+    }
+
+    /// Reports that `link` has closed or could not be opened.
+    pub fn handle_link_closed(&mut self, now: Duration, link: LinkId) {
+        self.now = now;
+        self.fail_admin_request(link);
+        self.upstream.close_link(now, link, &mut self.outputs);
+        self.update_upstream();
+    }
+
+    /// Does whatever is due at `now`.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        self.now = now;
+        if now >= self.next_tick_at {
+            let delay = now - self.next_tick_at;
+            if delay >= PAUSE_THRESHOLD {
+                self.upstream.discount_pause(now, delay);
+            }
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.update_upstream();
+            self.expire_requests();
+            self.expire_admin_links();
+            self.rooms.evict_events(now, self.room_buffer_limit_bytes);
+        }
+        self.fire_timers();
+    }
+
+    /// Returns when [`Core::handle_timeout`] and [`Core::flush`] next have work. It may be in the past.
+    pub fn poll_timeout(&self) -> Duration {
+        let first_timer = self.timers.first().map(|&(timer_at, _)| timer_at);
+        let times = [first_timer, self.flush_queue.get_next_time(self.now), self.get_next_history_time()];
+        times.into_iter().flatten().fold(self.next_tick_at, Duration::min)
+    }
+
+    /// Returns the next action for the caller.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop().or_else(|| {
+            self.unsubscribe_released_rooms();
+            self.upstream.take_outgoing()
+        })
+    }
+
+    /// Returns whether the shard has no connection and no unanswered request.
+    pub fn is_idle(&self) -> bool {
+        self.connections.is_empty() && self.requests.is_empty() && self.admin_links.is_empty()
+    }
+
+    /// Returns the body of `GET /v1/status`: the embedding node's, or a standalone gateway's own.
+    pub fn get_status(&self, now: Duration) -> NodeStatus {
+        let reported_status = self.upstream.get_reported_status(now);
+        let mut status = reported_status.map_or_else(
+            || NodeStatus {
+                name: self.config.name.clone(),
+                role: Role::Recovering,
+                leader: None,
+                term: 0,
+                epoch: Epoch::default(),
+                applied_seq: Seq(0),
+                ready: false,
+                detail: None,
+                members: Vec::new(),
+            },
+            |(status, _)| status.node.clone(),
+        );
+        if !self.upstream.is_embedded() {
+            (status.name, status.role) = (self.config.name.clone(), Role::Gateway);
+            status.ready = self.is_forwarding;
+            status.detail = (!status.ready).then(|| "waiting for a node that serves".to_owned());
+        } else if reported_status.is_none_or(|(_, is_recent)| !is_recent) {
+            (status.ready, status.detail) = (false, Some("waiting for the node to report".to_owned()));
+        }
+        if self.is_draining {
+            (status.ready, status.detail) = (false, Some("shutting down".to_owned()));
+        }
+        status
+    }
+
+    /// Follows the choice of node, and forwards, holds or refuses requests accordingly.
+    fn update_upstream(&mut self) {
+        // After a pause, the links' messages are still on their way. The late tick discounts it first.
+        if self.now >= self.next_tick_at + PAUSE_THRESHOLD {
+            return self.handle_timeout(self.now);
+        }
+        self.upstream.update_links(self.now, &mut self.outputs);
+        if self.stream_link != self.upstream.get_active_id() {
+            self.stream_link = self.upstream.get_active_id();
+            (self.is_streaming, self.is_forwarding) = (false, false);
+            self.subscriptions.clear();
+            self.recall_requests();
+            self.start_stream();
+        }
+
+        let was_forwarding = self.is_forwarding;
+        self.is_forwarding = self.upstream.is_serving(self.now) && self.frontier.is_some();
+        self.call_refusal = self.upstream.get_call_refusal(self.now).filter(|_| !self.is_forwarding);
+        if self.is_forwarding && !was_forwarding {
+            self.forward_held_requests();
+        }
+        let listener_refusal = self.upstream.get_listener_refusal(self.now).filter(|_| !self.is_forwarding);
+        if let Some(reason) = listener_refusal.filter(|_| !self.has_refused_listeners) {
+            self.disconnect_all(reason);
+        }
+        self.has_refused_listeners = listener_refusal.is_some();
+        if let Some(reason) = self.call_refusal {
+            self.fail_held_requests(reason);
+            for id in std::mem::take(&mut self.awaiting_stream) {
+                self.disconnect(id, reason);
+            }
+        }
+    }
+}

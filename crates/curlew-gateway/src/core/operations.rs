@@ -1,0 +1,380 @@
+//! Changes of a connection's rooms: joins, resumes, leaves and access checks after a token refresh.
+//!
+//! A connection runs one operation at a time. While a node authorizes it, the stream is *held* at a
+//! position that the authorized version cannot precede. A join then lets the stream run up to that
+//! version and sends `joined` exactly there, so that one cursor stays valid for all of the rooms.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use curlew_protocol::frame::ServerFrame;
+use curlew_protocol::link::{Authorization, LinkRequest};
+use curlew_types::limits::MAX_REQUEST_BYTES;
+use curlew_types::{
+    Arguments, CallError, Cursor, GapReason, Payload, Position, RoomAddress, Seq, SystemCode,
+};
+
+use super::connection::{Connection, Phase};
+use super::history::HistoryState;
+use super::output::DisconnectReason;
+use super::requests::{Requester, measure_rooms};
+use super::rooms::RoomKey;
+use super::schedule::Priority;
+use super::{ConnectionId, Core};
+use crate::sse;
+use crate::validation::{create_malformed_error, validate_room_count};
+use crate::wire::Format;
+
+/// The size of a connection's waiting operations past which it gets no more.
+const MAX_QUEUED_BYTES: usize = MAX_REQUEST_BYTES;
+
+pub(super) enum OperationKind {
+    Join {
+        id: u64,
+        query: Option<(Arc<str>, Arguments)>,
+        after: Option<Cursor>,
+    },
+    Resume {
+        id: u64,
+        cursor: Cursor,
+    },
+    Leave,
+    /// Checks the connection's rooms under its new token.
+    Recheck,
+}
+
+pub(super) struct Operation {
+    pub kind: OperationKind,
+    pub rooms: Vec<RoomAddress>,
+}
+
+impl Operation {
+    fn measure(&self) -> usize {
+        let query_bytes = match &self.kind {
+            OperationKind::Join { query: Some((_, arguments)), .. } => arguments.payload.0.len(),
+            _ => 0,
+        };
+        query_bytes + measure_rooms(&self.rooms)
+    }
+}
+
+struct RunningOperation {
+    kind: OperationKind,
+    /// The operation holds a reference to each.
+    rooms: Vec<RoomKey>,
+    /// The stream does not pass this position.
+    hold: Position,
+    authorization: Option<Authorization>,
+}
+
+/// A connection's unfinished operations.
+#[derive(Default)]
+pub(super) struct OperationQueue {
+    running: Option<RunningOperation>,
+    waiting: VecDeque<Operation>,
+    waiting_bytes: usize,
+}
+
+impl Connection {
+    pub fn get_hold(&self) -> Option<Position> {
+        Some(self.operations.as_ref()?.running.as_ref()?.hold)
+    }
+
+    pub fn get_operation_count(&self) -> usize {
+        self.operations.as_ref().map_or(0, |queue| queue.waiting.len() + usize::from(queue.running.is_some()))
+    }
+
+    fn take_running_operation(&mut self) -> Option<RunningOperation> {
+        self.operations.as_mut()?.running.take()
+    }
+}
+
+impl Core {
+    pub(super) fn enqueue_operation(&mut self, id: ConnectionId, mut operation: Operation) {
+        let admission = self.admit_request(id);
+        let queue = self.connections[id].operations.get_or_insert_default();
+        let is_full = queue.waiting_bytes > MAX_QUEUED_BYTES;
+        let create_error =
+            || CallError::system(SystemCode::Overloaded, "too many joins are in progress; retry");
+        match admission.and_then(|()| if is_full { Err(create_error()) } else { Ok(()) }) {
+            Ok(()) => {
+                operation.rooms.sort_unstable();
+                operation.rooms.dedup();
+                queue.waiting_bytes += operation.measure();
+                queue.waiting.push_back(operation);
+            }
+            Err(error) => self.refuse_operation(id, &operation.kind, error),
+        }
+        self.advance_operations(id);
+    }
+
+    /// Finishes and starts the operations of connection `id` until one must wait.
+    pub(super) fn advance_operations(&mut self, id: ConnectionId) {
+        while let Some(connection) = self.connections.get_mut(id)
+            && connection.phase == Phase::Open
+            && let Some(queue) = &mut connection.operations
+        {
+            if queue.running.is_some() {
+                let is_finished = self.try_finish_operation(id);
+                self.continue_stream(id, Priority::Urgent);
+                if !is_finished {
+                    return;
+                }
+            } else if let Some(operation) = queue.waiting.pop_front() {
+                queue.waiting_bytes -= operation.measure();
+                self.start_operation(id, operation);
+            } else {
+                connection.operations = None;
+                self.continue_stream(id, Priority::Urgent);
+                self.close_if_drained(id);
+            }
+        }
+    }
+
+    fn start_operation(&mut self, id: ConnectionId, Operation { mut kind, mut rooms }: Operation) {
+        let frontier = self.frontier.expect("a connection is open only while the shard has a stream");
+        let connection = &self.connections[id];
+        let listener = &connection.listener;
+        let room_count = listener.get_room_count();
+        let (query, after) = match &mut kind {
+            OperationKind::Join { query, after, .. } => (query.take(), *after),
+            OperationKind::Resume { cursor, .. } if room_count == 0 => (None, Some(*cursor)),
+            OperationKind::Resume { .. } => {
+                let message = "resume is allowed only while the connection is in no room";
+                return self.refuse_operation(id, &kind, create_malformed_error(message));
+            }
+            OperationKind::Leave => {
+                let keys: Vec<_> = rooms.iter().filter_map(|address| self.rooms.find(address)).collect();
+                return self.leave_rooms(id, &keys);
+            }
+            OperationKind::Recheck if room_count == 0 => return self.confirm_authentication(id),
+            OperationKind::Recheck => {
+                rooms = listener.iterate_rooms().map(|key| self.rooms.get_address(key)).collect();
+                (None, None)
+            }
+        };
+        let is_new = |address: &&RoomAddress| self.rooms.find(address).is_none_or(|key| !listener.is_in(key));
+        if let Err(error) = validate_room_count(room_count + rooms.iter().filter(is_new).count()) {
+            return self.refuse_operation(id, &kind, error);
+        }
+
+        // The version includes the hold: through `after`, or through the barrier that its absence causes.
+        let hold = listener.position.max(frontier.position);
+        let after = after.filter(|after| after.epoch == frontier.epoch);
+        let after = after.map(|after| Cursor { position: after.position.max(hold), ..after });
+        let auth = connection.identity.auth.clone();
+        let (mut keys, mut new_keys) = (Vec::with_capacity(rooms.len()), Vec::new());
+        for address in &rooms {
+            let (key, is_new) = self.rooms.retain(address);
+            keys.push(key);
+            new_keys.extend(is_new.then_some(key));
+        }
+        if !new_keys.is_empty() {
+            self.subscribe(new_keys);
+        }
+        let running = RunningOperation { kind, rooms: keys, hold, authorization: None };
+        self.connections[id].operations.get_or_insert_default().running = Some(running);
+        let request_id = self.requests.allocate_id();
+        let request = LinkRequest::Authorize { id: request_id, auth, rooms, query, after };
+        if let Err(error) = self.submit_request(request_id, request, Requester::Operation(id)) {
+            self.fail_running_operation(id, error);
+        }
+    }
+
+    pub(super) fn handle_authorization(
+        &mut self,
+        id: ConnectionId,
+        result: Result<Authorization, CallError>,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        let is_event_stream = connection.format == Format::EventStream;
+        let Some(running) = connection.operations.as_mut().and_then(|queue| queue.running.as_mut()) else {
+            return;
+        };
+        let is_join = matches!(running.kind, OperationKind::Join { .. });
+        let result = result.and_then(|authorization| {
+            match (authorization.refused.first(), &authorization.query_result) {
+                (Some((_, error)), _) if is_join || is_event_stream => Err(error.clone()),
+                (_, Some(Err(error))) => Err(error.clone()),
+                _ => Ok(authorization),
+            }
+        });
+        match result {
+            Err(error) => self.fail_running_operation(id, error),
+            Ok(authorization) => {
+                let Cursor { epoch, position } = authorization.cursor;
+                if self.frontier.is_none_or(|frontier| frontier.epoch != epoch) || position < running.hold {
+                    // The node is in another history, and the restart of its stream has yet to arrive.
+                    return self.disconnect(id, DisconnectReason::EpochChanged);
+                }
+                if is_join {
+                    running.hold = position;
+                }
+                running.authorization = Some(authorization);
+            }
+        }
+        self.advance_operations(id);
+    }
+
+    /// Finishes the running operation, unless it must wait for the node or for the stream.
+    fn try_finish_operation(&mut self, id: ConnectionId) -> bool {
+        let Some(limit) = self.get_stream_limit(id) else { return false };
+        let Connection { listener, operations, .. } = &mut self.connections[id];
+        let running = operations.as_ref().and_then(|queue| queue.running.as_ref());
+        let Some(running) = running.filter(|running| running.authorization.is_some()) else { return false };
+        if matches!(running.kind, OperationKind::Join { .. }) && listener.get_room_count() > 0 {
+            listener.skip_to(limit.position);
+            if listener.position < running.hold {
+                if limit.position < running.hold {
+                    self.waiting_joins.insert((running.hold, id));
+                }
+                return false;
+            }
+        }
+        if !running.rooms.iter().all(|&key| self.rooms.is_confirmed(key)) {
+            self.waiting_joins.insert((Position::end_of(Seq(0)), id));
+            return false;
+        }
+
+        let running = self.connections[id].take_running_operation().expect("the operation was just accessed");
+        let Authorization { cursor: version, refused, query_result } =
+            running.authorization.expect("the operation is authorized");
+        let mut refused_keys: Vec<_> =
+            refused.iter().filter_map(|(address, _)| self.rooms.find(address)).collect();
+        refused_keys.sort_unstable();
+        self.leave_rooms(id, &refused_keys);
+        for (room, error) in refused {
+            let error = self.connections[id].describe_error(error);
+            self.send_frame(id, &ServerFrame::Left { room, error });
+        }
+        let allowed_keys: Vec<_> =
+            running.rooms.iter().copied().filter(|key| refused_keys.binary_search(key).is_err()).collect();
+        match running.kind {
+            OperationKind::Join { id: frame_id, .. } => {
+                self.enter_rooms(id, frame_id, &allowed_keys, version, query_result.and_then(Result::ok));
+            }
+            OperationKind::Resume { id: frame_id, cursor } => {
+                let start = self.validate_resume_cursor(id, &allowed_keys, cursor, version);
+                self.enter_rooms(id, frame_id, &allowed_keys, start, None);
+            }
+            OperationKind::Recheck => self.confirm_authentication(id),
+            OperationKind::Leave => unreachable!("a leave finishes when it starts"),
+        }
+        running.rooms.into_iter().for_each(|key| self.rooms.release(key));
+        true
+    }
+
+    /// Returns where a resume from `cursor` starts. If this history never issued it, that is `version`,
+    /// and the gap notice precedes `joined`: a client that stored the new cursor has seen the notice.
+    fn validate_resume_cursor(
+        &mut self,
+        id: ConnectionId,
+        keys: &[RoomKey],
+        cursor: Cursor,
+        version: Cursor,
+    ) -> Cursor {
+        let reason = if cursor.epoch != version.epoch {
+            GapReason::EpochChanged
+        } else if cursor.position > version.position {
+            GapReason::UnknownCursor
+        } else {
+            return cursor;
+        };
+        if !keys.is_empty() {
+            let rooms = keys.iter().map(|&key| self.rooms.get_address(key)).collect();
+            self.send_frame(id, &ServerFrame::Gap { rooms, reason, seq: version.position.seq });
+        }
+        version
+    }
+
+    /// Sends `joined`, and adds rooms `keys` to the connection's stream from `start` on.
+    fn enter_rooms(
+        &mut self,
+        id: ConnectionId,
+        frame_id: u64,
+        keys: &[RoomKey],
+        start: Cursor,
+        result: Option<Payload>,
+    ) {
+        self.send_frame(
+            id,
+            &ServerFrame::Joined { id: frame_id, result, seq: start.position.seq, cursor: start },
+        );
+        let connection = &mut self.connections[id];
+        let listener = &mut connection.listener;
+        listener.position = start.position;
+        connection.history_state = HistoryState::Idle;
+        let (mut gap_rooms, mut last_gap) = (Vec::new(), None);
+        for &key in keys {
+            if listener.is_in(key) {
+                continue;
+            }
+            self.rooms.add_member(id, listener, key);
+            if let Some((through, reason)) = self.rooms.get_gap_after(key, start.position) {
+                gap_rooms.push(key);
+                last_gap =
+                    last_gap.filter(|&(last_through, _)| last_through > through).or(Some((through, reason)));
+            }
+        }
+        self.rooms.park_memberships(listener);
+        if let Some((through, reason)) = last_gap {
+            self.send_gap(id, &gap_rooms, through, reason);
+        }
+    }
+
+    fn leave_rooms(&mut self, id: ConnectionId, keys: &[RoomKey]) {
+        let connection = &mut self.connections[id];
+        if !keys.is_empty() {
+            connection.history_state = HistoryState::Idle;
+            self.rooms.remove_member(&mut connection.listener, keys);
+        }
+    }
+
+    fn confirm_authentication(&mut self, id: ConnectionId) {
+        let token_expires_ms = self.connections[id].identity.expires_ms;
+        self.send_frame(id, &ServerFrame::Authenticated { token_expires_ms });
+    }
+
+    fn fail_running_operation(&mut self, id: ConnectionId, error: CallError) {
+        if let Some(running) = self.connections[id].take_running_operation() {
+            running.rooms.into_iter().for_each(|key| self.rooms.release(key));
+            self.refuse_operation(id, &running.kind, error);
+        }
+    }
+
+    fn refuse_operation(&mut self, id: ConnectionId, kind: &OperationKind, error: CallError) {
+        let is_event_stream = self.connections[id].format == Format::EventStream;
+        let is_temporary = error.http_status() == 429 || error.http_status() >= 500;
+        match *kind {
+            OperationKind::Join { id: frame_id, .. } | OperationKind::Resume { id: frame_id, .. }
+                if !is_event_stream =>
+            {
+                self.send_reply(id, frame_id, Err(error), None);
+            }
+            _ if is_event_stream && !is_temporary => {
+                let is_admin = self.connections[id].identity.auth.is_admin();
+                self.append_output(id, Priority::Urgent, |bytes| sse::write_refusal(error, is_admin, bytes));
+                self.begin_closing(id);
+            }
+            // No frame refuses a leave or a check, and the stream must not go on as if it had been done.
+            _ => {
+                let reason = match error.system_code() {
+                    Some(SystemCode::Overloaded) => DisconnectReason::Overloaded,
+                    _ if self.connections[id].is_draining(self.now) => DisconnectReason::ShuttingDown,
+                    _ => self.call_refusal.unwrap_or(DisconnectReason::Unreachable),
+                };
+                self.disconnect(id, reason);
+            }
+        }
+    }
+
+    /// Cancels the operations of connection `id` and removes it from its rooms.
+    pub(super) fn release_rooms(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id];
+        if let Some(running) = connection.operations.take().and_then(|queue| queue.running) {
+            running.rooms.into_iter().for_each(|key| self.rooms.release(key));
+        }
+        let keys: Vec<_> = connection.listener.iterate_rooms().collect();
+        self.leave_rooms(id, &keys);
+    }
+}

@@ -1,0 +1,324 @@
+//! The rooms that a shard subscribes to, and which listeners have events to read in them.
+//!
+//! A listener's only offset is its stream position. Each of its memberships is either *parked* in the
+//! room, if the room has nothing after that position, or in the listener's `unread` list. An event
+//! moves the parked memberships only, so a hot room costs one step per write rather than per delivery.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use curlew_types::{Epoch, Event, Gap, GapReason, GapRooms, Position, RoomAddress, Seq};
+use slotmap::{SlotMap, new_key_type};
+
+use super::ConnectionId;
+use super::room_buffer::RoomBuffer;
+use super::schedule::Priority;
+use crate::wire::Format;
+
+/// How long an event stays buffered. A listener that is further behind reads the history.
+const BUFFER_RETENTION: Duration = Duration::from_secs(3);
+/// A room is hot while it owes more than `HOT_DELIVERY_COUNT` deliveries in one `HEAT_WINDOW`.
+const HEAT_WINDOW: Duration = Duration::from_millis(100);
+const HOT_DELIVERY_COUNT: u32 = 256;
+
+new_key_type! {
+    pub(super) struct RoomKey;
+    pub(super) struct MembershipKey;
+}
+
+struct Room {
+    address: RoomAddress,
+    /// Its memberships, and the operations that may become ones. At 0 the shard unsubscribes.
+    reference_count: u32,
+    /// The buffer holds all of the room's events from here to the frontier, except for those in
+    /// `last_gap`. `None` until the node confirms the subscription.
+    complete_after: Option<Position>,
+    /// The newest gap of the live stream, for listeners that join before its end.
+    last_gap: Option<(Seq, GapReason)>,
+    parked: Vec<MembershipKey>,
+    /// `None` while no event is buffered, so that an idle room is small.
+    activity: Option<Box<RoomActivity>>,
+}
+
+#[derive(Default)]
+struct RoomActivity {
+    buffer: RoomBuffer,
+    window_start: Duration,
+    window_delivery_count: u32,
+}
+
+impl Room {
+    fn has_evicted_after(&self, position: Position) -> bool {
+        self.complete_after > Some(position)
+    }
+
+    fn has_unread_after(&self, position: Position) -> bool {
+        self.has_evicted_after(position)
+            || self.activity.as_ref().is_some_and(|activity| activity.buffer.has_event_after(position))
+    }
+}
+
+struct Membership {
+    connection: ConnectionId,
+    room: RoomKey,
+    /// Its index in the room's `parked`, or `None` while it is in its listener's `unread`.
+    parked_index: Option<u32>,
+}
+
+/// One connection's rooms and its position in their merged stream.
+pub(super) struct Listener {
+    /// Every event of its rooms through here is in the connection's socket or outbox.
+    pub position: Position,
+    memberships: BTreeMap<RoomKey, MembershipKey>,
+    unread: Vec<MembershipKey>,
+}
+
+impl Listener {
+    pub fn new() -> Self {
+        Self { position: Position::end_of(Seq(0)), memberships: BTreeMap::new(), unread: Vec::new() }
+    }
+
+    pub fn get_room_count(&self) -> usize {
+        self.memberships.len()
+    }
+
+    pub fn is_in(&self, room: RoomKey) -> bool {
+        self.memberships.contains_key(&room)
+    }
+
+    pub fn iterate_rooms(&self) -> impl Iterator<Item = RoomKey> {
+        self.memberships.keys().copied()
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    pub fn mark_unread(&mut self, membership: MembershipKey) {
+        self.unread.push(membership);
+    }
+
+    /// Advances the position to `limit` if no event lies between.
+    pub fn skip_to(&mut self, limit: Position) {
+        if !self.has_unread() {
+            self.position = self.position.max(limit);
+        }
+    }
+}
+
+/// A shard's rooms.
+#[derive(Default)]
+pub(super) struct RoomTable {
+    rooms: SlotMap<RoomKey, Room>,
+    /// Never iterated, so its order cannot affect behaviour.
+    keys: HashMap<RoomAddress, RoomKey>,
+    memberships: SlotMap<MembershipKey, Membership>,
+    /// The room and arrival time of each buffered event, oldest first.
+    arrivals: VecDeque<(RoomKey, Duration)>,
+    buffered_bytes: usize,
+    /// Rooms that lost their last reference, and that the node has not been told about.
+    released: Vec<RoomAddress>,
+}
+
+impl RoomTable {
+    pub fn find(&self, address: &str) -> Option<RoomKey> {
+        self.keys.get(address).copied()
+    }
+
+    pub fn get_address(&self, room: RoomKey) -> RoomAddress {
+        self.rooms[room].address.clone()
+    }
+
+    pub fn list_rooms(&self) -> Vec<RoomKey> {
+        self.rooms.keys().collect()
+    }
+
+    /// Adds a reference to a room. Returns its key, and whether the shard must subscribe to it.
+    pub fn retain(&mut self, address: &RoomAddress) -> (RoomKey, bool) {
+        let key = *self.keys.entry(address.clone()).or_insert_with(|| {
+            self.rooms.insert(Room {
+                address: address.clone(),
+                reference_count: 0,
+                complete_after: None,
+                last_gap: None,
+                parked: Vec::new(),
+                activity: None,
+            })
+        });
+        self.rooms[key].reference_count += 1;
+        (key, self.rooms[key].reference_count == 1)
+    }
+
+    pub fn release(&mut self, key: RoomKey) {
+        self.rooms[key].reference_count -= 1;
+        if self.rooms[key].reference_count == 0 {
+            while self.evict_first_event(key) {}
+            let room = self.rooms.remove(key).expect("the room was just accessed");
+            self.keys.remove(&room.address);
+            self.released.push(room.address);
+        }
+    }
+
+    /// Returns the rooms to unsubscribe from. The node must hear of them before any new subscription.
+    pub fn take_released(&mut self) -> Vec<RoomAddress> {
+        std::mem::take(&mut self.released)
+    }
+
+    /// Records that the stream includes room `key` after `frontier`, unless it already did.
+    pub fn confirm_subscription(&mut self, key: RoomKey, frontier: Position) {
+        if let Some(room) = self.rooms.get_mut(key) {
+            room.complete_after.get_or_insert(frontier);
+        }
+    }
+
+    pub fn is_confirmed(&self, key: RoomKey) -> bool {
+        self.rooms[key].complete_after.is_some()
+    }
+
+    /// Adds a listener that is not in the confirmed room `key` to it.
+    pub fn add_member(&mut self, connection: ConnectionId, listener: &mut Listener, key: RoomKey) {
+        self.rooms[key].reference_count += 1;
+        let membership = self.memberships.insert(Membership { connection, room: key, parked_index: None });
+        listener.memberships.insert(key, membership);
+        listener.unread.push(membership);
+    }
+
+    /// Removes a listener from those of `keys` that it is in.
+    pub fn remove_member(&mut self, listener: &mut Listener, keys: &[RoomKey]) {
+        for &key in keys {
+            let Some(membership_key) = listener.memberships.remove(&key) else { continue };
+            if let Some(Membership { parked_index: Some(index), .. }) =
+                self.memberships.remove(membership_key)
+            {
+                let parked = &mut self.rooms[key].parked;
+                parked.swap_remove(index as usize);
+                if let Some(&moved) = parked.get(index as usize) {
+                    self.memberships[moved].parked_index = Some(index);
+                }
+            }
+            self.release(key);
+        }
+        listener.unread.retain(|&membership| self.memberships.contains_key(membership));
+    }
+
+    /// Parks the listener's memberships in rooms that have nothing after its position.
+    pub fn park_memberships(&mut self, listener: &mut Listener) {
+        listener.unread.retain(|&key| {
+            let membership = &mut self.memberships[key];
+            let room = &mut self.rooms[membership.room];
+            let has_unread = room.has_unread_after(listener.position);
+            if !has_unread {
+                membership.parked_index = Some(room.parked.len() as u32);
+                room.parked.push(key);
+            }
+            has_unread
+        });
+    }
+
+    /// Returns whether the listener's next events are no longer, or were never, in the buffers.
+    pub fn needs_history(&self, listener: &Listener) -> bool {
+        self.iterate_unread_rooms(listener).any(|key| self.rooms[key].has_evicted_after(listener.position))
+    }
+
+    pub fn iterate_unread_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
+        listener.unread.iter().map(|&membership| self.memberships[membership].room)
+    }
+
+    /// Encodes the buffered events of the listener's unread rooms in `format`, where still needed.
+    pub fn encode_unread_rooms(&mut self, listener: &Listener, format: Format, epoch: Epoch) {
+        for &membership in &listener.unread {
+            if let Some(activity) = &mut self.rooms[self.memberships[membership].room].activity {
+                self.buffered_bytes += activity.buffer.encode_events(format, epoch);
+            }
+        }
+    }
+
+    /// Returns the buffer of a room that has a buffered event.
+    pub fn get_buffer(&self, key: RoomKey) -> &RoomBuffer {
+        &self.rooms[key].activity.as_ref().expect("an unread room that needs no history has events").buffer
+    }
+
+    /// Buffers `event`, and passes each membership that it unparks to `wake`.
+    pub fn append_event(
+        &mut self,
+        now: Duration,
+        event: Event,
+        mut wake: impl FnMut(ConnectionId, MembershipKey, Priority),
+    ) {
+        // An unconfirmed room can still get events of an earlier subscription, with holes between them.
+        let Some(key) = self.find(&event.room).filter(|&key| self.is_confirmed(key)) else { return };
+        let room = &mut self.rooms[key];
+        let activity = room.activity.get_or_insert_default();
+        self.buffered_bytes += activity.buffer.push(event);
+        self.arrivals.push_back((key, now));
+        if now >= activity.window_start + HEAT_WINDOW {
+            (activity.window_start, activity.window_delivery_count) = (now, 0);
+        }
+        activity.window_delivery_count = activity.window_delivery_count.saturating_add(room.reference_count);
+        let is_hot = activity.window_delivery_count > HOT_DELIVERY_COUNT;
+        for membership_key in room.parked.drain(..) {
+            let membership = &mut self.memberships[membership_key];
+            membership.parked_index = None;
+            wake(
+                membership.connection,
+                membership_key,
+                if is_hot { Priority::Paced } else { Priority::Urgent },
+            );
+        }
+    }
+
+    /// Evicts the oldest events until the rest are recent and fit in `limit_bytes`.
+    pub fn evict_events(&mut self, now: Duration, limit_bytes: usize) {
+        while let Some(&(key, arrived_at)) = self.arrivals.front()
+            && (self.buffered_bytes > limit_bytes || now >= arrived_at + BUFFER_RETENTION)
+        {
+            self.arrivals.pop_front();
+            self.evict_first_event(key);
+        }
+    }
+
+    fn evict_first_event(&mut self, key: RoomKey) -> bool {
+        let Some(room) = self.rooms.get_mut(key) else { return false };
+        let Some(activity) = &mut room.activity else { return false };
+        let (position, size_bytes) = activity.buffer.evict_first().expect("an empty buffer is dropped");
+        self.buffered_bytes -= size_bytes;
+        room.complete_after = Some(position);
+        if activity.buffer.is_empty() {
+            room.activity = None;
+        }
+        true
+    }
+
+    /// Returns the sorted keys of the known rooms that `gap` affects.
+    pub fn find_gap_rooms(&self, gap: &Gap) -> Vec<RoomKey> {
+        let mut keys = match &gap.rooms {
+            GapRooms::All => self.list_rooms(),
+            GapRooms::Listed(addresses) => {
+                addresses.iter().filter_map(|address| self.find(address)).collect()
+            }
+        };
+        keys.sort_unstable();
+        keys
+    }
+
+    /// Returns the listener's rooms that `gap` affects.
+    pub fn find_listener_gap_rooms(&self, listener: &Listener, gap: &Gap) -> Vec<RoomKey> {
+        match gap.rooms {
+            GapRooms::All => listener.iterate_rooms().collect(),
+            GapRooms::Listed(_) => {
+                self.find_gap_rooms(gap).into_iter().filter(|&key| listener.is_in(key)).collect()
+            }
+        }
+    }
+
+    pub fn record_gap(&mut self, key: RoomKey, gap: &Gap) {
+        let last_gap = &mut self.rooms[key].last_gap;
+        if last_gap.is_none_or(|(through, _)| through < gap.through) {
+            *last_gap = Some((gap.through, gap.reason));
+        }
+    }
+
+    pub fn get_gap_after(&self, key: RoomKey, position: Position) -> Option<(Seq, GapReason)> {
+        self.rooms[key].last_gap.filter(|&(through, _)| Position::end_of(through) > position)
+    }
+}

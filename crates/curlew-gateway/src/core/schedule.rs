@@ -1,0 +1,129 @@
+//! The order and pace in which connections are written to.
+//!
+//! A socket write costs about the same for one event as for fifty. Hot rooms' listeners are therefore
+//! written to at once while a budget of writes lasts, and otherwise after a delay that batches events.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::ConnectionId;
+
+/// How much unused budget accumulates.
+const BURST_DURATION: Duration = Duration::from_millis(100);
+/// The granularity of waiting for budget, which keeps the caller from waking for each unit.
+const REFILL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Limits a rate, by keeping the time through which the budget is spent.
+pub(super) struct RateLimiter {
+    units_per_s: u64,
+    spent_through: Duration,
+}
+
+impl RateLimiter {
+    pub fn new(units_per_s: u64) -> Self {
+        Self { units_per_s: units_per_s.max(1), spent_through: Duration::ZERO }
+    }
+
+    pub fn has_budget(&self, now: Duration) -> bool {
+        self.spent_through <= now
+    }
+
+    /// Returns a time at which the limiter has budget.
+    pub fn get_refill_time(&self) -> Duration {
+        self.spent_through + REFILL_INTERVAL
+    }
+
+    pub fn spend(&mut self, now: Duration, units: u64) {
+        let cost = Duration::from_nanos(units.saturating_mul(1_000_000_000) / self.units_per_s);
+        self.spent_through = self.spent_through.max(now.saturating_sub(BURST_DURATION)) + cost;
+    }
+}
+
+/// Why a connection is to be written to, in increasing order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// It is owed a hot room's events.
+    Paced,
+    /// It is owed more than one write holds, so a delay would batch nothing.
+    Backlog,
+    /// It is owed a reply or a quiet room's event.
+    Urgent,
+}
+
+/// Where a connection stands in the [`FlushQueue`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FlushState {
+    Idle,
+    /// It has an entry of this priority. Its entries of other priorities are stale.
+    Queued(Priority),
+    /// Its socket is full.
+    Blocked,
+}
+
+pub(super) struct FlushQueue {
+    urgent: VecDeque<ConnectionId>,
+    backlog: VecDeque<ConnectionId>,
+    /// Each with the time at which it is written to regardless of the budget.
+    paced: VecDeque<(ConnectionId, Duration)>,
+    paced_writes: RateLimiter,
+    max_delay: Duration,
+}
+
+impl FlushQueue {
+    pub fn new(paced_writes_per_s: u64, max_delay: Duration) -> Self {
+        Self {
+            urgent: VecDeque::new(),
+            backlog: VecDeque::new(),
+            paced: VecDeque::new(),
+            paced_writes: RateLimiter::new(paced_writes_per_s),
+            max_delay,
+        }
+    }
+
+    /// Queues connection `id`, unless it is blocked or already queued with at least `priority`.
+    pub fn push(&mut self, now: Duration, id: ConnectionId, state: &mut FlushState, priority: Priority) {
+        match *state {
+            FlushState::Blocked => return,
+            FlushState::Queued(queued) if queued >= priority => return,
+            _ => *state = FlushState::Queued(priority),
+        }
+        match priority {
+            Priority::Urgent => self.urgent.push_back(id),
+            Priority::Backlog => self.backlog.push_back(id),
+            Priority::Paced => self.paced.push_back((id, now + self.max_delay)),
+        }
+    }
+
+    pub fn pop_urgent(&mut self) -> Option<ConnectionId> {
+        self.urgent.pop_front()
+    }
+
+    pub fn pop_backlog(&mut self) -> Option<ConnectionId> {
+        self.backlog.pop_front()
+    }
+
+    /// Returns the next paced connection if the budget or its deadline allows.
+    pub fn pop_paced(&mut self, now: Duration) -> Option<ConnectionId> {
+        let &(id, deadline) = self.paced.front()?;
+        if self.paced_writes.has_budget(now) {
+            self.paced_writes.spend(now, 1);
+        } else if now < deadline {
+            return None;
+        }
+        self.paced.pop_front();
+        Some(id)
+    }
+
+    /// Returns when a connection can next be popped.
+    pub fn get_next_time(&self, now: Duration) -> Option<Duration> {
+        if !self.urgent.is_empty() || !self.backlog.is_empty() {
+            return Some(now);
+        }
+        let &(_, deadline) = self.paced.front()?;
+        Some(if self.paced_writes.has_budget(now) {
+            now
+        } else {
+            deadline.min(self.paced_writes.get_refill_time())
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! Consumes the active link's event stream, and carries it over to the next link.
+
+use curlew_protocol::frame::ServerFrame;
+use curlew_protocol::link::{LinkRequest, RequestId};
+use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
+use curlew_types::{Cursor, Event, Gap, GapReason, Position, Seq};
+
+use super::output::DisconnectReason;
+use super::rooms::RoomKey;
+use super::{ConnectionId, Core};
+
+impl Core {
+    /// Continues the stream on a newly activated link, from the frontier of the previous one.
+    pub(super) fn start_stream(&mut self) {
+        let Some(node_epoch) = self.upstream.get_active_status().map(|status| status.node.epoch) else {
+            return;
+        };
+        if self.frontier.is_some_and(|frontier| frontier.epoch != node_epoch) {
+            self.end_epoch();
+        }
+        // The new link has no subscriptions to cancel.
+        self.rooms.take_released();
+        for keys in self.rooms.list_rooms().chunks(MAX_ROOMS_PER_CONNECTION) {
+            self.subscribe(keys.to_vec());
+        }
+        self.upstream.send(LinkRequest::StartStream { after: self.frontier });
+    }
+
+    /// Drops everything that refers to the previous epoch. Its calls are never resent.
+    fn end_epoch(&mut self) {
+        self.disconnect_all(DisconnectReason::EpochChanged);
+        self.fail_all_requests(DisconnectReason::EpochChanged);
+        self.frontier = None;
+    }
+
+    pub(super) fn handle_stream_started(&mut self, frontier: Cursor) {
+        // The epoch is new, or else the stream continues from the frontier that it was given.
+        if self.frontier.is_some_and(|previous| previous != frontier) {
+            self.end_epoch();
+        }
+        self.frontier = Some(frontier);
+        self.is_streaming = true;
+        for id in std::mem::take(&mut self.awaiting_stream) {
+            self.welcome_connection(id);
+        }
+        self.update_upstream();
+    }
+
+    pub(super) fn subscribe(&mut self, keys: Vec<RoomKey>) {
+        self.unsubscribe_released_rooms();
+        let id = self.requests.allocate_id();
+        let rooms = keys.iter().map(|&key| self.rooms.get_address(key)).collect();
+        self.upstream.send(LinkRequest::Subscribe { id, rooms });
+        self.subscriptions.insert(id, keys);
+    }
+
+    pub(super) fn unsubscribe_released_rooms(&mut self) {
+        for rooms in self.rooms.take_released().chunks(MAX_ROOMS_PER_CONNECTION) {
+            self.upstream.send(LinkRequest::Unsubscribe { rooms: rooms.to_vec() });
+        }
+    }
+
+    pub(super) fn handle_subscribed(&mut self, id: RequestId) {
+        let (Some(keys), Some(frontier)) = (self.subscriptions.remove(&id), self.frontier) else { return };
+        for key in keys {
+            self.rooms.confirm_subscription(key, frontier.position);
+        }
+        self.wake_waiting_joins(frontier.position);
+    }
+
+    pub(super) fn handle_events(&mut self, gaps: &[Gap], events: Vec<Event>, new_frontier: Position) {
+        let Some(mut frontier) = self.frontier.filter(|_| self.is_streaming) else { return };
+        for gap in gaps {
+            self.announce_gap(gap);
+        }
+        for event in events.into_iter().filter(|event| event.position > frontier.position) {
+            self.rooms.append_event(self.now, event, |id, membership, priority| {
+                let connection = &mut self.connections[id];
+                connection.listener.mark_unread(membership);
+                self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
+            });
+        }
+        frontier.position = frontier.position.max(new_frontier);
+        self.frontier = Some(frontier);
+        self.rooms.evict_events(self.now, self.room_buffer_limit_bytes);
+        self.wake_waiting_joins(frontier.position);
+    }
+
+    /// Tells the members of the gap's rooms at once. None of them is past the previous frontier in those
+    /// rooms, so the notice precedes the position of the first missing event.
+    fn announce_gap(&mut self, gap: &Gap) {
+        let gap_rooms = self.rooms.find_gap_rooms(gap);
+        if gap_rooms.is_empty() {
+            return;
+        }
+        for &key in &gap_rooms {
+            self.rooms.record_gap(key, gap);
+        }
+        for id in self.connections.keys().collect::<Vec<_>>() {
+            let listener_rooms = self.connections[id].listener.iterate_rooms();
+            let keys: Vec<_> = listener_rooms.filter(|key| gap_rooms.binary_search(key).is_ok()).collect();
+            self.send_gap(id, &keys, gap.through, gap.reason);
+        }
+    }
+
+    /// Sends a gap notice for rooms of connection `id`, unless its stream starts after the gap.
+    pub(super) fn send_gap(&mut self, id: ConnectionId, keys: &[RoomKey], through: Seq, reason: GapReason) {
+        if !keys.is_empty() && Position::end_of(through) > self.connections[id].listener.position {
+            let rooms = keys.iter().map(|&key| self.rooms.get_address(key)).collect();
+            self.send_frame(id, &ServerFrame::Gap { rooms, reason, seq: through });
+        }
+    }
+
+    fn wake_waiting_joins(&mut self, frontier: Position) {
+        let mut ids = Vec::new();
+        while let Some(&(position, id)) = self.waiting_joins.first()
+            && position <= frontier
+        {
+            self.waiting_joins.pop_first();
+            ids.push(id);
+        }
+        for id in ids {
+            self.advance_operations(id);
+        }
+    }
+}

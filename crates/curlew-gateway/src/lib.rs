@@ -1,0 +1,20 @@
+//! Client connections and fan-out: HTTP, WebSocket and Server-Sent Events in front of a cluster's nodes.
+//!
+//! [`core::Core`] makes every decision and performs no I/O. [`Gateway`] runs one core per shard thread,
+//! behind an HTTP server, and reaches nodes through the [`Connector`] that its host supplies.
+
+mod config;
+mod connector;
+pub mod core;
+mod response;
+mod server;
+mod sse;
+pub mod token;
+mod validation;
+mod websocket;
+mod wire;
+
+pub use config::{GatewayConfig, Topology};
+pub use connector::{Connector, LinkSender, LinkSink, LinkTarget};
+pub use server::{Gateway, GatewayHandle};
+pub use wire::FrameDecoder;

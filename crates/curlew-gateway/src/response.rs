@@ -1,0 +1,53 @@
+//! Builds HTTP responses with JSON bodies.
+
+use bytes::Bytes;
+use curlew_protocol::Encoding;
+use curlew_protocol::http::CallResponse;
+use curlew_types::{CallError, CallResult, Cursor, SystemCode};
+use hyper::header::{self, HeaderValue};
+use hyper::{Response, StatusCode};
+
+pub(crate) fn create_json_response(status: StatusCode, body: impl Into<Bytes>) -> Response<Bytes> {
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    let mut insert_header =
+        |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
+    insert_header(header::CONTENT_TYPE, "application/json");
+    insert_header(header::CACHE_CONTROL, "no-store");
+    insert_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff");
+    match status {
+        StatusCode::UNAUTHORIZED => insert_header(header::WWW_AUTHENTICATE, "Bearer"),
+        StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+            insert_header(header::RETRY_AFTER, "1")
+        }
+        _ => None,
+    };
+    response
+}
+
+pub(crate) fn create_call_response(
+    result: CallResult,
+    cursor: Option<Cursor>,
+    is_admin: bool,
+) -> Response<Bytes> {
+    let status = result.as_ref().map_or_else(CallError::http_status, |_| 200);
+    let mut body = Vec::with_capacity(256);
+    match Encoding::Json.encode(&CallResponse::new(result, cursor, is_admin), &mut body) {
+        Ok(()) => create_json_response(
+            StatusCode::from_u16(status).expect("each error code has a valid status"),
+            body,
+        ),
+        Err(error) => create_error_response(CallError::system(SystemCode::OutcomeUnknown, error.to_string())),
+    }
+}
+
+pub(crate) fn create_error_response(error: CallError) -> Response<Bytes> {
+    create_call_response(Err(error), None, false)
+}
+
+/// Encodes a response's status line and headers, for a socket that the HTTP server no longer owns.
+pub(crate) fn encode_head(response: &Response<()>) -> Vec<u8> {
+    let mut head = Vec::new();
+    tungstenite::handshake::server::write_response(&mut head, response).expect("the headers are ASCII");
+    head
+}

@@ -1,0 +1,161 @@
+//! Accepts connections, and serves each over HTTP until it closes or a shard takes it.
+
+use std::convert::Infallible;
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use http_body_util::Full;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, getrlimit};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout, timeout_at};
+
+use super::mailbox::{NewConnection, ShardMessage};
+use super::routes::{Routed, Router};
+
+/// How long a closing connection's input is read and discarded.
+pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay after a failed accept. The cause, such as a lack of descriptors, would fail the next one too.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The descriptors that clients never get, so that the node can still open its files and links.
+const RESERVED_DESCRIPTOR_COUNT: usize = 512;
+/// The size of a request's line and headers.
+const MAX_HEAD_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Lifecycle {
+    Serving,
+    /// Requests in progress may finish until `deadline`.
+    Stopping {
+        deadline: Instant,
+    },
+}
+
+async fn wait_for_stop(lifecycle: &mut watch::Receiver<Lifecycle>) -> Instant {
+    match lifecycle.wait_for(|state| matches!(state, Lifecycle::Stopping { .. })).await.as_deref() {
+        Ok(&Lifecycle::Stopping { deadline }) => deadline,
+        _ => Instant::now(),
+    }
+}
+
+/// Returns how many connections the process's limit on descriptors allows.
+pub(super) fn get_descriptor_budget() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 4)
+}
+
+pub(super) async fn serve(
+    listener: TcpListener,
+    router: Arc<Router>,
+    max_connection_count: usize,
+    mut lifecycle: watch::Receiver<Lifecycle>,
+) {
+    let permits = Arc::new(Semaphore::new(max_connection_count.min(Semaphore::MAX_PERMITS)));
+    // The last permits serve one request each, so that a full gateway still answers and says that it is full.
+    let spare_permit_count = (max_connection_count / 4).min(128);
+    let mut tasks = JoinSet::new();
+    let mut accepted_count = 0usize;
+    let deadline = loop {
+        let (stream, permit) = tokio::select! {
+            accepted = accept_connection(&listener, &permits) => accepted,
+            Some(_) = tasks.join_next() => continue,
+            deadline = wait_for_stop(&mut lifecycle) => break deadline,
+        };
+        accepted_count = accepted_count.wrapping_add(1);
+        let client = Client {
+            shard_index: accepted_count,
+            is_spare: permits.available_permits() < spare_permit_count,
+        };
+        tasks.spawn(serve_connection(stream, permit, client, router.clone(), lifecycle.clone()));
+    };
+    drop(listener);
+    if timeout_at(deadline.into(), async { while tasks.join_next().await.is_some() {} }).await.is_err() {
+        tasks.shutdown().await;
+    }
+}
+
+async fn accept_connection(
+    listener: &TcpListener,
+    permits: &Arc<Semaphore>,
+) -> (TcpStream, OwnedSemaphorePermit) {
+    let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) if stream.set_nodelay(true).is_ok() => return (stream, permit),
+            // In these two cases the client has already gone.
+            Ok(_) => {}
+            Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// What the routes need to know about a request's connection.
+#[derive(Clone, Copy)]
+pub(super) struct Client {
+    /// Taken modulo the number of shards.
+    pub shard_index: usize,
+    /// Whether the gateway is too full to keep the connection open.
+    pub is_spare: bool,
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    permit: OwnedSemaphorePermit,
+    client: Client,
+    router: Arc<Router>,
+    mut lifecycle: watch::Receiver<Lifecycle>,
+) {
+    // hyper releases a socket only after status 101, and an event stream needs it too. So a request that is
+    // handed over gets no response from hyper: its handler stays pending while the socket is taken.
+    let (handover_sender, mut handover_receiver) = mpsc::channel(1);
+    let (router, handover_sender) = (&*router, &handover_sender);
+    let service = service_fn(move |request| {
+        Box::pin(async move {
+            match router.route(request, client).await {
+                Routed::Response(response) => Ok::<_, Infallible>(response.map(Full::new)),
+                Routed::Handover(handover) => {
+                    handover_sender.send(handover).await.expect("the receiver outlives the service");
+                    pending().await
+                }
+            }
+        })
+    });
+    let mut connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(if client.is_spare { LINGER_TIMEOUT } else { router.read_timeout })
+        .keep_alive(!client.is_spare)
+        .max_buf_size(MAX_HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    let mut is_stopping = false;
+    let handover = loop {
+        tokio::select! {
+            _ = poll_fn(|context| connection.poll_without_shutdown(context)) => break None,
+            handover = handover_receiver.recv() => break handover,
+            _ = wait_for_stop(&mut lifecycle), if !is_stopping => {
+                is_stopping = true;
+                std::pin::Pin::new(&mut connection).graceful_shutdown();
+            }
+        }
+    };
+    let parts = connection.into_parts();
+    let mut stream = parts.io.into_inner();
+    if let Some(handover) = handover {
+        if let Ok(stream) = stream.into_std() {
+            let connection = NewConnection { stream, permit, handover, early_input: parts.read_buf };
+            router.get_mailbox(client).push(ShardMessage::Connection(connection));
+        }
+    } else if stream.shutdown().await.is_ok() {
+        // A client that is still sending a refused body would otherwise get a reset instead of the refusal.
+        drop(timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await);
+    }
+}

@@ -1,0 +1,98 @@
+//! Carries messages from other threads to a shard.
+//!
+//! The senders bound it: a link's events by its window, its other responses by the shard's pending
+//! requests, and HTTP requests by the limit on connections.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::link::{Call, LinkResponse, NodeStatus};
+use curlew_types::{CallError, CallResult, Cursor};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::LinkSink;
+use crate::core::{EventStreamRequest, LinkId};
+
+/// What an HTTP connection becomes when a shard takes it.
+pub(super) enum Handover {
+    WebSocket { handshake_response: Vec<u8> },
+    EventStream(EventStreamRequest),
+}
+
+pub(super) struct NewConnection {
+    pub stream: std::net::TcpStream,
+    /// Counts it against the limit on connections.
+    pub permit: OwnedSemaphorePermit,
+    pub handover: Handover,
+    /// What the HTTP server had read beyond the request.
+    pub early_input: Bytes,
+}
+
+pub(super) type CallResponder = oneshot::Sender<(CallResult, Option<Cursor>)>;
+pub(super) type AdminResponder = oneshot::Sender<Result<String, CallError>>;
+
+pub(super) enum ShardMessage {
+    Connection(NewConnection),
+    Call(Call, CallResponder),
+    Admin(AdminRequest, AdminResponder),
+    Status(oneshot::Sender<NodeStatus>),
+    LinkResponses(LinkId, Vec<LinkResponse>),
+    LinkClosed(LinkId),
+    Drain,
+    /// Exit when idle, or at `deadline`.
+    Stop {
+        deadline: Instant,
+    },
+}
+
+pub(super) struct Mailbox {
+    messages: Mutex<Vec<ShardMessage>>,
+    waker: mio::Waker,
+}
+
+impl Mailbox {
+    pub fn new(waker: mio::Waker) -> Self {
+        Self { messages: Mutex::default(), waker }
+    }
+
+    pub fn push(&self, message: ShardMessage) {
+        let mut messages = self.messages.lock();
+        let is_first = messages.is_empty();
+        messages.push(message);
+        drop(messages);
+        // Later messages share the first one's wake-up. If it fails, the shard's next tick finds them.
+        if is_first && let Err(error) = self.waker.wake() {
+            tracing::warn!(%error, "cannot wake a gateway shard");
+        }
+    }
+
+    /// Exchanges the waiting messages for the empty `messages`, whose capacity is then reused.
+    pub fn swap(&self, messages: &mut Vec<ShardMessage>) {
+        std::mem::swap(&mut *self.messages.lock(), messages);
+    }
+
+    /// Sends the message that `create_message` makes, and awaits its answer.
+    pub async fn request<T>(&self, create_message: impl FnOnce(oneshot::Sender<T>) -> ShardMessage) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.push(create_message(sender));
+        receiver.await.expect("a shard answers every request, and outlives the HTTP server")
+    }
+}
+
+pub(super) struct MailboxSink {
+    pub mailbox: Arc<Mailbox>,
+    pub link: LinkId,
+}
+
+impl LinkSink for MailboxSink {
+    fn deliver(&self, responses: Vec<LinkResponse>) {
+        self.mailbox.push(ShardMessage::LinkResponses(self.link, responses));
+    }
+
+    fn close(&self) {
+        self.mailbox.push(ShardMessage::LinkClosed(self.link));
+    }
+}

@@ -1,0 +1,132 @@
+//! Runs a gateway: starts its threads, and stops them.
+//!
+//! An HTTP server accepts every connection. It passes calls to a shard's mailbox, and gives WebSocket and
+//! Server-Sent Events sockets to a shard for good.
+
+mod accept;
+mod body;
+mod mailbox;
+mod routes;
+mod shard;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use curlew_types::limits::CALL_TIMEOUT_MS;
+use tokio::sync::watch;
+
+use self::accept::Lifecycle;
+use self::mailbox::{Mailbox, ShardMessage};
+use self::routes::Router;
+use self::shard::Shard;
+use crate::{Connector, GatewayConfig};
+
+/// How long a drain waits after its spread: until every call has timed out and been answered.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
+/// Room for a reconnection storm. The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 16_384;
+
+/// Starts gateways.
+#[derive(Debug)]
+pub struct Gateway;
+
+impl Gateway {
+    /// Serves clients on `listener`, on threads of its own, until the handle is drained or dropped.
+    pub fn start(
+        config: GatewayConfig,
+        listener: TcpListener,
+        connector: Arc<dyn Connector>,
+    ) -> io::Result<GatewayHandle> {
+        if config.shard_count == 0 || config.http_thread_count == 0 || config.heartbeat_interval.is_zero() {
+            let message = "shard_count, http_thread_count and heartbeat_interval must be positive";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        listener.set_nonblocking(true)?;
+        socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+        // If a later step fails, dropping the handle stops the threads that have started.
+        let mut handle = GatewayHandle {
+            local_address: listener.local_addr()?,
+            drain_timeout: config.drain_spread + DRAIN_TIMEOUT,
+            lifecycle: watch::Sender::new(Lifecycle::Serving),
+            http_thread: None,
+            shards: Vec::new(),
+        };
+        for index in 0..config.shard_count {
+            let shard = Shard::new(config.clone(), connector.clone())?;
+            handle
+                .shards
+                .push((shard.get_mailbox(), spawn_thread(format!("gateway-{index}"), move || shard.run())?));
+        }
+        let mailboxes = handle.shards.iter().map(|(mailbox, _)| mailbox.clone()).collect();
+        let router = Arc::new(Router::new(&config, mailboxes));
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(config.http_thread_count)
+            .thread_name("gateway-http")
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _context = runtime.enter();
+            tokio::net::TcpListener::from_std(listener)?
+        };
+        let max_connection_count = config.max_connection_count.min(accept::get_descriptor_budget());
+        let server = accept::serve(listener, router, max_connection_count, handle.lifecycle.subscribe());
+        handle.http_thread =
+            Some(spawn_thread("gateway-accept".to_owned(), move || runtime.block_on(server))?);
+        Ok(handle)
+    }
+}
+
+/// Spawns a thread whose panic ends the process. Without its thread, a shard's clients would wait forever
+/// on a process that looks alive.
+fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name).spawn(|| {
+        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_err() {
+            std::process::abort();
+        }
+    })
+}
+
+/// A running gateway. Dropping it closes every connection at once.
+pub struct GatewayHandle {
+    local_address: SocketAddr,
+    drain_timeout: Duration,
+    lifecycle: watch::Sender<Lifecycle>,
+    http_thread: Option<JoinHandle<()>>,
+    shards: Vec<(Arc<Mailbox>, JoinHandle<()>)>,
+}
+
+impl GatewayHandle {
+    /// Returns the address on which the gateway listens.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Stops accepting, answers the pending calls, tells listeners `shutting_down` over
+    /// [`GatewayConfig::drain_spread`], and blocks until the gateway has stopped.
+    pub fn drain(mut self) {
+        for (mailbox, _) in &self.shards {
+            mailbox.push(ShardMessage::Drain);
+        }
+        self.stop(Instant::now() + self.drain_timeout);
+    }
+
+    /// Stops each thread once it is idle, or at `deadline`. Shards go last, because HTTP calls need them.
+    fn stop(&mut self, deadline: Instant) {
+        self.lifecycle.send_replace(Lifecycle::Stopping { deadline });
+        let join_thread = |thread: JoinHandle<()>| thread.join().expect("a panic aborts the process");
+        self.http_thread.take().into_iter().for_each(join_thread);
+        for (mailbox, _) in &self.shards {
+            mailbox.push(ShardMessage::Stop { deadline });
+        }
+        self.shards.drain(..).map(|(_, thread)| thread).for_each(join_thread);
+    }
+}
+
+impl Drop for GatewayHandle {
+    fn drop(&mut self) {
+        self.stop(Instant::now());
+    }
+}

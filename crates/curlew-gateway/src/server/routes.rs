@@ -1,0 +1,213 @@
+//! The HTTP endpoints. `docs/http.md` specifies them for users.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_protocol::Encoding;
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_protocol::link::{Call, CallMode};
+use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_IDENTIFIER_BYTES, MAX_REQUEST_BYTES};
+use curlew_types::{Arguments, CallError, CallId, Cursor, Dialect, Payload, RoomAddress, SystemCode};
+use hyper::body::Incoming;
+use hyper::{HeaderMap, Method, Request, Response, StatusCode};
+
+use super::accept::Client;
+use super::body::BodyReader;
+use super::mailbox::{Handover, Mailbox, ShardMessage};
+use crate::core::EventStreamRequest;
+use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
+use crate::token::{Identity, TokenCache, TokenKey, create_invalid_token_error, read_unix_time_ms};
+use crate::validation::{check_limit, create_malformed_error, validate_procedure_name, validate_rooms};
+use crate::{GatewayConfig, sse};
+
+const CALL_PATH_PREFIX: &str = "/v1/call/";
+
+pub(super) enum Routed {
+    Response(Response<Bytes>),
+    /// A shard takes the socket and writes the response.
+    Handover(Handover),
+}
+
+pub(super) struct Router {
+    pub read_timeout: Duration,
+    mailboxes: Vec<Arc<Mailbox>>,
+    tokens: TokenCache,
+    anonymous: Identity,
+    bodies: BodyReader,
+}
+
+impl Router {
+    pub fn new(config: &GatewayConfig, mailboxes: Vec<Arc<Mailbox>>) -> Self {
+        Self {
+            read_timeout: config.request_read_timeout,
+            mailboxes,
+            tokens: TokenCache::new(TokenKey::new(&config.secret)),
+            anonymous: Identity::create_anonymous(),
+            bodies: BodyReader::new(config.queue_bytes, config.request_read_timeout),
+        }
+    }
+
+    pub fn get_mailbox(&self, client: Client) -> &Mailbox {
+        &self.mailboxes[client.shard_index % self.mailboxes.len()]
+    }
+
+    pub async fn route(&self, request: Request<Incoming>, client: Client) -> Routed {
+        let mailbox = self.get_mailbox(client);
+        let result = match (request.method(), request.uri().path()) {
+            (&Method::POST, path) if path.starts_with(CALL_PATH_PREFIX) => {
+                self.call_procedure(request, mailbox).await.map(Routed::Response)
+            }
+            (&Method::POST, "/v1/admin") => {
+                self.send_admin_request(request, mailbox).await.map(Routed::Response)
+            }
+            (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
+            (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client),
+            (&Method::GET | &Method::HEAD, "/v1/status") => {
+                let status = mailbox.request(ShardMessage::Status).await;
+                let body = serde_json::to_vec(&status).expect("a status has only JSON types");
+                Ok(Routed::Response(create_json_response(StatusCode::OK, body)))
+            }
+            (&Method::GET | &Method::HEAD, path @ ("/healthz" | "/readyz")) => {
+                // Liveness also asks a shard, so that a stuck one fails the probe.
+                let needs_readiness = path == "/readyz";
+                let status = mailbox.request(ShardMessage::Status).await;
+                if status.ready || !needs_readiness {
+                    Ok(Routed::Response(create_json_response(StatusCode::OK, "{}")))
+                } else {
+                    let message = status.detail.unwrap_or_else(|| "the node is not ready".to_owned());
+                    Err(CallError::system(SystemCode::Unavailable, message))
+                }
+            }
+            _ => Err(CallError::system(
+                SystemCode::NotFound,
+                "no such method and path; the endpoints are POST /v1/call/NAME, POST /v1/admin, \
+                 and GET /v1/events, /v1/ws, /v1/status, /healthz and /readyz",
+            )),
+        };
+        result.unwrap_or_else(|error| Routed::Response(create_error_response(error)))
+    }
+
+    /// Verifies the `Authorization` header, or else `query_token`. A caller with neither is anonymous.
+    fn authenticate(&self, headers: &HeaderMap, query_token: Option<&str>) -> Result<Identity, CallError> {
+        let token = match headers.get("authorization") {
+            Some(value) => match value.to_str().ok().and_then(|text| text.split_once(' ')) {
+                Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Some(token.trim()),
+                _ => {
+                    return Err(create_invalid_token_error("the Authorization header must be `Bearer TOKEN`"));
+                }
+            },
+            None => query_token,
+        };
+        token.map_or_else(
+            || Ok(self.anonymous.clone()),
+            |token| self.tokens.verify(token, read_unix_time_ms()),
+        )
+    }
+
+    async fn call_procedure(
+        &self,
+        request: Request<Incoming>,
+        mailbox: &Mailbox,
+    ) -> Result<Response<Bytes>, CallError> {
+        let (head, incoming) = request.into_parts();
+        let auth = self.authenticate(&head.headers, None)?.auth;
+        let is_admin = auth.is_admin();
+        let name =
+            percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
+        let name = name.map_err(|_| create_malformed_error("the procedure name is not UTF-8"))?;
+        validate_procedure_name(&name)?;
+        let call_id = match get_header(&head.headers, "Idempotency-Key")? {
+            Some("") => return Err(create_malformed_error("the Idempotency-Key header is empty")),
+            Some(key) => {
+                check_limit("the Idempotency-Key's length in bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
+                CallId::Key(key.into())
+            }
+            None => CallId::Generated(rand::random()),
+        };
+        let after = parse_cursor("Curlew-After", get_header(&head.headers, "Curlew-After")?)?;
+
+        let limit_bytes =
+            if is_admin && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
+        let body = self.bodies.read(incoming, limit_bytes).await?;
+        let payload = match body.bytes.trim_ascii() {
+            [] => Payload::EMPTY_OBJECT,
+            text => Payload::from_json(text)
+                .map_err(|error| create_malformed_error(format!("cannot read the body as JSON: {error}")))?,
+        };
+        drop(body);
+        let arguments = Arguments { payload, dialect: Dialect::Json };
+        let call = Call { auth, name: name.into(), arguments, mode: CallMode::Any { call_id, after } };
+        let (result, cursor) = mailbox.request(|responder| ShardMessage::Call(call, responder)).await;
+        Ok(create_call_response(result, cursor, is_admin))
+    }
+
+    async fn send_admin_request(
+        &self,
+        request: Request<Incoming>,
+        mailbox: &Mailbox,
+    ) -> Result<Response<Bytes>, CallError> {
+        let auth = self.authenticate(request.headers(), None)?.auth;
+        if !auth.is_admin() {
+            let code =
+                if auth.subject.is_some() { SystemCode::AccessDenied } else { SystemCode::Unauthenticated };
+            return Err(CallError::system(code, "an admin request needs a token with the `admin` role"));
+        }
+        let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES).await?;
+        let request =
+            Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
+        Ok(match mailbox.request(|responder| ShardMessage::Admin(request, responder)).await {
+            Ok(text) => create_json_response(StatusCode::OK, text),
+            Err(error) => create_call_response(Err(error), None, true),
+        })
+    }
+
+    fn accept_event_stream(&self, request: &Request<Incoming>, client: Client) -> Result<Routed, CallError> {
+        let (mut rooms, mut after, mut query_token) = (Vec::<RoomAddress>::new(), None, None);
+        for (name, value) in form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes()) {
+            match &*name {
+                "room" => rooms.push(value.into()),
+                "after" => after = Some(value),
+                "access_token" => query_token = Some(value),
+                _ => {}
+            }
+        }
+        let identity = self.authenticate(request.headers(), query_token.as_deref())?;
+        if rooms.is_empty() {
+            return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
+        }
+        validate_rooms(&rooms)?;
+        let after = match parse_cursor("Last-Event-ID", get_header(request.headers(), "Last-Event-ID")?)? {
+            Some(cursor) => Some(cursor),
+            None => parse_cursor("after", after.as_deref())?,
+        };
+        if client.is_spare {
+            return Ok(Routed::Response(sse::create_overload_response(rand::random_range(
+                sse::RETRY_RANGE_MS,
+            ))));
+        }
+        Ok(Routed::Handover(Handover::EventStream(EventStreamRequest { identity, rooms, after })))
+    }
+}
+
+fn accept_websocket(request: &Request<Incoming>, client: Client) -> Result<Routed, CallError> {
+    let response =
+        tungstenite::handshake::server::create_response_with_body(request, || ()).map_err(|error| {
+            create_malformed_error(format!("the request is not a WebSocket handshake: {error}"))
+        })?;
+    if client.is_spare {
+        return Err(CallError::system(SystemCode::Overloaded, "the gateway is at its limit of connections"));
+    }
+    Ok(Routed::Handover(Handover::WebSocket { handshake_response: encode_head(&response) }))
+}
+
+fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, CallError> {
+    let text = headers.get(name).map(|value| str::from_utf8(value.as_bytes())).transpose();
+    text.map_err(|_| create_malformed_error(format!("the {name} header is not UTF-8")))
+}
+
+/// Parses the cursor in the header or parameter `name`. An empty one stands for none.
+fn parse_cursor(name: &str, text: Option<&str>) -> Result<Option<Cursor>, CallError> {
+    let cursor = text.filter(|text| !text.is_empty()).map(str::parse).transpose();
+    cursor.map_err(|_| create_malformed_error(format!("{name} is not a cursor")))
+}

@@ -1,0 +1,299 @@
+//! A shard's thread: one event loop that moves bytes between its sockets, its links and its [`Core`].
+
+use std::collections::{HashMap, VecDeque};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use curlew_protocol::link::RequestId;
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+use slotmap::{Key, KeyData, SecondaryMap};
+use socket2::SockRef;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::accept::LINGER_TIMEOUT;
+use super::mailbox::{
+    AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
+};
+use crate::core::{ConnectionId, Core, LinkId, Output};
+use crate::token::read_unix_time_ms;
+use crate::{Connector, GatewayConfig, LinkSender};
+
+/// No connection's token is 0, because a key's version is odd.
+const WAKER_TOKEN: Token = Token(0);
+const EVENT_CAPACITY: usize = 1024;
+/// One turn of the loop reads at most this from a socket, so that no client can monopolize the shard.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+struct Socket {
+    stream: TcpStream,
+    /// Whether it is in the shard's `readable`.
+    is_readable: bool,
+    /// Whether the client has closed its side. No further event reports the end of its data.
+    is_read_closed: bool,
+    _permit: OwnedSemaphorePermit,
+}
+
+pub(super) struct Shard {
+    core: Core,
+    started_at: Instant,
+    poll: Poll,
+    mailbox: Arc<Mailbox>,
+    connector: Arc<dyn Connector>,
+    heartbeat_interval: Duration,
+    stop_deadline: Option<Instant>,
+
+    links: HashMap<LinkId, Box<dyn LinkSender>>,
+    call_responders: HashMap<RequestId, CallResponder>,
+    admin_responders: HashMap<RequestId, AdminResponder>,
+
+    sockets: SecondaryMap<ConnectionId, Socket>,
+    /// Sockets whose last frame is written. Closing one with unread input would reset it, and could
+    /// discard that frame, so it is read until the client closes it or its deadline passes.
+    lingering: HashMap<ConnectionId, Socket>,
+    linger_deadlines: VecDeque<(ConnectionId, Duration)>,
+    /// The sockets that may have input.
+    readable: VecDeque<ConnectionId>,
+    read_buffer: Box<[u8]>,
+}
+
+impl Shard {
+    pub fn new(config: GatewayConfig, connector: Arc<dyn Connector>) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        Ok(Self {
+            heartbeat_interval: config.heartbeat_interval,
+            core: Core::new(Duration::ZERO, read_unix_time_ms(), config, rand::random()),
+            started_at: Instant::now(),
+            mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
+            poll,
+            connector,
+            stop_deadline: None,
+            links: HashMap::new(),
+            call_responders: HashMap::new(),
+            admin_responders: HashMap::new(),
+            sockets: SecondaryMap::new(),
+            lingering: HashMap::new(),
+            linger_deadlines: VecDeque::new(),
+            readable: VecDeque::new(),
+            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+        })
+    }
+
+    pub fn get_mailbox(&self) -> Arc<Mailbox> {
+        self.mailbox.clone()
+    }
+
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(EVENT_CAPACITY);
+        let mut messages = Vec::new();
+        while !self.should_stop() {
+            let wake_at = if self.readable.is_empty() { self.core.poll_timeout() } else { Duration::ZERO };
+            if let Err(error) =
+                self.poll.poll(&mut events, Some(wake_at.saturating_sub(self.started_at.elapsed())))
+            {
+                assert_eq!(
+                    error.kind(),
+                    ErrorKind::Interrupted,
+                    "cannot poll a gateway shard's sockets: {error}"
+                );
+            }
+            self.mailbox.swap(&mut messages);
+            let now = self.started_at.elapsed();
+            self.core.set_unix_time(now, read_unix_time_ms());
+            for event in &events {
+                self.handle_event(now, event);
+            }
+            for message in messages.drain(..) {
+                self.handle_message(now, message);
+            }
+            self.read_sockets(now);
+            self.core.handle_timeout(now);
+            // Calls go to the node before the writes to clients, which take much longer.
+            self.dispatch_outputs(now);
+            self.write_sockets(now);
+            self.dispatch_outputs(now);
+            while let Some((id, _)) = self.linger_deadlines.pop_front_if(|(_, deadline)| *deadline <= now) {
+                self.lingering.remove(&id);
+            }
+        }
+    }
+
+    fn should_stop(&self) -> bool {
+        let is_idle = || self.core.is_idle() && self.lingering.is_empty();
+        self.stop_deadline.is_some_and(|deadline| is_idle() || Instant::now() >= deadline)
+    }
+
+    fn handle_event(&mut self, now: Duration, event: &mio::event::Event) {
+        if event.token() == WAKER_TOKEN {
+            return;
+        }
+        let id = ConnectionId::from(KeyData::from_ffi(event.token().0 as u64));
+        let Some(socket) = self.sockets.get_mut(id).or_else(|| self.lingering.get_mut(&id)) else { return };
+        socket.is_read_closed |= event.is_read_closed() || event.is_error();
+        if (event.is_readable() || socket.is_read_closed) && !std::mem::replace(&mut socket.is_readable, true)
+        {
+            self.readable.push_back(id);
+        }
+        if event.is_writable() {
+            self.core.handle_writable(now, id);
+        }
+    }
+
+    fn handle_message(&mut self, now: Duration, message: ShardMessage) {
+        match message {
+            ShardMessage::Connection(connection) => self.add_connection(now, connection),
+            ShardMessage::Call(call, responder) => {
+                self.call_responders.insert(self.core.start_call(now, call), responder);
+            }
+            ShardMessage::Admin(request, responder) => {
+                self.admin_responders.insert(self.core.start_admin_request(now, request), responder);
+            }
+            // Here and below, a send fails only if the HTTP client has gone.
+            ShardMessage::Status(responder) => drop(responder.send(self.core.get_status(now))),
+            ShardMessage::LinkResponses(link, responses) => {
+                for response in responses {
+                    self.core.handle_link_response(now, link, response);
+                }
+            }
+            ShardMessage::LinkClosed(link) => self.core.handle_link_closed(now, link),
+            ShardMessage::Drain => self.core.begin_drain(now),
+            ShardMessage::Stop { deadline } => self.stop_deadline = Some(deadline),
+        }
+    }
+
+    fn add_connection(&mut self, now: Duration, connection: NewConnection) {
+        let NewConnection { stream, permit, handover, early_input } = connection;
+        // An event stream's client sends nothing, so only unacknowledged heartbeats show that it is gone.
+        let user_timeout = matches!(handover, Handover::EventStream(_)).then(|| 2 * self.heartbeat_interval);
+        let id = match handover {
+            Handover::WebSocket { handshake_response } => self.core.open_websocket(now, &handshake_response),
+            Handover::EventStream(request) => self.core.open_event_stream(now, request),
+        };
+        let mut stream = TcpStream::from_std(stream);
+        let token = Token(id.data().as_ffi() as usize);
+        let result = configure_socket(&stream, user_timeout).and_then(|()| {
+            self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot serve a client's socket");
+            return self.core.remove_connection(id);
+        }
+        self.sockets
+            .insert(id, Socket { stream, is_readable: false, is_read_closed: false, _permit: permit });
+        self.core.handle_bytes(now, id, &mut early_input.to_vec());
+    }
+
+    fn read_sockets(&mut self, now: Duration) {
+        for _ in 0..self.readable.len() {
+            let id = self.readable.pop_front().expect("the loop is bounded by the queue's length");
+            let Some(socket) = self.sockets.get_mut(id).or_else(|| self.lingering.get_mut(&id)) else {
+                continue;
+            };
+            socket.is_readable = match socket.stream.read(&mut self.read_buffer) {
+                Ok(byte_count @ 1..) => {
+                    self.core.handle_bytes(now, id, &mut self.read_buffer[..byte_count]);
+                    // A short read emptied the socket, which saves the read that would only say so.
+                    byte_count == READ_BUFFER_BYTES || socket.is_read_closed
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => true,
+                Ok(0) | Err(_) => {
+                    self.remove_socket(id);
+                    continue;
+                }
+            };
+            if socket.is_readable {
+                self.readable.push_back(id);
+            }
+        }
+    }
+
+    fn write_sockets(&mut self, now: Duration) {
+        let mut failed_ids = Vec::new();
+        self.core.flush(now, |id, bytes| {
+            write_until_blocked(&self.sockets[id].stream, bytes).unwrap_or_else(|_| {
+                failed_ids.push(id);
+                0
+            })
+        });
+        for id in failed_ids {
+            self.remove_socket(id);
+        }
+    }
+
+    fn remove_socket(&mut self, id: ConnectionId) {
+        self.core.remove_connection(id);
+        self.sockets.remove(id);
+        self.lingering.remove(&id);
+    }
+
+    fn dispatch_outputs(&mut self, now: Duration) {
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Connect { link, target } => {
+                    let sink = Arc::new(MailboxSink { mailbox: self.mailbox.clone(), link });
+                    self.links.insert(link, self.connector.connect(target, sink));
+                }
+                Output::Send { link, requests } => {
+                    self.links.get_mut(&link).expect("the core sends on open links only").send(requests);
+                }
+                Output::Disconnect { link } => drop(self.links.remove(&link)),
+                Output::Close { connection, is_graceful } => self.close_socket(now, connection, is_graceful),
+                Output::CallReply { request, result, cursor } => {
+                    drop(
+                        self.call_responders
+                            .remove(&request)
+                            .map(|responder| responder.send((result, cursor))),
+                    );
+                }
+                Output::AdminReply { request, result } => {
+                    drop(self.admin_responders.remove(&request).map(|responder| responder.send(result)));
+                }
+            }
+        }
+    }
+
+    fn close_socket(&mut self, now: Duration, id: ConnectionId, is_graceful: bool) {
+        let Some(socket) = self.sockets.remove(id) else { return };
+        if !is_graceful {
+            // A reset frees the kernel's buffers at once. If the option fails, an ordinary close follows.
+            drop(SockRef::from(&socket.stream).set_linger(Some(Duration::ZERO)));
+        } else if socket.stream.shutdown(Shutdown::Write).is_ok() {
+            self.lingering.insert(id, socket);
+            self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT));
+        }
+    }
+}
+
+/// Writes until the socket is full, after which it reports when it is writable again.
+fn write_until_blocked(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut written_bytes = 0;
+    while written_bytes < bytes.len() {
+        match stream.write(&bytes[written_bytes..]) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(byte_count) => written_bytes += byte_count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(written_bytes)
+}
+
+/// Bounds what the kernel queues for a stalled client. Unlike a small `SO_SNDBUF`, the low-water mark does
+/// not limit the bytes in flight, so it costs a distant client no bandwidth.
+#[cfg(target_os = "linux")]
+fn configure_socket(stream: &TcpStream, user_timeout: Option<Duration>) -> io::Result<()> {
+    const MAX_UNSENT_BYTES: u32 = 32 << 10;
+    let socket = SockRef::from(stream);
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    user_timeout.map_or(Ok(()), |timeout| socket.set_tcp_user_timeout(Some(timeout)))
+}
+
+/// Other systems keep their default send buffers and retransmission timeouts.
+#[cfg(not(target_os = "linux"))]
+fn configure_socket(_stream: &TcpStream, _user_timeout: Option<Duration>) -> io::Result<()> {
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! Writes Server-Sent Events responses. The body has no length and ends when the connection closes, so
+//! all listeners can share the same bytes.
+//!
+//! Only fixed names and cursors appear outside `data`, which is one line of JSON. JSON escapes both of
+//! the characters that end a line of an event stream, so no user's text can end one.
+
+use std::io::Write;
+use std::ops::Range;
+
+use bytes::Bytes;
+use curlew_protocol::frame::ServerFrame;
+use curlew_protocol::{CodecError, Encoding};
+use curlew_types::inline::Inline;
+use curlew_types::{CallError, Cursor, Seq};
+use hyper::header::{self, HeaderValue};
+use hyper::{Response, StatusCode};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::core::DisconnectReason;
+use crate::response;
+use crate::wire::Format;
+
+/// The delays before `EventSource` reconnects. The spread keeps clients from returning together.
+pub(crate) const RETRY_RANGE_MS: Range<u32> = 250..2000;
+
+/// `X-Accel-Buffering` keeps nginx from holding events back.
+const RESPONSE_HEAD: &[u8] =
+    b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncache-control: no-store\r\n\
+    x-accel-buffering: no\r\nconnection: close\r\n\r\n";
+
+#[derive(Serialize)]
+struct MessageData<'a> {
+    room: &'a str,
+    name: &'a str,
+    data: Inline<'a>,
+    seq: Seq,
+}
+
+/// Appends the response's head if `needs_head`, and a `retry` field that is part of the next event.
+pub(crate) fn write_preamble(needs_head: bool, retry_ms: u32, output: &mut Vec<u8>) {
+    if needs_head {
+        output.extend_from_slice(RESPONSE_HEAD);
+    }
+    writeln!(output, "retry: {retry_ms}").expect("a Vec accepts every write");
+}
+
+/// Appends the event that stands for `frame`. Frames that answer WebSocket requests have none.
+pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(), CodecError> {
+    match frame {
+        ServerFrame::Event { room, name, data, seq, cursor } => write_event(
+            "message",
+            Some(cursor),
+            &MessageData { room, name, data: Inline(&data.0), seq: *seq },
+            output,
+        ),
+        ServerFrame::Joined { seq, cursor, .. } => {
+            write_event("joined", Some(cursor), &json!({ "seq": seq }), output)
+        }
+        ServerFrame::Gap { rooms, reason, seq } => {
+            write_event("gap", None, &json!({ "rooms": rooms, "reason": reason, "seq": seq }), output)
+        }
+        ServerFrame::Heartbeat { seq, cursor, .. } => {
+            write_event("heartbeat", cursor.as_ref(), &json!({ "seq": seq }), output)
+        }
+        ServerFrame::Unavailable { reason } => {
+            write_event("unavailable", None, &json!({ "reason": reason }), output)
+        }
+        ServerFrame::Closed { error } => write_event("closed", None, &json!({ "code": error.code }), output),
+        ServerFrame::Welcome { .. }
+        | ServerFrame::Authenticated { .. }
+        | ServerFrame::Reply { .. }
+        | ServerFrame::Left { .. } => Ok(()),
+    }
+}
+
+fn write_event(
+    name: &str,
+    id: Option<&Cursor>,
+    data: &impl Serialize,
+    output: &mut Vec<u8>,
+) -> Result<(), CodecError> {
+    match id {
+        Some(cursor) => write!(output, "event: {name}\nid: {cursor}\ndata: "),
+        None => write!(output, "event: {name}\ndata: "),
+    }
+    .expect("a Vec accepts every write");
+    Encoding::Json.encode(data, output)?;
+    output.extend_from_slice(b"\n\n");
+    Ok(())
+}
+
+/// Appends the whole response to a request whose join was refused for good.
+pub(crate) fn write_refusal(error: CallError, is_admin: bool, output: &mut Vec<u8>) {
+    let (mut parts, body) = response::create_call_response(Err(error), None, is_admin).into_parts();
+    parts.headers.insert(header::CONTENT_LENGTH, body.len().into());
+    parts.headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+    output.extend_from_slice(&response::encode_head(&Response::from_parts(parts, ())));
+    output.extend_from_slice(&body);
+}
+
+/// Returns a stream that ends at once with `unavailable`. `EventSource` would not retry an error status.
+pub(crate) fn create_overload_response(retry_ms: u32) -> Response<Bytes> {
+    let mut body = Vec::new();
+    write_preamble(false, retry_ms, &mut body);
+    Format::EventStream.encode_frame(&DisconnectReason::Overloaded.to_frame(), &mut body);
+    let mut response = response::create_json_response(StatusCode::OK, body);
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
+    response
+}

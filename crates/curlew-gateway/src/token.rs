@@ -1,0 +1,262 @@
+//! Mints and verifies tokens: JSON Web Tokens signed with HS256 under a key derived from the cluster secret.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TOKEN_BYTES};
+use curlew_types::{Auth, CallError, ClusterSecret, Payload, SystemCode};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use parking_lot::RwLock;
+use serde::Deserialize;
+
+const KEY_PURPOSE: &str = "token";
+/// The total length of the tokens that a [`TokenCache`] holds. It is emptied when it is full.
+const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
+
+/// A caller whose token, if it has one, was verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// What procedures and access rules see.
+    pub auth: Arc<Auth>,
+    /// The Unix time from which the token is refused, or `None` without a token.
+    pub expires_ms: Option<u64>,
+}
+
+impl Identity {
+    /// Returns the identity of a caller without a token.
+    pub fn create_anonymous() -> Self {
+        Self { auth: Arc::new(Auth::ANONYMOUS), expires_ms: None }
+    }
+
+    fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
+        if self.expires_ms.is_some_and(|expires_ms| now_ms >= expires_ms) {
+            Err(create_expiry_error())
+        } else {
+            Ok(self)
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct KnownClaims {
+    sub: Arc<str>,
+    #[serde(default)]
+    roles: Vec<String>,
+    exp: u64,
+    #[serde(default)]
+    nbf: u64,
+}
+
+/// Returns the system clock's Unix time, for the `now_ms` parameters of this module.
+pub fn read_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+pub(crate) fn create_expiry_error() -> CallError {
+    CallError::system(SystemCode::TokenExpired, "the token has expired")
+}
+
+/// `reason` never quotes the token, because errors reach logs.
+pub(crate) fn create_invalid_token_error(reason: &str) -> CallError {
+    CallError::system(SystemCode::InvalidToken, format!("the token is invalid: {reason}"))
+}
+
+fn check_subject(subject: &str) -> Result<(), CallError> {
+    if (1..=MAX_IDENTIFIER_BYTES).contains(&subject.len()) {
+        return Ok(());
+    }
+    Err(create_invalid_token_error(&format!("its subject must have 1 to {MAX_IDENTIFIER_BYTES} bytes")))
+}
+
+fn check_length(token: &str) -> Result<(), CallError> {
+    if token.len() <= MAX_TOKEN_BYTES {
+        return Ok(());
+    }
+    Err(create_invalid_token_error(&format!("it is longer than {MAX_TOKEN_BYTES} bytes")))
+}
+
+/// The key that signs and verifies a cluster's tokens.
+#[derive(Clone)]
+pub struct TokenKey {
+    encoding_key: EncodingKey,
+    decoding_key: DecodingKey,
+    validation: Validation,
+}
+
+impl TokenKey {
+    /// Derives the key from `secret`.
+    pub fn new(secret: &ClusterSecret) -> Self {
+        let key = secret.derive_key(KEY_PURPOSE);
+        // The library checks the algorithm and signature only. Its time checks read the system clock
+        // and allow a minute of leeway.
+        let mut validation = Validation::new(Algorithm::HS256);
+        validation.required_spec_claims.clear();
+        (validation.validate_exp, validation.validate_aud) = (false, false);
+        Self {
+            encoding_key: EncodingKey::from_secret(&key),
+            decoding_key: DecodingKey::from_secret(&key),
+            validation,
+        }
+    }
+
+    /// Creates a token that is valid for `ttl` from the Unix time `now_ms`, rounded up to a whole second.
+    /// Fails if `subject` or the token passes its limit.
+    pub fn mint(
+        &self,
+        subject: &str,
+        roles: &[String],
+        now_ms: u64,
+        ttl: Duration,
+    ) -> Result<String, CallError> {
+        check_subject(subject)?;
+        let expires_ms = u64::try_from(u128::from(now_ms) + ttl.as_millis()).unwrap_or(u64::MAX);
+        let expires_s = expires_ms.div_ceil(1000).min(MAX_EXPIRY_S);
+        let claims =
+            serde_json::json!({ "sub": subject, "roles": roles, "iat": now_ms / 1000, "exp": expires_s });
+        let token = jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &self.encoding_key)
+            .expect("an HMAC key signs any JSON object");
+        check_length(&token).map(|()| token)
+    }
+
+    /// Verifies `token` at the Unix time `now_ms`, with no leeway. The error is `invalid_token` or
+    /// `token_expired`.
+    pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        check_length(token)?;
+        let decoded = jsonwebtoken::decode::<serde_json::Value>(token, &self.decoding_key, &self.validation);
+        let claims = decoded.map(|data| data.claims).map_err(|error| {
+            create_invalid_token_error(match error.kind() {
+                ErrorKind::InvalidSignature => "it was not signed with this cluster's secret",
+                ErrorKind::InvalidAlgorithm => "its algorithm is not HS256",
+                _ => "it is not a JSON Web Token",
+            })
+        })?;
+        let known = KnownClaims::deserialize(&claims).map_err(|_| {
+            create_invalid_token_error(
+                "it needs a string `sub` and an integer `exp`, and `roles` must be strings",
+            )
+        })?;
+        check_subject(&known.sub)?;
+        if now_ms / 1000 < known.nbf {
+            return Err(create_invalid_token_error("its `nbf` is in the future"));
+        }
+        let claims = Payload::from_value(&claims)
+            .map_err(|_| create_invalid_token_error("its claims are not a value"))?;
+        let auth = Arc::new(Auth { subject: Some(known.sub), roles: known.roles, claims });
+        Identity { auth, expires_ms: Some(known.exp.min(MAX_EXPIRY_S) * 1000) }.check_expiry(now_ms)
+    }
+}
+
+/// The end of the year 9999. A later expiry is read as this one, which every client can represent.
+const MAX_EXPIRY_S: u64 = 253_402_300_799;
+
+/// Remembers verified tokens, because an HTTP client presents the same one with every request.
+pub(crate) struct TokenCache {
+    key: TokenKey,
+    entries: RwLock<CacheEntries>,
+}
+
+#[derive(Default)]
+struct CacheEntries {
+    identities: HashMap<Box<str>, Identity>,
+    token_bytes: usize,
+}
+
+impl TokenCache {
+    pub fn new(key: TokenKey) -> Self {
+        Self { key, entries: RwLock::default() }
+    }
+
+    pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        if let Some(identity) = self.entries.read().identities.get(token) {
+            return identity.clone().check_expiry(now_ms);
+        }
+        let identity = self.key.verify(token, now_ms)?;
+        let mut entries = self.entries.write();
+        if entries.token_bytes >= MAX_CACHED_TOKEN_BYTES {
+            *entries = CacheEntries::default();
+        }
+        entries.token_bytes += token.len();
+        entries.identities.insert(token.into(), identity.clone());
+        Ok(identity)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::Engine;
+    use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+    use serde_json::json;
+
+    use super::*;
+
+    const NOW_MS: u64 = 1_700_000_000_000;
+    const TTL: Duration = Duration::from_secs(60);
+
+    fn create_key(seed: u8) -> TokenKey {
+        TokenKey::new(&ClusterSecret::generate([seed; 32]))
+    }
+
+    fn get_error_code(result: Result<Identity, CallError>) -> Option<SystemCode> {
+        result.unwrap_err().system_code()
+    }
+
+    #[test]
+    fn token_is_valid_until_the_millisecond_of_its_expiry() {
+        let key = create_key(1);
+        let token = key.mint("ann", &["driver".into()], NOW_MS, TTL).unwrap();
+        let cache = TokenCache::new(key.clone());
+        let identity = cache.verify(&token, NOW_MS + 59_999).unwrap();
+        assert_eq!(
+            (identity.auth.subject.as_deref(), identity.expires_ms),
+            (Some("ann"), Some(NOW_MS + 60_000))
+        );
+        assert_eq!(
+            identity.auth.claims.to_json().unwrap(),
+            r#"{"sub":"ann","roles":["driver"],"iat":1700000000,"exp":1700000060}"#
+        );
+        for result in [key.verify(&token, NOW_MS + 60_000), cache.verify(&token, NOW_MS + 60_000)] {
+            assert_eq!(get_error_code(result), Some(SystemCode::TokenExpired));
+        }
+    }
+
+    #[test]
+    fn invalid_tokens_are_refused() {
+        let key = create_key(1);
+        let sign = |algorithm, claims| {
+            jsonwebtoken::encode(&Header::new(algorithm), &claims, &key.encoding_key).unwrap()
+        };
+        let encode_part = |value: serde_json::Value| BASE64_URL_SAFE_NO_PAD.encode(value.to_string());
+        let exp = NOW_MS / 1000 + 60;
+        let tokens = [
+            String::new(),
+            "a.b.c".to_owned(),
+            create_key(2).mint("ann", &[], NOW_MS, TTL).unwrap(),
+            format!(
+                "{}.{}.",
+                encode_part(json!({"alg": "none"})),
+                encode_part(json!({"sub": "ann", "exp": exp}))
+            ),
+            sign(Algorithm::HS384, json!({"sub": "ann", "exp": exp})),
+            sign(Algorithm::HS256, json!({"sub": "ann"})),
+            sign(Algorithm::HS256, json!({"exp": exp})),
+            sign(Algorithm::HS256, json!({"sub": "", "exp": exp})),
+            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "roles": "admin"})),
+            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "nbf": exp - 1})),
+            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "padding": "x".repeat(MAX_TOKEN_BYTES)})),
+        ];
+        for token in tokens {
+            assert_eq!(get_error_code(key.verify(&token, NOW_MS)), Some(SystemCode::InvalidToken), "{token}");
+        }
+    }
+
+    #[test]
+    fn mint_respects_the_limits_that_verify_enforces() {
+        let key = create_key(1);
+        assert!(key.mint("", &[], NOW_MS, TTL).is_err());
+        assert!(key.mint("ann", &["r".repeat(MAX_TOKEN_BYTES)], NOW_MS, TTL).is_err());
+        let token = key.mint("ann", &[], NOW_MS, Duration::MAX).unwrap();
+        assert_eq!(key.verify(&token, NOW_MS).unwrap().expires_ms, Some(MAX_EXPIRY_S * 1000));
+    }
+}

@@ -1,0 +1,37 @@
+//! The limits on requests that WebSocket and HTTP share.
+
+use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
+use curlew_types::{CallError, RoomAddress, SystemCode};
+
+/// The partly received input that a connection may hold even when the shared pool is full.
+pub(crate) const UNPOOLED_INPUT_BYTES: usize = 16 << 10;
+
+/// Refuses a `count` of `subject` that is above `limit`.
+pub(crate) fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), CallError> {
+    if count <= limit {
+        return Ok(());
+    }
+    Err(CallError::system(
+        SystemCode::RequestTooLarge,
+        format!("{subject} is {count}, and the limit is {limit}"),
+    ))
+}
+
+pub(crate) fn validate_procedure_name(name: &str) -> Result<(), CallError> {
+    check_limit("the procedure name's length in bytes", name.len(), MAX_NAME_BYTES)
+}
+
+pub(crate) fn validate_room_count(room_count: usize) -> Result<(), CallError> {
+    check_limit("the connection's number of rooms", room_count, MAX_ROOMS_PER_CONNECTION)
+}
+
+pub(crate) fn validate_rooms(rooms: &[RoomAddress]) -> Result<(), CallError> {
+    validate_room_count(rooms.len())?;
+    rooms.iter().try_for_each(|room| {
+        check_limit("a room address's length in bytes", room.len(), MAX_IDENTIFIER_BYTES)
+    })
+}
+
+pub(crate) fn create_malformed_error(message: impl Into<Box<str>>) -> CallError {
+    CallError::system(SystemCode::MalformedRequest, message)
+}

@@ -1,0 +1,93 @@
+//! The forms in which server frames reach clients, ready for the socket.
+
+use std::io::Cursor as ByteCursor;
+
+use curlew_protocol::frame::{ErrorBody, ServerFrame};
+use curlew_protocol::{CodecError, Encoding};
+use curlew_types::{CallError, Cursor, Epoch, Event, GapReason, SystemCode};
+use tungstenite::protocol::frame::FrameHeader;
+
+use crate::{sse, websocket};
+
+/// A connection's transport and encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Format {
+    WebSocket(Encoding),
+    EventStream,
+}
+
+impl Format {
+    pub const COUNT: usize = 3;
+
+    pub fn get_index(self) -> usize {
+        match self {
+            Self::WebSocket(Encoding::Json) => 0,
+            Self::WebSocket(Encoding::MessagePack) => 1,
+            Self::EventStream => 2,
+        }
+    }
+
+    pub fn encode_event(self, event: &Event, epoch: Epoch, output: &mut Vec<u8>) {
+        let Event { position, room, name, data } = event.clone();
+        let cursor = Cursor { epoch, position };
+        self.encode_frame(&ServerFrame::Event { room, name, data, seq: position.seq, cursor }, output);
+    }
+
+    /// Appends `frame`. Nodes send valid values only, but if one is not, the client hears of the loss.
+    pub fn encode_frame(self, frame: &ServerFrame, output: &mut Vec<u8>) {
+        let Err(error) = self.try_encode_frame(frame, output) else { return };
+        tracing::error!(%error, "a node sent an invalid value");
+        let substitute = match frame {
+            ServerFrame::Event { room, seq, .. } => {
+                ServerFrame::Gap { rooms: vec![room.clone()], reason: GapReason::HistoryExpired, seq: *seq }
+            }
+            _ => ServerFrame::Closed {
+                error: ErrorBody::new(
+                    CallError::system(SystemCode::OutcomeUnknown, error.to_string()),
+                    false,
+                ),
+            },
+        };
+        self.try_encode_frame(&substitute, output).expect("the substitute holds no payload");
+    }
+
+    fn try_encode_frame(self, frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(), CodecError> {
+        let start = output.len();
+        let result = match self {
+            Self::WebSocket(encoding) => websocket::write_message(encoding, frame, output),
+            Self::EventStream => sse::write_frame(frame, output),
+        };
+        result.inspect_err(|_| output.truncate(start))
+    }
+}
+
+/// Decodes what a [`Core`](crate::core::Core) writes to one WebSocket, for simulated clients.
+#[derive(Debug, Default)]
+pub struct FrameDecoder {
+    partial_input: Vec<u8>,
+}
+
+impl FrameDecoder {
+    /// Takes the next bytes after the handshake, and returns the frames that they complete. WebSocket
+    /// control frames are skipped.
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Vec<ServerFrame>, CodecError> {
+        self.partial_input.extend_from_slice(bytes);
+        let (mut frames, mut input) = (Vec::new(), &self.partial_input[..]);
+        loop {
+            let mut cursor = ByteCursor::new(input);
+            let parsed = FrameHeader::parse(&mut cursor)
+                .map_err(|error| CodecError::Malformed(error.to_string().into()))?;
+            let Some((header, length)) = parsed else { break };
+            let Some((payload, rest)) = input[cursor.position() as usize..].split_at_checked(length as usize)
+            else {
+                break;
+            };
+            if let Some(encoding) = websocket::get_encoding(header.opcode) {
+                frames.push(encoding.decode(payload)?);
+            }
+            input = rest;
+        }
+        self.partial_input = input.to_vec();
+        Ok(frames)
+    }
+}
