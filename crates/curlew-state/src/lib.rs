@@ -1,0 +1,40 @@
+//! The replicated state: tables, indexes, tasks, call outcomes and event history.
+//!
+//! The leader runs each call in a [`Transaction`] on its [`Overlay`], which yields a [`Record`] in
+//! an encoded [`Batch`]. Every node applies committed batches to its [`State`], and publishes
+//! immutable [`Version`]s for queries, event streams and checkpoints.
+//!
+//! All of the state is in the trees that `store` lists. Anything else is a cache of them.
+
+mod batch;
+mod config;
+mod deploy;
+mod encoding;
+mod history;
+mod loader;
+mod log_formatter;
+mod metadata;
+mod outcomes;
+mod overlay;
+mod record;
+mod rows;
+mod state;
+mod store;
+mod tasks;
+mod transaction;
+mod version;
+
+pub use batch::{Batch, BatchError, BatchId};
+pub use config::StateConfig;
+pub use deploy::{Bundle, PreparedDeploy};
+pub use history::HistoryPage;
+pub use loader::{LoadError, StateLoader};
+pub use log_formatter::LogFormatter;
+pub use outcomes::{Admission, Outcome};
+pub use overlay::{EncodedBatch, Overlay};
+pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence, compute_fingerprint};
+pub use state::{Applied, AppliedCall, AppliedRecord, State};
+pub use store::TreeId;
+pub use tasks::{DueTask, Recurrence, Task, TaskKey};
+pub use transaction::{ScanOptions, ScheduleOptions, Transaction};
+pub use version::Version;

@@ -1,0 +1,278 @@
+//! The executor's view: a committed version, and the records that are executed but not yet applied.
+
+use std::collections::VecDeque;
+
+use curlew_types::{CallResult, Payload, Seq};
+
+use crate::batch::{BatchBuilder, EffectBuffer};
+use crate::deploy::PreparedDeploy;
+use crate::encoding::split_numbered_key;
+use crate::store::PendingStore;
+use crate::transaction::Buffers;
+use crate::{
+    Admission, BatchId, CallOrigin, DueTask, Effect, Origin, Transaction, Version, history, outcomes, tasks,
+};
+
+/// A batch takes no further record once it has this size, so that one Raft entry stays small.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+/// Holds a few typical records without reallocation.
+const INITIAL_BATCH_CAPACITY_BYTES: usize = 4 << 10;
+/// The least time between two records of an idle leader.
+const TIME_RECORD_INTERVAL_MS: u64 = 1_000;
+/// The same while the last record left expired entries behind.
+const BACKLOG_TIME_RECORD_INTERVAL_MS: u64 = 10;
+
+/// A batch that is ready to be proposed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedBatch {
+    /// Its id.
+    pub id: BatchId,
+    /// Its last record.
+    pub last_seq: Seq,
+    /// The input of [`State::apply_batch`](crate::State::apply_batch).
+    pub bytes: Vec<u8>,
+}
+
+struct UnsentBatch {
+    builder: BatchBuilder,
+    last_seq: Seq,
+    is_open: bool,
+}
+
+/// The state on which the leader executes. Nothing read from it may leave the leader uncommitted.
+///
+/// The caller bounds its size, by not executing while [`Overlay::pending_record_count`] is too high.
+pub struct Overlay {
+    pub(crate) store: PendingStore,
+    pub(crate) effects: EffectBuffer,
+    pub(crate) buffers: Buffers,
+    /// The time of the last record, pending or applied.
+    time_ms: u64,
+    unsent_batches: VecDeque<UnsentBatch>,
+    /// The batches that are taken and not yet applied, oldest first.
+    taken_batch_ids: VecDeque<BatchId>,
+    /// Whether the last pending record is a deploy, whose effects the overlay does not show.
+    is_deploy_pending: bool,
+}
+
+impl Overlay {
+    /// Creates an overlay without pending records.
+    pub fn new(base: Version) -> Self {
+        Self {
+            time_ms: base.time_ms(),
+            store: PendingStore::new(base),
+            effects: EffectBuffer::default(),
+            buffers: Buffers::default(),
+            unsent_batches: VecDeque::new(),
+            taken_batch_ids: VecDeque::new(),
+            is_deploy_pending: false,
+        }
+    }
+
+    /// Returns the committed version below the pending records.
+    pub fn base(&self) -> &Version {
+        self.store.base()
+    }
+
+    /// Returns the last record, pending or applied.
+    pub fn last_seq(&self) -> Seq {
+        self.store.last_seq()
+    }
+
+    /// Returns the time of the last record, pending or applied.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    /// Returns the number of records that are executed and not yet applied.
+    pub fn pending_record_count(&self) -> u64 {
+        self.last_seq().0 - self.base().seq().0
+    }
+
+    /// Returns whether every record has been applied.
+    pub fn is_drained(&self) -> bool {
+        self.pending_record_count() == 0
+    }
+
+    /// Returns whether a deploy is pending. Nothing may be executed until it is applied.
+    pub fn is_deploy_pending(&self) -> bool {
+        self.is_deploy_pending
+    }
+
+    /// Moves onto `version`, and forgets the records that it has applied. A version older than the
+    /// base is ignored.
+    ///
+    /// Returns false if pending records were discarded instead, because `version` has another epoch
+    /// or ends with a batch that this overlay did not produce.
+    pub fn advance(&mut self, version: Version) -> bool {
+        let base = self.base();
+        if version.seq() < base.seq() {
+            return true;
+        }
+        let applied_batch_count = if version.last_batch_id() == base.last_batch_id() {
+            Some(0)
+        } else {
+            self.taken_batch_ids.iter().position(|id| *id == version.last_batch_id()).map(|index| index + 1)
+        };
+        let Some(applied_batch_count) = applied_batch_count.filter(|_| version.epoch() == base.epoch())
+        else {
+            return std::mem::replace(self, Self::new(version)).is_drained();
+        };
+        self.taken_batch_ids.drain(..applied_batch_count);
+        self.store.rebase(version);
+        if self.is_deploy_pending && self.is_drained() {
+            *self = Self::new(self.base().clone());
+        }
+        true
+    }
+
+    /// Decides whether `call` may run at `time_ms`, or at the last record's time if that is later.
+    pub fn admit_call(&self, call: &CallOrigin, time_ms: u64) -> Admission {
+        outcomes::admit_call(&self.store, self.base().config(), call, time_ms.max(self.time_ms))
+    }
+
+    /// Starts the transaction of an admitted call at `time_ms`, or at the last record's time if that
+    /// is later. It ends with [`Transaction::commit_call`], or is dropped without a trace.
+    ///
+    /// # Panics
+    /// If a deploy is pending.
+    pub fn begin(&mut self, time_ms: u64) -> Transaction<'_> {
+        assert!(!self.is_deploy_pending, "nothing may execute while a deploy is pending");
+        let time_ms = time_ms.max(self.time_ms);
+        Transaction::new_writable(self, time_ms)
+    }
+
+    /// Starts the transaction of a task that [`Overlay::get_due_task`] has just returned. It ends
+    /// with [`Transaction::commit_task`], or is dropped without a trace.
+    ///
+    /// # Panics
+    /// If a deploy is pending, or if the occurrence is no longer the task's next one.
+    pub fn begin_task(&mut self, time_ms: u64, task: &DueTask) -> Transaction<'_> {
+        let mut transaction = self.begin(time_ms);
+        transaction.consume_occurrence(&task.occurrence);
+        transaction
+    }
+
+    /// Returns the earliest time at which a task is to run, or `None` while a deploy is pending.
+    pub fn get_next_task_time_ms(&mut self) -> Option<u64> {
+        let key = self.store.find_first_task_key().filter(|_| !self.is_deploy_pending)?;
+        Some(split_numbered_key(&key).0)
+    }
+
+    /// Returns the earliest task that is to run by `time_ms`, or `None` while a deploy is pending.
+    pub fn get_due_task(&mut self, time_ms: u64) -> Option<DueTask> {
+        let key = self.store.find_first_task_key().filter(|_| !self.is_deploy_pending)?;
+        let (run_at_ms, task_key) = split_numbered_key(&key);
+        (run_at_ms <= time_ms.max(self.time_ms))
+            .then(|| tasks::read_due_task(&self.store, self.base().catalog(), task_key))
+    }
+
+    /// Returns when to call [`Overlay::commit_time`] if nothing else is executed first. It is `None`
+    /// if nothing will expire, and while records are pending, since applying them does that work.
+    pub fn get_time_record_due_ms(&self) -> Option<u64> {
+        if !self.is_drained() {
+            return None;
+        }
+        let base = self.base();
+        let event_expiry_ms =
+            history::get_oldest_entry(base.store(), base.config()).map(|(_, time_ms)| time_ms);
+        let expiry_ms =
+            outcomes::get_next_expiry_ms(base.store()).into_iter().chain(event_expiry_ms).min()?;
+        let has_backlog = expiry_ms <= self.time_ms;
+        let interval_ms = if has_backlog { BACKLOG_TIME_RECORD_INTERVAL_MS } else { TIME_RECORD_INTERVAL_MS };
+        Some(expiry_ms.max(self.time_ms.saturating_add(interval_ms)))
+    }
+
+    /// Adds a record that only advances time.
+    ///
+    /// # Panics
+    /// If a deploy is pending.
+    pub fn commit_time(&mut self, time_ms: u64) -> Seq {
+        self.append_record(time_ms, &Origin::Time, &Ok(Payload::NULL))
+    }
+
+    /// Adds a verify marker, in a batch of its own.
+    ///
+    /// # Panics
+    /// If a deploy is pending.
+    pub fn commit_verify_marker(&mut self, time_ms: u64, id: u128) -> Seq {
+        self.close_batch();
+        let seq = self.append_record(time_ms, &Origin::VerifyMarker { id }, &Ok(Payload::NULL));
+        self.close_batch();
+        seq
+    }
+
+    /// Adds the record of an admitted deploy call, whose return value is `result`.
+    ///
+    /// # Panics
+    /// If a record was added after [`Overlay::prepare_deploy`] checked `deploy`.
+    pub fn commit_deploy(
+        &mut self,
+        time_ms: u64,
+        call: CallOrigin,
+        deploy: &PreparedDeploy,
+        code: &str,
+        source_map: &str,
+        result: Payload,
+    ) -> Seq {
+        assert_eq!(
+            deploy.checked_seq,
+            self.last_seq(),
+            "a deploy must follow the state that it was checked on"
+        );
+        self.effects.push(&Effect::Deploy { catalog: &deploy.encode_catalog(), code, source_map });
+        let seq = self.append_record(time_ms, &Origin::Call(call), &Ok(result));
+        self.is_deploy_pending = true;
+        seq
+    }
+
+    /// Returns whether [`Overlay::take_batch`] has a batch to return.
+    pub fn has_batch(&self) -> bool {
+        !self.unsent_batches.is_empty()
+    }
+
+    /// Returns the oldest batch that is not yet taken, and names it `id`, which no other batch may
+    /// ever have. Several can be waiting. Each must be proposed, in order, or the overlay dropped.
+    pub fn take_batch(&mut self, id: BatchId) -> Option<EncodedBatch> {
+        let UnsentBatch { builder, last_seq, .. } = self.unsent_batches.pop_front()?;
+        let predecessor = self.taken_batch_ids.back().copied().unwrap_or(self.base().last_batch_id());
+        assert_ne!(id, predecessor, "a batch id must not be reused");
+        self.taken_batch_ids.push_back(id);
+        Some(EncodedBatch { id, last_seq, bytes: builder.finish(id, predecessor) })
+    }
+
+    /// Discards the open record's writes and effects.
+    pub(crate) fn roll_back(&mut self) {
+        self.store.roll_back();
+        self.effects.clear();
+    }
+
+    /// Finishes the open record. This is the point from which later transactions see its effects.
+    pub(crate) fn append_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
+        assert!(!self.is_deploy_pending, "no record may follow a pending deploy");
+        self.time_ms = self.time_ms.max(time_ms);
+        let seq = self.last_seq().next();
+        if let Origin::Call(call) = origin {
+            let config = *self.base().config();
+            outcomes::store_outcome(&mut self.store, &config, call, (seq, self.time_ms), result);
+        }
+        self.store.finish_record();
+
+        if !self.unsent_batches.back().is_some_and(|batch| batch.is_open) {
+            let builder = BatchBuilder::with_capacity(INITIAL_BATCH_CAPACITY_BYTES);
+            self.unsent_batches.push_back(UnsentBatch { builder, last_seq: seq, is_open: true });
+        }
+        let batch = self.unsent_batches.back_mut().expect("an open batch was just ensured");
+        batch.builder.push_record(seq, self.time_ms, origin, result, &self.effects);
+        batch.last_seq = seq;
+        batch.is_open = batch.builder.size_bytes() < TARGET_BATCH_BYTES;
+        self.effects.clear();
+        seq
+    }
+
+    fn close_batch(&mut self) {
+        if let Some(batch) = self.unsent_batches.back_mut() {
+            batch.is_open = false;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! A record: the resolved effects of one call or task occurrence.
+
+use std::sync::Arc;
+
+use curlew_types::{Arguments, CallId, CallResult, Seq, SessionCall, TableId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use crate::tasks::{Task, TaskKey};
+
+/// One entry of the global order. Applying it runs no user code, reads no clock and cannot fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record<'a> {
+    /// Its sequence number.
+    pub seq: Seq,
+    /// Its cluster time, which is not before its predecessor's.
+    pub time_ms: u64,
+    /// What caused it.
+    pub origin: Origin,
+    /// The procedure's return value or error, or null if no procedure ran.
+    pub result: CallResult,
+    /// Its changes and events, in the order in which they were made.
+    #[serde(borrow)]
+    pub effects: Vec<Effect<'a>>,
+}
+
+/// What caused a [`Record`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A mutation or a deploy.
+    Call(CallOrigin),
+    /// An attempt at a task occurrence.
+    Task(TaskOccurrence),
+    /// Only time has passed, so that outcomes and events expire.
+    Time,
+    /// Every node is to hash the state that ends with this record, which is alone in its batch.
+    VerifyMarker {
+        /// The id of the verification.
+        id: u128,
+    },
+}
+
+/// Identifies a call, for admission and in its record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallOrigin {
+    /// The caller's subject, which scopes `call_id`.
+    pub subject: Option<Arc<str>>,
+    /// The call's id.
+    pub call_id: CallId,
+    /// A session call's relation to the session's other calls.
+    pub order: Option<SessionCall>,
+    /// The cluster time at which the client first sent a session's call, or a node accepted another.
+    pub first_sent_ms: u64,
+    /// The procedure's name.
+    pub procedure: Arc<str>,
+    /// The result of [`compute_fingerprint`], which tells a retry from a reuse of `call_id`.
+    pub fingerprint: u128,
+}
+
+/// Hashes a procedure's name and its arguments as they were sent.
+pub fn compute_fingerprint(procedure: &str, arguments: &Arguments) -> u128 {
+    xxh3_128_with_seed(&arguments.payload.0, xxh3_64(procedure.as_bytes()))
+}
+
+/// One attempt at one occurrence of a task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskOccurrence {
+    /// The scheduled task.
+    pub key: TaskKey,
+    /// The name of its handler.
+    pub name: Arc<str>,
+    /// When the occurrence was due. It is the same in every attempt.
+    pub due_ms: u64,
+    /// The attempt's number, from 1.
+    pub attempt: u32,
+}
+
+/// One change or event of a [`Record`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Effect<'a> {
+    /// Writes or deletes a row. Each node derives the index changes.
+    WriteRow {
+        /// The table's id.
+        table: TableId,
+        /// The encoded primary key.
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        /// The encoded row, or `None` to delete it.
+        #[serde(with = "serde_bytes", borrow)]
+        row: Option<&'a [u8]>,
+    },
+    /// Raises the highest serial key that a table has held.
+    AdvanceSerial {
+        /// The table's id.
+        table: TableId,
+        /// The new highest key.
+        serial: i64,
+    },
+    /// Emits an event.
+    Emit {
+        /// The room's address.
+        room: &'a str,
+        /// The event's name.
+        name: &'a str,
+        /// The event's data, as MessagePack.
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+    },
+    /// Replaces or removes a task.
+    WriteTask {
+        /// The task's key.
+        key: TaskKey,
+        /// The new task, or `None` to remove it.
+        task: Option<Task>,
+    },
+    /// Replaces the application, drops what it no longer declares, and builds its new indexes.
+    Deploy {
+        /// The encoded catalog.
+        #[serde(with = "serde_bytes")]
+        catalog: &'a [u8],
+        /// The bundle's JavaScript.
+        code: &'a str,
+        /// The bundle's source map.
+        source_map: &'a str,
+    },
+}

@@ -1,0 +1,126 @@
+//! Reads and writes rows together with their index entries.
+
+use std::ops::Range;
+
+use curlew_btree::KeyRange;
+use curlew_types::{IndexId, IndexSchema, TableError, TableId, TableSchema};
+
+use crate::encoding::{decode_value, encode_value};
+use crate::store::{FIRST_APPLICATION_TREE, ReadStore, SERIALS_TREE, TreeId, WriteStore};
+
+/// Returns the tree that maps the table's primary keys to its rows.
+pub(crate) fn get_table_tree(table: TableId) -> TreeId {
+    FIRST_APPLICATION_TREE + table.0
+}
+
+/// Returns the tree of the index's keys. Each ends with its row's primary key, and has no value.
+pub(crate) fn get_index_tree(index: IndexId) -> TreeId {
+    FIRST_APPLICATION_TREE + index.0
+}
+
+/// How one index changes. The ranges point into [`IndexChanges::keys`].
+struct IndexChange {
+    index: IndexId,
+    removed_key: Option<Range<usize>>,
+    added_key: Option<Range<usize>>,
+    /// The part of `added_key` that no other row's key may start with.
+    unique_prefix: Option<Range<usize>>,
+}
+
+/// The index entries that replacing one row removes and adds. It is reused from row to row.
+#[derive(Default)]
+pub(crate) struct IndexChanges {
+    keys: Vec<u8>,
+    changes: Vec<IndexChange>,
+}
+
+impl IndexChanges {
+    /// Sets the changes to those of replacing `old_row` by `new_row`.
+    pub(crate) fn compute(
+        &mut self,
+        schema: &TableSchema,
+        old_row: Option<&[u8]>,
+        new_row: Option<&[u8]>,
+    ) -> Result<(), TableError> {
+        self.keys.clear();
+        self.changes.clear();
+        for index in &schema.indexes {
+            let mut append_key = |row| {
+                let start = self.keys.len();
+                schema
+                    .write_index_key(index, row, &mut self.keys)
+                    .map(|layout| (start..self.keys.len(), layout))
+            };
+            let removed_key = old_row.map(&mut append_key).transpose()?.map(|(key, _)| key);
+            let (added_key, layout) = new_row.map(&mut append_key).transpose()?.unzip();
+            if self.get_key(&removed_key) == self.get_key(&added_key) {
+                continue;
+            }
+            let layout = layout.filter(|layout| index.is_unique && !layout.has_null);
+            let unique_prefix = added_key
+                .as_ref()
+                .zip(layout)
+                .map(|(key, layout)| key.start..key.start + layout.fields_length);
+            self.changes.push(IndexChange { index: index.id, removed_key, added_key, unique_prefix });
+        }
+        Ok(())
+    }
+
+    /// Returns a unique index in which another row already has the new row's fields, and that row's key.
+    pub(crate) fn find_conflict<'a>(
+        &self,
+        store: &impl ReadStore,
+        schema: &'a TableSchema,
+    ) -> Option<(&'a IndexSchema, Vec<u8>)> {
+        self.changes.iter().find_map(|change| {
+            // The row's own old entry cannot match: equal fields would have made the keys equal.
+            let prefix = self.get_key(&change.unique_prefix)?;
+            let key = store.get_first_key(get_index_tree(change.index), KeyRange::starting_at(prefix))?;
+            let primary_key = key.strip_prefix(prefix)?.to_vec();
+            Some((schema.get_index_by_id(change.index)?, primary_key))
+        })
+    }
+
+    fn get_key(&self, range: &Option<Range<usize>>) -> Option<&[u8]> {
+        range.clone().map(|range| &self.keys[range])
+    }
+}
+
+pub(crate) fn read_row<'a>(store: &'a impl ReadStore, table: TableId, key: &[u8]) -> Option<&'a [u8]> {
+    store.get(get_table_tree(table), key)
+}
+
+/// Writes or deletes the row at `key`. `index_changes` must have been computed for this replacement.
+pub(crate) fn write_row(
+    store: &mut impl WriteStore,
+    table: TableId,
+    key: &[u8],
+    row: Option<&[u8]>,
+    index_changes: &IndexChanges,
+) {
+    match row {
+        Some(row) => store.put(get_table_tree(table), key, row),
+        None => store.delete(get_table_tree(table), key),
+    }
+    for change in &index_changes.changes {
+        if let Some(removed_key) = index_changes.get_key(&change.removed_key) {
+            store.delete(get_index_tree(change.index), removed_key);
+        }
+        if let Some(added_key) = index_changes.get_key(&change.added_key) {
+            store.put(get_index_tree(change.index), added_key, &[]);
+        }
+    }
+}
+
+/// Returns the highest serial key that `table` has ever held, or 0.
+pub(crate) fn read_serial(store: &impl ReadStore, table: TableId) -> i64 {
+    store.get(SERIALS_TREE, &table.0.to_be_bytes()).map_or(0, decode_value)
+}
+
+pub(crate) fn write_serial(store: &mut impl WriteStore, table: TableId, serial: i64) {
+    store.put(SERIALS_TREE, &table.0.to_be_bytes(), &encode_value(&serial));
+}
+
+pub(crate) fn delete_serial(store: &mut impl WriteStore, table: TableId) {
+    store.delete(SERIALS_TREE, &table.0.to_be_bytes());
+}

@@ -1,0 +1,192 @@
+//! The committed state and its one writer, which applies batches and publishes versions.
+
+use std::sync::Arc;
+
+use curlew_btree::Tree;
+use curlew_types::{CallId, Epoch, Event, Payload, Position, Seq};
+
+use crate::deploy::Deployment;
+use crate::encoding::encode_value;
+use crate::history::HistoryWriter;
+use crate::metadata::Metadata;
+use crate::outcomes::{OutcomeAccounting, store_outcome};
+use crate::rows::IndexChanges;
+use crate::store::{Forest, METADATA_TREE, WriteStore};
+use crate::tasks::write_task;
+use crate::{Batch, BatchError, BatchId, Effect, Origin, Outcome, Record, StateConfig, Version, rows};
+
+/// The expired outcomes, and the expired events, that each record and each event may remove. Each
+/// adds at most two entries, so removal keeps up even when the load drops.
+const EXPIRY_STEPS_PER_ITEM: usize = 16;
+/// The same for a time record, which an idle leader commits for no other purpose.
+const EXPIRY_STEPS_PER_TIME_RECORD: usize = 2048;
+
+/// What applying a batch did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// The batch.
+    pub batch_id: BatchId,
+    /// Whether the batch changed nothing, because its predecessor is not the last applied batch.
+    pub is_skipped: bool,
+    /// Its records, unless it was skipped.
+    pub records: Vec<AppliedRecord>,
+}
+
+/// What listeners and callers learn from a record, once the version that holds it is published.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedRecord {
+    /// The record.
+    pub seq: Seq,
+    /// The call that it answers.
+    pub call: Option<AppliedCall>,
+    /// Its events.
+    pub events: Vec<Event>,
+    /// The id of the verification, if it is a verify marker.
+    pub verify_marker: Option<u128>,
+}
+
+/// A call whose outcome has been stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedCall {
+    /// The caller's subject.
+    pub subject: Option<Arc<str>>,
+    /// The call's id.
+    pub call_id: CallId,
+    /// Its outcome.
+    pub outcome: Outcome,
+}
+
+/// The committed state.
+#[derive(Default)]
+pub struct State {
+    trees: Forest<Tree>,
+    metadata: Metadata,
+    deployment: Deployment,
+    index_changes: IndexChanges,
+}
+
+impl State {
+    /// Creates the state before the first record.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub(crate) fn from_parts(trees: Forest<Tree>, metadata: Metadata, deployment: Deployment) -> Self {
+        Self { trees, metadata, deployment, index_changes: IndexChanges::default() }
+    }
+
+    /// Starts `epoch` with `config`, and drops every session and the history. It does nothing if
+    /// `epoch` is already the current one.
+    pub fn set_epoch(&mut self, epoch: Epoch, config: StateConfig) {
+        if epoch == self.metadata.epoch {
+            return;
+        }
+        (self.metadata.epoch, self.metadata.config) = (epoch, config);
+        let seq = self.metadata.seq;
+        self.get_outcome_accounting().remove_all_sessions();
+        self.get_history_writer().clear(seq);
+    }
+
+    /// Applies an encoded batch, or skips it if it was executed on another state. Bytes that cannot
+    /// be decoded change nothing.
+    ///
+    /// # Panics
+    /// If the batch names the right predecessor but does not fit the state, which no executor produces.
+    pub fn apply_batch(&mut self, bytes: &[u8]) -> Result<Applied, BatchError> {
+        let Batch { id: batch_id, predecessor, records } = Batch::decode(bytes)?;
+        if predecessor != self.metadata.last_batch_id {
+            return Ok(Applied { batch_id, is_skipped: true, records: Vec::new() });
+        }
+        let time_record_count = records.iter().filter(|record| record.origin == Origin::Time).count();
+        let records: Vec<_> = records.into_iter().map(|record| self.apply_record(record)).collect();
+        self.metadata.last_batch_id = batch_id;
+
+        // Batches are the same on every node, so their records can pool their expiry work.
+        let item_count: usize = records.iter().map(|record| 1 + record.events.len()).sum();
+        let budget = item_count * EXPIRY_STEPS_PER_ITEM + time_record_count * EXPIRY_STEPS_PER_TIME_RECORD;
+        let time_ms = self.metadata.time_ms;
+        self.get_outcome_accounting().remove_expired(time_ms, budget);
+        self.get_history_writer().enforce_limits(time_ms, budget);
+        Ok(Applied { batch_id, is_skipped: false, records })
+    }
+
+    /// Returns the current state as an immutable version.
+    pub fn publish(&mut self) -> Version {
+        self.trees.put(METADATA_TREE, &[], &encode_value(&self.metadata));
+        Version::new(self.trees.take_snapshots(), self.metadata, self.deployment.clone())
+    }
+
+    fn apply_record(&mut self, record: Record<'_>) -> AppliedRecord {
+        let Record { seq, time_ms, origin, result, effects } = record;
+        assert_eq!(seq, self.metadata.seq.next(), "a record's seq must follow the last applied seq");
+        assert!(
+            time_ms >= self.metadata.time_ms,
+            "record {seq} has time_ms {time_ms}, before its predecessor's"
+        );
+        (self.metadata.seq, self.metadata.time_ms) = (seq, time_ms);
+
+        let mut applied = AppliedRecord { seq, call: None, events: Vec::new(), verify_marker: None };
+        for effect in effects {
+            self.apply_effect(effect, &mut applied);
+        }
+        match origin {
+            Origin::Call(call) => {
+                let write =
+                    store_outcome(&mut self.trees, &self.metadata.config, &call, (seq, time_ms), &result);
+                self.get_outcome_accounting().add_outcome(write, time_ms);
+                let outcome = Outcome { seq, fingerprint: call.fingerprint, result };
+                applied.call = Some(AppliedCall { subject: call.subject, call_id: call.call_id, outcome });
+            }
+            Origin::VerifyMarker { id } => applied.verify_marker = Some(id),
+            Origin::Task(_) | Origin::Time => {}
+        }
+        applied
+    }
+
+    fn apply_effect(&mut self, effect: Effect<'_>, applied: &mut AppliedRecord) {
+        match effect {
+            Effect::WriteRow { table, key, row } => {
+                let schema = self
+                    .deployment
+                    .catalog
+                    .get_table_by_id(table)
+                    .expect("a record writes only existing tables");
+                let old_row =
+                    if schema.indexes.is_empty() { None } else { rows::read_row(&self.trees, table, key) };
+                self.index_changes
+                    .compute(schema, old_row, row)
+                    .expect("the executor checked the row's keys");
+                rows::write_row(&mut self.trees, table, key, row, &self.index_changes);
+            }
+            Effect::AdvanceSerial { table, serial } => rows::write_serial(&mut self.trees, table, serial),
+            Effect::Emit { room, name, data } => {
+                let position = Position { seq: applied.seq, index: applied.events.len() as u32 };
+                let event = Event {
+                    position,
+                    room: room.into(),
+                    name: name.into(),
+                    data: Payload::copy_from_slice(data),
+                };
+                let time_ms = self.metadata.time_ms;
+                self.get_history_writer().append_event(&event, time_ms);
+                applied.events.push(event);
+            }
+            Effect::WriteTask { key, task } => write_task(&mut self.trees, &key, task.as_ref()),
+            Effect::Deploy { catalog, code, source_map } => {
+                self.deployment.apply_deploy(&mut self.trees, applied.seq, catalog, code, source_map);
+            }
+        }
+    }
+
+    fn get_outcome_accounting(&mut self) -> OutcomeAccounting<'_> {
+        OutcomeAccounting { trees: &mut self.trees, total_bytes: &mut self.metadata.outcome_bytes }
+    }
+
+    fn get_history_writer(&mut self) -> HistoryWriter<'_> {
+        HistoryWriter {
+            trees: &mut self.trees,
+            summary: &mut self.metadata.history,
+            config: &self.metadata.config,
+        }
+    }
+}

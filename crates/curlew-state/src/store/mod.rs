@@ -1,0 +1,125 @@
+//! The set of trees that holds all replicated state, and the traits through which it is accessed.
+
+mod committed;
+mod pending;
+
+use curlew_btree::{Cursor, Direction, KeyRange};
+
+pub(crate) use committed::Forest;
+use pending::PendingCursor;
+pub(crate) use pending::PendingStore;
+
+use crate::encoding::Key;
+
+/// Names a tree, in memory and in checkpoints.
+pub type TreeId = u32;
+
+/// One entry, with the empty key: the counters in `Metadata`.
+pub(crate) const METADATA_TREE: TreeId = 0;
+/// The code and the source map of the deployed bundle.
+pub(crate) const BUNDLE_TREE: TreeId = 1;
+/// The sequence number of a recent deploy to its catalog. The last one is current.
+pub(crate) const CATALOGS_TREE: TreeId = 2;
+/// A table's id to the highest serial key that it has held.
+pub(crate) const SERIALS_TREE: TreeId = 3;
+/// A task's key to the task.
+pub(crate) const TASKS_TREE: TreeId = 4;
+/// The time of a pending task's next attempt, followed by its key.
+pub(crate) const TASKS_BY_TIME_TREE: TreeId = 5;
+/// A subject and a call id to the outcome, and a subject and a session id to the session.
+pub(crate) const OUTCOMES_TREE: TreeId = 6;
+/// A time, followed by the key of a session or an outcome that expires no earlier.
+pub(crate) const OUTCOME_EXPIRY_TREE: TreeId = 7;
+/// A subject to the size of its sessions and outcomes.
+pub(crate) const SUBJECT_BYTES_TREE: TreeId = 8;
+/// A position to its history entry.
+pub(crate) const HISTORY_TREE: TreeId = 9;
+/// A room, followed by the position of one of its history entries.
+pub(crate) const HISTORY_BY_ROOM_TREE: TreeId = 10;
+/// The position of an eviction marker to its room.
+pub(crate) const EVICTION_MARKERS_TREE: TreeId = 11;
+/// A room to the size of its history.
+pub(crate) const ROOM_BYTES_TREE: TreeId = 12;
+/// The size class of a room with a large history, followed by the room.
+pub(crate) const ROOMS_BY_SIZE_TREE: TreeId = 13;
+/// Lower ids are reserved for system trees. Tables and indexes have the rest.
+pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;
+
+/// Read access to the trees. A tree that was never written is empty.
+pub(crate) trait ReadStore {
+    fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]>;
+
+    fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_>;
+
+    /// Returns a copy of the least key in `range`.
+    fn get_first_key(&self, tree: TreeId, range: KeyRange<'_>) -> Option<Key> {
+        self.range(tree, range, Direction::Ascending).get_entry().map(|(key, _)| Key::from_slice(key))
+    }
+}
+
+/// Write access to the trees: the committed ones, or the executor's overlay.
+pub(crate) trait WriteStore: ReadStore {
+    fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]);
+
+    fn delete(&mut self, tree: TreeId, key: &[u8]);
+}
+
+/// A position in a range of committed entries, merged with the pending writes to that range.
+pub(crate) struct StoreCursor<'a> {
+    committed: Option<Cursor<'a>>,
+    pending: Option<PendingCursor<'a>>,
+    /// Whether the current entry is the pending cursor's, which is then not a deletion.
+    is_at_pending: bool,
+}
+
+impl<'a> StoreCursor<'a> {
+    fn new(committed: Option<Cursor<'a>>) -> Self {
+        Self { committed, pending: None, is_at_pending: false }
+    }
+
+    fn merge_pending(mut self, pending: PendingCursor<'a>) -> Self {
+        self.pending = Some(pending);
+        self.select_source();
+        self
+    }
+
+    /// Returns the key and the value at the cursor, or `None` past the end of the range.
+    pub(crate) fn get_entry(&self) -> Option<(&[u8], &'a [u8])> {
+        if self.is_at_pending {
+            let (key, value) = self.pending.as_ref()?.get_entry()?;
+            return Some((key, value?));
+        }
+        self.committed.as_ref()?.get_entry()
+    }
+
+    pub(crate) fn advance(&mut self) {
+        match (&mut self.pending, &mut self.committed) {
+            (Some(pending), _) if self.is_at_pending => pending.advance(),
+            (_, Some(committed)) => committed.advance(),
+            _ => {}
+        }
+        self.select_source();
+    }
+
+    /// Skips pending deletions and the committed entries that pending writes replace.
+    fn select_source(&mut self) {
+        self.is_at_pending = false;
+        let Some(pending) = &mut self.pending else { return };
+        while let Some((pending_key, pending_value)) = pending.get_entry() {
+            if let Some(committed) = &mut self.committed
+                && let Some((committed_key, _)) = committed.get_entry()
+            {
+                if committed_key == pending_key {
+                    committed.advance();
+                } else if (committed_key < pending_key) == (pending.direction == Direction::Ascending) {
+                    return;
+                }
+            }
+            if pending_value.is_some() {
+                self.is_at_pending = true;
+                return;
+            }
+            pending.advance();
+        }
+    }
+}

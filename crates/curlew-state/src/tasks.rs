@@ -1,0 +1,141 @@
+//! Scheduled tasks: their stored form, and how an attempt changes them.
+//!
+//! The executor resolves every transition and records the resulting task, so applying a record needs
+//! no retry policy or calendar. A new kind of [`Recurrence`] changes only the executor's side.
+
+use std::sync::Arc;
+
+use curlew_types::{CallError, Catalog, Payload, RetryPolicy, Seq, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::TaskOccurrence;
+use crate::encoding::{build_numbered_key, decode_value, encode_value};
+use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
+
+/// Doubling stops at this delay, unless the declared backoff is itself longer.
+const MAX_RETRY_DELAY_MS: u64 = 60 * 60_000;
+
+/// Names a scheduled task.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TaskKey {
+    /// The key that the application chose.
+    Named(Arc<str>),
+    /// A task without a key, named after the change that scheduled it.
+    Unkeyed {
+        /// The record that scheduled it.
+        seq: Seq,
+        /// The index among that record's task changes.
+        index: u32,
+    },
+}
+
+impl TaskKey {
+    /// Returns the application's key.
+    pub fn as_str(&self) -> Option<&str> {
+        match self {
+            Self::Named(key) => Some(key),
+            Self::Unkeyed { .. } => None,
+        }
+    }
+}
+
+/// When a task occurs again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recurrence {
+    /// Never.
+    Once,
+    /// At whole multiples of the interval after its first occurrence.
+    Interval {
+        /// The interval, which is not 0.
+        every_ms: u64,
+    },
+}
+
+/// A scheduled task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    /// When the next attempt runs, or `None` if the task has failed for good. It is the first field
+    /// so that the time index can be maintained without decoding the others.
+    pub run_at_ms: Option<u64>,
+    /// The declaration whose handler it runs.
+    pub handler: TaskId,
+    /// Its validated arguments.
+    pub arguments: Payload,
+    /// When the current occurrence is or was due.
+    pub due_ms: u64,
+    /// The number of the next attempt at that occurrence, or of the last if the task has failed.
+    pub attempt: u32,
+    /// When it occurs again.
+    pub recurrence: Recurrence,
+    /// The error of the latest attempt, if that failed.
+    pub last_error: Option<Box<CallError>>,
+}
+
+/// An attempt that is ready to run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DueTask {
+    /// The attempt.
+    pub occurrence: TaskOccurrence,
+    /// The declaration whose handler it runs.
+    pub handler: TaskId,
+    /// The task's arguments, which are native and match the current declaration.
+    pub arguments: Payload,
+}
+
+impl Task {
+    /// Returns the task at its first occurrence after `time_ms`, if it recurs. Occurrences that were
+    /// missed by then coalesce into the one that has just run.
+    pub(crate) fn advance_occurrence(self, time_ms: u64) -> Option<Self> {
+        let Recurrence::Interval { every_ms } = self.recurrence else { return None };
+        let elapsed_in_interval_ms = time_ms.saturating_sub(self.due_ms) % every_ms;
+        let due_ms = (time_ms - elapsed_in_interval_ms).saturating_add(every_ms);
+        Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })
+    }
+
+    /// Returns the task after an attempt failed at `time_ms`.
+    pub(crate) fn record_failure(self, error: &CallError, time_ms: u64, retry: RetryPolicy) -> Self {
+        let RetryPolicy { max_attempts, backoff_ms } = retry;
+        let last_error = Some(Box::new(error.clone()));
+        if self.attempt < max_attempts {
+            let delay_ms = backoff_ms.saturating_mul(2u64.saturating_pow(self.attempt - 1));
+            let run_at_ms = Some(time_ms.saturating_add(delay_ms.min(MAX_RETRY_DELAY_MS.max(backoff_ms))));
+            return Self { run_at_ms, attempt: self.attempt + 1, last_error, ..self };
+        }
+        let next = self.clone().advance_occurrence(time_ms).unwrap_or(Self { run_at_ms: None, ..self });
+        Self { last_error, ..next }
+    }
+}
+
+pub(crate) fn read_task(store: &impl ReadStore, key: &TaskKey) -> Option<Task> {
+    store.get(TASKS_TREE, &encode_value(key)).map(decode_value)
+}
+
+/// Reads the task that a key of `TASKS_BY_TIME_TREE` ends with.
+pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_key: &[u8]) -> DueTask {
+    let Task { handler, arguments, due_ms, attempt, .. } =
+        decode_value(store.get(TASKS_TREE, encoded_key).expect("each time index entry has its task"));
+    let name =
+        catalog.get_task_by_id(handler).expect("a deploy removes the tasks that it strands").name.clone();
+    DueTask {
+        occurrence: TaskOccurrence { key: decode_value(encoded_key), name, due_ms, attempt },
+        handler,
+        arguments,
+    }
+}
+
+/// Replaces or removes a task and its time index entry.
+pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) {
+    let key = encode_value(key);
+    let old_run_at_ms: Option<Option<u64>> = store.get(TASKS_TREE, &key).map(decode_value);
+    if let Some(Some(run_at_ms)) = old_run_at_ms {
+        store.delete(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key));
+    }
+    match task {
+        Some(task) => store.put(TASKS_TREE, &key, &encode_value(task)),
+        None if old_run_at_ms.is_some() => store.delete(TASKS_TREE, &key),
+        None => {}
+    }
+    if let Some(run_at_ms) = task.and_then(|task| task.run_at_ms) {
+        store.put(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), &[]);
+    }
+}

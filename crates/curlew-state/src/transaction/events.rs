@@ -1,0 +1,43 @@
+//! Emitting events.
+
+use curlew_types::limits::MAX_EVENT_BYTES;
+use curlew_types::{CallError, Dialect, SystemCode, check_value};
+
+use super::{
+    Buffers, Resource, Transaction, convert_type_error, create_invalid_value_error, create_private_error,
+};
+use crate::Effect;
+
+impl Transaction<'_> {
+    /// Emits the event `name` with `data` to the room exported as `room`. `key` is null for a room
+    /// without a key.
+    pub fn emit(&mut self, room: &str, key: &[u8], name: &str, data: &[u8]) -> Result<(), CallError> {
+        let overlay = self.source.get_overlay()?;
+        let schema = self
+            .catalog
+            .get_room(room)
+            .ok_or_else(|| create_invalid_value_error(format!("the application exports no room {room:?}")))?;
+        let event = schema.get_event(name).ok_or_else(|| {
+            let message = format!("the room {room} does not declare the event");
+            create_private_error(SystemCode::InvalidValue, message.clone(), format!("{message} {name:?}"))
+        })?;
+        let Buffers { room: address, value, .. } = &mut self.buffers;
+        address.clear();
+        value.clear();
+        schema
+            .write_address(key, address)
+            .map_err(|error| convert_type_error(error.in_field("key").in_field(room)))?;
+        check_value(&event.value_type, data, Dialect::Native, value)
+            .map_err(|error| convert_type_error(error.in_field(name).in_field(room)))?;
+        if value.len() > MAX_EVENT_BYTES {
+            let message = format!(
+                "the event {room}.{name} has {} bytes, expected at most {MAX_EVENT_BYTES}",
+                value.len()
+            );
+            return Err(self.usage.fail_call(CallError::system(SystemCode::LimitExceeded, message)));
+        }
+        self.usage.charge_output(Resource::Events, address.len() + name.len() + value.len())?;
+        overlay.effects.push(&Effect::Emit { room: address, name, data: value });
+        Ok(())
+    }
+}

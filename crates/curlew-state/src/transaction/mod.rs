@@ -1,0 +1,179 @@
+//! What one procedure reads and writes, from its start to its record.
+//!
+//! Each operation makes all of its checks before its first write, so one that fails changes nothing.
+
+mod events;
+mod tables;
+mod tasks;
+mod usage;
+
+use std::sync::Arc;
+
+use curlew_btree::{Direction, KeyRange};
+use curlew_types::{CallError, CallResult, Catalog, ScanBounds, Seq, SystemCode, TypeError};
+
+pub use tables::ScanOptions;
+pub use tasks::ScheduleOptions;
+use usage::{Resource, Usage};
+
+use crate::rows::IndexChanges;
+use crate::store::{ReadStore, StoreCursor, TreeId};
+use crate::{CallOrigin, Origin, Overlay, TaskOccurrence, Version};
+
+/// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
+///
+/// Keys, objects and options are native MessagePack. Rows are in their table's stored encoding.
+/// Reads see the transaction's own writes, and dropping it undoes them.
+pub struct Transaction<'a> {
+    source: Source<'a>,
+    catalog: Arc<Catalog>,
+    time_ms: u64,
+    usage: Usage,
+    buffers: Buffers,
+    /// The attempt that the transaction runs, if it is a task's.
+    occurrence: Option<TaskOccurrence>,
+}
+
+enum Source<'a> {
+    Version(&'a Version),
+    Overlay(&'a mut Overlay),
+}
+
+/// Scratch space, which a writable transaction borrows from its overlay.
+#[derive(Default)]
+pub(crate) struct Buffers {
+    key: Vec<u8>,
+    value: Vec<u8>,
+    room: String,
+    bounds: ScanBounds,
+    index_changes: IndexChanges,
+}
+
+impl Source<'_> {
+    fn get_overlay(&mut self) -> Result<&mut Overlay, CallError> {
+        match self {
+            Self::Overlay(overlay) => Ok(overlay),
+            Self::Version(_) => {
+                Err(CallError::system(SystemCode::ProcedureFailed, "a query or an access rule cannot write"))
+            }
+        }
+    }
+}
+
+impl ReadStore for Source<'_> {
+    fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
+        match self {
+            Self::Version(version) => version.store().get(tree, key),
+            Self::Overlay(overlay) => overlay.store.get(tree, key),
+        }
+    }
+
+    fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
+        match self {
+            Self::Version(version) => version.store().range(tree, range, direction),
+            Self::Overlay(overlay) => overlay.store.range(tree, range, direction),
+        }
+    }
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new_read_only(version: &'a Version, time_ms: u64) -> Self {
+        Self::new(version.catalog().clone(), Buffers::default(), Source::Version(version), time_ms)
+    }
+
+    pub(crate) fn new_writable(overlay: &'a mut Overlay, time_ms: u64) -> Self {
+        let (catalog, buffers) = (overlay.base().catalog().clone(), std::mem::take(&mut overlay.buffers));
+        Self::new(catalog, buffers, Source::Overlay(overlay), time_ms)
+    }
+
+    fn new(catalog: Arc<Catalog>, buffers: Buffers, source: Source<'a>, time_ms: u64) -> Self {
+        Self { source, catalog, time_ms, usage: Usage::default(), buffers, occurrence: None }
+    }
+
+    /// Returns the schema that the transaction's rows are encoded with.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// Returns the cluster time, which is constant during the transaction.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    /// Returns whether the transaction may write.
+    pub fn is_writable(&self) -> bool {
+        matches!(self.source, Source::Overlay(_))
+    }
+
+    /// Returns the error of the first limit that was passed. Every later counted operation fails
+    /// with it, and so does the call, even if the procedure catches it.
+    pub fn get_limit_error(&self) -> Option<&CallError> {
+        self.usage.get_limit_error()
+    }
+
+    /// Returns the call's result: the procedure's `result`, unless a limit was passed or the result
+    /// passes the one on output. A query ends with this, and the commit functions call it themselves.
+    pub fn check_result(&self, result: CallResult) -> CallResult {
+        let result_bytes = match &result {
+            Ok(value) => value.0.len(),
+            Err(error) => error.data.as_ref().map_or(0, |data| data.0.len()),
+        };
+        self.usage.check(Resource::OutputBytes, result_bytes).and(result)
+    }
+
+    /// Adds the record of `call`, which the overlay has admitted. If the result is an error, the
+    /// record holds only that outcome.
+    ///
+    /// # Panics
+    /// If the transaction is not from [`Overlay::begin`].
+    pub fn commit_call(self, call: CallOrigin, result: CallResult) -> Seq {
+        assert!(self.occurrence.is_none(), "a task's transaction must end with commit_task");
+        self.commit(Origin::Call(call), result)
+    }
+
+    /// Adds the record of the task's attempt. If the result is an error, the record holds only the
+    /// task's retry or failure.
+    ///
+    /// # Panics
+    /// If the transaction is not from [`Overlay::begin_task`].
+    pub fn commit_task(mut self, result: CallResult) -> Seq {
+        let occurrence = self.occurrence.take().expect("only a task's transaction ends with commit_task");
+        self.commit(Origin::Task(occurrence), result)
+    }
+
+    fn commit(mut self, origin: Origin, result: CallResult) -> Seq {
+        let result = self.check_result(result);
+        let overlay = self.source.get_overlay().expect("only a writable transaction commits");
+        if let Err(error) = &result {
+            overlay.roll_back();
+            if let Origin::Task(occurrence) = &origin {
+                tasks::record_failure(overlay, occurrence, error, self.time_ms);
+            }
+        }
+        overlay.append_record(self.time_ms, &origin, &result)
+    }
+}
+
+impl Drop for Transaction<'_> {
+    fn drop(&mut self) {
+        if let Source::Overlay(overlay) = &mut self.source {
+            overlay.roll_back();
+            overlay.buffers = std::mem::take(&mut self.buffers);
+        }
+    }
+}
+
+/// Creates a system error whose `detail` may hold stored values, and so is shown only to admins.
+fn create_private_error(code: SystemCode, message: String, detail: String) -> CallError {
+    CallError { admin_message: Some(detail.into()), ..CallError::system(code, message) }
+}
+
+/// The wrong value may have come from any row that the procedure read.
+fn convert_type_error(error: TypeError) -> CallError {
+    let message = format!("the procedure used an invalid value for {}", error.path());
+    create_private_error(SystemCode::InvalidValue, message, error.to_string())
+}
+
+fn create_invalid_value_error(message: String) -> CallError {
+    CallError::system(SystemCode::InvalidValue, message)
+}

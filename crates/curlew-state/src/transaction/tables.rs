@@ -1,0 +1,191 @@
+//! Reading and writing rows.
+
+use curlew_btree::{Direction, KeyRange};
+use curlew_types::{CallError, Catalog, Dialect, ScanOrder, ScanRange, SystemCode, TableId, TableSchema};
+
+use super::{
+    Buffers, Resource, Source, Transaction, Usage, create_invalid_value_error, create_private_error,
+};
+use crate::rows::{get_index_tree, get_table_tree, read_row, read_serial, write_row, write_serial};
+use crate::store::ReadStore;
+use crate::{Effect, Overlay};
+
+/// The rows that a scan or a count covers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ScanOptions<'a> {
+    /// The name of the index to read, or `None` for the primary key.
+    pub index: Option<&'a str>,
+    /// The keys, and their order.
+    pub range: ScanRange<'a>,
+    /// The most rows to return or count.
+    pub limit: Option<usize>,
+}
+
+fn find_table(catalog: &Catalog, table: TableId) -> Result<&TableSchema, CallError> {
+    catalog.get_table_by_id(table).ok_or_else(|| {
+        create_invalid_value_error(format!("the application has no table with id {}", table.0))
+    })
+}
+
+/// Keys come from stored rows as often as from the caller, so only admins see them.
+fn create_key_error(code: SystemCode, message: String, schema: &TableSchema, key: &[u8]) -> CallError {
+    let detail =
+        format!("{message}: primary key {}", schema.key_to_payload(key).to_json().unwrap_or_default());
+    create_private_error(code, message, detail)
+}
+
+impl Buffers {
+    fn encode_key(&mut self, schema: &TableSchema, key: &[u8], usage: &mut Usage) -> Result<(), CallError> {
+        self.key.clear();
+        schema.encode_key(key, &mut self.key).map_err(|error| usage.convert_table_error(error))
+    }
+
+    /// Sets the row at `self.key` to `self.value`, or deletes it. `index_changes` is computed already.
+    fn record_row_write(
+        &self,
+        overlay: &mut Overlay,
+        schema: &TableSchema,
+        is_deletion: bool,
+        usage: &mut Usage,
+    ) -> Result<(), CallError> {
+        if let Some((index, other_key)) = self.index_changes.find_conflict(&overlay.store, schema) {
+            let message =
+                format!("another row has the same fields in the unique index {}.{}", schema.name, index.name);
+            return Err(create_key_error(SystemCode::DuplicateKey, message, schema, &other_key));
+        }
+        let row = (!is_deletion).then_some(self.value.as_slice());
+        usage.charge_output(Resource::RowsWritten, self.key.len() + row.map_or(0, <[u8]>::len))?;
+        write_row(&mut overlay.store, schema.id, &self.key, row, &self.index_changes);
+        overlay.effects.push(&Effect::WriteRow { table: schema.id, key: &self.key, row });
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the row with the primary key `key`.
+    pub fn get(&mut self, table: TableId, key: &[u8]) -> Result<Option<&[u8]>, CallError> {
+        self.buffers.encode_key(find_table(&self.catalog, table)?, key, &mut self.usage)?;
+        self.usage.charge(Resource::RowsRead, 1)?;
+        Ok(read_row(&self.source, table, &self.buffers.key))
+    }
+
+    /// Adds `object` as a new row, and returns the row. A missing serial key is assigned.
+    pub fn insert(&mut self, table: TableId, object: &[u8]) -> Result<&[u8], CallError> {
+        self.put_object(table, object, false)
+    }
+
+    /// Adds `object` as a row, or replaces the row with its primary key. Returns the row.
+    pub fn upsert(&mut self, table: TableId, object: &[u8]) -> Result<&[u8], CallError> {
+        self.put_object(table, object, true)
+    }
+
+    /// Replaces the fields of `patch` in the row with the primary key `key`, and returns the row.
+    pub fn update(&mut self, table: TableId, key: &[u8], patch: &[u8]) -> Result<&[u8], CallError> {
+        let Self { source, catalog, usage, buffers, .. } = self;
+        let (overlay, schema) = (source.get_overlay()?, find_table(catalog, table)?);
+        buffers.encode_key(schema, key, usage)?;
+        let Some(old_row) = read_row(&overlay.store, table, &buffers.key) else {
+            let message = format!("the row to update does not exist in {}", schema.name);
+            return Err(create_key_error(SystemCode::RowNotFound, message, schema, &buffers.key));
+        };
+        buffers.value.clear();
+        schema
+            .patch_row(old_row, patch, Dialect::Native, &mut buffers.value)
+            .and_then(|()| buffers.index_changes.compute(schema, Some(old_row), Some(&buffers.value)))
+            .map_err(|error| usage.convert_table_error(error))?;
+        buffers.record_row_write(overlay, schema, false, usage)?;
+        Ok(&buffers.value)
+    }
+
+    /// Deletes the row with the primary key `key`, and returns whether it existed.
+    pub fn delete(&mut self, table: TableId, key: &[u8]) -> Result<bool, CallError> {
+        let Self { source, catalog, usage, buffers, .. } = self;
+        let (overlay, schema) = (source.get_overlay()?, find_table(catalog, table)?);
+        buffers.encode_key(schema, key, usage)?;
+        let Some(old_row) = read_row(&overlay.store, table, &buffers.key) else {
+            return usage.charge(Resource::RowsRead, 1).map(|()| false);
+        };
+        buffers
+            .index_changes
+            .compute(schema, Some(old_row), None)
+            .map_err(|error| usage.convert_table_error(error))?;
+        buffers.record_row_write(overlay, schema, true, usage).map(|()| true)
+    }
+
+    /// Returns the rows that `options` covers, in order. It fails if they pass the limit on reads.
+    pub fn scan(&mut self, table: TableId, options: &ScanOptions<'_>) -> Result<Vec<&[u8]>, CallError> {
+        let mut rows = Vec::new();
+        self.visit_range(table, options, |source, key, row| {
+            rows.push(row.or_else(|| read_row(source, table, key)).expect("each index entry has its row"));
+        })?;
+        Ok(rows)
+    }
+
+    /// Returns the number of rows that `options` covers. Each counts as read.
+    pub fn count(&mut self, table: TableId, options: &ScanOptions<'_>) -> Result<usize, CallError> {
+        self.visit_range(table, options, |_, _, _| {})
+    }
+
+    /// Calls `visit` with each primary key, and with its row unless an index is read. Returns the count.
+    fn visit_range<'s>(
+        &'s mut self,
+        table: TableId,
+        options: &ScanOptions<'_>,
+        mut visit: impl FnMut(&'s Source<'s>, &[u8], Option<&'s [u8]>),
+    ) -> Result<usize, CallError> {
+        let Self { source, catalog, usage, buffers: Buffers { bounds, .. }, .. } = self;
+        let (source, schema) = (&*source, find_table(catalog, table)?);
+        let find_index = |name| {
+            schema.get_index(name).ok_or_else(|| {
+                let message = format!("the table {} does not declare the index", schema.name);
+                create_private_error(SystemCode::InvalidValue, message.clone(), format!("{message} {name:?}"))
+            })
+        };
+        let index = options.index.map(find_index).transpose()?;
+        schema
+            .write_scan_bounds(index, &options.range, bounds)
+            .map_err(|error| usage.convert_table_error(error))?;
+        let tree = index.map_or(get_table_tree(table), |index| get_index_tree(index.id));
+        let direction = match options.range.order {
+            ScanOrder::Ascending => Direction::Ascending,
+            ScanOrder::Descending => Direction::Descending,
+        };
+        let mut cursor = source.range(tree, KeyRange::between(&bounds.lower, &bounds.upper), direction);
+        let mut row_count = 0;
+        while let Some((key, value)) = cursor.get_entry().filter(|_| options.limit != Some(row_count)) {
+            usage.charge(Resource::RowsRead, 1)?;
+            match index {
+                Some(index) => visit(source, schema.extract_primary_key(index, key), None),
+                None => visit(source, key, Some(value)),
+            }
+            row_count += 1;
+            cursor.advance();
+        }
+        Ok(row_count)
+    }
+
+    fn put_object(&mut self, table: TableId, object: &[u8], may_replace: bool) -> Result<&[u8], CallError> {
+        let Self { source, catalog, usage, buffers, .. } = self;
+        let (overlay, schema) = (source.get_overlay()?, find_table(catalog, table)?);
+        let highest_serial = if schema.has_serial_key() { read_serial(&overlay.store, table) } else { 0 };
+        buffers.value.clear();
+        buffers.key.clear();
+        schema
+            .encode_row(object, Dialect::Native, || highest_serial + 1, &mut buffers.value)
+            .and_then(|()| schema.write_primary_key(&buffers.value, &mut buffers.key))
+            .map_err(|error| usage.convert_table_error(error))?;
+        let old_row = read_row(&overlay.store, table, &buffers.key);
+        if old_row.is_some() && !may_replace {
+            let message = format!("the inserted row already exists in {}", schema.name);
+            return Err(create_key_error(SystemCode::DuplicateKey, message, schema, &buffers.key));
+        }
+        let result = buffers.index_changes.compute(schema, old_row, Some(&buffers.value));
+        result.map_err(|error| usage.convert_table_error(error))?;
+        buffers.record_row_write(overlay, schema, false, usage)?;
+        if let Some(serial) = schema.read_serial(&buffers.value).filter(|serial| *serial > highest_serial) {
+            write_serial(&mut overlay.store, table, serial);
+            overlay.effects.push(&Effect::AdvanceSerial { table, serial });
+        }
+        Ok(&buffers.value)
+    }
+}

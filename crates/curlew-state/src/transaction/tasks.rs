@@ -1,0 +1,136 @@
+//! Scheduling, cancelling and consuming tasks.
+
+use curlew_types::limits::MAX_IDENTIFIER_BYTES;
+use curlew_types::msgpack::MAX_SAFE_INTEGER;
+use curlew_types::{CallError, Dialect, TaskId, check_payload};
+
+use super::{Resource, Transaction, convert_type_error, create_invalid_value_error};
+use crate::tasks::{read_task, write_task};
+use crate::{Effect, Overlay, Recurrence, Task, TaskKey, TaskOccurrence};
+
+/// When a task runs. Without `at_ms` and `delay_ms`, it first runs after `every_ms`, or else at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScheduleOptions<'a> {
+    /// Replaces any task with this key.
+    pub key: Option<&'a str>,
+    /// The cluster time of the first occurrence. It excludes `delay_ms`.
+    pub at_ms: Option<u64>,
+    /// The time from now until the first occurrence.
+    pub delay_ms: Option<u64>,
+    /// The interval at which the task recurs.
+    pub every_ms: Option<u64>,
+}
+
+impl ScheduleOptions<'_> {
+    /// Returns when the first occurrence is due, and how the task recurs.
+    fn resolve_times(&self, time_ms: u64) -> Result<(u64, Recurrence), CallError> {
+        let refuse_options = |message: &str| Err(create_invalid_value_error(message.into()));
+        let due_ms = match (self.at_ms, self.delay_ms) {
+            (Some(_), Some(_)) => return refuse_options("a task takes atMs or delayMs, not both"),
+            (Some(at_ms), None) => at_ms,
+            (None, delay_ms) => time_ms.saturating_add(delay_ms.or(self.every_ms).unwrap_or(0)),
+        };
+        if due_ms.max(self.every_ms.unwrap_or(0)) > MAX_SAFE_INTEGER as u64 {
+            return refuse_options("a task's due time and everyMs must be below 2^53");
+        }
+        match self.every_ms {
+            Some(0) => refuse_options("a task's everyMs must be at least 1"),
+            Some(every_ms) => Ok((due_ms, Recurrence::Interval { every_ms })),
+            None => Ok((due_ms, Recurrence::Once)),
+        }
+    }
+}
+
+fn check_key(key: &str) -> Result<TaskKey, CallError> {
+    if key.len() > MAX_IDENTIFIER_BYTES {
+        let message = format!("a task key has {} bytes, expected at most {MAX_IDENTIFIER_BYTES}", key.len());
+        return Err(create_invalid_value_error(message));
+    }
+    Ok(TaskKey::Named(key.into()))
+}
+
+fn record_task_write(overlay: &mut Overlay, key: TaskKey, task: Option<Task>) {
+    write_task(&mut overlay.store, &key, task.as_ref());
+    overlay.effects.push(&Effect::WriteTask { key, task });
+}
+
+fn read_occurring_task(overlay: &Overlay, occurrence: &TaskOccurrence, time_ms: u64) -> Task {
+    let is_occurring = |task: &Task| {
+        (task.due_ms, task.attempt) == (occurrence.due_ms, occurrence.attempt)
+            && task.run_at_ms.is_some_and(|run_at_ms| run_at_ms <= time_ms)
+    };
+    read_task(&overlay.store, &occurrence.key)
+        .filter(is_occurring)
+        .expect("only a task's due attempt may run")
+}
+
+/// Replaces the consumption of `occurrence`, which has been rolled back, by its retry or failure.
+pub(super) fn record_failure(
+    overlay: &mut Overlay,
+    occurrence: &TaskOccurrence,
+    error: &CallError,
+    time_ms: u64,
+) {
+    let task = read_occurring_task(overlay, occurrence, time_ms);
+    let schema = overlay.base().catalog().get_task_by_id(task.handler).expect("a stored task is declared");
+    let task = task.record_failure(error, time_ms, schema.retry);
+    record_task_write(overlay, occurrence.key.clone(), Some(task));
+}
+
+impl Transaction<'_> {
+    /// Consumes the occurrence before the handler runs, so that the handler's own changes to its key
+    /// take precedence.
+    pub(crate) fn consume_occurrence(&mut self, occurrence: &TaskOccurrence) {
+        let overlay = self.source.get_overlay().expect("a task's transaction is writable");
+        let next = read_occurring_task(overlay, occurrence, self.time_ms).advance_occurrence(self.time_ms);
+        record_task_write(overlay, occurrence.key.clone(), next);
+        self.occurrence = Some(occurrence.clone());
+    }
+
+    /// Schedules the declared task `handler` with the object `arguments`.
+    pub fn schedule_task(
+        &mut self,
+        handler: TaskId,
+        arguments: &[u8],
+        options: &ScheduleOptions<'_>,
+    ) -> Result<(), CallError> {
+        let overlay = self.source.get_overlay()?;
+        let schema = self.catalog.get_task_by_id(handler).ok_or_else(|| {
+            create_invalid_value_error(format!("the application has no task with id {}", handler.0))
+        })?;
+        let arguments = check_payload(&schema.args, arguments, Dialect::Native)
+            .map_err(|error| convert_type_error(error.in_field(&schema.name)))?;
+        let (due_ms, recurrence) = options.resolve_times(self.time_ms)?;
+        let index = self.usage.get_count(Resource::TaskChanges) as u32;
+        let key =
+            options.key.map_or(Ok(TaskKey::Unkeyed { seq: overlay.last_seq().next(), index }), check_key)?;
+        self.usage
+            .charge_output(Resource::TaskChanges, options.key.map_or(0, str::len) + arguments.0.len())?;
+        // A time in the past queues behind the tasks that are already due, or a task that keeps
+        // rescheduling itself there would starve them.
+        let run_at_ms = Some(due_ms.max(self.time_ms));
+        let task = Task { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error: None };
+        record_task_write(overlay, key, Some(task));
+        Ok(())
+    }
+
+    /// Removes the pending or failed task with `key`, and returns whether there was one.
+    pub fn cancel_task(&mut self, key: &str) -> Result<bool, CallError> {
+        let overlay = self.source.get_overlay()?;
+        let task_key = check_key(key)?;
+        self.usage.charge_output(Resource::TaskChanges, key.len())?;
+        let exists = read_task(&overlay.store, &task_key).is_some();
+        if exists {
+            record_task_write(overlay, task_key, None);
+        }
+        Ok(exists)
+    }
+
+    /// Returns the pending or failed task with `key`. It counts as reading one row. A running task
+    /// finds its next occurrence under its own key, if it has one.
+    pub fn get_task(&mut self, key: &str) -> Result<Option<Task>, CallError> {
+        let key = check_key(key)?;
+        self.usage.charge(Resource::RowsRead, 1)?;
+        Ok(read_task(&self.source, &key))
+    }
+}

@@ -1,0 +1,143 @@
+//! An immutable view of the committed state, which queries, streams and checkpoints pin.
+
+use std::fmt;
+use std::sync::Arc;
+
+use curlew_btree::{Direction, KeyRange, Snapshot};
+use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::deploy::{Bundle, Deployment};
+use crate::metadata::Metadata;
+use crate::outcomes::{self, Admission, Outcome};
+use crate::store::{Forest, TreeId};
+use crate::{BatchId, CallOrigin, StateConfig, Transaction};
+
+/// The state after a prefix of the records. A clone shares it.
+#[derive(Clone)]
+pub struct Version(Arc<Contents>);
+
+struct Contents {
+    trees: Forest<Snapshot>,
+    metadata: Metadata,
+    deployment: Deployment,
+}
+
+impl Version {
+    pub(crate) fn new(trees: Forest<Snapshot>, metadata: Metadata, deployment: Deployment) -> Self {
+        Self(Arc::new(Contents { trees, metadata, deployment }))
+    }
+
+    pub(crate) fn store(&self) -> &Forest<Snapshot> {
+        &self.0.trees
+    }
+
+    pub(crate) fn metadata(&self) -> &Metadata {
+        &self.0.metadata
+    }
+
+    /// Returns the last applied record.
+    pub fn seq(&self) -> Seq {
+        self.metadata().seq
+    }
+
+    /// Returns the epoch, which is the default one until the first is set.
+    pub fn epoch(&self) -> Epoch {
+        self.metadata().epoch
+    }
+
+    /// Returns the end of the last applied record.
+    pub fn cursor(&self) -> Cursor {
+        Cursor::end_of(self.epoch(), self.seq())
+    }
+
+    /// Returns the cluster time of the last applied record.
+    pub fn time_ms(&self) -> u64 {
+        self.metadata().time_ms
+    }
+
+    /// Returns the last applied batch.
+    pub fn last_batch_id(&self) -> BatchId {
+        self.metadata().last_batch_id
+    }
+
+    /// Returns the limits that were set with the epoch.
+    pub fn config(&self) -> &StateConfig {
+        &self.metadata().config
+    }
+
+    /// Returns the schema, which is empty before the first deploy.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.0.deployment.catalog
+    }
+
+    /// Returns the deployed code, or `None` before the first deploy.
+    pub fn bundle(&self) -> Option<&Arc<Bundle>> {
+        self.0.deployment.bundle.as_ref()
+    }
+
+    /// Returns every tree that has entries, by ascending id. Together they are the whole state.
+    pub fn trees(&self) -> impl Iterator<Item = (TreeId, &Snapshot)> {
+        self.0.trees.iter().filter(|(_, tree)| !tree.is_empty())
+    }
+
+    /// Hashes every entry of every tree. It takes time proportional to the size of the state.
+    pub fn compute_hash(&self) -> u128 {
+        let mut hasher = Xxh3::new();
+        for (id, tree) in self.trees() {
+            hasher.update(&id.to_le_bytes());
+            hasher.update(&(tree.len() as u64).to_le_bytes());
+            tree.range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
+                hasher.update(&((key.len() as u64) << 32 | value.len() as u64).to_le_bytes());
+                hasher.update(key);
+                hasher.update(value);
+            });
+        }
+        hasher.digest128()
+    }
+
+    /// Returns the stored outcome of `subject`'s call, unless it was freed or has expired.
+    pub fn get_outcome(&self, subject: Option<&str>, call_id: &CallId) -> Option<Outcome> {
+        outcomes::get_outcome(self.store(), subject, call_id, self.time_ms())
+    }
+
+    /// Decides whether `call` could run on this version at `time_ms`, or at the version's time if
+    /// that is later.
+    pub fn admit_call(&self, call: &CallOrigin, time_ms: u64) -> Admission {
+        outcomes::admit_call(self.store(), self.config(), call, time_ms.max(self.time_ms()))
+    }
+
+    /// Returns the size of the outcome table.
+    pub fn outcome_bytes(&self) -> u64 {
+        self.metadata().outcome_bytes
+    }
+
+    /// Returns the size of `subject`'s part of the outcome table. All anonymous callers share one part.
+    pub fn get_subject_outcome_bytes(&self, subject: Option<&str>) -> u64 {
+        outcomes::get_subject_bytes(self.store(), subject)
+    }
+
+    /// Returns whether the outcome table, or `subject`'s part of it, has reached its size limit.
+    pub fn is_outcome_table_full(&self, subject: Option<&str>) -> bool {
+        let (config, total_bytes) = (self.config(), self.outcome_bytes());
+        let limit_bytes = config.max_outcome_bytes_per_subject;
+        total_bytes >= config.max_outcome_table_bytes
+            || (total_bytes >= limit_bytes && self.get_subject_outcome_bytes(subject) >= limit_bytes)
+    }
+
+    /// Returns the size of the event history.
+    pub fn history_bytes(&self) -> u64 {
+        self.metadata().history.total_bytes
+    }
+
+    /// Starts a read-only transaction at cluster time `time_ms`, or at the version's if that is later.
+    pub fn begin(&self, time_ms: u64) -> Transaction<'_> {
+        Transaction::new_read_only(self, time_ms.max(self.time_ms()))
+    }
+}
+
+impl fmt::Debug for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Version({})", self.cursor())
+    }
+}
