@@ -1,0 +1,190 @@
+//! The operator's requests. The node that receives one drives it until it succeeds, fails or times out.
+
+use std::time::Duration;
+
+use curlew_types::NodeName;
+
+use crate::api::{AdminError, Output};
+use crate::consensus::Consensus;
+use crate::founding::Views;
+use crate::membership::History;
+use crate::message::{Body, FoundingReason, MemberChange};
+
+const MAX_OPERATION_COUNT: usize = 64;
+const RETRY_INTERVAL: Duration = Duration::from_millis(40);
+/// How long `recover` waits for the members that have not answered.
+const RECOVERY_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Operation {
+    /// The caller's id. Operations are keyed by a random one, because the caller may reuse its own.
+    caller_id: u64,
+    started_at: Duration,
+    retry_at: Duration,
+    step: Step,
+}
+
+#[derive(Clone)]
+enum Step {
+    /// `is_started` once this operation has asked for a cluster, or has seen one that is forming.
+    Initialize {
+        is_started: bool,
+    },
+    /// `superseded` is the history that this operation has asked to replace.
+    Recover {
+        superseded: Option<History>,
+    },
+    Change(MemberChange),
+}
+
+type Progress = Option<Result<(), AdminError>>;
+
+impl Consensus {
+    /// Creates the cluster from the nodes in `--peers`, which must all answer and be empty.
+    /// It succeeds when this node votes and has a leader.
+    pub fn initialize(&mut self, now: Duration, id: u64) {
+        self.start_operation(now, id, Step::Initialize { is_started: false });
+    }
+
+    /// Adds a name to the membership. The node of that name then joins and becomes a voter by itself.
+    pub fn add_member(&mut self, now: Duration, id: u64, name: NodeName, address: String) {
+        self.start_operation(now, id, Step::Change(MemberChange::Add { name, address }));
+    }
+
+    /// Removes a member. A leader hands over before it is removed.
+    pub fn remove_member(&mut self, now: Duration, id: u64, name: NodeName) {
+        self.start_operation(now, id, Step::Change(MemberChange::Remove { name }));
+    }
+
+    /// Starts a new epoch from the newest log among the members that answer. **Committed entries that
+    /// only the others hold are lost.** It succeeds when the new epoch has been founded.
+    pub fn recover(&mut self, now: Duration, id: u64) {
+        self.start_operation(now, id, Step::Recover { superseded: None });
+    }
+
+    fn start_operation(&mut self, now: Duration, caller_id: u64, step: Step) {
+        self.advance_time(now);
+        if self.operations.len() >= MAX_OPERATION_COUNT {
+            return self
+                .outputs
+                .push_back(Output::AdminResult { id: caller_id, result: Err(AdminError::Overloaded) });
+        }
+        let operation = Operation { caller_id, started_at: self.now, retry_at: self.now, step };
+        self.operations.insert(rand::Rng::random(&mut self.rng), operation);
+        self.probe_now();
+    }
+
+    pub(crate) fn finish_operation(&mut self, request_id: u64, result: Result<(), AdminError>) {
+        if let Some(operation) = self.operations.remove(&request_id) {
+            self.outputs.push_back(Output::AdminResult { id: operation.caller_id, result });
+        }
+    }
+
+    pub(crate) fn maintain_operations(&mut self) {
+        for request_id in self.operations.keys().copied().collect::<Vec<_>>() {
+            let Operation { started_at, retry_at, ref step, .. } = self.operations[&request_id];
+            if self.now < retry_at {
+                continue;
+            }
+            let (mut step, views) = (step.clone(), self.collect_views(started_at));
+            let progress = match &mut step {
+                _ if self.now >= started_at + self.config.timeouts.admin => {
+                    Some(Err(self.explain_timeout(&views)))
+                }
+                _ if !self.is_identity_durable() => None,
+                Step::Initialize { is_started } => self.advance_initialization(&views, is_started),
+                Step::Recover { superseded } => self.advance_recovery(&views, started_at, superseded),
+                Step::Change(change) => self.advance_change(request_id, change),
+            };
+            if let Some(result) = progress {
+                self.finish_operation(request_id, result);
+            } else if let Some(operation) = self.operations.get_mut(&request_id) {
+                (operation.step, operation.retry_at) = (step, self.now + RETRY_INTERVAL);
+            }
+        }
+    }
+
+    fn explain_timeout(&self, views: &Views) -> AdminError {
+        let silent_names = self.list_silent_names(views);
+        AdminError::TimedOut(if silent_names.is_empty() {
+            self.explain_not_ready().unwrap_or_else(|| "the leader did not commit the change".to_owned())
+        } else {
+            format!("no answer from {}", silent_names.join(", "))
+        })
+    }
+
+    /// Returns the members that have no view, or the configured peers if no members are known.
+    pub(crate) fn list_silent_names(&self, views: &Views) -> Vec<NodeName> {
+        let members = &self.newest_membership.members;
+        (members.keys().chain(self.config.peers.keys().filter(|_| members.is_empty())))
+            .filter(|name| !views.contains_key(*name))
+            .cloned()
+            .collect()
+    }
+
+    fn ask_to_found(&mut self, views: &Views, founder: &NodeName, reason: FoundingReason) {
+        if *founder == self.config.name {
+            self.request_founding(reason);
+        } else {
+            self.send(founder, Body::Found { to_boot_id: views[founder].sender.boot_id, reason });
+        }
+    }
+
+    fn advance_initialization(&mut self, views: &Views, is_started: &mut bool) -> Progress {
+        if *is_started && self.is_settled_voter() && self.has_majority() {
+            return Some(Ok(()));
+        }
+        match self.check_initialization(views) {
+            Ok(missing_names) if missing_names.is_empty() => {
+                // Only the first name founds, so concurrent requests create one cluster.
+                let founder = self.config.peers.keys().next()?.clone();
+                self.ask_to_found(views, &founder, FoundingReason::Initialize);
+                *is_started = true;
+                None
+            }
+            Ok(_) => None,
+            Err(AdminError::AlreadyInitialized(_))
+                if *is_started
+                    || (self.newest_membership.is_forming() && self.newest_membership.forks.is_empty()) =>
+            {
+                *is_started = true;
+                None
+            }
+            Err(error) => Some(Err(error)),
+        }
+    }
+
+    fn advance_recovery(
+        &mut self,
+        views: &Views,
+        started_at: Duration,
+        superseded: &mut Option<History>,
+    ) -> Progress {
+        let history = self.newest_membership.history;
+        if superseded.is_some_and(|superseded| superseded != history) {
+            return Some(Ok(()));
+        }
+        let founder = self.choose_recovery_founder(views);
+        let is_survey_complete =
+            self.list_silent_names(views).is_empty() || self.now >= started_at + RECOVERY_SURVEY_TIMEOUT;
+        match founder {
+            Err(AdminError::RecoveryNotNeeded) => Some(Err(AdminError::RecoveryNotNeeded)),
+            _ if !is_survey_complete => None,
+            Err(error) => Some(Err(error)),
+            Ok(founder) => {
+                *superseded = Some(history);
+                self.ask_to_found(views, &founder, FoundingReason::Recover { superseded: history });
+                None
+            }
+        }
+    }
+
+    fn advance_change(&mut self, request_id: u64, change: &MemberChange) -> Progress {
+        let version = self.newest_membership.get_version();
+        if self.leadership.is_some() {
+            return self.change_members(version, change);
+        }
+        let leader = self.get_leader_name().or_else(|| self.find_reported_leader())?;
+        self.send(&leader, Body::ChangeRequest { request_id, version, change: change.clone() });
+        None
+    }
+}

@@ -1,0 +1,183 @@
+//! Decides, from what is on the disk at start, how far a node can trust itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_storage::{Wal, WalContents, WalRecovery};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::api::{Config, LocalCheckpoint, StartError, Timeouts, WriteId};
+use crate::consensus::{Applier, Consensus};
+use crate::group::{build_hard_state, build_raft};
+use crate::log::{Log, is_valid_entry};
+use crate::membership::{AppliedState, LogPosition, Membership};
+use crate::message::{Condition, WireEntry};
+use crate::rejoin::draw_raft_id;
+use crate::writes::{MEMBERSHIP_KIND, StoredState};
+
+/// What `Wal::open` found, without the open file.
+#[derive(Clone, Debug)]
+pub enum StoredLog {
+    /// Nothing was ever synced.
+    Empty,
+    /// The log is whole, in the files that this node wrote.
+    Intact(WalContents),
+    /// The log is whole, but its files are copies.
+    Copied(WalContents),
+    /// Synced data is corrupt or missing.
+    Damaged {
+        /// The damage, for operators.
+        reason: String,
+        /// The last readable state bytes.
+        state: Option<bytes::Bytes>,
+    },
+}
+
+impl StoredLog {
+    /// Separates the open log, if there is one, from its contents. Without one,
+    /// [`crate::Output::CreateWal`] precedes the first write.
+    pub fn split(recovery: WalRecovery) -> (Option<Wal>, Self) {
+        match recovery {
+            WalRecovery::Empty => (None, Self::Empty),
+            WalRecovery::Intact(wal, contents) => (Some(wal), Self::Intact(contents)),
+            WalRecovery::Copied(wal, contents) => (Some(wal), Self::Copied(contents)),
+            WalRecovery::Damaged { reason, state } => {
+                (None, Self::Damaged { reason: reason.to_string(), state })
+            }
+        }
+    }
+}
+
+impl Consensus {
+    /// Starts a node from its disk. It emits the committed entries after `checkpoint`.
+    pub fn new(
+        config: Config,
+        log: StoredLog,
+        checkpoint: LocalCheckpoint,
+        now: Duration,
+    ) -> Result<Self, StartError> {
+        let Timeouts { heartbeat, min_election, max_election, .. } = config.timeouts;
+        if heartbeat.is_zero() || heartbeat * 3 > min_election || min_election >= max_election {
+            return Err(StartError::InvalidTimeouts(config.timeouts));
+        }
+        if !config.peers.contains_key(&config.name) {
+            return Err(StartError::NameNotInPeers(config.name));
+        }
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        let raft = build_raft(
+            draw_raft_id(&mut rng),
+            Log::default(),
+            build_hard_state(0, 0, 0),
+            &Membership::default(),
+        );
+        let mut node = Self::assemble(config, rng, raft, now);
+
+        let is_checkpoint_damaged = matches!(checkpoint, LocalCheckpoint::Damaged);
+        let applied =
+            if let LocalCheckpoint::Intact(applied) = checkpoint { applied } else { AppliedState::default() };
+        let is_copied = matches!(log, StoredLog::Copied(_));
+        let damage = match log {
+            StoredLog::Empty if applied.index.0 == 0 && !is_checkpoint_damaged => {
+                node.writes.abandon_wal();
+                None
+            }
+            StoredLog::Empty => Some("its log is missing".to_owned()),
+            StoredLog::Damaged { reason, state } => {
+                node.identity =
+                    state.and_then(|bytes| StoredState::decode(&bytes).ok()?).map(|state| state.identity);
+                Some(format!("its log is damaged: {reason}"))
+            }
+            StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
+                match StoredState::decode(contents.state.as_deref().unwrap_or_default())? {
+                    Some(state) => node.resume(state, contents, &applied, is_copied).err().map(str::to_owned),
+                    None => Some("its log has no readable state".to_owned()),
+                }
+            }
+        };
+        if let Some(reason) = damage {
+            // Only the checkpoint is left. The stored id no longer vouches for it.
+            node.identity.take_if(|_| applied.index.0 > 0);
+            node.restart_log_after(&applied);
+            node.writes.abandon_wal();
+            node.distrust(Condition::Damaged, reason);
+        }
+        if is_checkpoint_damaged {
+            node.discard_applied_state();
+        }
+        node.observe_raft();
+        Ok(node)
+    }
+
+    /// Loads a whole log, or returns why it is of no use beside the checkpoint of `applied`.
+    fn resume(
+        &mut self,
+        state: StoredState,
+        contents: WalContents,
+        applied: &AppliedState,
+        is_copied: bool,
+    ) -> Result<(), &'static str> {
+        self.identity = Some(state.identity);
+        let checkpoint = applied.get_position();
+        if checkpoint.index > 0 && applied.get_cluster_id() != state.identity.history.cluster_id {
+            return Err("its log and its checkpoint are of different clusters");
+        }
+        let sync_count = contents.sync_count;
+        let log = build_log(contents).ok_or("its log holds an invalid entry")?;
+        let last = log.get_last();
+        if state.commit_index > last.index || state.term < last.term {
+            return Err("its log contradicts its state");
+        }
+        let is_connected = log.contains(checkpoint);
+        let is_install_interrupted = state.expects_checkpoint && checkpoint.index > state.commit_index;
+        if !is_connected && !is_install_interrupted {
+            return Err("its log does not connect to an intact checkpoint");
+        }
+
+        self.peers.sync_records = state.sync_records;
+        self.writes.resume(state.term, state.vote, sync_count);
+        self.writes.are_files_copied = is_copied;
+        let commit_index =
+            state.commit_index.max(if is_connected { checkpoint.index } else { log.get_base().index });
+        let membership = (log.get_memberships().iter().rev())
+            .find(|membership| (checkpoint.index..=commit_index).contains(&membership.position.index))
+            .map_or_else(|| Arc::clone(&applied.membership), Arc::clone);
+        self.rebuild_raft(
+            state.identity.id,
+            log,
+            build_hard_state(state.term, state.vote, commit_index),
+            membership,
+        );
+        self.applier = Applier::starting_at(checkpoint.index);
+        self.catch_up.checkpoint_index = checkpoint.index;
+        self.catch_up.expectation_write = state.expects_checkpoint.then_some(WriteId::default());
+        if !is_connected {
+            self.restart_log_after(applied);
+        }
+        (self.condition, self.rejoin.distrust_reason) = if state.is_distrusted {
+            (Condition::Damaged, "its id was given up before this start".to_owned())
+        } else if is_copied {
+            (Condition::Copied, "its files are copies, which may be old".to_owned())
+        } else {
+            (Condition::Quarantined, String::new())
+        };
+        Ok(())
+    }
+}
+
+fn build_log(contents: WalContents) -> Option<Log> {
+    let mut log = Log::new(LogPosition { term: contents.base.term.0, index: contents.base.index.0 });
+    for stored in contents.entries {
+        let last = log.get_last();
+        let entry = WireEntry {
+            term: stored.term.0,
+            is_membership: stored.kind == MEMBERSHIP_KIND,
+            data: stored.data,
+        };
+        if stored.index.0 != last.index + 1 || !is_valid_entry(&entry, stored.index.0, last.term) {
+            return None;
+        }
+        log.put(stored.index.0, entry);
+    }
+    Some(log)
+}

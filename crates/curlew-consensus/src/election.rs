@@ -1,0 +1,167 @@
+//! When a node campaigns, and whether it is fit to lead.
+
+use std::time::Duration;
+
+use curlew_types::NodeName;
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+use rand::Rng;
+
+use crate::consensus::{Consensus, MAX_UNAPPLIED_BYTES};
+use crate::group::ELECTION_TICK_COUNT;
+use crate::membership::RaftId;
+use crate::message::{Condition, GroupMessage};
+
+/// The recent term changes that do not yet lengthen the timeouts.
+const FREE_TERM_CHANGE_COUNT: u32 = 3;
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// The election timeouts without a term change after which one term change is forgotten.
+const BACKOFF_DECAY_TIMEOUT_COUNT: u32 = 10;
+/// The election timeouts for which an unfit node lets the others campaign first.
+const UNFIT_DELAY_TIMEOUT_COUNT: u32 = 3;
+const MAX_WRITE_LATENCY_ALLOWANCE: Duration = Duration::from_secs(5);
+
+/// The election timer. All times are `run_time`.
+#[derive(Default)]
+pub(crate) struct Election {
+    deadline: Duration,
+    leader_heard_at: Duration,
+    observed_term: u64,
+    recent_term_change_count: u32,
+    backoff_changed_at: Duration,
+    unfit_until: Duration,
+}
+
+impl Consensus {
+    /// Notes that the connection to `peer` closed. If it leads, its followers campaign at once, one
+    /// after the other. While it is alive the others refuse them, so a false notice is harmless.
+    pub fn handle_peer_disconnected(&mut self, now: Duration, peer: &NodeName) {
+        self.advance_time(now);
+        if self.leadership.is_none() && self.get_leader_name().as_ref() == Some(peer) {
+            let delay = self.config.timeouts.heartbeat / 8 + self.compute_stagger() / 2;
+            self.election.deadline = self.election.deadline.min(self.run_time + delay);
+            // A node that still knows a leader ignores pre-votes.
+            self.raft.leader_id = raft::INVALID_ID;
+        }
+    }
+
+    /// Returns `timeout`, lengthened while terms change quickly, as they do on slow links and disks.
+    pub(crate) fn apply_backoff(&self, timeout: Duration) -> Duration {
+        timeout * (1 << self.election.recent_term_change_count.saturating_sub(FREE_TERM_CHANGE_COUNT))
+    }
+
+    /// Returns this node's offset among the leader's followers. Fixed offsets avoid the split votes
+    /// of random ones, and the first follower waits only for the minimum timeout.
+    fn compute_stagger(&self) -> Duration {
+        let followers = self.membership.get_voters().filter(|(id, _)| *id != self.raft.leader_id);
+        let rank = followers.clone().take_while(|(id, _)| *id != self.raft.id).count();
+        let timeouts = &self.config.timeouts;
+        (timeouts.max_election - timeouts.min_election) * rank as u32 / followers.count().max(4) as u32
+    }
+
+    pub(crate) fn note_leader_contact(&mut self) {
+        self.election.leader_heard_at = self.run_time;
+        let timeout = self.config.timeouts.min_election + self.compute_stagger();
+        self.election.deadline = self.run_time + self.apply_backoff(timeout);
+    }
+
+    /// Restarts the timer with a random timeout, plus the two writes that an election waits for.
+    pub(crate) fn restart_election_timer(&mut self) {
+        let timeouts = self.config.timeouts;
+        let timeout = self.rng.random_range(timeouts.min_election..timeouts.max_election);
+        let write_allowance = (self.writes.last_latency * 2).min(MAX_WRITE_LATENCY_ALLOWANCE);
+        self.election.deadline = self.run_time + self.apply_backoff(timeout) + write_allowance;
+    }
+
+    pub(crate) fn observe_term(&mut self) {
+        if self.raft.term == self.election.observed_term {
+            return;
+        }
+        let election = &mut self.election;
+        if std::mem::replace(&mut election.observed_term, self.raft.term) != 0 {
+            election.recent_term_change_count =
+                (election.recent_term_change_count + 1).min(FREE_TERM_CHANGE_COUNT + MAX_BACKOFF_EXPONENT);
+        }
+        election.backoff_changed_at = self.run_time;
+        self.writes.drop_messages_before(self.raft.term);
+        self.restart_election_timer();
+    }
+
+    pub(crate) fn may_campaign(&self) -> bool {
+        self.condition == Condition::Trusted
+            && self.raft.promotable()
+            && self.raft.state != StateRole::Leader
+            && !self.is_shutting_down
+            && !self.catch_up.is_installing
+    }
+
+    pub(crate) fn get_campaign_deadline(&self) -> Option<Duration> {
+        // `raft` asserts that a new leader's log is durable. A completed write ends this wait.
+        if !self.may_campaign() || !self.is_everything_durable() {
+            return None;
+        }
+        Some(if self.is_sole_voter() {
+            Duration::ZERO
+        } else if self.is_fit_to_lead() {
+            self.election.deadline
+        } else {
+            self.election.deadline + self.config.timeouts.max_election * UNFIT_DELAY_TIMEOUT_COUNT
+        })
+    }
+
+    pub(crate) fn is_sole_voter(&self) -> bool {
+        self.membership.get_voters().all(|(id, _)| id == self.raft.id)
+            && self.membership.has_quorum(|id, _| id == self.raft.id)
+    }
+
+    pub(crate) fn tick_election(&mut self) {
+        let decay_period =
+            self.apply_backoff(self.config.timeouts.min_election) * BACKOFF_DECAY_TIMEOUT_COUNT;
+        if self.run_time >= self.election.backoff_changed_at + decay_period {
+            self.election.recent_term_change_count = self.election.recent_term_change_count.saturating_sub(1);
+            self.election.backoff_changed_at = self.run_time;
+        }
+        if self.get_campaign_deadline().is_some_and(|deadline| self.run_time >= deadline) {
+            self.restart_election_timer();
+            let command = eraftpb::Message { msg_type: MessageType::MsgHup, ..eraftpb::Message::default() };
+            self.raft.step(command).expect("raft accepts MsgHup in every state");
+            self.observe_raft();
+        }
+    }
+
+    pub(crate) fn handle_vote_message(&mut self, from: RaftId, term: u64, message: GroupMessage) {
+        if self.condition != Condition::Trusted {
+            return;
+        }
+        // The lease is shorter than the election timeout, because the followers heard the leader's last
+        // message at slightly different times, and the first to campaign must not be ignored.
+        let lease = self.apply_backoff(self.config.timeouts.min_election) * 6 / 10;
+        let is_in_lease = self.leadership.is_some() || self.run_time < self.election.leader_heard_at + lease;
+        self.raft.election_elapsed = if is_in_lease { 0 } else { ELECTION_TICK_COUNT };
+        let previous_vote = self.raft.vote;
+        self.step_raft(from, term, message);
+        if self.raft.vote != previous_vote {
+            self.restart_election_timer();
+        }
+    }
+
+    /// Returns whether the disk and the applier have kept up lately, and the node is not shutting down.
+    pub(crate) fn is_fit_to_lead(&self) -> bool {
+        self.condition == Condition::Trusted
+            && !self.is_shutting_down
+            && self.run_time >= self.election.unfit_until
+    }
+
+    pub(crate) fn update_fitness(&mut self) {
+        let stall_timeout = self.config.timeouts.stall;
+        let applier = &self.applier;
+        let is_applier_behind = applier.applied_index < applier.emitted_index
+            && (self.run_time >= applier.waiting_since + stall_timeout * 2
+                || self.get_log().count_bytes(applier.emitted_index, self.get_commit_index())
+                    > MAX_UNAPPLIED_BYTES);
+        if is_applier_behind || self.is_disk_stalled() {
+            // The margin keeps leadership from returning to a disk that stalls intermittently.
+            self.election.unfit_until = self.run_time + stall_timeout;
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! How a history starts, at `init` and at a forced recovery.
+//!
+//! One node, the founder, appends a configuration in which it is the sole voter. The others join it
+//! like any node with an empty disk. The history accepts no data until all that answered the founder
+//! vote, so of two rival founders that know of each other at most one ever takes a write.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::NodeName;
+use rand::Rng;
+
+use crate::api::AdminError;
+use crate::consensus::Consensus;
+use crate::group::build_hard_state;
+use crate::membership::{Fork, History, LogPosition, Member, Membership, RaftId};
+use crate::message::{Condition, FoundingReason, WireEntry};
+use crate::peers::View;
+
+/// How long a request to found stays valid. Its sender repeats it.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) type Views = BTreeMap<NodeName, View>;
+
+#[derive(Default)]
+pub(crate) struct Founding {
+    /// A request from an admin operation, and when it arrived.
+    request: Option<(FoundingReason, Duration)>,
+    /// The `run_time` since which this node has been the one to recover the cluster unaided.
+    eligible_since: Option<Duration>,
+}
+
+/// Returns whether the nodes whose condition satisfies `is_counted` are a quorum of `membership`.
+fn has_quorum_in(membership: &Membership, views: &Views, is_counted: impl Fn(Condition) -> bool) -> bool {
+    membership.has_quorum(|id: RaftId, name| {
+        views.get(name).is_some_and(|view| view.sender.id == id && is_counted(view.report.condition))
+    })
+}
+
+impl Consensus {
+    pub(crate) fn request_founding(&mut self, reason: FoundingReason) {
+        if self.founding.request.is_none() {
+            self.founding.request = Some((reason, self.now));
+            self.probe_now();
+        }
+    }
+
+    /// Returns the configured peers that have not answered, or why no cluster may be created.
+    pub(crate) fn check_initialization(&self, views: &Views) -> Result<Vec<NodeName>, AdminError> {
+        for (name, View { report, .. }) in
+            views.iter().filter(|(name, _)| self.config.peers.contains_key(*name))
+        {
+            if report.condition != Condition::Empty {
+                return Err(AdminError::AlreadyInitialized(name.clone()));
+            }
+            if !report.configured_names.iter().eq(self.config.peers.keys()) {
+                return Err(AdminError::PeerListMismatch(name.clone()));
+            }
+        }
+        Ok(self.config.peers.keys().filter(|name| !views.contains_key(*name)).cloned().collect())
+    }
+
+    /// Returns the member with the newest log, or why there must be no forced recovery.
+    pub(crate) fn choose_recovery_founder(&self, views: &Views) -> Result<NodeName, AdminError> {
+        let newest = &self.newest_membership;
+        if has_quorum_in(newest, views, Condition::has_valid_id) {
+            return Err(AdminError::RecoveryNotNeeded);
+        }
+        (views.iter())
+            .map(|(name, view)| (name, view.report.log_end))
+            .filter(|(name, (_, last))| last.index > 0 && newest.members.contains_key(*name))
+            .filter(|(_, (history, _))| {
+                *history == newest.history || newest.forks.iter().any(|fork| fork.history == *history)
+            })
+            .max_by_key(|(_, (history, last))| (history.recovery_count, *last))
+            .map(|(name, _)| name.clone())
+            .ok_or(AdminError::NothingToRecover)
+    }
+
+    /// Returns whether every member answers, and the logs that are complete are a quorum. The newest
+    /// of them then holds every committed entry, unless the copies are old.
+    pub(crate) fn can_recover_unaided(&self, views: &Views) -> bool {
+        let newest = &self.newest_membership;
+        newest.get_ids().all(|(_, name)| views.contains_key(name))
+            && has_quorum_in(newest, views, |condition| {
+                condition.has_valid_id() || condition == Condition::Copied
+            })
+    }
+
+    pub(crate) fn maintain_founding(&mut self) {
+        if self.applier.is_discarding || self.catch_up.is_installing {
+            return;
+        }
+        self.founding.request.take_if(|(_, arrived_at)| self.now >= *arrived_at + REQUEST_TIMEOUT);
+        match self.founding.request {
+            Some((FoundingReason::Initialize, arrived_at)) => {
+                let views = self.collect_views(arrived_at);
+                if self.check_initialization(&views).is_ok_and(|missing_names| missing_names.is_empty()) {
+                    self.found_cluster(&views);
+                }
+            }
+            Some((FoundingReason::Recover { superseded }, arrived_at)) => {
+                // The operation has already waited for every peer that is up, so older reports count.
+                let views = self.collect_views(Duration::ZERO);
+                if superseded == self.newest_membership.history
+                    && self.now > arrived_at
+                    && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
+                {
+                    self.found_recovered_history(&views);
+                }
+            }
+            None => self.recover_unaided(),
+        }
+    }
+
+    fn recover_unaided(&mut self) {
+        let eligible_since = self.founding.eligible_since.take();
+        if self.has_majority() || self.get_log().get_last_index() == 0 {
+            return;
+        }
+        let views = self.collect_views(Duration::ZERO);
+        if self.can_recover_unaided(&views)
+            && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
+        {
+            // The wait lets every node finish its own checks, and outlasts every earlier report.
+            let since = *self.founding.eligible_since.insert(eligible_since.unwrap_or(self.run_time));
+            if self.run_time >= since + self.config.timeouts.quarantine {
+                self.found_recovered_history(&views);
+            }
+        }
+    }
+
+    fn found_cluster(&mut self, views: &Views) {
+        let history = History { cluster_id: self.rng.random(), recovery_count: 0, epoch: self.draw_epoch() };
+        let members =
+            self.config.peers.iter().map(|(name, address)| (name.clone(), Member::new(address.clone(), 0)));
+        self.found_history(
+            Membership { history, members: members.collect(), ..Membership::default() },
+            views,
+        );
+    }
+
+    fn found_recovered_history(&mut self, views: &Views) {
+        let mut membership = Membership::clone(&self.newest_membership);
+        membership.history.recovery_count += 1;
+        membership.history.epoch = self.draw_epoch();
+        membership.outgoing_voters.clear();
+        let (kept, last) = (self.get_log_end_membership(), self.get_log().get_last());
+        membership.forks = kept.forks.iter().copied().chain([Fork { history: kept.history, last }]).collect();
+        tracing::warn!(last_index = last.index, "forced recovery: starting a new epoch from this node's log");
+        self.found_history(membership, views);
+    }
+
+    /// Epoch 0 is that of the empty state.
+    fn draw_epoch(&mut self) -> u64 {
+        self.rng.random_range(1..=u64::MAX)
+    }
+
+    fn found_history(&mut self, mut membership: Membership, views: &Views) {
+        let term = views.values().map(|view| view.report.term).max().unwrap_or(0) + 1;
+        let (id, index) = (self.rejoin.next_id, self.get_log().get_last_index() + 1);
+        membership.position = LogPosition { term, index };
+        for (name, member) in &mut membership.members {
+            *member = Member::new(std::mem::take(&mut member.address), index);
+            if *name == self.config.name {
+                member.voter_id = Some(id);
+            } else {
+                member.is_awaited = views.contains_key(name);
+            }
+        }
+        self.founding = Founding::default();
+        self.raft.mut_store().put(index, WireEntry { term, is_membership: true, data: membership.encode() });
+        self.writes.mark_unwritten(index);
+        let membership = Arc::new(membership);
+        self.newest_membership = Arc::default();
+        self.rebuild_raft_on_log(id, build_hard_state(term, 0, index), Arc::clone(&membership));
+        self.adopt_next_id(&membership);
+    }
+}

@@ -1,0 +1,355 @@
+//! What a leader does: proposals, replication, heartbeats and handover.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_types::{LogIndex, NodeName, Term};
+use raft::eraftpb::{self, Entry, MessageType};
+use raft::{ProgressState, StateRole};
+
+use crate::api::{Refused, Writable};
+use crate::consensus::Consensus;
+use crate::membership::RaftId;
+use crate::message::{BootId, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender};
+use crate::reads::PendingRead;
+
+/// The unacknowledged bytes after which nothing more is sent to a follower.
+const MAX_BYTES_IN_FLIGHT: u64 = 4 << 20;
+/// The bytes that are not yet committed and locally durable, at which proposals are refused.
+const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
+/// The maximum election timeouts without word from a quorum after which a leader steps down.
+const CHECK_QUORUM_TIMEOUT_COUNT: u32 = 3;
+
+/// The state of one term as leader. All times are `run_time`.
+#[derive(Default)]
+pub(crate) struct Leadership {
+    term: u64,
+    started_at: Duration,
+    /// The latest heartbeat round. Rounds are this node's clock in microseconds, made unique.
+    pub round: u64,
+    /// The latest round that a quorum has answered.
+    pub confirmed_round: u64,
+    pub followers: BTreeMap<RaftId, Follower>,
+    pub pending_reads: VecDeque<PendingRead>,
+    /// The id that each name asked to join under, and the `join_index` that it saw.
+    pub pending_joins: BTreeMap<NodeName, (RaftId, u64)>,
+    generation_start_index: u64,
+    /// When the running handover is aborted, or else the earliest start of the next one.
+    handover_deadline: Duration,
+    is_handing_over: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    boot_id: BootId,
+    heard_at: Option<Duration>,
+    answered_round: u64,
+    /// The follower's clock when it sent its latest response, and this node's when that arrived.
+    clock_sample_us: Option<(u64, u64)>,
+    /// The latest round before the last retransmission. Responses up to it say nothing about that.
+    retransmission_round: u64,
+    sent_commit_index: u64,
+    fence_index: Option<u64>,
+    pub is_fit_to_lead: bool,
+}
+
+impl Consensus {
+    /// Appends `data` to the log if `term` and `generation` are those of [`crate::Status::writable`].
+    ///
+    /// A refusal ends the generation, so every later proposal that was computed on top of the refused
+    /// one is refused too. Nothing is ever forwarded. Empty `data` commits as `EntryPayload::Empty`.
+    pub fn propose(&mut self, term: Term, generation: u64, data: Bytes) -> Result<LogIndex, Refused> {
+        if self
+            .get_writable()
+            .is_none_or(|writable| (writable.term, writable.generation) != (term, generation))
+        {
+            return Err(Refused::NotWritable);
+        }
+        if self.get_log().count_bytes(self.get_durable_index(), u64::MAX) >= MAX_PENDING_PROPOSAL_BYTES {
+            self.start_generation();
+            return Err(Refused::Overloaded);
+        }
+        Ok(LogIndex(self.append_entry(Entry { data, ..Entry::default() })))
+    }
+
+    pub(crate) fn get_writable(&self) -> Option<Writable> {
+        let leadership = self.leadership.as_ref()?;
+        (!leadership.is_handing_over && !self.membership.is_forming()).then_some(Writable {
+            term: Term(leadership.term),
+            generation: self.writable_generation,
+            last_index: LogIndex(leadership.generation_start_index),
+        })
+    }
+
+    fn start_generation(&mut self) {
+        self.writable_generation += 1;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.generation_start_index = self.raft.raft_log.last_index();
+        }
+    }
+
+    pub(crate) fn observe_leadership(&mut self) {
+        let led_term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
+        if led_term == self.leadership.as_ref().map(|leadership| leadership.term) {
+            return;
+        }
+        self.leadership =
+            led_term.map(|term| Leadership { term, started_at: self.run_time, ..Leadership::default() });
+        tracing::info!(term = self.raft.term, is_leader = led_term.is_some(), "leadership changed");
+        self.start_generation();
+        self.restart_election_timer();
+        self.needs_maintenance = true;
+    }
+
+    /// Handles a message that only a leader cares about, in this node's term.
+    pub(crate) fn handle_follower_message(&mut self, sender: Sender, message: GroupMessage) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let follower = leadership.followers.entry(sender.id).or_default();
+        if follower.boot_id != sender.boot_id {
+            *follower = Follower { boot_id: sender.boot_id, ..Follower::default() };
+        }
+        if matches!(message, GroupMessage::AppendAccepted { .. } | GroupMessage::HeartbeatResponse(_)) {
+            follower.heard_at = Some(self.run_time);
+        }
+        match message {
+            GroupMessage::AppendAccepted { index } => self.acknowledge(sender.id, index),
+            GroupMessage::AppendRejected { index, .. } => self.handle_rejection(sender.id, index, message),
+            GroupMessage::HeartbeatResponse(response) => self.handle_heartbeat_response(sender.id, response),
+            GroupMessage::FenceRequest if follower.fence_index.is_none() && !leadership.is_handing_over => {
+                follower.fence_index = Some(self.raft.raft_log.last_index() + 1);
+                self.append_entry(Entry::default());
+            }
+            GroupMessage::ReadRequest { sequence } => self.enqueue_read(sender.id, sender.boot_id, sequence),
+            _ => {}
+        }
+    }
+
+    fn acknowledge(&mut self, id: RaftId, index: u64) {
+        if index <= self.get_log().get_last_index() {
+            self.step_raft(id, self.raft.term, GroupMessage::AppendAccepted { index });
+        }
+    }
+
+    fn handle_rejection(&mut self, id: RaftId, rejected_index: u64, message: GroupMessage) {
+        let last_index = self.get_log().get_last_index();
+        let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
+        if rejected_index == 0 || rejected_index > last_index {
+            return;
+        }
+        // `raft` ignores the rejection of an acknowledged index as stale, and would never repair a
+        // log that went backwards. Forgetting an acknowledgement is always safe.
+        if rejected_index <= progress.matched {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = rejected_index + 1;
+        }
+        self.step_raft(id, self.raft.term, message);
+    }
+
+    fn handle_heartbeat_response(&mut self, id: RaftId, response: HeartbeatResponse) {
+        let now_us = self.get_now_us();
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(follower) = leadership.followers.get_mut(&id) else { return };
+        if response.round <= follower.answered_round || response.round > leadership.round {
+            return;
+        }
+        follower.answered_round = response.round;
+        follower.clock_sample_us = Some((response.sent_at_us, now_us));
+        follower.is_fit_to_lead = response.is_fit_to_lead;
+        let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
+        // Messages to a peer arrive in order, so whatever preceded the heartbeat has arrived or is lost.
+        if response.round > follower.retransmission_round {
+            if response.is_missing_entries && progress.state == ProgressState::Replicate {
+                progress.become_probe();
+            }
+            progress.resume();
+        }
+        // This also replaces a lost acknowledgement.
+        if response.durable_index > progress.matched {
+            self.acknowledge(id, response.durable_index);
+        }
+        self.confirm_round();
+    }
+
+    fn confirm_round(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let round = self.membership.compute_quorum_value(|id, _| match leadership.followers.get(&id) {
+            _ if id == self.raft.id => leadership.round,
+            Some(follower) => follower.answered_round,
+            None => 0,
+        });
+        if round > leadership.confirmed_round {
+            leadership.confirmed_round = round;
+            if !self.membership.is_forming() {
+                self.majority_proof_at = self.majority_proof_at.max(Some(Duration::from_micros(round)));
+            }
+        }
+    }
+
+    /// Returns whether `id` is this leader, or a follower that has acknowledged something lately.
+    pub(crate) fn is_responsive(&self, id: RaftId) -> bool {
+        let heard_at =
+            self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&id)?.heard_at);
+        id == self.raft.id || heard_at.is_some_and(|at| self.run_time < at + self.get_check_quorum_timeout())
+    }
+
+    fn get_check_quorum_timeout(&self) -> Duration {
+        self.apply_backoff(self.config.timeouts.max_election) * CHECK_QUORUM_TIMEOUT_COUNT
+    }
+
+    pub(crate) fn tick_leader(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.followers.retain(|id, _| self.membership.contains_id(*id));
+        let started_at = leadership.started_at;
+        if self.run_time >= started_at + self.get_check_quorum_timeout()
+            && !self.membership.has_quorum(|id, _| self.is_responsive(id))
+        {
+            self.become_follower(self.raft.term, raft::INVALID_ID);
+        } else {
+            self.broadcast_heartbeat();
+        }
+    }
+
+    fn get_follower_ids(&self) -> Vec<RaftId> {
+        let mut ids: Vec<_> =
+            self.raft.prs().iter().map(|(id, _)| *id).filter(|id| *id != self.raft.id).collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    fn broadcast_heartbeat(&mut self) {
+        if !self.is_vote_durable() {
+            return;
+        }
+        let (now_us, commit_index) = (self.get_now_us(), self.get_commit_index());
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.round = now_us.max(leadership.round + 1);
+        let round = leadership.round;
+        self.confirm_round();
+        let proof_us = self.majority_proof_at.map(|at| at.as_micros() as u64);
+        for id in self.get_follower_ids() {
+            let position = self.get_follower_position(id);
+            let running_boot_id = self.peers.find_boot(id).map(|(_, boot_id)| boot_id);
+            let follower = (self.leadership.as_ref())
+                .and_then(|leadership| leadership.followers.get(&id))
+                .filter(|follower| Some(follower.boot_id) == running_boot_id);
+            // The follower's clock had passed `sent_us` when ours read `received_us`. So this bound
+            // holds however long the heartbeat is delayed.
+            let majority_proof_us = follower.and_then(|follower| {
+                let (sent_us, received_us) = follower.clock_sample_us?;
+                sent_us.checked_add(proof_us?)?.checked_sub(received_us)
+            });
+            let fence_index =
+                follower.and_then(|follower| follower.fence_index).filter(|index| *index <= commit_index);
+            let heartbeat = Heartbeat { round, commit_index, position, majority_proof_us, fence_index };
+            self.send_to_id(id, self.raft.term, GroupMessage::Heartbeat(heartbeat));
+        }
+    }
+
+    fn get_follower_position(&self, id: RaftId) -> FollowerPosition {
+        let progress = self.raft.prs().get(id).expect("the id is a follower");
+        match self.get_log().get_position(progress.next_idx - 1) {
+            None => FollowerPosition::Compacted(self.get_log().get_base()),
+            Some(last) if progress.state == ProgressState::Replicate => FollowerPosition::Sent(last),
+            Some(_) => FollowerPosition::Probing,
+        }
+    }
+
+    /// Sends each follower its new entries, or else the new commit index, and serves read barriers.
+    pub(crate) fn flush_leader(&mut self) {
+        if self.leadership.is_none() || !self.is_vote_durable() {
+            return;
+        }
+        for id in self.get_follower_ids() {
+            self.replicate_to(id);
+        }
+        if self.leadership.as_ref().is_some_and(Leadership::needs_round) {
+            self.broadcast_heartbeat();
+        }
+        self.answer_reads();
+    }
+
+    fn replicate_to(&mut self, id: RaftId) {
+        let commit_index = self.get_commit_index();
+        let Some(leadership) = &mut self.leadership else { return };
+        let follower = leadership.followers.entry(id).or_default();
+        let mut needs_commit_index =
+            std::mem::replace(&mut follower.sent_commit_index, commit_index) < commit_index;
+        loop {
+            let (log, progress) = (self.raft.store(), self.raft.prs().get(id).expect("the id is a follower"));
+            let is_probing = progress.state == ProgressState::Probe;
+            let has_room = progress.next_idx <= log.get_last_index()
+                && log.count_bytes(progress.matched, progress.next_idx - 1) < MAX_BYTES_IN_FLIGHT;
+            if progress.is_paused() || progress.next_idx <= log.get_base().index || !(is_probing || has_room)
+            {
+                needs_commit_index &= !is_probing;
+                break;
+            }
+            self.raft.mut_store().is_sending = true;
+            self.raft.send_append(id);
+            self.raft.mut_store().is_sending = false;
+            needs_commit_index = false;
+            if is_probing {
+                // `raft` does not pause after a probe without entries.
+                self.raft.mut_prs().get_mut(id).expect("the id is a follower").pause();
+                follower.retransmission_round = leadership.round;
+            }
+        }
+        if needs_commit_index {
+            self.send_to_id(id, self.raft.term, GroupMessage::Commit { index: commit_index });
+        }
+        if !self.raft.msgs.is_empty() {
+            self.observe_raft();
+        }
+    }
+
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.is_handing_over)
+    }
+
+    pub(crate) fn maintain_handover(&mut self) {
+        let pause = self.config.timeouts.max_election;
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.is_handing_over && self.run_time >= leadership.handover_deadline {
+            leadership.is_handing_over = false;
+            leadership.handover_deadline = self.run_time + pause;
+            self.raft.abort_leader_transfer();
+            self.start_generation();
+        } else if !self.is_fit_to_lead() {
+            self.start_handover();
+        }
+    }
+
+    /// Passes leadership to the fit voter with the longest log, if there is one.
+    pub(crate) fn start_handover(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        if leadership.is_handing_over || self.run_time < leadership.handover_deadline {
+            return;
+        }
+        let Some((_, _, successor_id)) = (leadership.followers.iter())
+            .filter(|(id, follower)| follower.is_fit_to_lead && self.membership.is_voter(**id))
+            .filter(|(id, _)| self.is_responsive(**id))
+            .filter_map(|(id, follower)| {
+                Some((self.raft.prs().get(*id)?.matched, follower.answered_round, *id))
+            })
+            .max()
+        else {
+            return;
+        };
+        let deadline = self.run_time + self.apply_backoff(self.config.timeouts.max_election);
+        if let Some(leadership) = &mut self.leadership {
+            (leadership.is_handing_over, leadership.handover_deadline) = (true, deadline);
+            // The successor must report its fitness again before it is chosen a second time.
+            leadership.followers.entry(successor_id).or_default().is_fit_to_lead = false;
+        }
+        self.start_generation();
+        let command = eraftpb::Message {
+            msg_type: MessageType::MsgTransferLeader,
+            from: successor_id,
+            ..eraftpb::Message::default()
+        };
+        self.raft.step(command).expect("a leader accepts MsgTransferLeader");
+        self.observe_raft();
+    }
+}

@@ -1,0 +1,202 @@
+//! The retained log in memory, which is also `raft`'s storage.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use curlew_types::{Epoch, LogIndex, Term};
+use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::membership::{CommittedEntry, EntryPayload, LogPosition, Membership};
+use crate::message::WireEntry;
+
+/// What an entry costs beyond its data, so that byte limits also bound the number of entries.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+pub(crate) fn build_entry(index: u64, entry: WireEntry) -> Entry {
+    let entry_type = if entry.is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
+    Entry { entry_type, term: entry.term, index, data: entry.data, ..Entry::default() }
+}
+
+impl From<Entry> for WireEntry {
+    fn from(entry: Entry) -> Self {
+        Self { term: entry.term, is_membership: entry.entry_type != EntryType::EntryNormal, data: entry.data }
+    }
+}
+
+struct StoredEntry {
+    entry: WireEntry,
+    /// The size of this entry and all before it, from an arbitrary origin.
+    end_offset: u64,
+}
+
+/// Every entry after `base`, whether or not it is durable yet.
+#[derive(Default)]
+pub(crate) struct Log {
+    /// The last entry that was compacted away.
+    base: LogPosition,
+    base_offset: u64,
+    entries: VecDeque<StoredEntry>,
+    /// The decoded configurations among `entries`, in index order.
+    memberships: VecDeque<Arc<Membership>>,
+    /// What `Raft::new` reads.
+    pub initial_state: (HardState, ConfState),
+    /// `raft` sends entries from many handlers and counts messages, not bytes. It gets entries to
+    /// send only while this is set, so the wrapper decides when and how much is sent.
+    pub is_sending: bool,
+}
+
+impl Log {
+    pub fn new(base: LogPosition) -> Self {
+        Self { base, ..Self::default() }
+    }
+
+    pub fn get_base(&self) -> LogPosition {
+        self.base
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    pub fn get_last(&self) -> LogPosition {
+        let term = self.entries.back().map_or(self.base.term, |stored| stored.entry.term);
+        LogPosition { term, index: self.get_last_index() }
+    }
+
+    fn get_stored(&self, index: u64) -> Option<&StoredEntry> {
+        self.entries.get(usize::try_from(index.checked_sub(self.base.index + 1)?).ok()?)
+    }
+
+    /// Returns the entry at `index`, which must be retained.
+    pub fn get_entry(&self, index: u64) -> &WireEntry {
+        &self.get_stored(index).expect("the entry is retained").entry
+    }
+
+    pub fn get_position(&self, index: u64) -> Option<LogPosition> {
+        if index == self.base.index {
+            return Some(self.base);
+        }
+        self.get_stored(index).map(|stored| LogPosition { term: stored.entry.term, index })
+    }
+
+    pub fn contains(&self, position: LogPosition) -> bool {
+        self.get_position(position.index) == Some(position)
+    }
+
+    /// Returns the size of the retained entries after `after_index` up to `through_index`.
+    pub fn count_bytes(&self, after_index: u64, through_index: u64) -> u64 {
+        let get_offset = |index: u64| {
+            self.get_stored(index.min(self.get_last_index()))
+                .map_or(self.base_offset, |stored| stored.end_offset)
+        };
+        get_offset(through_index).saturating_sub(get_offset(after_index))
+    }
+
+    /// Returns the greatest index after which at least `byte_count` bytes remain, or the base.
+    pub fn find_index_retaining(&self, byte_count: u64) -> u64 {
+        let end_offset = self.entries.back().map_or(0, |stored| stored.end_offset);
+        self.base.index
+            + self.entries.partition_point(|stored| end_offset - stored.end_offset >= byte_count) as u64
+    }
+
+    pub fn get_memberships(&self) -> &VecDeque<Arc<Membership>> {
+        &self.memberships
+    }
+
+    /// Returns the first configuration after `index`.
+    pub fn find_membership_after(&self, index: u64) -> Option<&Arc<Membership>> {
+        self.memberships
+            .get(self.memberships.partition_point(|membership| membership.position.index <= index))
+    }
+
+    /// Stores `entry` at `index`, and drops what was there and after it.
+    pub fn put(&mut self, index: u64, entry: WireEntry) {
+        assert!(self.base.index < index && index <= self.get_last_index() + 1, "index {index} leaves a gap");
+        self.entries.truncate((index - self.base.index - 1) as usize);
+        while self.memberships.back().is_some_and(|membership| membership.position.index >= index) {
+            self.memberships.pop_back();
+        }
+        if entry.is_membership {
+            let membership = Membership::decode(&entry.data).expect("the entry was validated");
+            self.memberships.push_back(Arc::new(membership));
+        }
+        let start_offset = self.entries.back().map_or(self.base_offset, |stored| stored.end_offset);
+        let end_offset = start_offset + entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        self.entries.push_back(StoredEntry { entry, end_offset });
+    }
+
+    /// Drops the entries up to `through_index`, which must be retained.
+    pub fn compact(&mut self, through_index: u64) {
+        let stored = self.get_stored(through_index).expect("the entry is retained");
+        let (term, end_offset) = (stored.entry.term, stored.end_offset);
+        self.entries.drain(..(through_index - self.base.index) as usize);
+        self.memberships.retain(|membership| membership.position.index > through_index);
+        self.base = LogPosition { term, index: through_index };
+        self.base_offset = end_offset;
+    }
+
+    /// Returns the retained entry at `index` as the applier sees it.
+    pub fn get_committed_entry(&self, index: u64) -> CommittedEntry {
+        let entry = self.get_entry(index);
+        let membership =
+            entry.is_membership.then(|| self.find_membership_after(index - 1).cloned()).flatten();
+        let payload = match &membership {
+            Some(membership) if membership.is_founding() => {
+                EntryPayload::Epoch(Epoch(membership.history.epoch))
+            }
+            None if !entry.data.is_empty() => EntryPayload::Data(entry.data.clone()),
+            _ => EntryPayload::Empty,
+        };
+        CommittedEntry { index: LogIndex(index), term: Term(entry.term), payload, membership }
+    }
+}
+
+/// Returns whether `entry` can be stored at `index` after an entry of `previous_term`.
+pub(crate) fn is_valid_entry(entry: &WireEntry, index: u64, previous_term: u64) -> bool {
+    let position = LogPosition { term: entry.term, index };
+    entry.term >= previous_term.max(1)
+        && (!entry.is_membership
+            || Membership::decode(&entry.data).is_some_and(|membership| membership.position == position))
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let (hard_state, conf_state) = self.initial_state.clone();
+        Ok(RaftState { hard_state, conf_state })
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if context.can_async() && !self.is_sending {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        Ok((low..high)
+            .take_while(|&index| index == low || self.count_bytes(low - 1, index) <= max_bytes)
+            .map(|index| build_entry(index, self.get_entry(index).clone()))
+            .collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.get_position(index).map(|position| position.term).ok_or(StorageError::Unavailable.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_index())
+    }
+
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        // Checkpoints travel out of band. A heartbeat tells the follower to fetch one.
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

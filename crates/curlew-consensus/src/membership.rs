@@ -1,0 +1,307 @@
+//! Who belongs to the cluster, under which Raft ids, and which history the cluster is in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_types::{Epoch, LogIndex, NodeName, Term};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+use serde::{Deserialize, Serialize};
+
+/// The random, nonzero id of one data directory in one history. It is never reused.
+pub(crate) type RaftId = u64;
+
+/// One linear history of one cluster. `init` starts the first, and each forced recovery another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct History {
+    pub cluster_id: u64,
+    pub recovery_count: u64,
+    pub epoch: u64,
+}
+
+/// Orders the committed configurations of one cluster, across histories.
+///
+/// A history that never finished forming holds no new data, so it yields to a rival that did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct MembershipVersion {
+    recovery_count: u64,
+    is_formed: bool,
+    epoch: u64,
+    index: u64,
+}
+
+/// The index and term of a log entry. Positions compare as Raft compares logs: by term first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The last entry that a forced recovery kept of an earlier history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fork {
+    pub history: History,
+    pub last: LogPosition,
+}
+
+/// One named member. Its name outlives its Raft ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub address: String,
+    pub voter_id: Option<RaftId>,
+    /// The id that replaces `voter_id` once it has caught up.
+    pub learner_id: Option<RaftId>,
+    /// The history accepts no data until this member votes.
+    pub is_awaited: bool,
+    /// The index of the entry that added this member or last set `learner_id`. A join request
+    /// names it, so that a request from an earlier incarnation cannot evict a later one.
+    pub join_index: u64,
+}
+
+impl Member {
+    /// Returns a member that has no Raft id yet.
+    pub fn new(address: String, join_index: u64) -> Self {
+        Self { address, voter_id: None, learner_id: None, is_awaited: false, join_index }
+    }
+}
+
+/// A member as operators see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberInfo<'a> {
+    /// Its name.
+    pub name: &'a NodeName,
+    /// Its `HOST:PORT` for peers.
+    pub address: &'a str,
+    /// Whether its current data directory votes.
+    pub is_voter: bool,
+}
+
+/// The complete configuration that one log entry sets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub(crate) history: History,
+    /// The entry that holds this value. Index 0 is the empty configuration before the first entry.
+    pub(crate) position: LogPosition,
+    pub(crate) members: BTreeMap<NodeName, Member>,
+    /// The previous voters during joint consensus, and otherwise empty.
+    pub(crate) outgoing_voters: BTreeMap<RaftId, NodeName>,
+    pub(crate) removed_names: BTreeSet<NodeName>,
+    pub(crate) forks: Vec<Fork>,
+}
+
+impl Membership {
+    /// Returns the members in name order.
+    pub fn get_members(&self) -> impl Iterator<Item = MemberInfo<'_>> {
+        self.members.iter().map(|(name, member)| MemberInfo {
+            name,
+            address: &member.address,
+            is_voter: member.voter_id.is_some() && member.learner_id.is_none(),
+        })
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a membership is serializable").into()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.position.index == 0
+    }
+
+    pub(crate) fn get_version(&self) -> MembershipVersion {
+        let History { recovery_count, epoch, .. } = self.history;
+        MembershipVersion { recovery_count, is_formed: !self.is_forming(), epoch, index: self.position.index }
+    }
+
+    /// Returns whether this is the first configuration of its history.
+    pub(crate) fn is_founding(&self) -> bool {
+        self.position.index == self.forks.last().map_or(0, |fork| fork.last.index) + 1
+    }
+
+    pub(crate) fn is_joint(&self) -> bool {
+        !self.outgoing_voters.is_empty()
+    }
+
+    /// Returns whether the history still waits for its first voters.
+    pub(crate) fn is_forming(&self) -> bool {
+        self.members.values().any(|member| member.is_awaited)
+    }
+
+    pub(crate) fn get_voters(&self) -> impl Iterator<Item = (RaftId, &NodeName)> + Clone {
+        self.members.iter().filter_map(|(name, member)| Some((member.voter_id?, name)))
+    }
+
+    fn get_learners(&self) -> impl Iterator<Item = (RaftId, &NodeName)> + Clone {
+        self.members.iter().filter_map(|(name, member)| Some((member.learner_id?, name)))
+    }
+
+    fn get_outgoing_voters(&self) -> impl Iterator<Item = (RaftId, &NodeName)> + Clone {
+        self.outgoing_voters.iter().map(|(id, name)| (*id, name))
+    }
+
+    /// Returns every id with its name. An id that votes in both halves of a joint configuration repeats.
+    pub(crate) fn get_ids(&self) -> impl Iterator<Item = (RaftId, &NodeName)> {
+        self.get_voters().chain(self.get_learners()).chain(self.get_outgoing_voters())
+    }
+
+    pub(crate) fn find_name(&self, id: RaftId) -> Option<&NodeName> {
+        self.get_ids().find_map(|(other_id, name)| (other_id == id).then_some(name))
+    }
+
+    pub(crate) fn contains_id(&self, id: RaftId) -> bool {
+        self.find_name(id).is_some()
+    }
+
+    pub(crate) fn is_voter(&self, id: RaftId) -> bool {
+        self.get_voters().any(|(voter_id, _)| voter_id == id)
+    }
+
+    /// Returns the greatest value that a quorum has reached, in both halves of a joint configuration.
+    pub(crate) fn compute_quorum_value<T: Ord + Default>(
+        &self,
+        get_value: impl Fn(RaftId, &NodeName) -> T,
+    ) -> T {
+        let compute_median = |voters: &mut dyn Iterator<Item = (RaftId, &NodeName)>| {
+            let mut values: Vec<T> = voters.map(|(id, name)| get_value(id, name)).collect();
+            values.sort_unstable();
+            let median_index = values.len().checked_sub(1)? / 2;
+            Some(values.swap_remove(median_index))
+        };
+        let incoming = compute_median(&mut self.get_voters()).unwrap_or_default();
+        match compute_median(&mut self.get_outgoing_voters()) {
+            Some(outgoing) => incoming.min(outgoing),
+            None => incoming,
+        }
+    }
+
+    /// Returns whether the voters that satisfy `is_counted` are a quorum.
+    pub(crate) fn has_quorum(&self, is_counted: impl Fn(RaftId, &NodeName) -> bool) -> bool {
+        self.compute_quorum_value(is_counted)
+    }
+
+    /// Returns the joint configuration in which the learners of `names` replace their voters.
+    pub(crate) fn promote_learners(&self, names: &[NodeName]) -> Self {
+        let mut next = self.clone();
+        next.outgoing_voters = self.get_voters().map(|(id, name)| (id, name.clone())).collect();
+        for (_, member) in next.members.iter_mut().filter(|(name, _)| names.contains(name)) {
+            member.voter_id = member.learner_id.take();
+            member.is_awaited = false;
+        }
+        next
+    }
+
+    /// Returns whether a committed prefix of `history` that ends at `last` is a prefix of this history.
+    pub(crate) fn extends(&self, history: History, last: LogPosition) -> bool {
+        history == self.history
+            || self.forks.iter().any(|fork| {
+                fork.history == history && last.index <= fork.last.index && last.term <= fork.last.term
+            })
+    }
+
+    pub(crate) fn to_conf_state(&self) -> ConfState {
+        ConfState {
+            voters: self.get_voters().map(|(id, _)| id).collect(),
+            learners: self.get_learners().map(|(id, _)| id).collect(),
+            voters_outgoing: self.outgoing_voters.keys().copied().collect(),
+            ..ConfState::default()
+        }
+    }
+
+    /// Returns the changes that take `raft` from this configuration to `next`, in the same history.
+    pub(crate) fn compute_conf_changes(&self, next: &Self) -> Vec<ConfChangeV2> {
+        if self.is_joint() {
+            // An empty change leaves joint consensus, which is all that may follow it.
+            return vec![ConfChangeV2::default()];
+        }
+        let (before, after) = (self.to_conf_state(), next.to_conf_state());
+        let mut changes = Vec::new();
+        let mut push_changes = |change_type, ids: &[RaftId], excluded_ids: &[RaftId]| {
+            for &node_id in ids.iter().filter(|id| !excluded_ids.contains(id)) {
+                changes.push(ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() });
+            }
+        };
+        push_changes(ConfChangeType::AddNode, &after.voters, &before.voters);
+        push_changes(ConfChangeType::AddLearnerNode, &after.learners, &before.learners);
+        push_changes(
+            ConfChangeType::RemoveNode,
+            &[before.voters, before.learners].concat(),
+            &[after.voters, after.learners].concat(),
+        );
+        let build_change = |transition, changes: Vec<_>| ConfChangeV2 {
+            transition,
+            changes: changes.into(),
+            ..ConfChangeV2::default()
+        };
+        if next.is_joint() {
+            return vec![build_change(ConfChangeTransition::Explicit, changes)];
+        }
+        // `raft` would enter joint consensus for several changes at once, even of learners.
+        changes.into_iter().map(|change| build_change(ConfChangeTransition::Auto, vec![change])).collect()
+    }
+}
+
+/// What consensus needs to know about a prefix of the log. A checkpoint's manifest stores it.
+///
+/// The default value is the empty prefix.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedState {
+    /// The index of the prefix's last entry.
+    pub index: LogIndex,
+    /// The term of that entry.
+    pub term: Term,
+    /// The configuration at that entry, with the cluster id and the epoch.
+    pub membership: Arc<Membership>,
+}
+
+impl AppliedState {
+    /// Returns the epoch that the prefix ends in.
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.membership.history.epoch)
+    }
+
+    /// Returns the random id that `init` gave the cluster.
+    pub fn get_cluster_id(&self) -> u64 {
+        self.membership.history.cluster_id
+    }
+
+    /// Extends the prefix by `entry`, which must be the next one.
+    pub fn advance(&mut self, entry: &CommittedEntry) {
+        assert_eq!(entry.index, self.index.next(), "committed entries must be applied in order");
+        self.index = entry.index;
+        self.term = entry.term;
+        if let Some(membership) = &entry.membership {
+            self.membership = Arc::clone(membership);
+        }
+    }
+
+    pub(crate) fn get_position(&self) -> LogPosition {
+        LogPosition { term: self.term.0, index: self.index.0 }
+    }
+}
+
+/// A log entry that is durable on a majority.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommittedEntry {
+    /// Its index.
+    pub index: LogIndex,
+    /// The term in which it was proposed.
+    pub term: Term,
+    /// What the applier has to do.
+    pub payload: EntryPayload,
+    /// The configuration that it sets, for [`AppliedState::advance`].
+    pub membership: Option<Arc<Membership>>,
+}
+
+/// The meaning of a committed entry to the applier.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EntryPayload {
+    /// The bytes of a proposal.
+    Data(Bytes),
+    /// The entry matters only to consensus.
+    Empty,
+    /// A new epoch starts. The first entry of every cluster is one.
+    Epoch(Epoch),
+}

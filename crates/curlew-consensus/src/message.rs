@@ -1,0 +1,316 @@
+//! The messages between peers. They are our own types, so no protobuf is ever parsed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_types::NodeName;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::api::AdminError;
+use crate::log::build_entry;
+use crate::membership::{History, LogPosition, Membership, MembershipVersion, RaftId};
+
+/// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
+pub const MESSAGE_VERSION: u32 = 1;
+
+/// The random id of one run of a node's process.
+pub(crate) type BootId = u64;
+
+/// A message from one node to another. The transport may drop, delay, duplicate or reorder it,
+/// but reordering costs retransmissions, so all messages to one peer should share a connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) sender: Sender,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// Returns the bytes of entry data in the message, which dominate its size.
+    pub fn get_entry_bytes(&self) -> usize {
+        match &self.body {
+            Body::Group { message: GroupMessage::Append { entries, .. }, .. } => {
+                entries.iter().map(|entry| entry.data.len()).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// The sender's id, and the sync counts by which its peers detect a rollback of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sender {
+    pub id: RaftId,
+    pub boot_id: BootId,
+    pub boot_sync_count: u64,
+    pub sync_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Traffic of the Raft group, which only one boot of one id may process.
+    Group {
+        to_id: RaftId,
+        to_boot_id: BootId,
+        term: u64,
+        message: GroupMessage,
+    },
+    /// Asks for a `Report`. A node answers in every state.
+    Probe {
+        sent_at_us: u64,
+        address: String,
+    },
+    Report(Box<Report>),
+    /// Asks the leader to admit `id` as a learner, if the sender's `Member::join_index` is unchanged.
+    Join {
+        id: RaftId,
+        history: History,
+        join_index: u64,
+    },
+    /// Asks the addressed boot of a node to start a history.
+    Found {
+        to_boot_id: BootId,
+        reason: FoundingReason,
+    },
+    /// Asks the leader to make `change` to the configuration of `version`.
+    ChangeRequest {
+        request_id: u64,
+        version: MembershipVersion,
+        change: MemberChange,
+    },
+    ChangeResponse {
+        to_boot_id: BootId,
+        request_id: u64,
+        result: Result<(), AdminError>,
+    },
+}
+
+/// Why a node starts a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum FoundingReason {
+    Initialize,
+    /// The operator accepts data loss in order to replace `superseded`.
+    Recover {
+        superseded: History,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MemberChange {
+    Add { name: NodeName, address: String },
+    Remove { name: NodeName },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum GroupMessage {
+    Append {
+        previous: LogPosition,
+        commit_index: u64,
+        entries: Vec<WireEntry>,
+    },
+    AppendAccepted {
+        index: u64,
+    },
+    AppendRejected {
+        index: u64,
+        hint: LogPosition,
+    },
+    VoteRequest {
+        is_pre_vote: bool,
+        is_handover: bool,
+        last: LogPosition,
+        commit: LogPosition,
+    },
+    VoteResponse {
+        is_pre_vote: bool,
+        is_granted: bool,
+        commit: LogPosition,
+    },
+    TimeoutNow,
+    Heartbeat(Heartbeat),
+    HeartbeatResponse(HeartbeatResponse),
+    /// The commit index alone. It needs no response.
+    Commit {
+        index: u64,
+    },
+    /// A restarted node's answer to a heartbeat. It acknowledges nothing.
+    FenceRequest,
+    /// Tells a deposed leader the current term.
+    StaleTerm,
+    ReadRequest {
+        sequence: u64,
+    },
+    ReadResponse {
+        sequence: u64,
+        index: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WireEntry {
+    pub term: u64,
+    pub is_membership: bool,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// Increases with every broadcast, so a response proves that it was sent after a given moment.
+    pub round: u64,
+    pub commit_index: u64,
+    pub position: FollowerPosition,
+    /// A time on the follower's clock at or after which a majority followed this leader.
+    pub majority_proof_us: Option<u64>,
+    /// A committed entry that the leader appended after the follower's boot.
+    pub fence_index: Option<u64>,
+}
+
+/// What the leader believes about the follower's log.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum FollowerPosition {
+    Probing,
+    /// Every entry up to this one has been sent.
+    Sent(LogPosition),
+    /// The leader's log starts after this entry, which the follower seems to lack.
+    Compacted(LogPosition),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HeartbeatResponse {
+    pub round: u64,
+    pub sent_at_us: u64,
+    /// The follower's log is durable and equal to the leader's up to here.
+    pub durable_index: u64,
+    /// The follower lacks the entry of `FollowerPosition::Sent`.
+    pub is_missing_entries: bool,
+    pub is_fit_to_lead: bool,
+}
+
+/// How far a node's stored state can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    /// It has never belonged to a cluster.
+    Empty,
+    /// Its log is damaged, was rolled back, or belongs to an id that is no longer a member.
+    Damaged,
+    /// Its log is complete as far as anyone knows, but its files are a copy.
+    Copied,
+    /// It passed the checks so far, and waits for a leader's confirmation.
+    Quarantined,
+    /// A leader confirmed it. It acknowledges entries, and votes once it holds the fence entry.
+    CatchingUp,
+    /// It takes part under its id.
+    Trusted,
+}
+
+impl Condition {
+    /// Returns whether the node may still use its Raft id.
+    pub fn has_valid_id(self) -> bool {
+        self == Self::Quarantined || self.acknowledges()
+    }
+
+    pub fn acknowledges(self) -> bool {
+        matches!(self, Self::CatchingUp | Self::Trusted)
+    }
+}
+
+/// A node's answer to a probe.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub to_boot_id: BootId,
+    pub probe_sent_at_us: u64,
+    pub condition: Condition,
+    /// The sender knows the prober's boot, and ignores every message of its earlier boots.
+    pub knows_boot: bool,
+    pub is_leader: bool,
+    pub term: u64,
+    /// The history and position of the sender's last entry.
+    pub log_end: (History, LogPosition),
+    pub commit_index: u64,
+    pub checkpoint_index: u64,
+    /// The newest committed configuration that the sender knows of.
+    pub membership: Arc<Membership>,
+    /// The names in the sender's `--peers`.
+    pub configured_names: Vec<NodeName>,
+    /// The highest sync count that the sender saw from earlier boots of the prober's id.
+    pub remembered_sync_count: Option<(RaftId, u64)>,
+}
+
+impl GroupMessage {
+    /// Converts a message that `raft` wants to send. The wrapper has its own heartbeats and reads.
+    pub fn from_raft(message: eraftpb::Message) -> Option<Self> {
+        let position = LogPosition { term: message.log_term, index: message.index };
+        let commit = LogPosition { term: message.commit_term, index: message.commit };
+        Some(match message.msg_type {
+            MessageType::MsgAppend => Self::Append {
+                previous: position,
+                commit_index: message.commit,
+                entries: message.entries.into_iter().map(WireEntry::from).collect(),
+            },
+            MessageType::MsgAppendResponse if message.reject => Self::AppendRejected {
+                index: message.index,
+                hint: LogPosition { term: message.log_term, index: message.reject_hint },
+            },
+            MessageType::MsgAppendResponse => Self::AppendAccepted { index: message.index },
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => Self::VoteRequest {
+                is_pre_vote: message.msg_type == MessageType::MsgRequestPreVote,
+                is_handover: message.context == raft::CAMPAIGN_TRANSFER,
+                last: position,
+                commit,
+            },
+            MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse => {
+                Self::VoteResponse {
+                    is_pre_vote: message.msg_type == MessageType::MsgRequestPreVoteResponse,
+                    is_granted: !message.reject,
+                    commit,
+                }
+            }
+            MessageType::MsgTimeoutNow => Self::TimeoutNow,
+            _ => return None,
+        })
+    }
+
+    /// Converts a message for `raft` to step, or returns `None` if the wrapper handles its kind.
+    pub fn into_raft(self, from: RaftId, term: u64) -> Option<eraftpb::Message> {
+        let mut message = eraftpb::Message { from, term, ..eraftpb::Message::default() };
+        message.msg_type = match self {
+            Self::Append { previous, commit_index, entries } => {
+                (message.log_term, message.index, message.commit) =
+                    (previous.term, previous.index, commit_index);
+                message.entries = (entries.into_iter().zip(previous.index + 1..))
+                    .map(|(entry, index)| build_entry(index, entry))
+                    .collect();
+                MessageType::MsgAppend
+            }
+            Self::AppendAccepted { index } => {
+                message.index = index;
+                MessageType::MsgAppendResponse
+            }
+            Self::AppendRejected { index, hint } => {
+                (message.reject, message.index) = (true, index);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                MessageType::MsgAppendResponse
+            }
+            Self::VoteRequest { is_pre_vote, is_handover, last, commit } => {
+                (message.log_term, message.index) = (last.term, last.index);
+                (message.commit_term, message.commit) = (commit.term, commit.index);
+                if is_handover {
+                    message.context = Bytes::from_static(raft::CAMPAIGN_TRANSFER);
+                }
+                if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+            }
+            Self::VoteResponse { is_pre_vote, is_granted, commit } => {
+                (message.reject, message.commit_term, message.commit) =
+                    (!is_granted, commit.term, commit.index);
+                if is_pre_vote {
+                    MessageType::MsgRequestPreVoteResponse
+                } else {
+                    MessageType::MsgRequestVoteResponse
+                }
+            }
+            Self::TimeoutNow => MessageType::MsgTimeoutNow,
+            _ => return None,
+        };
+        Some(message)
+    }
+}

@@ -1,0 +1,248 @@
+//! What a node knows about its peers outside Raft: their addresses, boots, reports and sync counts.
+//!
+//! Every node probes every peer. A report names the probe that it answers, so it is never mistaken
+//! for a recent one, and it tells which boot of the peer is running. Messages of any other boot
+//! are dropped.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::NodeName;
+use serde::{Deserialize, Serialize};
+
+use crate::api::Output;
+use crate::consensus::Consensus;
+use crate::membership::{Membership, RaftId};
+use crate::message::{Body, BootId, Condition, Report, Sender};
+use crate::reconfiguration::MAX_MEMBER_COUNT;
+
+const SETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const UNSETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// The age of a probe up to which its report counts as the peer's current state.
+const MAX_REPORT_AGE: Duration = Duration::from_millis(1500);
+/// How long a silent node that is neither a member nor in `--peers` is remembered.
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    /// The latest report of each peer.
+    views: BTreeMap<NodeName, View>,
+    /// The addresses of nodes that probed this one without being known, and when they last did.
+    strangers: BTreeMap<NodeName, (String, Duration)>,
+    addresses: BTreeMap<NodeName, String>,
+    pub sync_records: BTreeMap<RaftId, SyncRecord>,
+    next_probe_at: Duration,
+    next_reply_probe_at: Duration,
+}
+
+/// A node's report about itself.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub sender: Sender,
+    pub report: Report,
+    received_at_us: u64,
+}
+
+/// The highest sync counts that one id has claimed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SyncRecord {
+    boot_id: BootId,
+    sync_count: u64,
+    /// Kept apart from `sync_count`, so that a rolled-back node cannot erase the evidence by syncing.
+    earlier_boots_sync_count: u64,
+}
+
+impl Peers {
+    pub fn find_boot(&self, id: RaftId) -> Option<(NodeName, BootId)> {
+        let (name, view) = self.views.iter().find(|(_, view)| view.sender.id == id)?;
+        Some((name.clone(), view.sender.boot_id))
+    }
+
+    /// Returns the reports that answer probes sent at or after `time`.
+    pub fn get_views_since(&self, time: Duration) -> impl Iterator<Item = (&NodeName, &View)> {
+        self.views.iter().filter(move |(_, view)| view.report.probe_sent_at_us >= time.as_micros() as u64)
+    }
+
+    /// Records the sync count of a running boot, and returns whether its disk went backwards.
+    pub fn record_sync_count(&mut self, sender: Sender) -> bool {
+        let Some(record) = self.sync_records.get_mut(&sender.id) else { return false };
+        if record.boot_id != sender.boot_id {
+            let earlier_boots_sync_count = record.earlier_boots_sync_count.max(record.sync_count);
+            *record = SyncRecord { boot_id: sender.boot_id, sync_count: 0, earlier_boots_sync_count };
+        }
+        record.sync_count = record.sync_count.max(sender.sync_count);
+        sender.boot_sync_count < record.earlier_boots_sync_count
+    }
+}
+
+impl Consensus {
+    /// Returns whether a message comes from the running boot and current id of the peer `from`.
+    pub(crate) fn is_from_running_boot(&self, from: &NodeName, sender: Sender) -> bool {
+        let view = self.peers.views.get(from);
+        view.is_some_and(|view| (view.sender.boot_id, view.sender.id) == (sender.boot_id, sender.id))
+    }
+
+    /// Probes every peer at the next flush, which also makes them probe this node if its id changed.
+    pub(crate) fn probe_now(&mut self) {
+        self.peers.next_probe_at = Duration::ZERO;
+        self.needs_maintenance = true;
+    }
+
+    pub(crate) fn probe_peers(&mut self) {
+        let is_settled = self.operations.is_empty() && self.is_settled_voter() && self.has_majority();
+        let interval = if is_settled { SETTLED_PROBE_INTERVAL } else { UNSETTLED_PROBE_INTERVAL };
+        self.peers.next_probe_at = self.peers.next_probe_at.min(self.now + interval);
+        if self.now >= self.peers.next_probe_at && self.is_identity_durable() {
+            self.peers.next_probe_at = self.now + interval;
+            for name in self.peers.addresses.keys().cloned().collect::<Vec<_>>() {
+                self.send_probe(&name);
+            }
+        }
+    }
+
+    fn send_probe(&mut self, to: &NodeName) {
+        let address = self.config.peers[&self.config.name].clone();
+        self.send(to, Body::Probe { sent_at_us: self.get_now_us(), address });
+    }
+
+    pub(crate) fn handle_probe(&mut self, from: &NodeName, sender: Sender, sent_at_us: u64, address: String) {
+        if !self.config.peers.contains_key(from) && !self.newest_membership.members.contains_key(from) {
+            if self.peers.strangers.len() >= MAX_MEMBER_COUNT && !self.peers.strangers.contains_key(from) {
+                return;
+            }
+            self.peers.strangers.insert(from.clone(), (address, self.now));
+            self.publish_peers();
+        }
+        let knows_boot = self.is_from_running_boot(from, sender);
+        let record = self.peers.sync_records.get(&sender.id);
+        let remembered_sync_count = record.map(|record| {
+            let is_same_boot = record.boot_id == sender.boot_id;
+            (sender.id, record.earlier_boots_sync_count.max(if is_same_boot { 0 } else { record.sync_count }))
+        });
+        let report = Report {
+            to_boot_id: sender.boot_id,
+            probe_sent_at_us: sent_at_us,
+            knows_boot,
+            remembered_sync_count,
+            ..self.build_report()
+        };
+        self.send(from, Body::Report(Box::new(report)));
+        // Two nodes that know nothing of each other would otherwise answer probes with probes forever.
+        if !knows_boot && self.now >= self.peers.next_reply_probe_at {
+            self.peers.next_reply_probe_at = self.now + UNSETTLED_PROBE_INTERVAL / 4;
+            self.probe_now();
+        }
+    }
+
+    fn build_report(&self) -> Report {
+        Report {
+            to_boot_id: self.boot_id,
+            probe_sent_at_us: self.get_now_us(),
+            condition: self.condition,
+            knows_boot: true,
+            is_leader: self.leadership.is_some(),
+            term: self.raft.term,
+            log_end: (self.get_log_end_membership().history, self.get_log().get_last()),
+            commit_index: self.get_commit_index(),
+            checkpoint_index: self.catch_up.checkpoint_index,
+            membership: Arc::clone(&self.newest_membership),
+            configured_names: self.config.peers.keys().cloned().collect(),
+            remembered_sync_count: None,
+        }
+    }
+
+    /// Returns the last configuration in the log, committed or not.
+    pub(crate) fn get_log_end_membership(&self) -> &Arc<Membership> {
+        self.get_log().get_memberships().back().unwrap_or(&self.membership)
+    }
+
+    pub(crate) fn handle_report(&mut self, from: &NodeName, sender: Sender, report: Report) {
+        // Another boot or id is the later one only if it answers a probe that left after the last
+        // report had arrived.
+        let is_newest = self.peers.views.get(from).is_none_or(|view| {
+            if (view.sender.boot_id, view.sender.id) == (sender.boot_id, sender.id) {
+                report.probe_sent_at_us >= view.report.probe_sent_at_us
+            } else {
+                report.probe_sent_at_us > view.received_at_us
+            }
+        });
+        if report.to_boot_id != self.boot_id || !is_newest || !self.peers.addresses.contains_key(from) {
+            return;
+        }
+        if report.condition != Condition::Empty {
+            self.learn_membership(&report.membership);
+            // A removed voter may be the only node left that knows that its removal committed.
+            if self.leadership.is_none() && report.membership.history == self.get_log_end_membership().history
+            {
+                self.learn_committed_position(report.membership.position);
+            }
+        }
+        if let Some((id, sync_count)) = report.remembered_sync_count {
+            self.check_remembered_sync_count(from, id, sync_count);
+        }
+        self.peers.record_sync_count(sender);
+        self.peers.views.insert(from.clone(), View { sender, report, received_at_us: self.get_now_us() });
+        self.needs_maintenance = true;
+    }
+
+    /// Adopts a committed configuration as the newest one, if it is newer and of this node's cluster.
+    pub(crate) fn learn_membership(&mut self, membership: &Arc<Membership>) {
+        let (cluster_id, newest) = (membership.history.cluster_id, &self.newest_membership);
+        let is_newer =
+            if membership.is_empty() || self.get_cluster_id().is_some_and(|own_id| own_id != cluster_id) {
+                false
+            } else if newest.is_empty() {
+                true
+            } else if newest.history.cluster_id == cluster_id {
+                membership.get_version() > newest.get_version()
+            } else {
+                // A node without a cluster follows whichever one lists it.
+                membership.members.contains_key(&self.config.name)
+            };
+        if is_newer {
+            self.newest_membership = Arc::clone(membership);
+            self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
+            for (id, _) in membership.get_ids() {
+                self.peers.sync_records.entry(id).or_default();
+            }
+            self.needs_maintenance = true;
+        }
+    }
+
+    /// Returns this node's own report, and the recent ones that answer probes sent at or after `since`.
+    pub(crate) fn collect_views(&self, since: Duration) -> BTreeMap<NodeName, View> {
+        let own_view = View { sender: self.get_sender(), report: self.build_report(), received_at_us: 0 };
+        (self.peers.get_views_since(since.max(self.now.saturating_sub(MAX_REPORT_AGE))))
+            .filter(|(_, view)| view.report.knows_boot)
+            .map(|(name, view)| (name.clone(), view.clone()))
+            .chain([(self.config.name.clone(), own_view)])
+            .collect()
+    }
+
+    /// Returns the peer that last reported to lead the newest history, in the highest term.
+    pub(crate) fn find_reported_leader(&self) -> Option<NodeName> {
+        (self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE)))
+            .filter(|(_, view)| view.report.is_leader)
+            .filter(|(_, view)| view.report.membership.history == self.newest_membership.history)
+            .max_by_key(|(_, view)| view.report.term)
+            .map(|(name, _)| name.clone())
+    }
+
+    /// Emits the peers' addresses if they changed.
+    pub(crate) fn publish_peers(&mut self) {
+        let Peers { strangers, addresses, views, .. } = &mut self.peers;
+        strangers.retain(|_, (_, heard_at)| self.now < *heard_at + STRANGER_TIMEOUT);
+        let mut current: BTreeMap<&NodeName, &String> =
+            (strangers.iter().map(|(name, (address, _))| (name, address)))
+                .chain(self.newest_membership.members.iter().map(|(name, member)| (name, &member.address)))
+                .chain(&self.config.peers)
+                .collect();
+        current.remove(&self.config.name);
+        if !current.iter().map(|(name, address)| (*name, *address)).eq(addresses.iter()) {
+            *addresses = current.into_iter().map(|(name, address)| (name.clone(), address.clone())).collect();
+            views.retain(|name, _| addresses.contains_key(name));
+            self.outputs.push_back(Output::Peers(addresses.clone()));
+        }
+    }
+}

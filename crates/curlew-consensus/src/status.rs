@@ -1,0 +1,137 @@
+//! A node's view of the cluster, for its caller and for operators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::link::Role;
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
+use curlew_types::{LogIndex, NodeName, Term};
+use raft::StateRole;
+
+use crate::api::{AdminError, Status};
+use crate::consensus::Consensus;
+use crate::message::Condition;
+
+impl Consensus {
+    /// Returns the state as of the latest input. It does not allocate while the node is ready.
+    pub fn get_status(&self) -> Status {
+        Status {
+            role: self.get_role(),
+            leader: self.get_leader_name(),
+            term: Term(self.raft.term),
+            membership: Arc::clone(&self.newest_membership),
+            commit_index: LogIndex(self.get_commit_index()),
+            leader_commit_index: LogIndex(self.leader_commit_index.max(self.get_commit_index())),
+            durable_index: LogIndex(self.get_durable_index()),
+            has_majority: self.has_majority(),
+            is_settled_voter: self.is_settled_voter(),
+            is_removed: self.is_removed(),
+            not_ready_reason: self.explain_not_ready(),
+            writable: self.get_writable(),
+        }
+    }
+
+    fn get_role(&self) -> Role {
+        match (self.condition, self.raft.state) {
+            _ if self.is_removed() => Role::Uninitialized,
+            (Condition::Empty, _) if !self.is_listed() => Role::Uninitialized,
+            (Condition::Trusted, StateRole::Leader) => Role::Leader,
+            (Condition::Trusted, StateRole::Follower) if self.raft.promotable() => Role::Follower,
+            (Condition::Trusted, StateRole::Follower) => Role::Learner,
+            (Condition::Trusted, _) => Role::Candidate,
+            _ => Role::Recovering,
+        }
+    }
+
+    pub(crate) fn get_leader_name(&self) -> Option<NodeName> {
+        match self.raft.leader_id {
+            raft::INVALID_ID => None,
+            id if id == self.raft.id => Some(self.config.name.clone()),
+            id => self.peers.find_boot(id).map(|(name, _)| name),
+        }
+    }
+
+    pub(crate) fn get_durable_index(&self) -> u64 {
+        self.get_commit_index().min(self.raft.raft_log.persisted)
+    }
+
+    pub(crate) fn has_majority(&self) -> bool {
+        let is_own_majority =
+            self.leadership.is_some() && self.is_sole_voter() && !self.membership.is_forming();
+        is_own_majority
+            || self
+                .majority_proof_at
+                .is_some_and(|at| self.now < at + Duration::from_millis(MAJORITY_TIMEOUT_MS))
+    }
+
+    pub(crate) fn is_settled_voter(&self) -> bool {
+        let membership = &self.membership;
+        // A voter that stays in the configuration is not unsettled by another member's replacement.
+        let is_promoting = membership.is_joint() && !membership.outgoing_voters.contains_key(&self.raft.id);
+        self.condition == Condition::Trusted
+            && membership.is_voter(self.raft.id)
+            && !is_promoting
+            && !membership.is_forming()
+    }
+
+    fn is_listed(&self) -> bool {
+        self.newest_membership.members.contains_key(&self.config.name)
+    }
+
+    fn is_removed(&self) -> bool {
+        !self.condition.has_valid_id() && self.newest_membership.removed_names.contains(&self.config.name)
+    }
+
+    pub(crate) fn explain_not_ready(&self) -> Option<String> {
+        let newest = &self.newest_membership;
+        let reason = match self.condition {
+            _ if self.is_removed() => "this node was removed from the cluster".to_owned(),
+            _ if self.writes.is_disk_full => "the disk is full".to_owned(),
+            Condition::Empty if newest.is_empty() => {
+                "waiting for `curlew init`, or for a peer to answer".to_owned()
+            }
+            Condition::Empty if !self.is_listed() => "waiting for `curlew member add`".to_owned(),
+            Condition::Empty => format!("joining with an empty disk; {}", self.explain_missing_majority()),
+            Condition::Damaged | Condition::Copied => {
+                format!(
+                    "rejoining because {}; {}",
+                    self.rejoin.distrust_reason,
+                    self.explain_missing_majority()
+                )
+            }
+            _ if self.catch_up.needed_index.is_some() => "fetching a checkpoint from a peer".to_owned(),
+            Condition::Quarantined => {
+                format!("checking the disk after a restart; {}", self.explain_missing_majority())
+            }
+            Condition::CatchingUp => "catching up with the leader after a restart".to_owned(),
+            Condition::Trusted if newest.is_forming() => {
+                let awaited = newest.members.iter().filter(|(_, member)| member.is_awaited);
+                let names: Vec<_> = awaited.map(|(name, _)| &**name).collect();
+                format!("a new epoch is starting, and waits for {} to catch up", names.join(", "))
+            }
+            Condition::Trusted if !self.has_majority() => self.explain_missing_majority(),
+            Condition::Trusted if !self.is_settled_voter() => {
+                "catching up before it becomes a voter".to_owned()
+            }
+            Condition::Trusted => return None,
+        };
+        Some(reason)
+    }
+
+    fn explain_missing_majority(&self) -> String {
+        let views = self.collect_views(Duration::ZERO);
+        let silent_names = self.list_silent_names(&views).join(", ");
+        match self.choose_recovery_founder(&views) {
+            Err(AdminError::RecoveryNotNeeded) => "waiting for a leader".to_owned(),
+            _ if !silent_names.is_empty() => format!(
+                "no intact majority is reachable, with no answer from {silent_names}; \
+                 if they are lost for good, run `curlew recover --accept-data-loss`"
+            ),
+            Ok(_) if self.can_recover_unaided(&views) => {
+                "a majority runs on copied files, so the cluster is about to start a new epoch".to_owned()
+            }
+            Ok(_) => "a majority has lost data; run `curlew recover --accept-data-loss`".to_owned(),
+            Err(error) => error.to_string(),
+        }
+    }
+}

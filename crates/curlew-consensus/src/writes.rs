@@ -1,0 +1,309 @@
+//! The writes that the caller has been asked to make, and the messages that wait for them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_storage::{LogEntry, WalBatch};
+use curlew_types::{LogIndex, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Output, StartError, WriteId};
+use crate::consensus::Consensus;
+use crate::membership::{LogPosition, RaftId};
+use crate::message::{Condition, GroupMessage};
+use crate::peers::SyncRecord;
+use crate::rejoin::Identity;
+
+const STATE_VERSION: u8 = 1;
+/// How often a write of entries also refreshes the commit index and the peers' sync counts.
+const STATE_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const DATA_KIND: u8 = 0;
+pub(crate) const MEMBERSHIP_KIND: u8 = 1;
+
+/// The WAL's state bytes, after one byte of `STATE_VERSION`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredState {
+    pub identity: Identity,
+    /// The id failed a check. More syncs must not make it pass the next time.
+    pub is_distrusted: bool,
+    pub term: u64,
+    pub vote: RaftId,
+    /// A lower bound.
+    pub commit_index: u64,
+    pub expects_checkpoint: bool,
+    pub sync_records: BTreeMap<RaftId, SyncRecord>,
+}
+
+impl StoredState {
+    fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![STATE_VERSION]).expect("the state is serializable").into()
+    }
+
+    /// Returns `None` for bytes that are not a state.
+    pub fn decode(bytes: &[u8]) -> Result<Option<Self>, StartError> {
+        match bytes.split_first() {
+            Some((&STATE_VERSION, rest)) => Ok(postcard::from_bytes(rest).ok()),
+            Some((&version, _)) => Err(StartError::UnknownStateVersion(version)),
+            None => Ok(None),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    /// The WAL does not hold the log in memory. Nothing is written until a new id replaces it.
+    is_wal_abandoned: bool,
+    /// The next write has to carry the state, even if the term and vote are unchanged.
+    pub is_state_changed: bool,
+    /// The next write restarts the WAL after the log's base.
+    needs_reset: bool,
+    first_unwritten_index: Option<u64>,
+    /// The term and vote of the latest write, and that write.
+    written_vote: (u64, RaftId),
+    vote_write: WriteId,
+    identity_write: WriteId,
+    /// The WAL's files are copies, which become this node's own once `identity_write` completes.
+    pub are_files_copied: bool,
+    next_state_refresh_at: Duration,
+
+    issued: WriteId,
+    completed: WriteId,
+    pending: VecDeque<PendingWrite>,
+    held_messages: VecDeque<HeldMessage>,
+
+    pub boot_sync_count: u64,
+    pub sync_count: u64,
+    pub last_latency: Duration,
+    pub is_disk_full: bool,
+}
+
+struct PendingWrite {
+    id: WriteId,
+    /// The log is durable up to here once the write completes. Lowered when entries are replaced.
+    last_index: u64,
+    issued_at: Duration,
+}
+
+struct HeldMessage {
+    write: WriteId,
+    to_id: RaftId,
+    term: u64,
+    message: GroupMessage,
+}
+
+impl Writes {
+    /// Starts from a WAL that holds the log in memory, with this term, vote and sync count.
+    pub fn resume(&mut self, term: u64, vote: RaftId, sync_count: u64) {
+        self.written_vote = (term, vote);
+        (self.boot_sync_count, self.sync_count) = (sync_count, sync_count);
+    }
+
+    pub fn get_next_id(&self) -> WriteId {
+        WriteId(self.issued.0 + 1)
+    }
+
+    pub fn is_completed(&self, id: WriteId) -> bool {
+        id <= self.completed
+    }
+
+    pub fn is_wal_abandoned(&self) -> bool {
+        self.is_wal_abandoned
+    }
+
+    pub fn abandon_wal(&mut self) {
+        self.is_wal_abandoned = true;
+        self.are_files_copied = false;
+        self.restart_wal();
+    }
+
+    pub fn restart_wal(&mut self) {
+        self.mark_unwritten(1);
+        self.first_unwritten_index = None;
+        self.needs_reset = true;
+    }
+
+    /// Notes that the log changed from `index` on.
+    pub fn mark_unwritten(&mut self, index: u64) {
+        self.first_unwritten_index = Some(self.first_unwritten_index.map_or(index, |first| first.min(index)));
+        for write in self.pending.iter_mut().rev().take_while(|write| write.last_index >= index) {
+            write.last_index = index - 1;
+        }
+    }
+
+    pub fn drop_messages_before(&mut self, term: u64) {
+        self.held_messages.retain(|held| held.term >= term);
+    }
+}
+
+impl Consensus {
+    /// Notes that every write up to `id` is durable, and that the WAL then counted `sync_count` syncs.
+    pub fn handle_write_completed(&mut self, now: Duration, id: WriteId, sync_count: u64) {
+        self.advance_time(now);
+        let writes = &mut self.writes;
+        assert!(id <= writes.issued, "write {} was never issued", id.0);
+        let mut persisted_index = 0;
+        while let Some(write) = writes.pending.pop_front_if(|write| write.id <= id) {
+            persisted_index = write.last_index;
+            writes.last_latency = self.run_time - write.issued_at;
+        }
+        let completes_identity = writes.completed < writes.identity_write && writes.identity_write <= id;
+        writes.completed = writes.completed.max(id);
+        writes.is_disk_full = false;
+        if completes_identity {
+            // Earlier counts may be those of a discarded WAL.
+            (writes.boot_sync_count, writes.sync_count) = (0, 0);
+            if std::mem::take(&mut writes.are_files_copied) {
+                self.outputs.push_back(Output::AdoptWalFiles);
+            }
+            self.probe_now();
+        }
+        self.writes.sync_count = self.writes.sync_count.max(sync_count);
+        if let Some(LogPosition { term, index }) = self.get_log().get_position(persisted_index) {
+            self.raft.on_persist_entries(index, term);
+            self.observe_raft();
+        }
+        self.release_messages();
+    }
+
+    /// Notes that a write failed for lack of space. The caller retries it until it completes.
+    pub fn handle_disk_full(&mut self, now: Duration) {
+        self.advance_time(now);
+        self.writes.is_disk_full = true;
+        self.needs_maintenance = true;
+    }
+
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        let oldest_write = self.writes.pending.front();
+        self.writes.is_disk_full
+            || oldest_write.is_some_and(|write| self.run_time >= write.issued_at + self.config.timeouts.stall)
+    }
+
+    pub(crate) fn is_identity_durable(&self) -> bool {
+        self.writes.is_completed(self.writes.identity_write)
+    }
+
+    fn is_vote_written(&self) -> bool {
+        self.writes.written_vote == (self.raft.term, self.raft.vote)
+    }
+
+    pub(crate) fn is_vote_durable(&self) -> bool {
+        self.is_vote_written() && self.writes.is_completed(self.writes.vote_write)
+    }
+
+    fn has_unwritten_changes(&self) -> bool {
+        let writes = &self.writes;
+        writes.is_state_changed
+            || writes.needs_reset
+            || writes.first_unwritten_index.is_some()
+            || !self.is_vote_written()
+    }
+
+    pub(crate) fn is_everything_durable(&self) -> bool {
+        !self.has_unwritten_changes() && self.writes.pending.is_empty()
+    }
+
+    /// Sends a message once the present log, term and vote are durable.
+    pub(crate) fn send_when_durable(&mut self, to_id: RaftId, term: u64, message: GroupMessage) {
+        let write = if self.has_unwritten_changes() { self.writes.get_next_id() } else { self.writes.issued };
+        let held = HeldMessage { write, to_id, term, message };
+        if self.writes.is_completed(write) {
+            return self.send_to_id(to_id, term, held.message);
+        }
+        self.writes
+            .held_messages
+            .pop_back_if(|previous| previous.write == write && held.supersedes(previous));
+        self.writes.held_messages.push_back(held);
+    }
+
+    fn release_messages(&mut self) {
+        let completed = self.writes.completed;
+        while let Some(held) = self.writes.held_messages.pop_front_if(|held| held.write <= completed) {
+            let next = self.writes.held_messages.front();
+            if next.is_some_and(|next| next.write <= completed && next.supersedes(&held)) {
+                continue;
+            }
+            if !matches!(held.message, GroupMessage::AppendAccepted { .. }) {
+                // The election can only now proceed.
+                self.restart_election_timer();
+            }
+            self.send_to_id(held.to_id, held.term, held.message);
+        }
+    }
+
+    /// Writes a new identity at once, into a new WAL if the old one was abandoned.
+    pub(crate) fn write_identity(&mut self) {
+        if std::mem::take(&mut self.writes.is_wal_abandoned) {
+            self.outputs.push_back(Output::CreateWal);
+        }
+        self.writes.identity_write = self.writes.get_next_id();
+        self.writes.is_state_changed = true;
+        self.flush_write();
+    }
+
+    pub(crate) fn flush_write(&mut self) {
+        let Some(identity) =
+            self.identity.filter(|_| !self.writes.is_wal_abandoned && self.has_unwritten_changes())
+        else {
+            return;
+        };
+        let id = self.writes.get_next_id();
+        let is_vote_changed = !self.is_vote_written();
+        let (writes, log) = (&mut self.writes, self.raft.store());
+        if is_vote_changed {
+            (writes.written_vote, writes.vote_write) = ((self.raft.term, self.raft.vote), id);
+        }
+        let LogPosition { term, index } = log.get_base();
+        let reset = std::mem::take(&mut writes.needs_reset)
+            .then_some(curlew_storage::LogPosition { index: LogIndex(index), term: Term(term) });
+        let entries: Vec<_> = (writes.first_unwritten_index.take().unwrap_or(u64::MAX)
+            ..=log.get_last_index())
+            .map(|index| {
+                let entry = log.get_entry(index);
+                let kind = if entry.is_membership { MEMBERSHIP_KIND } else { DATA_KIND };
+                LogEntry { index: LogIndex(index), term: Term(entry.term), kind, data: entry.data.clone() }
+            })
+            .collect();
+        // A log with a configuration must also record that the previous one committed. Otherwise this
+        // node could campaign, after a restart, in a configuration that is two changes old.
+        let needs_state = std::mem::take(&mut writes.is_state_changed)
+            || is_vote_changed
+            || reset.is_some()
+            || self.now >= writes.next_state_refresh_at
+            || entries.iter().any(|entry| entry.kind == MEMBERSHIP_KIND);
+        let state = needs_state.then(|| {
+            writes.next_state_refresh_at = self.now + STATE_REFRESH_INTERVAL;
+            let state = StoredState {
+                identity,
+                is_distrusted: self.condition == Condition::Damaged,
+                term: self.raft.term,
+                vote: self.raft.vote,
+                commit_index: self.raft.raft_log.committed,
+                expects_checkpoint: self.catch_up.expectation_write.is_some(),
+                sync_records: self.peers.sync_records.clone(),
+            };
+            state.encode()
+        });
+        writes.issued = id;
+        writes.pending.push_back(PendingWrite {
+            id,
+            last_index: log.get_last_index(),
+            issued_at: self.run_time,
+        });
+        self.outputs.push_back(Output::Write { id, batch: WalBatch { reset, entries, state } });
+    }
+}
+
+impl HeldMessage {
+    /// Returns whether this message makes `earlier` redundant.
+    fn supersedes(&self, earlier: &Self) -> bool {
+        (self.to_id, self.term) == (earlier.to_id, earlier.term)
+            && match (&self.message, &earlier.message) {
+                (
+                    GroupMessage::AppendAccepted { index },
+                    GroupMessage::AppendAccepted { index: earlier_index },
+                ) => index >= earlier_index,
+                (message, earlier_message) => message == earlier_message,
+            }
+    }
+}
