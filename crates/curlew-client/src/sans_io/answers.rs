@@ -212,6 +212,7 @@ impl ClientCore {
     fn handle_event(&mut self, event: RoomEvent) {
         self.advance_stream(event.cursor);
         let Some((&last_id, other_ids)) = self.rooms.get_subscribers(&event.room).split_last() else {
+            self.ignored_event_count += 1;
             return;
         };
         for &id in other_ids {

@@ -95,6 +95,7 @@ pub struct ClientCore {
     stream_cursor: Option<Cursor>,
     /// The newest cursor of `epoch` in any frame.
     newest_cursor: Option<Cursor>,
+    ignored_event_count: u64,
     commands: VecDeque<Command>,
     notifications: VecDeque<Notification>,
 }
@@ -128,6 +129,7 @@ impl ClientCore {
             rooms: Rooms::default(),
             stream_cursor: None,
             newest_cursor: None,
+            ignored_event_count: 0,
             commands: VecDeque::new(),
             notifications: VecDeque::new(),
         }
@@ -299,6 +301,12 @@ impl ClientCore {
     /// Returns the number of calls and joins that have not ended.
     pub fn pending_count(&self) -> usize {
         self.requests.pending_count()
+    }
+
+    /// Returns the number of events that no subscription took. Only those that were in flight when
+    /// a room was left, or a join abandoned, are legitimate.
+    pub fn ignored_event_count(&self) -> u64 {
+        self.ignored_event_count
     }
 
     fn submit_request(&mut self, now: Duration, body: Body) -> Result<RequestId, CallError> {
