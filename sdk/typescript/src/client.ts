@@ -1,0 +1,394 @@
+// The client's API, and what it does with each frame about a request or a room.
+
+import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
+import { CurlewError, createSystemError, isTransient } from "./errors.ts";
+import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
+import {
+  type Call,
+  getPosition,
+  type JoinedFrame,
+  MAX_NAME_BYTES,
+  MAX_ROOM_ADDRESS_BYTES,
+  MAX_ROOMS_PER_CONNECTION,
+  type Position,
+  type ReplyFrame,
+  type ServerFrame,
+  type WelcomeFrame,
+} from "./protocol.ts";
+import { type Request, type RequestBody, Requests } from "./requests.ts";
+import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
+import type { TokenProvider } from "./token.ts";
+import { Transport } from "./transport.ts";
+import { checkIdentifier, copyValue } from "./values.ts";
+
+export interface ClientOptions {
+  /** The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`. */
+  urls: readonly string[];
+  /** A token, or a function that is called at the start, before each expiry and upon `token_expired`. */
+  token?: string | TokenProvider | undefined;
+  /** How long a call or join is retried before it fails. The default is 30,000. */
+  timeoutMs?: number;
+  /** The number of pending requests past which new ones fail with `overloaded`. The default is 16,384. */
+  maxPendingRequests?: number;
+  /** The same for their total size. The default is 64 MiB. */
+  maxPendingBytes?: number;
+  /** The default is JSON. `@curlew/client/msgpack` has the alternative. */
+  codec?: Codec;
+  /** The default is the global `WebSocket`, or `ws` in Node. */
+  WebSocket?: WebSocketConstructor;
+  /** Gets what a listener throws or rejects with. The default is `console.error`. */
+  onListenerError?(error: unknown): void;
+}
+
+export interface CallOptions {
+  /** Overrides the client's `timeoutMs`. */
+  timeoutMs?: number;
+}
+
+export type ConnectionState =
+  /** The first connection is being opened. */
+  | { status: "connecting" }
+  /** A node has accepted the connection and resumed its rooms. */
+  | { status: "connected"; node: string; url: string }
+  /** The last connection or attempt failed, and another follows. */
+  | { status: "reconnecting"; reason: string }
+  /** The client has stopped permanently. */
+  | { status: "closed"; error: CurlewError };
+
+function checkPositive(parameter: string, value: number): number {
+  if (!(value > 0)) throw new RangeError(`${parameter} is ${value}, expected a positive number`);
+  return value;
+}
+
+function copyCall(name: string, args: object = {}): Call {
+  return { name: checkIdentifier("name", name, MAX_NAME_BYTES), args: copyValue(args, "args") };
+}
+
+/** A connection to a cluster that moves between nodes by itself. */
+export class CurlewClient {
+  private readonly codec: Codec;
+  private readonly timeoutMs: number;
+  private readonly transport: Transport;
+  private readonly requests: Requests;
+  private readonly rooms = new Rooms((rooms) => this.transport.sendFrame({ leave: { rooms } }));
+  private currentState: ConnectionState = { status: "connecting" };
+  private readonly stateListeners = new Set<(state: ConnectionState) => void>();
+  private node = "";
+  /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
+  private epoch = "";
+  private session = "";
+  /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
+  private streamCursor: string | undefined;
+  /** The newest position of `epoch` in any frame. */
+  private newestPosition: Position | undefined;
+  /** The last resume of the connection, until one is accepted. */
+  private resume: { id: number; failureCount: number } | undefined;
+  private readonly resumeTimer = new Timer();
+
+  /** Starts connecting. Requests may be made at once. */
+  constructor(private readonly options: ClientOptions) {
+    const { urls, token, codec = jsonCodec, WebSocket = host.WebSocket } = options;
+    if (!Array.isArray(urls) || urls.length === 0)
+      throw new TypeError("urls must be an array of at least one URL");
+    if (WebSocket === undefined)
+      throw new TypeError("there is no global WebSocket: pass the WebSocket option");
+    this.codec = codec;
+    this.timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? 30_000);
+    const limits = {
+      maxPendingRequests: checkPositive("maxPendingRequests", options.maxPendingRequests ?? 16_384),
+      maxPendingBytes: checkPositive("maxPendingBytes", options.maxPendingBytes ?? 64 * 1024 * 1024),
+    };
+    this.requests = new Requests(limits, () => this.flushRequests());
+    this.transport = new Transport(
+      { urls: [...urls], token, codec, WebSocket },
+      {
+        onWelcome: (welcome) => this.handleWelcome(welcome),
+        onFrame: (frame) => this.handleFrame(frame),
+        onLost: (reason) => this.handleLoss(reason),
+        onRefused: (error) => this.closeWith(error),
+        isAnswerOwed: () => this.requests.unansweredCount > 0 || this.rooms.hasPins,
+      },
+    );
+  }
+
+  get state(): ConnectionState {
+    return this.currentState;
+  }
+
+  /** Calls `listener` on each change of `state`, until the returned function is called. */
+  onStateChange(listener: (state: ConnectionState) => void): () => void {
+    this.stateListeners.add(listener);
+    return () => this.stateListeners.delete(listener);
+  }
+
+  /** Calls a query. It sees every write and event that this client has seen. Rejects with a `CurlewError`. */
+  async query<Result = unknown>(name: string, args?: object, options: CallOptions = {}): Promise<Result> {
+    return this.submitRequest({ kind: "query", call: copyCall(name, args) }, options);
+  }
+
+  /**
+   * Calls a mutation, which runs at most once and never before this client's earlier ones. Rejects
+   * with a `CurlewError`, whose `outcome` says whether the mutation may have committed.
+   */
+  async mutate<Result = unknown>(name: string, args?: object, options: CallOptions = {}): Promise<Result> {
+    return this.submitRequest({ kind: "mutation", call: copyCall(name, args) }, options);
+  }
+
+  /** Subscribes to all of `rooms` or none. Rejects with a `CurlewError`. */
+  async join<Result = undefined>(
+    rooms: string | readonly string[],
+    options: JoinOptions<Result>,
+  ): Promise<Subscription> {
+    const addresses = [...new Set(typeof rooms === "string" ? [rooms] : rooms)];
+    if (addresses.length === 0) throw createSystemError("malformed_request", "rooms must not be empty");
+    for (const address of addresses) checkIdentifier("a room address", address, MAX_ROOM_ADDRESS_BYTES);
+    const roomCount = this.rooms.countWith(addresses);
+    if (roomCount > MAX_ROOMS_PER_CONNECTION) {
+      const message = `the join makes ${roomCount} rooms, and the limit is ${MAX_ROOMS_PER_CONNECTION}`;
+      throw createSystemError("request_too_large", message);
+    }
+    const call = options.query ? copyCall(options.query.name, options.query.args) : null;
+    return this.submitRequest({ kind: "join", call, rooms: addresses, listener: options }, options);
+  }
+
+  /** Stops permanently. Pending requests fail, and subscriptions lose their rooms. */
+  close(): void {
+    this.closeWith(createSystemError("unavailable", "the client is closed"));
+  }
+
+  private submitRequest<Result>(body: RequestBody, options: CallOptions): Promise<Result> {
+    const timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? this.timeoutMs);
+    const byteCount = measureEncodedBytes(this.codec, [body.call, body.kind === "join" && body.rooms]);
+    return new Promise((resolve, reject) => {
+      if (this.currentState.status === "closed") throw this.currentState.error;
+      this.requests.insertRequest({ body, byteCount, timeoutMs, resolve, reject });
+      this.transport.checkForSuspension();
+      this.flushRequests();
+    });
+  }
+
+  private flushRequests(): void {
+    if (!this.transport.isOpen) return;
+    const frames = this.requests.takeFrames({
+      session: this.session,
+      epoch: this.epoch,
+      clusterTimeMs: this.transport.estimateClusterTimeMs(),
+      after: this.newestPosition?.cursor ?? null,
+      isResuming: this.resume !== undefined,
+    });
+    for (const frame of frames) {
+      if ("join" in frame) this.rooms.pinRooms(frame.join.id, frame.join.rooms);
+      this.transport.sendRequest(frame);
+    }
+  }
+
+  private handleWelcome({ name, epoch }: WelcomeFrame): void {
+    this.node = name;
+    if (epoch !== this.epoch) this.enterEpoch(epoch);
+    this.startResume(0);
+    this.flushRequests();
+  }
+
+  /** Starts a new session, because the old one's outcomes may have been lost with its epoch. */
+  private enterEpoch(epoch: string): void {
+    const message = "the cluster was restored or recovered after the call was sent, so it may have committed";
+    for (const request of this.requests.listRequests()) {
+      if (request.body.kind === "mutation" && request.body.firstSentMs !== undefined) {
+        this.requests.abandonRequest(request, createSystemError("call_expired", message, "unknown"));
+      }
+    }
+    this.epoch = epoch;
+    this.session = createSessionId();
+    this.newestPosition = undefined;
+  }
+
+  private startResume(failureCount: number): void {
+    const rooms = this.rooms.listAddresses();
+    if (rooms.length === 0 || this.streamCursor === undefined) {
+      this.finishResume();
+      return;
+    }
+    const id = this.requests.allocateId();
+    this.resume = { id, failureCount };
+    this.rooms.pinRooms(id, rooms);
+    this.transport.sendRequest({ resume: { id, rooms, cursor: this.streamCursor } });
+  }
+
+  private finishResume(): void {
+    this.resume = undefined;
+    this.flushRequests();
+    if (this.transport.isOpen)
+      this.setState({ status: "connected", node: this.node, url: this.transport.url });
+  }
+
+  private handleLoss(reason: string): void {
+    this.resume = undefined;
+    this.resumeTimer.cancel();
+    this.requests.resetConnection();
+    this.rooms.resetConnection();
+    this.setState({ status: "reconnecting", reason });
+  }
+
+  private handleFrame({ reply, joined, event, gap, left, heartbeat }: ServerFrame): void {
+    if (event) {
+      this.advanceStream(event);
+      for (const subscriber of this.rooms.listSubscribers(event.room)) {
+        this.notifySubscriber(subscriber, (listener) => listener.onEvent?.({ ...event }));
+      }
+    } else if (reply) {
+      this.handleReply(reply);
+      this.flushRequests();
+    } else if (joined) {
+      this.handleJoined(joined);
+      this.flushRequests();
+    } else if (gap) {
+      this.handleGap(gap);
+    } else if (left) {
+      this.evictRooms([left.room], new CurlewError(left.error));
+    } else if (heartbeat && this.resume === undefined) {
+      const position = getPosition(heartbeat);
+      if (position) this.advanceStream(position);
+    }
+  }
+
+  private handleReply(reply: ReplyFrame): void {
+    const position = getPosition(reply);
+    const error = reply.error ? new CurlewError(reply.error, position?.seq) : undefined;
+    this.rooms.unpinRooms(reply.id, false);
+    if (position) this.observePosition(position);
+    if (error && reply.id === this.resume?.id) {
+      this.handleRefusedResume(error, this.resume.failureCount);
+      return;
+    }
+    this.requests.unansweredCount--;
+    const request = this.requests.getRequest(reply.id);
+    if (request === undefined) return;
+    if (error && !position) {
+      this.handleUnstoredError(request, error);
+      return;
+    }
+    this.requests.removeRequest(request);
+    if (error) request.reject(error);
+    else request.resolve(reply.result ?? null);
+  }
+
+  private handleUnstoredError(request: Request, error: CurlewError): void {
+    if (error.outcome !== "unknown") request.unrefusedAttemptCount--;
+    request.lastError = error;
+    if (this.transport.shouldReconnect(error, request.failureCount))
+      this.transport.handleConnectionError(error);
+    else if (isTransient(error)) this.requests.scheduleRetry(request, drawBackoffMs(request.failureCount++));
+    else this.requests.abandonRequest(request, error);
+  }
+
+  private handleRefusedResume(error: CurlewError, failureCount: number): void {
+    if (this.transport.shouldReconnect(error, failureCount)) {
+      this.transport.handleConnectionError(error);
+    } else if (isTransient(error)) {
+      this.resumeTimer.start(drawBackoffMs(failureCount), () => this.startResume(failureCount + 1));
+    } else {
+      this.evictRooms(this.rooms.listAddresses(), error);
+      this.finishResume();
+    }
+  }
+
+  private handleJoined(joined: JoinedFrame): void {
+    const { id, result, seq } = joined;
+    if (id === this.resume?.id) {
+      // The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
+      this.rooms.unpinRooms(id, true);
+      this.finishResume();
+      return;
+    }
+    this.requests.unansweredCount--;
+    this.advanceStream(joined);
+    const request = this.requests.getRequest(id);
+    if (request?.body.kind !== "join") {
+      this.rooms.unpinRooms(id, true);
+      return;
+    }
+    const subscriber: Subscriber = {
+      rooms: request.body.rooms,
+      listener: request.body.listener,
+      hasLeft: false,
+    };
+    this.requests.removeRequest(request);
+    this.rooms.addSubscriber(subscriber);
+    this.rooms.unpinRooms(id, true);
+    request.resolve({ leave: () => this.rooms.removeSubscriber(subscriber) } satisfies Subscription);
+    this.notifySubscriber(subscriber, (listener) => listener.onJoined?.(result, seq));
+  }
+
+  private handleGap({ rooms, reason, seq }: Gap): void {
+    const gaps = new Map<Subscriber, Gap>();
+    for (const room of rooms) {
+      for (const subscriber of this.rooms.listSubscribers(room)) {
+        const gap = gaps.get(subscriber) ?? { rooms: [], reason, seq };
+        gap.rooms.push(room);
+        gaps.set(subscriber, gap);
+      }
+    }
+    for (const [subscriber, gap] of gaps)
+      this.notifySubscriber(subscriber, (listener) => listener.onGap?.(gap));
+  }
+
+  private evictRooms(rooms: string[], error: CurlewError): void {
+    for (const room of rooms) {
+      for (const subscriber of this.rooms.evictRoom(room)) {
+        this.notifySubscriber(subscriber, (listener) => listener.onRemoved?.({ room, error }));
+      }
+    }
+  }
+
+  private advanceStream(position: Position): void {
+    this.streamCursor = position.cursor;
+    this.observePosition(position);
+  }
+
+  private observePosition({ seq, cursor }: Position): void {
+    if (this.newestPosition === undefined || seq > this.newestPosition.seq)
+      this.newestPosition = { seq, cursor };
+  }
+
+  private closeWith(error: CurlewError): void {
+    if (this.currentState.status === "closed") return;
+    this.transport.close();
+    this.resumeTimer.cancel();
+    for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);
+    this.setState({ status: "closed", error });
+    this.evictRooms(this.rooms.listAddresses(), error);
+  }
+
+  private setState(state: ConnectionState): void {
+    this.currentState = state;
+    for (const listener of [...this.stateListeners]) {
+      // An earlier listener may have changed the state again, and the later change was reported.
+      if (this.currentState === state) this.runListener(() => listener(state));
+    }
+  }
+
+  private notifySubscriber(
+    subscriber: Subscriber,
+    notify: (listener: JoinOptions<unknown>) => unknown,
+  ): void {
+    if (!subscriber.hasLeft) this.runListener(() => notify(subscriber.listener));
+  }
+
+  /** Calls `listener` synchronously, and keeps its failure from the stream. */
+  private runListener(listener: () => unknown): void {
+    const reportError = (error: unknown) => {
+      try {
+        if (this.options.onListenerError) this.options.onListenerError(error);
+        else throw error;
+      } catch (unhandledError) {
+        host.console?.error("a Curlew listener failed:", unhandledError);
+      }
+    };
+    try {
+      const result = listener();
+      if (result instanceof Promise) result.catch(reportError);
+    } catch (error) {
+      reportError(error);
+    }
+  }
+}

@@ -1,0 +1,8 @@
+// The main entry, for browsers and React Native. It has no dependency.
+
+export { type CallOptions, type ClientOptions, type ConnectionState, CurlewClient } from "./client.ts";
+export type { Codec } from "./codec.ts";
+export { CurlewError, type ErrorOutcome, type ErrorSource } from "./errors.ts";
+export type { WebSocketConstructor } from "./platform.ts";
+export type { Gap, JoinOptions, Removal, RoomEvent, Subscription } from "./rooms.ts";
+export type { TokenProvider } from "./token.ts";

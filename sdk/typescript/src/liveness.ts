@@ -1,0 +1,99 @@
+// Decides when an open connection needs a ping, and when it counts as dead.
+
+import { getMonotonicMs, Timer } from "./platform.ts";
+
+/** How long a node may send nothing while it owes an answer, before it is pinged. */
+const PROBE_DELAY_MS = 2_000;
+/** How long that ping may stay unanswered, unless earlier ones timed out too. */
+const PROBE_TIMEOUT_MS = 1_000;
+const SILENCE_REASON = "the node sent nothing for two heartbeat intervals";
+
+interface LivenessListener {
+  isAnswerOwed(): boolean;
+  sendPing(): void;
+  onDead(reason: string, isProbeFailure: boolean): void;
+}
+
+export class Liveness {
+  private lastSentMs = getMonotonicMs();
+  private lastReceivedMs = this.lastSentMs;
+  private lastReceivedWallMs = Date.now();
+  /** When the probe's ping is due, or once it is sent, when it times out. */
+  private probeAtMs = Infinity;
+  private isProbeSent = false;
+  private readonly timer = new Timer();
+  private timerAtMs = Infinity;
+
+  /**
+   * Each of `failedProbeCount` doubles the ping's timeout: on a slow link the ping queues behind a
+   * large request, which a fixed timeout would never let through.
+   */
+  constructor(
+    private readonly heartbeatMs: number,
+    private readonly failedProbeCount: number,
+    private readonly listener: LivenessListener,
+  ) {
+    this.armTimer();
+  }
+
+  recordRequest(): void {
+    this.lastSentMs = getMonotonicMs();
+    if (this.probeAtMs === Infinity) this.probeAtMs = this.lastSentMs + PROBE_DELAY_MS;
+    this.armTimer();
+  }
+
+  recordReceived(): void {
+    this.lastReceivedMs = getMonotonicMs();
+    this.lastReceivedWallMs = Date.now();
+    this.isProbeSent = false;
+    this.probeAtMs = this.listener.isAnswerOwed() ? this.lastReceivedMs + PROBE_DELAY_MS : Infinity;
+    // A background tab's timers may fire once a minute, but its messages still arrive.
+    if (this.lastReceivedMs - this.lastSentMs >= this.heartbeatMs / 2) this.sendPing();
+    this.armTimer();
+  }
+
+  /**
+   * Drops the connection if the device slept. Its monotonic clock may have stopped meanwhile, so a
+   * mutation sent now would carry a `firstSentMs` so old that every node refuses it as expired.
+   */
+  checkForSuspension(): void {
+    if (Date.now() - this.lastReceivedWallMs > 2 * this.heartbeatMs)
+      this.listener.onDead(SILENCE_REASON, false);
+  }
+
+  stopTimer(): void {
+    this.timer.cancel();
+  }
+
+  private sendPing(): void {
+    this.lastSentMs = getMonotonicMs();
+    this.listener.sendPing();
+  }
+
+  /** Moves the timer only to an earlier time: most frames postpone it, and an early check is harmless. */
+  private armTimer(): void {
+    const { lastSentMs, lastReceivedMs, heartbeatMs } = this;
+    const atMs = Math.min(lastSentMs + heartbeatMs, lastReceivedMs + 2 * heartbeatMs, this.probeAtMs);
+    if (this.timer.isRunning && atMs >= this.timerAtMs) return;
+    this.timerAtMs = atMs;
+    this.timer.start(atMs - getMonotonicMs(), () => this.checkTimers());
+  }
+
+  private checkTimers(): void {
+    const nowMs = getMonotonicMs();
+    if (!this.listener.isAnswerOwed()) this.probeAtMs = Infinity;
+    const isProbeDue = nowMs >= this.probeAtMs;
+    if (nowMs >= this.lastReceivedMs + 2 * this.heartbeatMs) {
+      this.listener.onDead(SILENCE_REASON, false);
+    } else if (isProbeDue && this.isProbeSent) {
+      this.listener.onDead("the node answered neither a request nor a ping", true);
+    } else {
+      if (isProbeDue) {
+        this.isProbeSent = true;
+        this.probeAtMs = nowMs + PROBE_TIMEOUT_MS * 2 ** Math.min(this.failedProbeCount, 5);
+      }
+      if (isProbeDue || nowMs >= this.lastSentMs + this.heartbeatMs) this.sendPing();
+      this.armTimer();
+    }
+  }
+}

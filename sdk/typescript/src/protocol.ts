@@ -1,0 +1,71 @@
+// The frames and limits of the WebSocket protocol, as docs/protocol.md specifies them.
+
+import type { ErrorBody } from "./errors.ts";
+
+export const PROTOCOL_VERSION = 1;
+export const MAX_REQUEST_BYTES = 4 * 1024 * 1024;
+export const MAX_NESTING_DEPTH = 64;
+export const MAX_NAME_BYTES = 128;
+export const MAX_ROOM_ADDRESS_BYTES = 256;
+export const MAX_ROOMS_PER_CONNECTION = 4096;
+export const MAX_REQUESTS_PER_CONNECTION = 1024;
+
+export interface Call {
+  name: string;
+  args: unknown;
+}
+
+interface SessionFields {
+  session: string;
+  epoch: string;
+  firstSentMs: number;
+  previous: number;
+  lowest: number;
+}
+
+export type ClientFrame =
+  | { hello: { version: number; token: string | null } }
+  | { authenticate: { token: string } }
+  | { query: Call & { id: number; after: string | null } }
+  | { mutate: Call & SessionFields & { id: number } }
+  | { join: { id: number; rooms: string[]; query: Call | null; after: string | null } }
+  | { resume: { id: number; rooms: string[]; cursor: string } }
+  | { leave: { rooms: string[] } }
+  | { ping: Record<string, never> };
+
+/** A cursor is opaque, so `seq` is what orders two of one epoch. */
+export interface Position {
+  seq: number;
+  cursor: string;
+}
+
+type OptionalPosition = { seq?: number | null; cursor?: string | null };
+
+export interface WelcomeFrame {
+  name: string;
+  epoch: string;
+  timeMs: number;
+  heartbeatMs: number;
+  tokenExpiresMs?: number | null;
+}
+
+export type ReplyFrame = OptionalPosition & { id: number; result?: unknown; error?: ErrorBody | null };
+export type JoinedFrame = Position & { id: number; result?: unknown };
+
+/** Exactly one key is present. */
+export interface ServerFrame {
+  welcome?: WelcomeFrame;
+  authenticated?: { tokenExpiresMs?: number | null };
+  reply?: ReplyFrame;
+  joined?: JoinedFrame;
+  event?: Position & { room: string; name: string; data: unknown };
+  gap?: { rooms: string[]; reason: string; seq: number };
+  left?: { room: string; error: ErrorBody };
+  heartbeat?: OptionalPosition & { timeMs: number };
+  unavailable?: { reason: string };
+  closed?: { error: ErrorBody };
+}
+
+export function getPosition({ seq, cursor }: OptionalPosition): Position | undefined {
+  return seq == null || cursor == null ? undefined : { seq, cursor };
+}

@@ -1,0 +1,205 @@
+// The pending queries, mutations and joins, and the order in which they are sent.
+
+import { type CurlewError, createSystemError, describeError } from "./errors.ts";
+import { Timer } from "./platform.ts";
+import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
+import type { JoinOptions } from "./rooms.ts";
+
+/** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
+const FRAME_OVERHEAD_BYTES = 256;
+/** One of the connection's requests is reserved for the resume. */
+const WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1;
+
+export type RequestBody =
+  | { kind: "query"; call: Call }
+  | { kind: "mutation"; call: Call; firstSentMs?: number }
+  | { kind: "join"; call: Call | null; rooms: string[]; listener: JoinOptions<unknown> };
+
+export interface Submission {
+  body: RequestBody;
+  /** The encoded size of the call and the rooms. */
+  byteCount: number;
+  timeoutMs: number;
+  resolve(result: unknown): void;
+  reject(error: CurlewError): void;
+}
+
+export interface Request extends Submission {
+  id: number;
+  /** Whether it is to be sent as soon as the window allows. */
+  isReady: boolean;
+  /** The attempts, on any connection, that were not refused as `not_executed`. */
+  unrefusedAttemptCount: number;
+  /** The transient errors on the current connection. */
+  failureCount: number;
+  lastError?: CurlewError;
+  deadlineTimer: Timer;
+  retryTimer: Timer;
+}
+
+/** What a frame takes from the connection and the session at the moment of its send. */
+export interface SendContext {
+  session: string;
+  epoch: string;
+  clusterTimeMs: number;
+  after: string | null;
+  /** Joins wait while this is set, because a resume needs a connection that is in no room. */
+  isResuming: boolean;
+}
+
+export interface QueueLimits {
+  maxPendingRequests: number;
+  maxPendingBytes: number;
+}
+
+export class Requests {
+  private lastId = 0;
+  /** In order of id. */
+  private readonly pending = new Map<number, Request>();
+  private pendingBytes = 0;
+  private readyCount = 0;
+  private readonly retrying = new Set<Request>();
+  /** The frames that the current connection has yet to answer, those of ended requests included. */
+  unansweredCount = 0;
+
+  /** `onReady` is called when a timer makes a request ready. */
+  constructor(
+    private readonly limits: QueueLimits,
+    private readonly onReady: () => void,
+  ) {}
+
+  allocateId(): number {
+    return ++this.lastId;
+  }
+
+  getRequest(id: number): Request | undefined {
+    return this.pending.get(id);
+  }
+
+  listRequests(): Request[] {
+    return [...this.pending.values()];
+  }
+
+  insertRequest(submission: Submission): void {
+    const { byteCount, timeoutMs } = submission;
+    const { maxPendingRequests, maxPendingBytes } = this.limits;
+    const frameBytes = byteCount + FRAME_OVERHEAD_BYTES;
+    if (frameBytes > MAX_REQUEST_BYTES) {
+      throw createSystemError(
+        "request_too_large",
+        `the request has ${frameBytes} bytes, and the limit is ${MAX_REQUEST_BYTES}`,
+      );
+    }
+    if (this.pending.size >= maxPendingRequests || this.pendingBytes + byteCount > maxPendingBytes) {
+      const limits = `maxPendingRequests is ${maxPendingRequests}, maxPendingBytes is ${maxPendingBytes}`;
+      throw createSystemError("overloaded", `the client's queue is full (${limits})`);
+    }
+    const request: Request = {
+      ...submission,
+      id: this.allocateId(),
+      isReady: false,
+      unrefusedAttemptCount: 0,
+      failureCount: 0,
+      deadlineTimer: new Timer(),
+      retryTimer: new Timer(),
+    };
+    request.deadlineTimer.start(timeoutMs, () => {
+      const message = `no node answered within timeoutMs (${timeoutMs})`;
+      this.abandonRequest(request, request.lastError ?? createSystemError("unavailable", message));
+      this.onReady();
+    });
+    this.pending.set(request.id, request);
+    this.pendingBytes += byteCount;
+    this.setReady(request, true);
+  }
+
+  removeRequest(request: Request): void {
+    this.setReady(request, false);
+    request.deadlineTimer.cancel();
+    this.pending.delete(request.id);
+    this.pendingBytes -= request.byteCount;
+  }
+
+  /** Fails a request that has no stored outcome. */
+  abandonRequest(request: Request, cause: CurlewError): void {
+    this.removeRequest(request);
+    const isMutation = request.body.kind === "mutation";
+    if (isMutation) this.resendSuccessor(request.id);
+    // A refusal covers one attempt only, so it stands for the call only if no attempt may have run.
+    if (isMutation && request.unrefusedAttemptCount > 0 && cause.outcome !== "unknown") {
+      const message = `the call may have committed (${describeError(cause)})`;
+      request.reject(createSystemError("outcome_unknown", message, "unknown"));
+    } else {
+      request.reject(cause);
+    }
+  }
+
+  scheduleRetry(request: Request, delayMs: number): void {
+    this.setReady(request, false);
+    this.retrying.add(request);
+    request.retryTimer.start(delayMs, () => {
+      this.setReady(request, true);
+      this.onReady();
+    });
+  }
+
+  /** Queues every pending request for the next connection. */
+  resetConnection(): void {
+    this.unansweredCount = 0;
+    for (const request of this.pending.values()) {
+      request.failureCount = 0;
+      this.setReady(request, true);
+    }
+  }
+
+  /**
+   * Returns the frames of the ready requests that fit the window, in order of id.
+   *
+   * A request that waits for its retry keeps its slot. Otherwise later mutations, which cannot run
+   * before it, could fill the window and block the retry.
+   */
+  takeFrames({ session, epoch, clusterTimeMs, after, isResuming }: SendContext): ClientFrame[] {
+    const frames: ClientFrame[] = [];
+    let previous = 0;
+    let lowest = 0;
+    for (const request of this.pending.values()) {
+      if (this.readyCount === 0 || this.unansweredCount + this.retrying.size >= WINDOW_SIZE) break;
+      const { id, body } = request;
+      if (body.kind === "mutation") lowest ||= id;
+      if (request.isReady && !(isResuming && body.kind === "join")) {
+        this.setReady(request, false);
+        this.unansweredCount++;
+        request.unrefusedAttemptCount++;
+        if (body.kind === "mutation") {
+          body.firstSentMs ??= clusterTimeMs;
+          frames.push({
+            mutate: { id, ...body.call, session, epoch, firstSentMs: body.firstSentMs, previous, lowest },
+          });
+        } else if (body.kind === "query") {
+          frames.push({ query: { id, ...body.call, after } });
+        } else {
+          frames.push({ join: { id, rooms: body.rooms, query: body.call, after } });
+        }
+      }
+      if (body.kind === "mutation") previous = id;
+    }
+    return frames;
+  }
+
+  /** Resends the mutation that named `abandonedId` as its `previous`, and so still waits for it. */
+  private resendSuccessor(abandonedId: number): void {
+    for (const request of this.pending.values()) {
+      if (request.id > abandonedId && request.body.kind === "mutation") {
+        this.setReady(request, true);
+        break;
+      }
+    }
+  }
+
+  private setReady(request: Request, isReady: boolean): void {
+    request.retryTimer.cancel();
+    this.retrying.delete(request);
+    this.readyCount += Number(isReady) - Number(request.isReady);
+    request.isReady = isReady;
+  }
+}

@@ -1,0 +1,149 @@
+// Subscriptions, and the connection's rooms that they share.
+
+import type { CurlewError } from "./errors.ts";
+
+/** A committed event. */
+export interface RoomEvent {
+  room: string;
+  name: string;
+  /** Subscriptions that share the room get the same object. */
+  data: unknown;
+  seq: number;
+  cursor: string;
+}
+
+/** Events of `rooms` up to record `seq` may be missing. Reload what they describe. */
+export interface Gap {
+  rooms: string[];
+  /** `history_expired`, `epoch_changed` or `unknown_cursor`. */
+  reason: string;
+  seq: number;
+}
+
+/** The subscription gets no more events of `room`, because access was withdrawn or the client closed. */
+export interface Removal {
+  room: string;
+  error: CurlewError;
+}
+
+/** A join's query and listeners. Listeners are called synchronously, in commit order across rooms. */
+export interface JoinOptions<Result> {
+  /** A query whose result is taken exactly where the events start. */
+  query?: { name: string; args?: object };
+  /** Called once, before any other listener, with the result of `query`. */
+  onJoined?(result: Result, seq: number): void;
+  onEvent?(event: RoomEvent): void;
+  onGap?(gap: Gap): void;
+  onRemoved?(removal: Removal): void;
+  /** Overrides the client's `timeoutMs` for the join itself. */
+  timeoutMs?: number;
+}
+
+/** The result of a join. It lasts across reconnects. */
+export interface Subscription {
+  /** Ends it. No listener is called afterwards. */
+  leave(): void;
+}
+
+export interface Subscriber {
+  rooms: string[];
+  listener: JoinOptions<unknown>;
+  hasLeft: boolean;
+}
+
+interface Room {
+  /** The subscriptions whose `joined` has arrived. */
+  subscribers: Set<Subscriber>;
+  /**
+   * The unanswered joins and resumes that name the room. A `leave` sent meanwhile could take effect
+   * before or after them, so none is sent until they are answered.
+   */
+  pinCount: number;
+  /** Whether the node has the connection in the room. */
+  isMember: boolean;
+}
+
+export class Rooms {
+  private readonly rooms = new Map<string, Room>();
+  /** The rooms of each unanswered join or resume, abandoned ones included. */
+  private readonly pins = new Map<number, string[]>();
+
+  constructor(private readonly sendLeave: (addresses: string[]) => void) {}
+
+  get hasPins(): boolean {
+    return this.pins.size > 0;
+  }
+
+  /** Returns the number of rooms after a join of the distinct `addresses`. */
+  countWith(addresses: string[]): number {
+    return this.rooms.size + addresses.filter((address) => !this.rooms.has(address)).length;
+  }
+
+  listAddresses(): string[] {
+    return [...this.rooms.keys()];
+  }
+
+  listSubscribers(address: string): Subscriber[] {
+    return [...(this.rooms.get(address)?.subscribers ?? [])];
+  }
+
+  pinRooms(requestId: number, addresses: string[]): void {
+    this.pins.set(requestId, addresses);
+    for (const address of addresses) {
+      const room = this.rooms.get(address) ?? { subscribers: new Set(), pinCount: 0, isMember: false };
+      room.pinCount++;
+      this.rooms.set(address, room);
+    }
+  }
+
+  unpinRooms(requestId: number, isAccepted: boolean): void {
+    this.updateRooms(this.pins.get(requestId) ?? [], (room) => {
+      room.pinCount--;
+      room.isMember ||= isAccepted;
+    });
+    this.pins.delete(requestId);
+  }
+
+  /** Its rooms must be pinned. */
+  addSubscriber(subscriber: Subscriber): void {
+    this.updateRooms(subscriber.rooms, (room) => room.subscribers.add(subscriber));
+  }
+
+  removeSubscriber(subscriber: Subscriber): void {
+    subscriber.hasLeft = true;
+    this.updateRooms(subscriber.rooms, (room) => room.subscribers.delete(subscriber));
+  }
+
+  /** Records that the node removed the connection from a room, and returns its subscribers. */
+  evictRoom(address: string): Subscriber[] {
+    const subscribers = this.listSubscribers(address);
+    this.updateRooms([address], (room) => {
+      room.isMember = false;
+      room.subscribers.clear();
+    });
+    return subscribers;
+  }
+
+  /** Forgets the lost connection's requests, which leaves exactly the rooms to resume. */
+  resetConnection(): void {
+    this.pins.clear();
+    this.updateRooms(this.listAddresses(), (room) => {
+      room.pinCount = 0;
+      room.isMember = false;
+    });
+  }
+
+  /** Applies `update`, and leaves the rooms that nothing uses any more. */
+  private updateRooms(addresses: Iterable<string>, update: (room: Room) => void): void {
+    const addressesToLeave: string[] = [];
+    for (const address of addresses) {
+      const room = this.rooms.get(address);
+      if (room === undefined) continue;
+      update(room);
+      if (room.subscribers.size > 0 || room.pinCount > 0) continue;
+      this.rooms.delete(address);
+      if (room.isMember) addressesToLeave.push(address);
+    }
+    if (addressesToLeave.length > 0) this.sendLeave(addressesToLeave);
+  }
+}

@@ -1,0 +1,95 @@
+// Holds the client's token, and fetches another before it expires.
+
+import { describeError } from "./errors.ts";
+import { drawBackoffMs, Timer } from "./platform.ts";
+
+/** Returns a fresh token. All of its tokens must have one subject. If it fails, it is called again. */
+export type TokenProvider = () => string | Promise<string>;
+
+/** How long the provider may take before it is asked again. */
+const FETCH_TIMEOUT_MS = 10_000;
+/** The most that a refresh precedes the expiry. */
+const MAX_REFRESH_LEAD_MS = 120_000;
+/** Bounds the rate of refreshes when the provider keeps returning a token that is about to expire. */
+const MIN_REFRESH_DELAY_MS = 250;
+
+interface TokenListener {
+  onFetched(): void;
+  onFetchFailed(reason: string): void;
+}
+
+export class Token {
+  private value: string | null = null;
+  private provider: TokenProvider | undefined;
+  /** Whether the current connection has yet to see `value`. */
+  isUnsent = false;
+  private failureCount = 0;
+  private readonly fetchTimer = new Timer();
+
+  constructor(
+    source: string | TokenProvider | undefined,
+    private readonly listener: TokenListener,
+  ) {
+    if (typeof source === "function") {
+      this.provider = source;
+      this.scheduleFetch(0);
+    } else {
+      this.value = source ?? null;
+    }
+  }
+
+  get hasProvider(): boolean {
+    return this.provider !== undefined;
+  }
+
+  /** Whether a connection must wait for the provider. */
+  get isMissing(): boolean {
+    return this.hasProvider && this.value === null;
+  }
+
+  takeValue(): string | null {
+    this.isUnsent = false;
+    return this.value;
+  }
+
+  /** Schedules the refresh of a token that a node has accepted for `lifetimeMs` more. */
+  scheduleRefresh(lifetimeMs: number): void {
+    this.failureCount = 0;
+    const leadMs = Math.min(lifetimeMs / 2, MAX_REFRESH_LEAD_MS) * (0.5 + Math.random() / 2);
+    if (this.hasProvider) this.scheduleFetch(Math.max(lifetimeMs - leadMs, MIN_REFRESH_DELAY_MS));
+  }
+
+  /** Drops the token that a node refused as expired, unless a newer one has replaced it. */
+  discardExpired(): void {
+    if (this.isUnsent) return;
+    this.value = null;
+    this.scheduleFetch(drawBackoffMs(this.failureCount++));
+  }
+
+  stopRefreshing(): void {
+    this.provider = undefined;
+    this.fetchTimer.cancel();
+  }
+
+  private scheduleFetch(delayMs: number): void {
+    this.fetchTimer.start(delayMs, () => this.fetchToken());
+  }
+
+  private async fetchToken(): Promise<void> {
+    this.scheduleFetch(FETCH_TIMEOUT_MS);
+    let token: unknown;
+    try {
+      token = await this.provider?.();
+      if (typeof token !== "string") throw new TypeError(`it returned ${typeof token}, expected a string`);
+    } catch (error) {
+      if (!this.hasProvider) return;
+      this.scheduleFetch(drawBackoffMs(this.failureCount++));
+      return this.listener.onFetchFailed(`the token provider failed: ${describeError(error)}`);
+    }
+    if (!this.hasProvider) return;
+    this.fetchTimer.cancel();
+    this.value = token;
+    this.isUnsent = true;
+    this.listener.onFetched();
+  }
+}

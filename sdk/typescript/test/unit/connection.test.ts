@@ -1,0 +1,122 @@
+// Reconnects, liveness and tokens.
+
+import { expect, test, vi } from "vitest";
+import { CurlewClient } from "../../src/index.ts";
+import {
+  CLUSTER_TIME_MS,
+  createErrorBody,
+  type FakeSocket,
+  Harness,
+  HEARTBEAT_MS,
+  settleCall,
+} from "./harness.ts";
+
+test.each<[string, (socket: FakeSocket) => void]>([
+  ["a close", (socket) => socket.onclose?.()],
+  ["an error", (socket) => socket.onerror?.({})],
+  ["unavailable", (socket) => socket.deliverFrame({ unavailable: { reason: "no_majority" } })],
+  ["a malformed frame", (socket) => socket.onmessage?.({ data: "{" })],
+])("the client tries another node within 50 ms of %s", async (_description, failSocket) => {
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  failSocket(socket);
+  expect(harness.client.state.status).toBe("reconnecting");
+  await vi.advanceTimersByTimeAsync(50);
+  expect(harness.sockets).toHaveLength(2);
+  expect(harness.sockets[1]?.url).not.toBe(socket.url);
+  expect(socket.isClosed).toBe(true);
+});
+
+test("attempts that time out visit every node", async () => {
+  const harness = new Harness();
+  await vi.advanceTimersByTimeAsync(20_000);
+  const urls = new Set(harness.sockets.map((socket) => socket.url));
+  expect(urls).toEqual(new Set(["a", "b", "c"].map((name) => `ws://${name}:1/v1/ws`)));
+});
+
+test("an idle client pings, and drops a node that is silent for two heartbeats", async () => {
+  const socket = await new Harness().acceptConnection();
+  await vi.advanceTimersByTimeAsync(2 * HEARTBEAT_MS - 1);
+  expect(socket.takeFrames("ping")).toHaveLength(1);
+  expect(socket.isClosed).toBe(false);
+  await vi.advanceTimersByTimeAsync(1);
+  expect(socket.isClosed).toBe(true);
+});
+
+test("a node that owes a reply is kept only while it answers pings", async () => {
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  harness.client.query("get");
+  await vi.advanceTimersByTimeAsync(2_000);
+  expect(socket.takeFrames("ping")).toHaveLength(1);
+  socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
+  await vi.advanceTimersByTimeAsync(2_999);
+  expect(socket.isClosed).toBe(false);
+  await vi.advanceTimersByTimeAsync(1);
+  expect(socket.isClosed).toBe(true);
+});
+
+test("a node that keeps refusing a call as unavailable is replaced", async () => {
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  harness.client.query("get");
+  for (let attempt = 0; attempt < 3; attempt++) {
+    expect(socket.takeFrames("query")).toHaveLength(1);
+    socket.refuseRequest(1, "unavailable");
+    await vi.advanceTimersByTimeAsync(200);
+  }
+  expect(socket.isClosed).toBe(true);
+});
+
+test("the token is refreshed before it expires", async () => {
+  let tokenCount = 0;
+  const harness = new Harness({ token: async () => `token-${++tokenCount}` });
+  const socket = await harness.acceptConnection({ tokenExpiresMs: CLUSTER_TIME_MS + 8_000 });
+  expect(socket.takeFrames("hello")).toEqual([{ version: 1, token: "token-1" }]);
+  await vi.advanceTimersByTimeAsync(6_001);
+  expect(socket.takeFrames("authenticate")).toEqual([{ token: "token-2" }]);
+});
+
+test("token_expired fetches a token, despite a failing and a hanging provider, and resends the call", async () => {
+  const token = vi.fn<() => Promise<string>>();
+  token.mockResolvedValueOnce("old").mockRejectedValueOnce(new Error("offline"));
+  token.mockReturnValueOnce(new Promise(() => {})).mockResolvedValue("new");
+  const harness = new Harness({ token });
+  const first = await harness.acceptConnection();
+  harness.client.mutate("add");
+  first.deliverFrame({ closed: { error: createErrorBody("token_expired") } });
+  const second = await harness.acceptConnection();
+  expect(second.takeFrames("hello")).toMatchObject([{ token: "new" }]);
+  expect(second.takeFrames("mutate")).toEqual(first.takeFrames("mutate"));
+});
+
+test("an expired fixed token closes the client", async () => {
+  const harness = new Harness({ token: "fixed" });
+  const socket = await harness.acceptConnection();
+  const call = settleCall(harness.client.mutate("add"));
+  const statuses: string[] = [];
+  harness.client.onStateChange((state) => statuses.push(state.status));
+  socket.deliverFrame({ closed: { error: createErrorBody("token_expired") } });
+  expect(await call).toMatchObject({ outcome: "unknown" });
+  expect(harness.client.state).toMatchObject({ status: "closed", error: { code: "token_expired" } });
+  expect(statuses).toEqual(["closed"]);
+  expect(vi.getTimerCount()).toBe(0);
+});
+
+test("the client works without crypto, performance, URL and TextEncoder", async () => {
+  for (const name of ["crypto", "performance", "URL", "TextEncoder", "TextDecoder"])
+    vi.stubGlobal(name, undefined);
+  const harness = new Harness({ urls: ["https://example.test/prefix/"] });
+  const socket = await harness.acceptConnection();
+  harness.client.mutate("add");
+  expect(socket.url).toBe("wss://example.test/prefix/v1/ws");
+  expect(socket.takeFrames("mutate")).toMatchObject([{ session: expect.stringMatching(/^[0-9a-f]{32}$/) }]);
+});
+
+test("invalid options are refused by name", () => {
+  expect(() => new Harness({ urls: [] })).toThrow("urls");
+  expect(() => new Harness({ urls: ["localhost:7000"] })).toThrow('"localhost:7000"');
+  expect(() => new Harness({ timeoutMs: Number.NaN })).toThrow("timeoutMs is NaN");
+  vi.stubGlobal("WebSocket", undefined);
+  expect(() => new CurlewClient({ urls: ["http://a:1"] })).toThrow("pass the WebSocket option");
+});
