@@ -1,0 +1,96 @@
+// The text parts of the page. Stored text only ever reaches `textContent`, never markup.
+
+import type { ConnectionState } from "@curlew/client";
+import type { Board, Job } from "./board.ts";
+
+const MAX_FEED_LENGTH = 40;
+
+export function getElement<Element extends HTMLElement>(id: string): Element {
+  const element = document.getElementById(id);
+  if (element === null) throw new Error(`the page has no element with id ${id}`);
+  return element as Element;
+}
+
+function createElement(tag: string, className: string, text: string): HTMLElement {
+  return Object.assign(document.createElement(tag), { className, textContent: text });
+}
+
+function formatTime(timeMs: number): string {
+  return new Date(timeMs).toLocaleTimeString([], { hourCycle: "h23" });
+}
+
+export function showNotice(text: string): void {
+  getElement("notice").textContent = `${formatTime(Date.now())} · ${text}`;
+}
+
+export function showConnection(state: ConnectionState): void {
+  const element = getElement("connection");
+  element.dataset.status = state.status;
+  if (state.status === "connected") element.textContent = `Live on ${state.node}`;
+  else element.textContent = state.status === "closed" ? "Disconnected" : "Connecting";
+  if (state.status === "reconnecting") showNotice(`Reconnect: ${state.reason}`);
+  if (state.status === "closed") showNotice(state.error.message);
+}
+
+export function showCounts(board: Board): void {
+  const counts = {
+    "open-count": board.listJobs("open").length,
+    "assigned-count": board.listJobs("assigned").length,
+    "completed-count": board.endedCounts.completed,
+    "expired-count": board.endedCounts.expired,
+    "courier-count": board.drivers.size,
+    seq: board.seq,
+  };
+  for (const [id, count] of Object.entries(counts)) {
+    const element = getElement(id);
+    const text = count.toLocaleString();
+    if (element.textContent !== text) element.textContent = text;
+  }
+}
+
+/** The newest assignments, each with its job's current state. */
+export class Feed {
+  private readonly list = getElement("feed");
+  /** Oldest first. */
+  private readonly rows = new Map<number, { item: HTMLElement; state: HTMLElement }>();
+
+  /** `fetchAddress` is needed because events carry no address. */
+  constructor(
+    private readonly board: Board,
+    private readonly fetchAddress: (jobId: number) => Promise<string | undefined>,
+  ) {}
+
+  reloadRows(): void {
+    this.list.replaceChildren();
+    this.rows.clear();
+    const jobs = this.board.listJobs("assigned").sort((left, right) => left.updatedAtMs - right.updatedAtMs);
+    for (const job of jobs.slice(-MAX_FEED_LENGTH)) this.showJob(job);
+  }
+
+  showJob(job: Job): void {
+    if (job.state === "assigned" && job.driverId !== null) this.addRow(job, job.driverId);
+    const row = this.rows.get(job.id);
+    if (row === undefined) return;
+    row.item.className = row.state.textContent = job.state;
+  }
+
+  private addRow(job: Job, driverId: string): void {
+    const item = document.createElement("li");
+    const state = createElement("span", "state", "");
+    const detail = createElement("span", "detail", `Job ${job.id}`);
+    const name = createElement("strong", "", this.board.getDriverName(driverId));
+    item.dataset.jobId = String(job.id);
+    item.append(name, state, detail, createElement("time", "", formatTime(job.updatedAtMs)));
+    this.list.prepend(item);
+    this.rows.set(job.id, { item, state });
+    for (const [jobId, row] of this.rows) {
+      if (this.rows.size <= MAX_FEED_LENGTH) break;
+      row.item.remove();
+      this.rows.delete(jobId);
+    }
+    this.fetchAddress(job.id).then(
+      (address) => detail.append(address ? ` · ${address}` : ""),
+      () => detail.append(" · address unavailable"),
+    );
+  }
+}
