@@ -48,7 +48,7 @@ impl Batch {
         self.runs.clear();
         self.heads.clear();
         self.bytes.extend_from_slice(outbox);
-        for room in rooms.iterate_unread_rooms(listener) {
+        for room in rooms.iterate_buffered_rooms(listener) {
             let buffer = rooms.get_buffer(room);
             let index = buffer.count_through(listener.position);
             if index < buffer.count_through(limit) {

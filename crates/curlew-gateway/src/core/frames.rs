@@ -36,7 +36,9 @@ impl Core {
         let buffered_bytes = reader.get_buffered_bytes();
         if let Err(error) = result {
             self.close_with_error(id, error.to_call_error(), error.get_close_code());
-        } else if buffered_bytes > UNPOOLED_INPUT_BYTES && self.partial_input_bytes > self.queue_limit_bytes {
+        } else if buffered_bytes > UNPOOLED_INPUT_BYTES
+            && self.partial_input_bytes + buffered_bytes > self.queue_limit_bytes
+        {
             self.disconnect(id, DisconnectReason::Overloaded);
         } else if self.connections[id].phase != Phase::Closing {
             self.partial_input_bytes += buffered_bytes;

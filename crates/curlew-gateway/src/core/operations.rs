@@ -54,7 +54,7 @@ impl Operation {
             OperationKind::Join { query: Some((_, arguments)), .. } => arguments.payload.0.len(),
             _ => 0,
         };
-        query_bytes + measure_rooms(&self.rooms)
+        size_of::<Self>() + query_bytes + measure_rooms(&self.rooms)
     }
 }
 
@@ -91,7 +91,9 @@ impl Connection {
 
 impl Core {
     pub(super) fn enqueue_operation(&mut self, id: ConnectionId, mut operation: Operation) {
-        let admission = self.admit_request(id);
+        // Clients do not count the operations that have no id against their limit of requests.
+        let has_id = matches!(operation.kind, OperationKind::Join { .. } | OperationKind::Resume { .. });
+        let admission = if has_id { self.admit_request(id) } else { Ok(()) };
         let queue = self.connections[id].operations.get_or_insert_default();
         let is_full = queue.waiting_bytes > MAX_QUEUED_BYTES;
         let create_error =

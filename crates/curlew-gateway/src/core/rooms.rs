@@ -220,7 +220,13 @@ impl RoomTable {
         self.iterate_unread_rooms(listener).any(|key| self.rooms[key].has_evicted_after(listener.position))
     }
 
-    pub fn iterate_unread_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
+    /// Returns the listener's unread rooms that have buffered events. One may have none, if the listener is
+    /// ahead of the frontier and was woken by an event that has since been evicted.
+    pub fn iterate_buffered_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
+        self.iterate_unread_rooms(listener).filter(|&key| self.rooms[key].activity.is_some())
+    }
+
+    fn iterate_unread_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
         listener.unread.iter().map(|&membership| self.memberships[membership].room)
     }
 
@@ -235,7 +241,7 @@ impl RoomTable {
 
     /// Returns the buffer of a room that has a buffered event.
     pub fn get_buffer(&self, key: RoomKey) -> &RoomBuffer {
-        &self.rooms[key].activity.as_ref().expect("an unread room that needs no history has events").buffer
+        &self.rooms[key].activity.as_ref().expect("the room has a buffered event").buffer
     }
 
     /// Buffers `event`, and passes each membership that it unparks to `wake`.

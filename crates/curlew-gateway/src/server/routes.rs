@@ -94,7 +94,9 @@ impl Router {
             Some(value) => match value.to_str().ok().and_then(|text| text.split_once(' ')) {
                 Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Some(token.trim()),
                 _ => {
-                    return Err(create_invalid_token_error("the Authorization header must be `Bearer TOKEN`"));
+                    return Err(create_invalid_token_error(
+                        "the Authorization header must be `Bearer TOKEN`",
+                    ));
                 }
             },
             None => query_token,

@@ -1,0 +1,167 @@
+//! A simulated WebSocket client, which checks every stream frame against the cluster's log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_gateway::FrameDecoder;
+use curlew_gateway::core::ConnectionId;
+use curlew_protocol::Encoding;
+use curlew_protocol::frame::ServerFrame;
+use curlew_types::{Cursor, GapReason, RoomAddress, Seq};
+
+use crate::model::{Cluster, to_payload};
+
+pub struct Client {
+    pub encoding: Encoding,
+    pub connection: Option<ConnectionId>,
+    /// How many more bytes its socket accepts.
+    pub capacity_bytes: usize,
+    pub write_count: usize,
+    pub frames: Vec<ServerFrame>,
+    /// The rooms whose `joined` arrived, and that it has not left.
+    pub rooms: BTreeSet<RoomAddress>,
+    pub cursor: Option<Cursor>,
+    /// The rooms of each unanswered join or resume.
+    pub joins: BTreeMap<u64, Vec<RoomAddress>>,
+    pub last_id: u64,
+    pub resume_id: Option<u64>,
+    /// Whether its resume was refused. It then ignores the connection, and must replace it.
+    pub is_resume_refused: bool,
+    /// The rooms that it has left on this connection, whose events may still arrive.
+    left_rooms: BTreeSet<RoomAddress>,
+    /// The last record of each room that a gap notice has covered.
+    gaps: BTreeMap<RoomAddress, Seq>,
+    decoder: FrameDecoder,
+}
+
+impl Client {
+    pub fn new(encoding: Encoding) -> Self {
+        Self {
+            encoding,
+            connection: None,
+            capacity_bytes: usize::MAX,
+            write_count: 0,
+            frames: Vec::new(),
+            rooms: BTreeSet::new(),
+            cursor: None,
+            joins: BTreeMap::new(),
+            last_id: 0,
+            resume_id: None,
+            is_resume_refused: false,
+            left_rooms: BTreeSet::new(),
+            gaps: BTreeMap::new(),
+            decoder: FrameDecoder::default(),
+        }
+    }
+
+    pub fn attach(&mut self, connection: ConnectionId) {
+        self.connection = Some(connection);
+        self.decoder = FrameDecoder::default();
+        self.is_resume_refused = false;
+        self.joins.clear();
+        self.left_rooms.clear();
+    }
+
+    pub fn needs_connection(&self) -> bool {
+        self.connection.is_none() || self.is_resume_refused
+    }
+
+    pub fn leave(&mut self, room: &RoomAddress) {
+        self.rooms.remove(room);
+        self.left_rooms.insert(room.clone());
+    }
+
+    /// Accepts as much of `bytes` as its capacity allows, and returns how much that is.
+    pub fn receive(&mut self, cluster: &Cluster, bytes: &[u8]) -> usize {
+        let byte_count = bytes.len().min(self.capacity_bytes);
+        self.capacity_bytes -= byte_count;
+        self.write_count += 1;
+        for frame in self.decoder.decode(&bytes[..byte_count]).unwrap() {
+            self.check_frame(cluster, &frame);
+            self.frames.push(frame);
+        }
+        byte_count
+    }
+
+    fn check_frame(&mut self, cluster: &Cluster, frame: &ServerFrame) {
+        match frame {
+            _ if self.is_resume_refused => {}
+            ServerFrame::Event { room, data, seq, cursor, .. } => {
+                assert!(
+                    self.rooms.contains(room) || self.left_rooms.contains(room),
+                    "not in the room: {frame:?}"
+                );
+                let previous = self.cursor.unwrap().position;
+                let event = cluster.iterate_events(previous, cursor.position).last();
+                let event = event.unwrap_or_else(|| panic!("{frame:?} does not follow {previous:?}"));
+                assert_eq!((event.position, &event.room, &event.data), (cursor.position, room, data));
+                assert_eq!(*seq, cursor.position.seq);
+                self.advance_cursor(cluster, *cursor, true);
+            }
+            ServerFrame::Joined { id, result, seq, cursor } => {
+                assert!(
+                    result.as_ref().is_none_or(|result| *result == to_payload(seq.0.into())),
+                    "{frame:?}"
+                );
+                self.advance_cursor(cluster, *cursor, false);
+                self.rooms.extend(self.joins.remove(id).unwrap());
+            }
+            ServerFrame::Heartbeat { cursor: Some(cursor), .. } => {
+                self.advance_cursor(cluster, *cursor, false)
+            }
+            ServerFrame::Gap { rooms, reason: GapReason::HistoryExpired, seq } => {
+                for room in rooms {
+                    self.gaps
+                        .entry(room.clone())
+                        .and_modify(|last| *last = (*last).max(*seq))
+                        .or_insert(*seq);
+                }
+            }
+            ServerFrame::Gap { .. } => self.cursor = None,
+            ServerFrame::Left { room, .. } => {
+                self.rooms.remove(room);
+                self.joins.values_mut().for_each(|rooms| rooms.retain(|other| other != room));
+            }
+            ServerFrame::Reply { id, .. } => {
+                self.joins.remove(id);
+                self.is_resume_refused = self.resume_id == Some(*id);
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks that a gap notice has covered each event of the client's rooms that `cursor` skips.
+    pub fn advance_cursor(&mut self, cluster: &Cluster, cursor: Cursor, is_event: bool) {
+        let Some(previous) = self.cursor.replace(cursor) else { return };
+        assert!(
+            cursor.epoch == previous.epoch && cursor.position >= previous.position,
+            "{cursor} after {previous}"
+        );
+        for event in cluster.iterate_events(previous.position, cursor.position) {
+            let is_delivered = is_event && event.position == cursor.position;
+            let is_in_gap = self.gaps.get(&event.room).is_some_and(|&through| event.position.seq <= through);
+            assert!(
+                is_delivered || is_in_gap || !self.rooms.contains(&event.room),
+                "{cursor} skips {event:?}"
+            );
+        }
+    }
+
+    /// Removes the frames so far, and describes those that are not `welcome` or `heartbeat`.
+    pub fn take_transcript(&mut self) -> Vec<String> {
+        let describe_frame = |frame| match frame {
+            ServerFrame::Welcome { .. } | ServerFrame::Heartbeat { .. } => None,
+            ServerFrame::Authenticated { .. } => Some("authenticated".to_owned()),
+            ServerFrame::Reply { error: Some(error), .. } => Some(format!("error {}", error.code)),
+            ServerFrame::Reply { seq, .. } => Some(format!("result {}", seq.unwrap())),
+            ServerFrame::Joined { seq, .. } => Some(format!("joined {seq}")),
+            ServerFrame::Event { room, seq, .. } => Some(format!("{room} {seq}")),
+            ServerFrame::Gap { rooms, reason, seq } => {
+                Some(format!("gap {} {reason:?} {seq}", rooms.join(",")))
+            }
+            ServerFrame::Left { room, error } => Some(format!("left {room} {}", error.code)),
+            ServerFrame::Unavailable { reason } => Some(format!("unavailable {reason}")),
+            ServerFrame::Closed { error } => Some(format!("closed {}", error.code)),
+        };
+        self.frames.drain(..).filter_map(describe_frame).collect()
+    }
+}

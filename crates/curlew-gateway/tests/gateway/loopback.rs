@@ -1,0 +1,182 @@
+//! A real gateway on loopback in front of the model cluster, and minimal clients for it.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use curlew_gateway::token::read_unix_time_ms;
+use curlew_gateway::{
+    Connector, Gateway, GatewayConfig, GatewayHandle, LinkSender, LinkSink, LinkTarget, Topology,
+};
+use curlew_protocol::link::LinkRequest;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tungstenite::{Message, WebSocket};
+
+use crate::model::{Cluster, NodeLink, create_config, mint_token};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+struct ModelConnector(Arc<Mutex<Cluster>>);
+
+struct ModelSender {
+    cluster: Arc<Mutex<Cluster>>,
+    link: Arc<Mutex<NodeLink>>,
+}
+
+impl Connector for ModelConnector {
+    fn connect(&self, target: LinkTarget, sink: Arc<dyn LinkSink>) -> Box<dyn LinkSender> {
+        let link = Arc::new(Mutex::new(NodeLink::new(&target)));
+        let (cluster, weak_link) = (self.0.clone(), Arc::downgrade(&link));
+        thread::spawn(move || run_link(&cluster, &weak_link, &*sink));
+        Box::new(ModelSender { cluster: self.0.clone(), link })
+    }
+}
+
+fn run_link(cluster: &Mutex<Cluster>, link: &Weak<Mutex<NodeLink>>, sink: &dyn LinkSink) {
+    let started_at = Instant::now();
+    while let Some(link) = link.upgrade() {
+        let (cluster, mut link) = (cluster.lock(), link.lock());
+        if cluster.nodes[link.node].is_down {
+            return sink.close();
+        }
+        let responses = link.poll_responses(&cluster, started_at.elapsed(), true);
+        drop((cluster, link));
+        if responses.is_empty() { thread::sleep(Duration::from_millis(2)) } else { sink.deliver(responses) }
+    }
+}
+
+impl LinkSender for ModelSender {
+    fn send(&mut self, requests: Vec<LinkRequest>) {
+        let (mut cluster, mut link) = (self.cluster.lock(), self.link.lock());
+        requests.into_iter().for_each(|request| link.handle_request(&mut cluster, request));
+    }
+}
+
+pub fn create_token(roles: &[&str], ttl: Duration) -> String {
+    mint_token("ann", roles, read_unix_time_ms(), ttl)
+}
+
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+pub struct TestGateway {
+    pub handle: Option<GatewayHandle>,
+    pub address: SocketAddr,
+    pub cluster: Arc<Mutex<Cluster>>,
+}
+
+impl TestGateway {
+    pub fn start(configure: impl FnOnce(&mut GatewayConfig)) -> Self {
+        let mut config = GatewayConfig { shard_count: 2, ..create_config(Topology::Embedded) };
+        configure(&mut config);
+        let cluster = Arc::new(Mutex::new(Cluster::new()));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let handle = Gateway::start(config, listener, Arc::new(ModelConnector(cluster.clone()))).unwrap();
+        Self { address: handle.get_local_address(), handle: Some(handle), cluster }
+    }
+
+    pub fn connect(&self) -> TcpStream {
+        let stream = TcpStream::connect(self.address).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream
+    }
+
+    /// Sends a request such as `GET /v1/status`, and reads the head of its response.
+    pub fn send_request(&self, request_line: &str, headers: &[(&str, &str)], body: &[u8]) -> HttpResponse {
+        let header_lines: String =
+            headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+        let head = format!(
+            "{request_line} HTTP/1.1\r\nHost: test\r\nConnection: close\r\nContent-Length: {}\r\n{header_lines}\r\n",
+            body.len()
+        );
+        let mut stream = self.connect();
+        stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
+        HttpResponse::read(stream)
+    }
+
+    pub fn open_websocket(&self) -> TestSocket {
+        TestSocket(tungstenite::client(format!("ws://{}/v1/ws", self.address), self.connect()).unwrap().0)
+    }
+
+    /// Opens a JSON WebSocket that is in `room`.
+    pub fn open_listener(&self, room: &str) -> TestSocket {
+        let mut socket = self.open_websocket();
+        socket.send_json(json!({ "hello": { "version": 1 } }));
+        socket.send_json(json!({ "join": { "id": 1, "rooms": [room] } }));
+        socket.read_json("welcome");
+        socket.read_json("joined");
+        socket
+    }
+}
+
+pub struct HttpResponse {
+    pub status: u16,
+    pub headers: Vec<String>,
+    reader: BufReader<TcpStream>,
+}
+
+fn read_block(reader: &mut BufReader<TcpStream>) -> Vec<String> {
+    reader.lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect()
+}
+
+impl HttpResponse {
+    pub fn read(stream: TcpStream) -> Self {
+        let mut reader = BufReader::new(stream);
+        let headers = read_block(&mut reader);
+        Self { status: headers[0].split(' ').nth(1).unwrap().parse().unwrap(), headers, reader }
+    }
+
+    pub fn into_json(mut self) -> (u16, Value) {
+        let mut body = Vec::new();
+        self.reader.read_to_end(&mut body).unwrap();
+        (self.status, serde_json::from_slice(&body).unwrap())
+    }
+
+    /// Returns the status and the error code, as in `404 not_found`.
+    pub fn into_error(self) -> String {
+        let (status, body) = self.into_json();
+        format!("{status} {}", body["error"]["code"].as_str().unwrap_or_default())
+    }
+
+    /// Returns the lines of the next Server-Sent Event, with `retry`'s value removed, or none at the end.
+    pub fn read_event(&mut self) -> Vec<String> {
+        let hide_retry = |line: String| if line.starts_with("retry: ") { "retry".to_owned() } else { line };
+        read_block(&mut self.reader).into_iter().map(hide_retry).collect()
+    }
+}
+
+pub struct TestSocket(pub WebSocket<TcpStream>);
+
+impl TestSocket {
+    pub fn send_json(&mut self, frame: Value) {
+        self.0.send(Message::text(frame.to_string())).unwrap();
+    }
+
+    /// Reads the next frame that is not a heartbeat, which must be named `name`, and returns its fields.
+    #[track_caller]
+    pub fn read_json(&mut self, name: &str) -> Value {
+        loop {
+            let mut frame: Value = serde_json::from_str(self.0.read().unwrap().to_text().unwrap()).unwrap();
+            if name == "heartbeat" || frame.get("heartbeat").is_none() {
+                assert!(frame.get(name).is_some(), "expected {name}, got {frame}");
+                return frame[name].take();
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn read_close_code(&mut self) -> u16 {
+        match self.0.read().unwrap() {
+            Message::Close(Some(frame)) => frame.code.into(),
+            other => panic!("expected a close frame, got {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests of the gateway against a model of a cluster: the core in simulated time, and the server over
+//! loopback.
+
+mod client;
+mod loopback;
+mod model;
+mod random_faults;
+mod scenarios;
+mod server;
+mod simulation;

@@ -1,0 +1,325 @@
+//! A model of a cluster, which implements the nodes' side of the link.
+//!
+//! Its application has the mutation `emit` (arguments `{room, data}`), the mutation `reject`, and the
+//! query `readSeq`. Rooms named `private…` need the role `member`, and `missing` does not exist.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use curlew_gateway::token::TokenKey;
+use curlew_gateway::{GatewayConfig, LinkTarget, Topology};
+use curlew_protocol::link::{
+    Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role,
+    UnavailableReason,
+};
+use curlew_types::{
+    Auth, CallError, CallId, CallResult, ClusterSecret, Cursor, Epoch, Event, Gap, GapReason, GapRooms,
+    Payload, Position, RoomAddress, Seq, SystemCode,
+};
+use serde_json::{Value, json};
+
+const NODE_COUNT: usize = 3;
+/// Small, so that streams and pages often end inside a record.
+const MAX_EVENTS_PER_MESSAGE: usize = 50;
+
+pub fn create_config(topology: Topology) -> GatewayConfig {
+    GatewayConfig {
+        shard_count: 1,
+        ..GatewayConfig::new("gateway".into(), ClusterSecret::generate([7; 32]), topology)
+    }
+}
+
+pub fn create_standalone_topology() -> Topology {
+    Topology::Standalone((0..NODE_COUNT).map(|index| index.to_string().into()).collect())
+}
+
+pub fn mint_token(subject: &str, roles: &[&str], now_ms: u64, ttl: Duration) -> String {
+    let roles: Vec<_> = roles.iter().map(|role| role.to_string()).collect();
+    TokenKey::new(&create_config(Topology::Embedded).secret).mint(subject, &roles, now_ms, ttl).unwrap()
+}
+
+pub fn to_payload(value: Value) -> Payload {
+    Payload::from_value(&value).unwrap()
+}
+
+pub fn to_addresses(rooms: &[&str]) -> Vec<RoomAddress> {
+    rooms.iter().map(|&room| room.into()).collect()
+}
+
+#[derive(Clone, Default)]
+pub struct Node {
+    pub unavailable: Option<UnavailableReason>,
+    /// The record at which it has stopped applying.
+    pub stopped_at: Option<Seq>,
+    /// Its history holds the events after this record.
+    pub history_start: Seq,
+    /// Whether its links close, and cannot be opened.
+    pub is_down: bool,
+    /// Whether it reads and sends nothing.
+    pub is_silent: bool,
+    /// Whether it postpones calls and authorizations.
+    pub is_busy: bool,
+    /// Whether it refuses mutations without looking for their outcomes.
+    pub is_overloaded: bool,
+}
+
+pub struct Cluster {
+    pub epoch: Epoch,
+    /// Node 0 embeds the gateway. A node's peer address is its index.
+    pub nodes: Vec<Node>,
+    /// Each record's events.
+    records: Vec<Vec<Event>>,
+    pub outcomes: BTreeMap<CallId, (CallResult, Cursor)>,
+    pub history_page_count: usize,
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        Self {
+            epoch: Epoch(1),
+            nodes: vec![Node::default(); NODE_COUNT],
+            records: Vec::new(),
+            outcomes: BTreeMap::new(),
+            history_page_count: 0,
+        }
+    }
+
+    pub fn get_last_seq(&self) -> Seq {
+        Seq(self.records.len() as u64)
+    }
+
+    fn get_applied_seq(&self, node: usize) -> Seq {
+        self.nodes[node].stopped_at.unwrap_or(self.get_last_seq())
+    }
+
+    /// Commits one record with an event for each of `rooms`.
+    pub fn commit(&mut self, rooms: &[&str], data: &Value) -> Cursor {
+        let (seq, data) = (self.get_last_seq().next(), Payload::from_value(data).unwrap());
+        let create_event = |(index, room): (u32, &&str)| Event {
+            position: Position { seq, index },
+            room: (*room).into(),
+            name: "changed".into(),
+            data: data.clone(),
+        };
+        self.records.push((0..).zip(rooms).map(create_event).collect());
+        Cursor::end_of(self.epoch, seq)
+    }
+
+    /// Returns the events after `start`, up to and including `end`.
+    pub fn iterate_events(&self, start: Position, end: Position) -> impl Iterator<Item = &Event> {
+        let events = self.records.iter().skip(start.seq.0.saturating_sub(1) as usize).flatten();
+        events.skip_while(move |event| event.position <= start).take_while(move |event| event.position <= end)
+    }
+
+    fn read_page(
+        &self,
+        node: usize,
+        rooms: &BTreeSet<RoomAddress>,
+        start: Position,
+        end: Position,
+    ) -> (Vec<Gap>, Vec<Event>, Position) {
+        let history_start = self.nodes[node].history_start;
+        let gap = Gap { rooms: GapRooms::All, reason: GapReason::HistoryExpired, through: history_start };
+        let gaps = Vec::from_iter((start < Position::end_of(history_start)).then_some(gap));
+        let events = self.iterate_events(start.max(Position::end_of(history_start)), end);
+        let events: Vec<_> = events
+            .filter(|event| rooms.contains(&event.room))
+            .take(MAX_EVENTS_PER_MESSAGE)
+            .cloned()
+            .collect();
+        let through = events.get(MAX_EVENTS_PER_MESSAGE - 1).map_or(end, |event| event.position);
+        (gaps, events, through)
+    }
+
+    fn run_mutation(&mut self, call_id: &CallId, call: &Call) -> (CallResult, Cursor) {
+        if !self.outcomes.contains_key(call_id) {
+            let arguments: Value = call.arguments.payload.to_value().unwrap();
+            let outcome = if &*call.name == "reject" {
+                (Err(CallError::app("not_open", "the job is not open", None)), self.commit(&[], &json!(null)))
+            } else {
+                let cursor = self.commit(&Vec::from_iter(arguments["room"].as_str()), &arguments["data"]);
+                (Ok(to_payload(json!(call.auth.subject))), cursor)
+            };
+            self.outcomes.insert(call_id.clone(), outcome);
+        }
+        self.outcomes[call_id].clone()
+    }
+
+    fn create_status(&self, node: usize) -> LinkStatus {
+        let create_member = |index: usize| MemberStatus {
+            name: format!("n{index}").into(),
+            peer_address: index.to_string(),
+            voter: true,
+            role: Some(Role::Follower),
+            applied_seq: Some(self.get_applied_seq(index)),
+            ready: self.nodes[index].unavailable.is_none(),
+        };
+        let MemberStatus { name, ready, .. } = create_member(node);
+        let status = NodeStatus {
+            name,
+            role: Role::Follower,
+            leader: None,
+            term: 1,
+            epoch: self.epoch,
+            applied_seq: self.get_applied_seq(node),
+            ready,
+            detail: None,
+            members: (0..NODE_COUNT).map(create_member).collect(),
+        };
+        LinkStatus { unavailable: self.nodes[node].unavailable, time_ms: 1_000, node: status }
+    }
+}
+
+fn check_access(auth: &Auth, room: &str) -> Result<(), CallError> {
+    if room == "missing" {
+        Err(CallError::system(SystemCode::UnknownRoom, "no such room"))
+    } else if room.starts_with("private") && !auth.roles.iter().any(|role| role == "member") {
+        Err(CallError::system(SystemCode::AccessDenied, "members only"))
+    } else {
+        Ok(())
+    }
+}
+
+/// A node's end of one link.
+pub struct NodeLink {
+    pub node: usize,
+    pub rooms: BTreeSet<RoomAddress>,
+    pub frontier: Option<Cursor>,
+    has_stream_request: bool,
+    /// The requests that wait for the node, each with the record that it must apply first.
+    waiting: Vec<(LinkRequest, Seq)>,
+    responses: Vec<LinkResponse>,
+    /// When the last status was sent, and what it said.
+    last_status: Option<(Duration, Option<UnavailableReason>)>,
+}
+
+impl NodeLink {
+    pub fn new(target: &LinkTarget) -> Self {
+        Self {
+            node: if let LinkTarget::Remote(address) = target { address.parse().unwrap() } else { 0 },
+            rooms: BTreeSet::new(),
+            frontier: None,
+            has_stream_request: false,
+            waiting: Vec::new(),
+            responses: Vec::new(),
+            last_status: None,
+        }
+    }
+
+    pub fn handle_request(&mut self, cluster: &mut Cluster, request: LinkRequest) {
+        let get_required_seq = |after: &Option<Cursor>| {
+            let after = after.filter(|after| after.epoch == cluster.epoch);
+            after.map_or(cluster.get_last_seq(), |after| after.position.seq.min(cluster.get_last_seq()))
+        };
+        match request {
+            LinkRequest::Subscribe { id, rooms } => {
+                self.rooms.extend(rooms);
+                self.responses.push(LinkResponse::Subscribed { id });
+            }
+            LinkRequest::Unsubscribe { rooms } => {
+                rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
+            }
+            LinkRequest::Acknowledge { window_bytes } => assert!(window_bytes > 0),
+            LinkRequest::ReadHistory { id, rooms, after, .. } => {
+                let frontier = self.frontier.expect("ReadHistory must follow StreamStarted").position;
+                let (gaps, events, through) =
+                    cluster.read_page(self.node, &rooms.into_iter().collect(), after, frontier);
+                cluster.history_page_count += 1;
+                self.responses.push(LinkResponse::History { id, gaps, events, through });
+            }
+            LinkRequest::Admin { id, request } => {
+                let result = Ok(json!({ "node": self.node, "request": request }).to_string());
+                self.responses.push(LinkResponse::Admin { id, result });
+            }
+            LinkRequest::StartStream { after } => {
+                assert!(!std::mem::replace(&mut self.has_stream_request, true), "a link streams only once");
+                self.waiting.push((request, get_required_seq(&after)));
+            }
+            LinkRequest::Authorize { after, .. } => self.waiting.push((request, get_required_seq(&after))),
+            LinkRequest::Call { id, ref call } => match &call.mode {
+                CallMode::Session { call_id, .. } | CallMode::Any { call_id, .. }
+                    if &*call.name != "readSeq" =>
+                {
+                    let node = &cluster.nodes[self.node];
+                    let refusal = node.unavailable.map(|_| SystemCode::Unavailable);
+                    if let Some(code) = refusal.or(node.is_overloaded.then_some(SystemCode::Overloaded)) {
+                        let result = Err(CallError::system(code, "the node refuses the call"));
+                        return self.responses.push(LinkResponse::Reply { id, result, cursor: None });
+                    }
+                    let (_, cursor) = cluster.run_mutation(call_id, call);
+                    self.waiting.push((request, cursor.position.seq));
+                }
+                _ => self.waiting.push((request, cluster.get_last_seq())),
+            },
+        }
+    }
+
+    /// Returns what the node sends now. The stream advances only if `should_stream`.
+    pub fn poll_responses(
+        &mut self,
+        cluster: &Cluster,
+        now: Duration,
+        should_stream: bool,
+    ) -> Vec<LinkResponse> {
+        let unavailable = cluster.nodes[self.node].unavailable;
+        let is_status_due =
+            |(sent_at, said)| now >= sent_at + Duration::from_millis(100) || said != unavailable;
+        if self.last_status.is_none_or(is_status_due) {
+            self.last_status = Some((now, unavailable));
+            self.responses.insert(0, LinkResponse::Status(Box::new(cluster.create_status(self.node))));
+        }
+        if unavailable.is_none() {
+            let version = Cursor::end_of(cluster.epoch, cluster.get_applied_seq(self.node));
+            if self.frontier.is_some_and(|frontier| frontier.epoch != cluster.epoch) {
+                self.start_stream(version);
+            }
+            let is_busy = cluster.nodes[self.node].is_busy;
+            let is_due = |(_, seq): &mut (LinkRequest, Seq)| !is_busy && *seq <= version.position.seq;
+            for (request, _) in self.waiting.extract_if(.., is_due).collect::<Vec<_>>() {
+                self.answer_request(cluster, request, version);
+            }
+            if let Some(frontier) =
+                self.frontier.as_mut().filter(|frontier| should_stream && **frontier != version)
+            {
+                let (gaps, events, through) =
+                    cluster.read_page(self.node, &self.rooms, frontier.position, version.position);
+                frontier.position = through;
+                let window_bytes = events.len() as u64;
+                self.responses.push(LinkResponse::Events { gaps, events, frontier: through, window_bytes });
+            }
+        }
+        std::mem::take(&mut self.responses)
+    }
+
+    fn start_stream(&mut self, frontier: Cursor) {
+        self.frontier = Some(frontier);
+        self.responses.push(LinkResponse::StreamStarted { frontier });
+    }
+
+    fn answer_request(&mut self, cluster: &Cluster, request: LinkRequest, version: Cursor) {
+        let query_result = Ok(to_payload(json!(version.position.seq)));
+        match request {
+            LinkRequest::StartStream { after } => {
+                self.start_stream(after.filter(|after| after.epoch == version.epoch).unwrap_or(version));
+            }
+            LinkRequest::Authorize { id, auth, rooms, query, .. } => {
+                let refuse = |room: RoomAddress| check_access(&auth, &room).err().map(|error| (room, error));
+                let refused: Vec<_> = rooms.into_iter().filter_map(refuse).collect();
+                let query_result = (query.is_some() && refused.is_empty()).then_some(query_result);
+                let result = Ok(Authorization { cursor: version, refused, query_result });
+                self.responses.push(LinkResponse::Authorized { id, result });
+            }
+            LinkRequest::Call { id, call } => {
+                let (result, cursor) = match &call.mode {
+                    CallMode::Session { call_id, .. } | CallMode::Any { call_id, .. } => {
+                        cluster.outcomes.get(call_id)
+                    }
+                    CallMode::Query { .. } => None,
+                }
+                .map_or((query_result, version), Clone::clone);
+                self.responses.push(LinkResponse::Reply { id, result, cursor: Some(cursor) });
+            }
+            other => unreachable!("{other:?} does not wait"),
+        }
+    }
+}

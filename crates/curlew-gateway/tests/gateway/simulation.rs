@@ -1,0 +1,215 @@
+//! Runs one core between simulated clients and the model cluster, in steps of simulated time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use curlew_gateway::GatewayConfig;
+use curlew_gateway::core::{Core, LinkId, Output};
+use curlew_protocol::Encoding;
+use curlew_protocol::frame::{ClientFrame, JoinQuery, PROTOCOL_VERSION};
+use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_types::{Payload, RoomAddress, SessionId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+
+use crate::client::Client;
+use crate::model::{Cluster, NodeLink, to_addresses, to_payload};
+
+pub const START_UNIX_TIME_MS: u64 = 1_700_000_000_000;
+const STEP: Duration = Duration::from_millis(1);
+
+/// Each queue is in order, with the earliest time at which each message arrives.
+struct SimulatedLink {
+    node_link: NodeLink,
+    requests: VecDeque<(Duration, LinkRequest)>,
+    responses: VecDeque<(Duration, LinkResponse)>,
+}
+
+pub struct Simulation {
+    pub now: Duration,
+    pub core: Core,
+    pub cluster: Cluster,
+    pub clients: Vec<Client>,
+    pub rng: ChaCha8Rng,
+    pub max_link_delay_ms: u64,
+    /// The chance that a node advances a link's stream in one step.
+    pub stream_probability: f64,
+    pub stream_start_count: usize,
+    /// The answers to HTTP calls and admin requests.
+    pub http_replies: Vec<Output>,
+    links: BTreeMap<LinkId, SimulatedLink>,
+}
+
+impl Simulation {
+    pub fn new(config: GatewayConfig, seed: u64) -> Self {
+        Self {
+            now: Duration::ZERO,
+            core: Core::new(Duration::ZERO, START_UNIX_TIME_MS, config, seed),
+            cluster: Cluster::new(),
+            clients: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            max_link_delay_ms: 0,
+            stream_probability: 1.0,
+            stream_start_count: 0,
+            http_replies: Vec::new(),
+            links: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the node's end of the link that carries the event stream.
+    pub fn get_streaming_link(&self) -> Option<&NodeLink> {
+        self.links.values().map(|link| &link.node_link).find(|link| link.frontier.is_some())
+    }
+
+    pub fn get_link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now += STEP;
+            self.run_links();
+            self.core.handle_timeout(self.now);
+            loop {
+                self.core.flush(self.now, |connection, bytes| {
+                    let client = self.clients.iter_mut().find(|client| client.connection == Some(connection));
+                    client.unwrap().receive(&self.cluster, bytes)
+                });
+                self.dispatch_outputs();
+                if self.core.poll_timeout() > self.now {
+                    break;
+                }
+                self.core.handle_timeout(self.now);
+            }
+        }
+    }
+
+    fn run_links(&mut self) {
+        let now = self.now;
+        for (&id, link) in &mut self.links {
+            let node = &self.cluster.nodes[link.node_link.node];
+            if node.is_down {
+                self.core.handle_link_closed(now, id);
+                continue;
+            }
+            if !node.is_silent {
+                while let Some((_, request)) = link.requests.pop_front_if(|(due_at, _)| *due_at <= now) {
+                    link.node_link.handle_request(&mut self.cluster, request);
+                }
+                let should_stream = self.rng.random_bool(self.stream_probability);
+                for response in link.node_link.poll_responses(&self.cluster, now, should_stream) {
+                    let delay = Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
+                    link.responses.push_back((now + delay, response));
+                }
+            }
+            while let Some((_, response)) = link.responses.pop_front_if(|(due_at, _)| *due_at <= now) {
+                self.stream_start_count +=
+                    usize::from(matches!(response, LinkResponse::StreamStarted { .. }));
+                self.core.handle_link_response(now, id, response);
+            }
+        }
+    }
+
+    fn dispatch_outputs(&mut self) {
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Connect { link, target } => {
+                    let (requests, responses) = Default::default();
+                    self.links.insert(
+                        link,
+                        SimulatedLink { node_link: NodeLink::new(&target), requests, responses },
+                    );
+                }
+                Output::Send { link, requests } => {
+                    let due_at =
+                        self.now + Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
+                    let queue = &mut self.links.get_mut(&link).unwrap().requests;
+                    queue.extend(requests.into_iter().map(|request| (due_at, request)));
+                }
+                Output::Disconnect { link } => assert!(self.links.remove(&link).is_some()),
+                Output::Close { connection, .. } => {
+                    for client in &mut self.clients {
+                        client.connection.take_if(|id| *id == connection);
+                    }
+                }
+                Output::CallReply { .. } | Output::AdminReply { .. } => self.http_replies.push(output),
+            }
+        }
+    }
+
+    /// Adds a client, connects it, and returns its index.
+    pub fn add_client(&mut self, token: Option<String>) -> usize {
+        let index = self.clients.len();
+        self.clients.push(Client::new([Encoding::Json, Encoding::MessagePack][index % 2]));
+        self.reconnect(index, token);
+        index
+    }
+
+    /// Replaces the client's connection, and resumes its rooms.
+    pub fn reconnect(&mut self, index: usize, token: Option<String>) {
+        let client = &mut self.clients[index];
+        if let Some(connection) = client.connection {
+            self.core.remove_connection(connection);
+        }
+        client.attach(self.core.open_websocket(self.now, &[]));
+        let (rooms, cursor): (Vec<_>, _) = (client.rooms.iter().cloned().collect(), client.cursor);
+        self.send(index, ClientFrame::Hello { version: PROTOCOL_VERSION, token });
+        if let Some(cursor) = cursor.filter(|_| !rooms.is_empty()) {
+            let id = self.register_join(index, &rooms);
+            self.clients[index].resume_id = Some(id);
+            self.send(index, ClientFrame::Resume { id, rooms, cursor });
+        }
+    }
+
+    pub fn send(&mut self, index: usize, frame: ClientFrame) {
+        let client = &self.clients[index];
+        if let Some(connection) = client.connection {
+            self.core.handle_frame(self.now, connection, client.encoding, frame);
+        }
+    }
+
+    fn register_join(&mut self, index: usize, rooms: &[RoomAddress]) -> u64 {
+        let client = &mut self.clients[index];
+        client.last_id += 1;
+        client.joins.insert(client.last_id, rooms.to_vec());
+        client.last_id
+    }
+
+    /// Joins `rooms` with a query, whose result the client compares with the position of `joined`.
+    pub fn join(&mut self, index: usize, rooms: &[&str]) {
+        let rooms = to_addresses(rooms);
+        let id = self.register_join(index, &rooms);
+        let query = Some(JoinQuery { name: "readSeq".into(), args: Payload::EMPTY_OBJECT });
+        let after = self.clients[index].cursor.filter(|_| self.rng.random());
+        self.send(index, ClientFrame::Join { id, rooms, query, after });
+    }
+
+    pub fn leave(&mut self, index: usize, room: &str) {
+        self.clients[index].leave(&room.into());
+        self.send(index, ClientFrame::Leave { rooms: to_addresses(&[room]) });
+    }
+
+    /// Calls the mutation `emit` in the session whose id is `index`.
+    pub fn call_emit(&mut self, index: usize, room: &str) {
+        self.clients[index].last_id += 1;
+        let frame = ClientFrame::Mutate {
+            id: self.clients[index].last_id,
+            name: "emit".into(),
+            args: to_payload(json!({ "room": room })),
+            session: SessionId(index as u128),
+            epoch: self.cluster.epoch,
+            first_sent_ms: 0,
+            previous: 0,
+            lowest: 1,
+        };
+        self.send(index, frame);
+    }
+
+    pub fn set_capacity(&mut self, index: usize, capacity_bytes: usize) {
+        self.clients[index].capacity_bytes = capacity_bytes;
+        if let Some(connection) = self.clients[index].connection.filter(|_| capacity_bytes > 0) {
+            self.core.handle_writable(self.now, connection);
+        }
+    }
+}
