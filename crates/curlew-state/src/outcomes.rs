@@ -189,14 +189,13 @@ pub(crate) fn store_outcome(
     if let CallId::Session { number, .. } = call.call_id {
         // A mark above the call itself would free the outcome before the client can get it.
         let mut mark = call.order.map_or(0, |order| order.lowest.min(number));
-        match old_root.map(decode_value::<(u64, Session)>) {
-            Some((old_expires_ms, session)) if old_expires_ms > time_ms => mark = mark.max(session.low_mark),
-            // Only an expired session that is not yet removed can hold an outcome with this number.
-            Some(_) => {
-                let replaced = store.get(OUTCOMES_TREE, &outcome_key);
-                added_bytes -= replaced.map_or(0, |value| compute_entry_bytes(&outcome_key, value));
+        if let Some((old_expires_ms, session)) = old_root.map(decode_value::<(u64, Session)>) {
+            if old_expires_ms > time_ms {
+                mark = mark.max(session.low_mark);
             }
-            None => {}
+            // A session that once expired may still hold an outcome with this number.
+            let replaced = store.get(OUTCOMES_TREE, &outcome_key);
+            added_bytes -= replaced.map_or(0, |value| compute_entry_bytes(&outcome_key, value));
         }
         let session_value = encode_value(&(expires_ms, Session { highest_executed: number, low_mark: mark }));
         added_bytes += compute_entry_bytes(&root_key, &session_value);

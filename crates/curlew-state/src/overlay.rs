@@ -99,14 +99,14 @@ impl Overlay {
         self.is_deploy_pending
     }
 
-    /// Moves onto `version`, and forgets the records that it has applied. A version older than the
-    /// base is ignored.
+    /// Moves onto `version`, and forgets the records that it has applied. An older version of the
+    /// base's epoch is ignored.
     ///
     /// Returns false if pending records were discarded instead, because `version` has another epoch
     /// or ends with a batch that this overlay did not produce.
     pub fn advance(&mut self, version: Version) -> bool {
         let base = self.base();
-        if version.seq() < base.seq() {
+        if version.epoch() == base.epoch() && version.seq() < base.seq() {
             return true;
         }
         let applied_batch_count = if version.last_batch_id() == base.last_batch_id() {

@@ -12,6 +12,9 @@ use crate::Version;
 use crate::encoding::{Key, decode_value};
 use crate::store::{EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, ReadStore, StoreCursor};
 
+/// A page that starts before more markers than this names no rooms for the older ones.
+const MAX_EXAMINED_MARKERS: usize = 16_384;
+
 /// Bounds the work and the size of one page. A page always examines at least one entry.
 struct PageLimits {
     /// The page ends with the first event that takes its rooms, names and data past this size.
@@ -68,7 +71,8 @@ impl PageBuilder {
     }
 
     fn finish(mut self) -> HistoryPage {
-        if let Some((rooms, position)) = self.evicted.take() {
+        if let Some((mut rooms, position)) = self.evicted.take() {
+            rooms.sort_unstable();
             self.add_gap(GapRooms::Listed(rooms), position);
         }
         self.page
@@ -103,12 +107,18 @@ impl Version {
             let start = encode_exclusive_start(after);
             let scan_tree =
                 |tree, direction| self.store().range(tree, KeyRange::starting_at(&start), direction);
-            let mut markers = scan_tree(EVICTION_MARKERS_TREE, Direction::Ascending);
+            let mut markers = scan_tree(EVICTION_MARKERS_TREE, Direction::Descending);
+            let mut marker_count = 0;
             while let Some((key, room)) = markers.get_entry() {
+                if marker_count == MAX_EXAMINED_MARKERS {
+                    builder.add_gap(GapRooms::All, decode_position(key));
+                    break;
+                }
                 let room = str::from_utf8(room).expect("a room address is text");
                 if is_subscribed(room) {
                     builder.add_marker(room.into(), decode_position(key));
                 }
+                marker_count += 1;
                 markers.advance();
             }
             let mut entries = scan_tree(HISTORY_TREE, Direction::Ascending);

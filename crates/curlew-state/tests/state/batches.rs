@@ -1,0 +1,96 @@
+//! The chain of batches, and decoding what is stored.
+
+use curlew_btree::SortedRun;
+use curlew_state::{Batch, BatchError, BatchId, LoadError, Overlay, StateLoader};
+use curlew_types::{Payload, Term};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use serde_json::json;
+
+use crate::fixture::*;
+use crate::tasks::{KEYED, schedule_task};
+
+fn create_batch(overlay: &mut Overlay, number: u64, driver: &str) -> Vec<u8> {
+    let call = create_call(curlew_types::CallId::Key(driver.into()), START_MS);
+    let mut transaction = overlay.begin(START_MS);
+    transaction.insert_json("notes", json!({ "text": driver })).unwrap();
+    transaction.emit_text(1, driver).unwrap();
+    schedule_task(&mut transaction, KEYED).unwrap();
+    transaction.commit_call(call, Ok(Payload::NULL));
+    overlay.take_batch(BatchId { term: Term(2), number }).unwrap().bytes
+}
+
+/// The second batch of a dropped overlay has the sequence number that follows another's first batch.
+#[test]
+fn batch_from_another_chain_is_skipped_and_its_overlay_is_discarded() {
+    let mut fixture = Fixture::new();
+    let mut other_overlay = Overlay::new(fixture.drain());
+    let logged = create_batch(&mut other_overlay, 1, "ann");
+    create_batch(&mut fixture.overlay, 2, "bob");
+    let stale = create_batch(&mut fixture.overlay, 3, "cyd");
+
+    assert!(!fixture.state.apply_batch(&logged).unwrap().is_skipped);
+    let version = fixture.state.publish();
+    for batch in [&stale, &logged] {
+        let applied = fixture.state.apply_batch(batch).unwrap();
+        assert!(applied.is_skipped && applied.records.is_empty());
+    }
+    assert_eq!(fixture.state.publish().compute_hash(), version.compute_hash());
+    assert!(!fixture.overlay.advance(version));
+    assert!(!fixture.state.apply_batch(&create_batch(&mut fixture.overlay, 4, "bob")).unwrap().is_skipped);
+}
+
+#[test]
+fn verify_marker_is_alone_in_its_batch_and_time_never_goes_back() {
+    let mut fixture = Fixture::new();
+    fixture.overlay.commit_time(START_MS + 5);
+    fixture.overlay.commit_verify_marker(START_MS, 77);
+    fixture.execute(|transaction| assert_eq!(transaction.time_ms(), START_MS + 5));
+    fixture.take_batches();
+    let markers: Vec<Vec<_>> = std::iter::from_fn(|| fixture.apply_next_batch())
+        .map(|records| records.iter().map(|record| record.verify_marker).collect())
+        .collect();
+    assert_eq!(markers, [[None], [Some(77)], [None]]);
+    assert_eq!(fixture.drain().time_ms(), START_MS + 5);
+}
+
+#[test]
+fn unknown_format_versions_are_refused() {
+    assert_eq!(Batch::decode(&[9; 40]), Err(BatchError::UnknownVersion(9)));
+    assert_eq!(StateLoader::new().finish().err(), Some(LoadError::Malformed("metadata")));
+    assert_eq!(load_metadata(&[9]), Err(LoadError::UnknownVersion(9)));
+}
+
+fn load_metadata(value: &[u8]) -> Result<(), LoadError> {
+    let (mut loader, mut run) = (StateLoader::new(), SortedRun::new());
+    run.push(&[], value).unwrap();
+    loader.add_run(0, run);
+    loader.finish().map(drop)
+}
+
+proptest! {
+    #[test]
+    fn arbitrary_bytes_decode_to_no_more_than_their_size(tail in vec(any::<u8>(), 0..200)) {
+        let bytes = [&[1], &tail[..]].concat();
+        prop_assert!(Batch::decode(&bytes).map_or(0, |batch| batch.records.len()) <= bytes.len());
+        prop_assert!(matches!(load_metadata(&bytes), Ok(()) | Err(LoadError::Malformed("metadata"))));
+    }
+
+    #[test]
+    fn undecodable_batch_changes_nothing(
+        mutations in vec(any::<(prop::sample::Index, u8)>(), 0..4),
+        removed_bytes in 0usize..3,
+    ) {
+        let mut fixture = Fixture::new();
+        let hash = fixture.drain().compute_hash();
+        let mut bytes = create_batch(&mut fixture.overlay, 1, "ann");
+        for (index, byte) in mutations {
+            *index.get_mut(&mut bytes) = byte;
+        }
+        bytes.truncate(bytes.len() - removed_bytes);
+        if let Err(error) = Batch::decode(&bytes) {
+            prop_assert_eq!(fixture.state.apply_batch(&bytes), Err(error));
+            prop_assert_eq!(fixture.state.publish().compute_hash(), hash);
+        }
+    }
+}

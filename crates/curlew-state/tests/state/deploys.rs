@@ -1,0 +1,105 @@
+//! Deploys over stored rows and pending tasks, and the log across them.
+
+use curlew_state::{Batch, LogFormatter};
+use curlew_types::SystemCode;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::tasks::{KEYED, schedule_task};
+
+/// Returns the fixture's manifest with the value at `pointer` replaced.
+fn change_manifest(pointer: &str, value: Value) -> Value {
+    let mut manifest = create_manifest();
+    *manifest.pointer_mut(pointer).unwrap() = value;
+    manifest
+}
+
+fn check_refusal(fixture: &mut Fixture, manifest: Value, expected_text: &str) {
+    let hash = fixture.drain().compute_hash();
+    let error = fixture.deploy(manifest, &[]).unwrap_err();
+    assert_eq!(error.system_code(), Some(SystemCode::InvalidDeploy));
+    assert!(error.message.contains(expected_text), "{error}");
+    assert_eq!(fixture.drain().compute_hash(), hash);
+}
+
+#[test]
+fn new_index_must_fit_the_stored_rows() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| {
+        transaction.insert_json("jobs", json!({ "id": 1, "zone": 5 })).unwrap();
+        transaction.insert_json("jobs", json!({ "id": 2, "zone": 5 })).unwrap();
+        transaction.insert_json("notes", json!({ "text": "x".repeat(3_000) })).unwrap();
+    });
+    let unique_zone = json!({ "name": "byZone", "fields": ["zone"], "unique": true });
+    check_refusal(
+        &mut fixture,
+        change_manifest("/tables/0/indexes/0", unique_zone),
+        "jobs.byZone: in the row with key 2",
+    );
+    let mut manifest = create_manifest();
+    manifest["tables"][1]["indexes"] = json!([{ "name": "byText", "fields": ["text"] }]);
+    check_refusal(&mut fixture, manifest, "expected at most 2048");
+}
+
+#[test]
+fn pending_task_is_stranded_only_with_permission() {
+    for manifest in [
+        change_manifest("/tasks", json!([])),
+        change_manifest("/tasks/0/args/object/0/type", json!("string")),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+        check_refusal(&mut fixture, manifest.clone(), "--allow-drop expire");
+        fixture.deploy(manifest, &["expire"]).unwrap();
+        assert_eq!((fixture.get_committed_task(), fixture.overlay.get_next_task_time_ms()), (None, None));
+    }
+}
+
+#[test]
+fn pending_task_survives_a_rename_and_gains_defaults() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+    let fields = json!([{ "name": "id", "type": "int" }, { "name": "tries", "type": { "default": { "type": "int", "value": 3 } } }]);
+    let task = json!({ "name": "timeOut", "renamedFrom": "expire", "args": { "object": fields } });
+    fixture.deploy(change_manifest("/tasks/0", task), &[]).unwrap();
+    let task = fixture.overlay.get_due_task(START_MS).unwrap();
+    assert_eq!(
+        (&*task.occurrence.name, task.arguments.to_json().unwrap().as_str()),
+        ("timeOut", r#"{"id":1,"tries":3}"#)
+    );
+}
+
+#[test]
+fn log_uses_the_names_of_each_record_after_renames_and_drops() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| {
+        transaction.insert_json("notes", json!({ "text": "a\nb" })).unwrap();
+        transaction.emit_text(3, "hi").unwrap();
+        schedule_task(transaction, KEYED).unwrap();
+    });
+    let mut manifest = change_manifest("/tables/1/name", json!("memos"));
+    manifest["tables"][1]["renamedFrom"] = json!("notes");
+    fixture.deploy(manifest, &[]).unwrap();
+    fixture
+        .execute(|transaction| transaction.delete(transaction.get_table_id("memos"), &encode(json!(1))))
+        .unwrap();
+    let task = fixture.overlay.get_due_task(START_MS).unwrap();
+    fixture.overlay.begin_task(START_MS, &task).commit_task(create_failure());
+    fixture.deploy(change_manifest("/tables", json!([])), &["jobs", "memos"]).unwrap();
+
+    let version = load_copy(&fixture.drain()).publish();
+    let mut formatter = LogFormatter::new(&version);
+    let records = fixture.batches.iter().flat_map(|batch| Batch::decode(batch).unwrap().records);
+    let lines: Vec<Value> =
+        records.map(|record| formatter.format_record(&record).unwrap().parse().unwrap()).collect();
+    let expected = json!({
+        "seq": 2, "cursor": "1-2", "timeMs": START_MS, "procedure": "run", "subject": "ann",
+        "callId": format!("{:032x}", 2), "task": null, "outcome": "committed", "result": null,
+        "mutations": [{ "table": "notes", "key": 1, "row": { "id": 1, "text": "a\nb" } }],
+        "events": [{ "room": "zone:3", "name": "said", "data": "hi" }],
+    });
+    assert_eq!(lines[1], expected);
+    assert_eq!(lines[3]["mutations"], json!([{ "table": "memos", "key": 1, "row": null }]));
+    assert_eq!(lines[4]["task"], json!({ "key": "key", "dueMs": START_MS, "attempt": 1 }));
+    assert_eq!((&lines[4]["outcome"], &lines[4]["error"]["code"]), (&json!("rejected"), &json!("failed")));
+}

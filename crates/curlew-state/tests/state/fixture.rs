@@ -1,0 +1,221 @@
+//! A leader and its applier in one value, with a small application.
+
+use curlew_btree::{Direction, KeyRange, SortedRun};
+use curlew_state::{
+    AppliedRecord, BatchId, CallOrigin, Overlay, ScanOptions, State, StateConfig, StateLoader, Transaction,
+    Version,
+};
+use curlew_types::{
+    CallError, CallId, CallResult, Epoch, Manifest, Payload, SystemCode, TableId, TaskId, Term,
+    json as json_text,
+};
+use serde_json::{Value, json};
+
+pub const START_MS: u64 = 1_700_000_000_000;
+
+pub fn encode(value: Value) -> Vec<u8> {
+    Payload::from_value(&value).unwrap().0.to_vec()
+}
+
+pub fn get_error_code<T: std::fmt::Debug>(result: Result<T, CallError>) -> SystemCode {
+    result.unwrap_err().system_code().unwrap()
+}
+
+pub fn create_failure() -> CallResult {
+    Err(CallError::app("failed", "the handler threw", None))
+}
+
+pub fn create_call(call_id: CallId, first_sent_ms: u64) -> CallOrigin {
+    let (subject, procedure) = (Some("ann".into()), "run".into());
+    CallOrigin { subject, call_id, order: None, first_sent_ms, procedure, fingerprint: 7 }
+}
+
+pub fn create_manifest() -> Value {
+    json!({
+        "tables": [
+            {
+                "name": "jobs",
+                "fields": [
+                    { "name": "id", "type": "int" },
+                    { "name": "zone", "type": "int" },
+                    { "name": "driver", "type": { "nullable": "string" } },
+                ],
+                "primaryKey": { "field": "id" },
+                "indexes": [
+                    { "name": "byZone", "fields": ["zone"] },
+                    { "name": "byDriver", "fields": ["driver"], "unique": true },
+                ],
+            },
+            {
+                "name": "notes",
+                "fields": [{ "name": "id", "type": "serial" }, { "name": "text", "type": "string" }],
+                "primaryKey": { "field": "id" },
+            },
+        ],
+        "rooms": [{ "name": "zone", "addressName": "zone", "events": [{ "name": "said", "type": "string" }] }],
+        "tasks": [{
+            "name": "expire",
+            "args": { "object": [{ "name": "id", "type": "int" }] },
+            "retry": { "maxAttempts": 3, "backoffMs": 100 },
+        }],
+    })
+}
+
+/// Shorthands that take JSON values and names.
+pub trait TransactionExt {
+    fn get_table_id(&self, name: &str) -> TableId;
+    fn get_task_id(&self, name: &str) -> TaskId;
+    fn insert_json(&mut self, table: &str, object: Value) -> Result<Value, CallError>;
+    fn scan_json(&mut self, table: &str, options: &ScanOptions<'_>) -> Vec<Value>;
+    fn emit_text(&mut self, zone: u32, text: &str) -> Result<(), CallError>;
+}
+
+impl TransactionExt for Transaction<'_> {
+    fn get_table_id(&self, name: &str) -> TableId {
+        self.catalog().get_table(name).unwrap().id
+    }
+
+    fn get_task_id(&self, name: &str) -> TaskId {
+        self.catalog().get_task(name).unwrap().id
+    }
+
+    fn insert_json(&mut self, table: &str, object: Value) -> Result<Value, CallError> {
+        let catalog = self.catalog().clone();
+        let schema = catalog.get_table(table).unwrap();
+        Ok(schema.row_to_payload(self.insert(schema.id, &encode(object))?).to_value().unwrap())
+    }
+
+    fn scan_json(&mut self, table: &str, options: &ScanOptions<'_>) -> Vec<Value> {
+        let catalog = self.catalog().clone();
+        let schema = catalog.get_table(table).unwrap();
+        let rows = self.scan(schema.id, options).unwrap();
+        rows.into_iter().map(|row| schema.row_to_payload(row).to_value().unwrap()).collect()
+    }
+
+    fn emit_text(&mut self, zone: u32, text: &str) -> Result<(), CallError> {
+        self.emit("zone", &encode(json!(zone)), "said", &encode(json!(text)))
+    }
+}
+
+pub struct Fixture {
+    pub state: State,
+    pub overlay: Overlay,
+    pub time_ms: u64,
+    /// Every batch that was taken. The first `applied_batch_count` have been applied.
+    pub batches: Vec<Vec<u8>>,
+    pub applied_batch_count: usize,
+    call_count: u128,
+}
+
+pub fn create_state(config: StateConfig) -> State {
+    let mut state = State::new();
+    state.set_epoch(Epoch(1), config);
+    state
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        Self::with_config(StateConfig::default())
+    }
+
+    pub fn with_config(config: StateConfig) -> Self {
+        let mut state = create_state(config);
+        let overlay = Overlay::new(state.publish());
+        let mut fixture = Self {
+            state,
+            overlay,
+            time_ms: START_MS,
+            batches: Vec::new(),
+            applied_batch_count: 0,
+            call_count: 0,
+        };
+        fixture.deploy(create_manifest(), &[]).unwrap();
+        fixture
+    }
+
+    pub fn create_next_call(&mut self) -> CallOrigin {
+        self.call_count += 1;
+        create_call(CallId::Generated(self.call_count), self.time_ms)
+    }
+
+    /// Runs `body` as a call that succeeds, and leaves its record pending.
+    pub fn execute<T>(&mut self, body: impl FnOnce(&mut Transaction<'_>) -> T) -> T {
+        let call = self.create_next_call();
+        let mut transaction = self.overlay.begin(self.time_ms);
+        let output = body(&mut transaction);
+        transaction.commit_call(call, Ok(Payload::NULL));
+        output
+    }
+
+    pub fn take_batches(&mut self) {
+        while let Some(batch) =
+            self.overlay.take_batch(BatchId { term: Term(1), number: self.batches.len() as u64 })
+        {
+            self.batches.push(batch.bytes);
+        }
+    }
+
+    pub fn apply_next_batch(&mut self) -> Option<Vec<AppliedRecord>> {
+        let applied = self.state.apply_batch(self.batches.get(self.applied_batch_count)?).unwrap();
+        assert!(!applied.is_skipped);
+        self.applied_batch_count += 1;
+        assert!(self.overlay.advance(self.state.publish()));
+        Some(applied.records)
+    }
+
+    pub fn apply_all(&mut self) -> Vec<AppliedRecord> {
+        self.take_batches();
+        std::iter::from_fn(|| self.apply_next_batch()).flatten().collect()
+    }
+
+    /// Applies every pending record, and returns the resulting version.
+    pub fn drain(&mut self) -> Version {
+        self.apply_all();
+        self.overlay.base().clone()
+    }
+
+    /// Commits each time record that an idle leader would, through `duration_ms` from now.
+    pub fn idle_for(&mut self, duration_ms: u64) -> usize {
+        self.apply_all();
+        self.time_ms += duration_ms;
+        let mut record_count = 0;
+        while let Some(due_ms) =
+            self.overlay.get_time_record_due_ms().filter(|due_ms| *due_ms <= self.time_ms)
+        {
+            self.overlay.commit_time(due_ms);
+            record_count += self.apply_all().len();
+        }
+        record_count
+    }
+
+    pub fn deploy(&mut self, manifest: Value, allow_drop: &[&str]) -> Result<(), CallError> {
+        self.apply_all();
+        let code = manifest.to_string();
+        let manifest: Manifest = json_text::from_slice(code.as_bytes()).unwrap();
+        let allow_drop: Vec<_> = allow_drop.iter().map(ToString::to_string).collect();
+        let deploy = self.overlay.prepare_deploy(manifest, &allow_drop)?;
+        let call = self.create_next_call();
+        self.overlay.commit_deploy(self.time_ms, call, &deploy, &code, "map", Payload::NULL);
+        assert!(self.overlay.is_deploy_pending());
+        self.apply_all();
+        Ok(())
+    }
+}
+
+/// Copies `version` as a checkpoint would, in short runs that arrive in reverse order.
+pub fn load_copy(version: &Version) -> State {
+    let mut runs = Vec::new();
+    for (id, tree) in version.trees() {
+        let mut entry_count = 0;
+        tree.range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
+            if entry_count % 3 == 0 {
+                runs.push((id, SortedRun::new()));
+            }
+            entry_count += 1;
+            runs.last_mut().unwrap().1.push(key, value).unwrap();
+        });
+    }
+    let mut loader = StateLoader::new();
+    runs.into_iter().rev().for_each(|(id, run)| loader.add_run(id, run));
+    loader.finish().unwrap()
+}

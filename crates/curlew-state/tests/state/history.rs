@@ -1,0 +1,134 @@
+//! Reading the history, and what its limits remove.
+
+use curlew_state::{HistoryPage, StateConfig, Version};
+use curlew_types::{Epoch, Event, Gap, GapReason, GapRooms, Position, RoomAddress, Seq};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::fixture::*;
+
+const BEGINNING: Position = Position::end_of(Seq(0));
+
+fn read_room(version: &Version, room: &str, after: Position) -> HistoryPage {
+    version.read_room_history(&[room.into()], after, version.cursor().position, usize::MAX)
+}
+
+fn is_covered(gaps: &[Gap], event: &Event) -> bool {
+    gaps.iter().any(|gap| {
+        let is_listed = match &gap.rooms {
+            GapRooms::All => true,
+            GapRooms::Listed(rooms) => rooms.contains(&event.room),
+        };
+        is_listed && event.position.seq <= gap.through
+    })
+}
+
+#[test]
+fn hot_room_evicts_only_its_own_events() {
+    let mut fixture = Fixture::with_config(StateConfig { max_history_bytes: 200_000, ..Default::default() });
+    for round in 0..5_000 {
+        fixture
+            .execute(|transaction| {
+                transaction.emit_text(if round % 50 == 0 { 2 } else { 1 }, &"x".repeat(100))
+            })
+            .unwrap();
+    }
+    let version = fixture.drain();
+    assert!((199_000..=200_000).contains(&version.history_bytes()));
+    let quiet = read_room(&version, "zone:2", BEGINNING);
+    assert_eq!((quiet.gaps, quiet.events.len()), (Vec::new(), 100));
+
+    let hot = read_room(&version, "zone:1", BEGINNING);
+    let [Gap { rooms, reason: GapReason::HistoryExpired, through }] = &hot.gaps[..] else {
+        panic!("{:?}", hot.gaps)
+    };
+    assert_eq!(*rooms, GapRooms::Listed(vec!["zone:1".into()]));
+    let resumed = read_room(&version, "zone:1", Position::end_of(*through));
+    assert_eq!((resumed.gaps, resumed.events), (Vec::new(), hot.events));
+}
+
+#[test]
+fn events_expire_at_the_retention_and_with_the_epoch() {
+    let mut fixture = Fixture::with_config(StateConfig { history_retention_ms: 5_000, ..Default::default() });
+    fixture.execute(|transaction| transaction.emit_text(1, "first")).unwrap();
+    fixture.idle_for(4_999);
+    let first = read_room(&fixture.drain(), "zone:1", BEGINNING).events.remove(0);
+    fixture.idle_for(1);
+    let page = read_room(&fixture.drain(), "zone:1", BEGINNING);
+    assert!(page.events.is_empty() && is_covered(&page.gaps, &first));
+    assert_eq!(read_room(&fixture.drain(), "zone:1", first.position).gaps, []);
+
+    fixture.execute(|transaction| transaction.emit_text(1, "second")).unwrap();
+    let second = fixture.apply_all().remove(0).events.remove(0);
+    fixture.state.set_epoch(Epoch(2), StateConfig::default());
+    let page = read_room(&fixture.state.publish(), "zone:1", first.position);
+    assert!(page.events.is_empty() && is_covered(&page.gaps, &second));
+}
+
+#[test]
+fn page_that_examines_too_many_markers_still_reports_every_room() {
+    const ROOM_COUNT: u32 = 17_000;
+    let mut fixture =
+        Fixture::with_config(StateConfig { max_history_bytes: 1_500_000, ..Default::default() });
+    for zone in 0..ROOM_COUNT {
+        fixture.execute(|transaction| transaction.emit_text(zone, &"x".repeat(1_000))).unwrap();
+    }
+    let events: Vec<_> = fixture.apply_all().into_iter().flat_map(|record| record.events).collect();
+    let version = fixture.drain();
+    let page = version.read_history(BEGINNING, version.cursor().position, |_| true, usize::MAX, usize::MAX);
+    assert_eq!(page.gaps.len(), 2);
+    let oldest_missing = events.iter().filter(|event| !page.events.contains(event)).take(500);
+    assert!(oldest_missing.into_iter().all(|event| is_covered(&page.gaps, event)));
+}
+
+proptest! {
+    #[test]
+    fn pages_hold_each_event_or_a_notice(
+        records in vec((0u64..40, vec((0u32..4, 0usize..150), 0..4), any::<bool>()), 1..60),
+        max_history_bytes in 0u64..8_000,
+        (first_index, last_index) in any::<(prop::sample::Index, prop::sample::Index)>(),
+        (max_bytes, max_examined_events) in (0usize..500, 0usize..8),
+    ) {
+        let mut fixture = Fixture::with_config(StateConfig { max_history_bytes, history_retention_ms: 800, ..Default::default() });
+        let mut emitted = Vec::new();
+        for (delay_ms, events, should_apply) in records {
+            fixture.time_ms += delay_ms;
+            fixture.execute(|transaction| events.iter().try_for_each(|(zone, length)| transaction.emit_text(*zone, &"x".repeat(*length)))).unwrap();
+            if should_apply {
+                emitted.extend(fixture.apply_all());
+            }
+        }
+        emitted.extend(fixture.apply_all());
+        let emitted: Vec<Event> = emitted.into_iter().flat_map(|record| record.events).collect();
+        let version = fixture.drain();
+        prop_assert!(version.history_bytes() <= max_history_bytes);
+
+        let end = version.cursor().position;
+        let positions: Vec<_> = emitted.iter().map(|event| event.position).chain([BEGINNING, end]).collect();
+        let (first, last) = (*first_index.get(&positions), *last_index.get(&positions));
+        let (start, limit) = (first.min(last), first.max(last));
+        let retained = version.read_history(BEGINNING, end, |_| true, usize::MAX, usize::MAX).events;
+        let rooms: Vec<RoomAddress> = vec!["zone:2".into(), "zone:0".into(), "zone:2".into(), "zone:".into()];
+        let is_subscribed = |room: &str| rooms.iter().any(|subscribed| **subscribed == *room);
+        for is_by_room in [false, true] {
+            let mut after = start;
+            while after < limit {
+                let page = match is_by_room {
+                    true => version.read_room_history(&rooms, after, limit, max_bytes),
+                    false => version.read_history(after, limit, is_subscribed, max_bytes, max_examined_events),
+                };
+                prop_assert!(after < page.through && page.through <= limit);
+                let (expected, missing): (Vec<_>, Vec<_>) = emitted
+                    .iter()
+                    .filter(|event| is_subscribed(&event.room) && after < event.position && event.position <= page.through)
+                    .cloned()
+                    .partition(|event| retained.contains(event));
+                prop_assert_eq!(&page.events, &expected);
+                prop_assert!(missing.iter().all(|event| is_covered(&page.gaps, event)));
+                prop_assert!(page.gaps.is_empty() || emitted.iter().any(|event| event.position > after && !retained.contains(event)));
+                prop_assert!(page.events.iter().rev().skip(1).map(|event| event.data.0.len()).sum::<usize>() <= max_bytes);
+                after = page.through;
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests of the replicated state through its public API.
+
+mod batches;
+mod deploys;
+mod fixture;
+mod history;
+mod model;
+mod outcomes;
+mod tasks;
+mod transactions;

@@ -1,0 +1,196 @@
+//! Admission, session order, and the retention of outcomes.
+
+use curlew_state::{Admission, CallOrigin, StateConfig};
+use curlew_types::limits::{
+    CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_FORWARDED_CALL_AGE_MS, SESSION_RETENTION_MS,
+};
+use curlew_types::{CallId, Epoch, SessionCall, SessionId};
+use proptest::prelude::*;
+
+use crate::fixture::*;
+
+fn create_session_call(number: u64, previous: u64, lowest: u64) -> CallOrigin {
+    let call_id = CallId::Session { session: SessionId(9), number };
+    CallOrigin { order: Some(SessionCall { previous, lowest }), ..create_call(call_id, START_MS) }
+}
+
+impl Fixture {
+    /// Commits a rejection for `call` if it is admitted, and returns the admission.
+    fn submit_call(&mut self, call: &CallOrigin) -> Admission {
+        let admission = self.overlay.admit_call(call, self.time_ms);
+        if self.overlay.is_drained() {
+            assert_eq!(self.overlay.base().admit_call(call, self.time_ms), admission);
+        }
+        if admission == Admission::Run {
+            self.overlay.begin(self.time_ms).commit_call(call.clone(), create_failure());
+        }
+        admission
+    }
+}
+
+#[test]
+fn rejection_is_stored_for_its_subject_only() {
+    let mut fixture = Fixture::new();
+    let call = create_call(CallId::Key("key".into()), START_MS);
+    assert_eq!(fixture.submit_call(&call), Admission::Run);
+    assert_eq!(fixture.submit_call(&call), Admission::AlreadyExecuted);
+    assert_eq!(fixture.overlay.base().get_outcome(Some("ann"), &call.call_id), None);
+
+    let applied = fixture.apply_all().remove(0).call.unwrap();
+    assert_eq!((&applied.subject, &applied.call_id), (&call.subject, &call.call_id));
+    assert_eq!((applied.outcome.fingerprint, &applied.outcome.result), (call.fingerprint, &create_failure()));
+    assert_eq!(fixture.drain().get_outcome(Some("ann"), &call.call_id), Some(applied.outcome));
+    for subject in [None, Some("".into()), Some("bob".into())] {
+        assert_eq!(fixture.submit_call(&CallOrigin { subject, ..call.clone() }), Admission::Run);
+    }
+}
+
+#[test]
+fn session_calls_run_in_order_and_the_low_mark_frees_outcomes() {
+    let mut fixture = Fixture::new();
+    for (number, previous, lowest, expected) in [
+        (2, 1, 1, Admission::WaitForPrevious),
+        (1, 0, 1, Admission::Run),
+        (4, 2, 1, Admission::WaitForPrevious),
+        (2, 1, 1, Admission::Run),
+        (4, 2, 1, Admission::Run),
+        (1, 0, 1, Admission::AlreadyExecuted),
+        (3, 0, 3, Admission::Expired),
+        (5, 4, 4, Admission::Run),
+        (2, 1, 1, Admission::Expired),
+        (4, 2, 1, Admission::AlreadyExecuted),
+    ] {
+        assert_eq!(
+            fixture.submit_call(&create_session_call(number, previous, lowest)),
+            expected,
+            "call {number}"
+        );
+    }
+    let version = fixture.drain();
+    let has_outcome =
+        |number| version.get_outcome(Some("ann"), &create_session_call(number, 0, 0).call_id).is_some();
+    assert_eq!([1, 2, 4, 5].map(has_outcome), [false, false, true, true]);
+}
+
+#[test]
+fn low_mark_above_the_call_keeps_its_own_outcome() {
+    let mut fixture = Fixture::new();
+    fixture.submit_call(&create_session_call(1, 0, 1));
+    let call = create_session_call(2, 0, u64::MAX);
+    fixture.submit_call(&call);
+    fixture.apply_all();
+    assert_eq!(fixture.submit_call(&call), Admission::AlreadyExecuted);
+}
+
+#[test]
+fn stamps_beyond_the_maximum_age_are_expired_in_both_directions() {
+    let version = Fixture::new().drain();
+    for (call, max_age_ms) in [
+        (create_session_call(1, 0, 1), SESSION_RETENTION_MS),
+        (create_call(CallId::Key("key".into()), 0), MAX_FORWARDED_CALL_AGE_MS),
+        (create_call(CallId::Generated(99), 0), MAX_FORWARDED_CALL_AGE_MS),
+    ] {
+        for (offset_ms, expected) in [(max_age_ms, Admission::Run), (max_age_ms + 1, Admission::Expired)] {
+            for first_sent_ms in [START_MS - offset_ms, START_MS + offset_ms] {
+                assert_eq!(
+                    version.admit_call(&CallOrigin { first_sent_ms, ..call.clone() }, START_MS),
+                    expected
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn idempotency_key_lasts_for_its_window_and_then_is_reusable() {
+    let mut fixture = Fixture::new();
+    let submit_now =
+        |fixture: &mut Fixture| fixture.submit_call(&create_call(CallId::Key("key".into()), fixture.time_ms));
+    submit_now(&mut fixture);
+    fixture.idle_for(IDEMPOTENCY_WINDOW_MS + MAX_FORWARDED_CALL_AGE_MS + CALL_TIMEOUT_MS - 1);
+    assert_eq!(submit_now(&mut fixture), Admission::AlreadyExecuted);
+    fixture.time_ms += 1;
+    assert_eq!(submit_now(&mut fixture), Admission::Run);
+    fixture.idle_for(IDEMPOTENCY_WINDOW_MS);
+    assert_eq!(submit_now(&mut fixture), Admission::AlreadyExecuted);
+    fixture.idle_for(IDEMPOTENCY_WINDOW_MS);
+    assert_eq!(fixture.drain().outcome_bytes(), 0);
+}
+
+#[test]
+fn new_epoch_drops_sessions_and_keeps_idempotency_keys() {
+    let mut fixture = Fixture::new();
+    let (session_call, key_call) =
+        (create_session_call(1, 0, 1), create_call(CallId::Key("key".into()), START_MS));
+    fixture.submit_call(&key_call);
+    let expected_bytes = fixture.drain().outcome_bytes();
+    fixture.submit_call(&session_call);
+    fixture.apply_all();
+    fixture.state.set_epoch(Epoch(1), StateConfig::default());
+    assert!(fixture.state.publish().get_outcome(Some("ann"), &session_call.call_id).is_some());
+
+    fixture.state.set_epoch(Epoch(2), StateConfig::default());
+    let version = fixture.state.publish();
+    assert_eq!(version.get_outcome(Some("ann"), &session_call.call_id), None);
+    assert_eq!(version.admit_call(&key_call, START_MS), Admission::AlreadyExecuted);
+    assert_eq!(version.outcome_bytes(), expected_bytes);
+}
+
+#[test]
+fn one_subject_fills_only_its_own_part() {
+    let mut fixture =
+        Fixture::with_config(StateConfig { max_outcome_bytes_per_subject: 1_000, ..Default::default() });
+    (0..20).for_each(|_| fixture.execute(|_| ()));
+    let version = fixture.drain();
+    assert_eq!(version.get_subject_outcome_bytes(Some("ann")), version.outcome_bytes());
+    assert_eq!(
+        [Some("ann"), Some("bob")].map(|subject| version.is_outcome_table_full(subject)),
+        [true, false]
+    );
+}
+
+#[test]
+fn idle_leader_removes_a_backlog_in_few_bounded_records() {
+    let mut fixture = Fixture::new();
+    for number in 1..=5_000 {
+        fixture.time_ms += 1;
+        fixture.execute(|_| ());
+        fixture.submit_call(&create_session_call(number, 0, 1));
+    }
+    let record_count = fixture.idle_for(3 * SESSION_RETENTION_MS);
+    assert!((6..15).contains(&record_count), "{record_count} time records");
+    assert_eq!(fixture.drain().outcome_bytes(), 0);
+}
+
+proptest! {
+    /// Duplicates of a few calls with fixed stamps arrive at random times, while entries expire.
+    #[test]
+    fn no_call_runs_twice(
+        stamps_ms in any::<[u8; 8]>(),
+        attempts in proptest::collection::vec((0usize..8, 0u64..15, any::<bool>()), 0..150),
+    ) {
+        let (session_retention_ms, max_forwarded_call_age_ms) = (40, 40);
+        let config = StateConfig {
+            session_retention_ms, max_forwarded_call_age_ms, call_timeout_ms: 0, idempotency_window_ms: 0, ..Default::default()
+        };
+        let mut fixture = Fixture::with_config(config);
+        let mut run_counts = [0; 8];
+        for (index, delay_ms, should_apply) in attempts {
+            fixture.time_ms += delay_ms;
+            if should_apply {
+                fixture.overlay.commit_time(fixture.time_ms);
+                fixture.apply_all();
+            }
+            let call = match index as u64 {
+                0 => create_call(CallId::Key("key".into()), 0),
+                1 => create_call(CallId::Generated(99), 0),
+                number => create_session_call(number, 0, number / 2 * 2),
+            };
+            let call = CallOrigin { first_sent_ms: START_MS + u64::from(stamps_ms[index]), ..call };
+            run_counts[index] += u32::from(fixture.submit_call(&call) == Admission::Run);
+        }
+        prop_assert!(run_counts.iter().all(|count| *count <= 1), "{run_counts:?}");
+        fixture.idle_for(60_000);
+        prop_assert_eq!(fixture.drain().outcome_bytes(), 0);
+    }
+}

@@ -1,0 +1,157 @@
+//! Firing, recurrence and retries of tasks.
+
+use curlew_state::{ScanOptions, ScheduleOptions, Task, Transaction};
+use curlew_types::{CallError, CallResult, Payload, SystemCode};
+use serde_json::json;
+
+use crate::fixture::*;
+
+pub const KEYED: ScheduleOptions<'_> =
+    ScheduleOptions { key: Some("key"), at_ms: None, delay_ms: None, every_ms: None };
+
+pub fn schedule_task(
+    transaction: &mut Transaction<'_>,
+    options: ScheduleOptions<'_>,
+) -> Result<(), CallError> {
+    transaction.schedule_task(transaction.get_task_id("expire"), &encode(json!({ "id": 1 })), &options)
+}
+
+impl Fixture {
+    /// Runs the task that is due `offset_ms` after the start. Returns its due time's offset and its attempt.
+    fn fire_task(
+        &mut self,
+        offset_ms: u64,
+        handler: impl FnOnce(&mut Transaction<'_>) -> CallResult,
+    ) -> Option<(u64, u32)> {
+        self.time_ms = START_MS + offset_ms;
+        let task = self.overlay.get_due_task(self.time_ms)?;
+        let mut transaction = self.overlay.begin_task(self.time_ms, &task);
+        let result = handler(&mut transaction);
+        transaction.commit_task(result);
+        Some((task.occurrence.due_ms - START_MS, task.occurrence.attempt))
+    }
+
+    pub fn get_committed_task(&mut self) -> Option<Task> {
+        self.drain().begin(0).get_task("key").unwrap()
+    }
+}
+
+fn return_null(_: &mut Transaction<'_>) -> CallResult {
+    Ok(Payload::NULL)
+}
+
+#[test]
+fn key_replaces_a_task_and_unkeyed_tasks_are_distinct() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| {
+        for (key, delay_ms) in [(Some("key"), 10), (Some("key"), 30), (None, 20), (None, 20)] {
+            schedule_task(transaction, ScheduleOptions { key, delay_ms: Some(delay_ms), ..KEYED }).unwrap();
+        }
+    });
+    let fired = [19, 99, 99, 99, 99].map(|offset_ms| fixture.fire_task(offset_ms, return_null));
+    assert_eq!(fired, [None, Some((20, 1)), Some((20, 1)), Some((30, 1)), None]);
+    assert_eq!(fixture.get_committed_task(), None);
+    assert_eq!(fixture.overlay.get_next_task_time_ms(), None);
+}
+
+#[test]
+fn interval_keeps_its_phase_and_coalesces_missed_occurrences() {
+    let mut fixture = Fixture::new();
+    fixture
+        .execute(|transaction| schedule_task(transaction, ScheduleOptions { every_ms: Some(100), ..KEYED }))
+        .unwrap();
+    let fired = [99, 130, 199, 750, 799, 800].map(|offset_ms| fixture.fire_task(offset_ms, return_null));
+    assert_eq!(fired, [None, Some((100, 1)), None, Some((200, 1)), None, Some((800, 1))]);
+}
+
+#[test]
+fn task_may_reschedule_or_cancel_its_own_key() {
+    let mut fixture = Fixture::new();
+    let every = |every_ms| ScheduleOptions { every_ms: Some(every_ms), ..KEYED };
+    fixture.execute(|transaction| schedule_task(transaction, every(100))).unwrap();
+    fixture.fire_task(100, |transaction| schedule_task(transaction, every(7)).map(|()| Payload::NULL));
+    assert_eq!(fixture.get_committed_task().unwrap().due_ms, START_MS + 107);
+    fixture.fire_task(107, |transaction| transaction.cancel_task("key").map(|_| Payload::NULL));
+    assert_eq!(fixture.get_committed_task(), None);
+}
+
+#[test]
+fn failure_discards_effects_backs_off_and_stays_visible() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+    let fail_after_writes = |transaction: &mut Transaction<'_>| {
+        transaction.insert_json("notes", json!({ "text": "lost" }))?;
+        transaction.cancel_task("key")?;
+        create_failure()
+    };
+    let fired =
+        [0, 99, 100, 299, 300, 1_000_000].map(|offset_ms| fixture.fire_task(offset_ms, fail_after_writes));
+    assert_eq!(fired, [Some((0, 1)), None, Some((0, 2)), None, Some((0, 3)), None]);
+    let task = fixture.get_committed_task().unwrap();
+    assert_eq!(
+        (task.run_at_ms, task.attempt, task.last_error.map(|error| *error)),
+        (None, 3, create_failure().err())
+    );
+    assert!(fixture.drain().begin(0).scan_json("notes", &ScanOptions::default()).is_empty());
+}
+
+#[test]
+fn failed_interval_task_goes_on_with_its_next_occurrence() {
+    let mut fixture = Fixture::new();
+    fixture
+        .execute(|transaction| schedule_task(transaction, ScheduleOptions { every_ms: Some(1_000), ..KEYED }))
+        .unwrap();
+    let fired =
+        [1_000, 1_100, 1_300, 1_999].map(|offset_ms| fixture.fire_task(offset_ms, |_| create_failure()));
+    assert_eq!(fired, [Some((1_000, 1)), Some((1_000, 2)), Some((1_000, 3)), None]);
+    assert!(fixture.get_committed_task().unwrap().last_error.is_some());
+    assert_eq!(fixture.fire_task(2_000, return_null), Some((2_000, 1)));
+    assert_eq!(fixture.get_committed_task().unwrap().last_error, None);
+}
+
+#[test]
+fn dropped_transaction_leaves_the_occurrence_due() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+    let task = fixture.overlay.get_due_task(START_MS).unwrap();
+    drop(fixture.overlay.begin_task(START_MS, &task));
+    assert_eq!(fixture.overlay.get_due_task(START_MS), Some(task));
+}
+
+#[test]
+fn rescheduling_into_the_past_does_not_starve_other_tasks() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| {
+        schedule_task(transaction, KEYED).unwrap();
+        schedule_task(transaction, ScheduleOptions { key: None, delay_ms: Some(5), ..KEYED }).unwrap();
+    });
+    let in_the_past = ScheduleOptions { at_ms: Some(START_MS), ..KEYED };
+    fixture.fire_task(10, |transaction| schedule_task(transaction, in_the_past).map(|()| Payload::NULL));
+    assert_eq!(
+        [10, 10].map(|offset_ms| fixture.fire_task(offset_ms, return_null)),
+        [Some((5, 1)), Some((0, 1))]
+    );
+}
+
+#[test]
+fn invalid_schedules_are_refused() {
+    let mut fixture = Fixture::new();
+    let long_key = "k".repeat(257);
+    fixture.execute(|transaction| {
+        for options in [
+            ScheduleOptions { at_ms: Some(1), delay_ms: Some(1), ..KEYED },
+            ScheduleOptions { delay_ms: Some(u64::MAX), ..KEYED },
+            ScheduleOptions { every_ms: Some(0), ..KEYED },
+            ScheduleOptions { key: Some(&long_key), ..KEYED },
+        ] {
+            assert_eq!(get_error_code(schedule_task(transaction, options)), SystemCode::InvalidValue);
+        }
+        let result = transaction.schedule_task(
+            transaction.get_task_id("expire"),
+            &encode(json!({ "id": "1" })),
+            &KEYED,
+        );
+        assert_eq!(get_error_code(result), SystemCode::InvalidValue);
+    });
+    assert_eq!(fixture.overlay.get_next_task_time_ms(), None);
+}
