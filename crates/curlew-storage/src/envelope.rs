@@ -11,7 +11,7 @@ use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
 
 /// The version of every file in the data directory.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 1;
 
 const HEADER_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 8;
@@ -31,6 +31,11 @@ pub(crate) trait Enveloped: Serialize + DeserializeOwned {
 
     /// Decodes the envelope at the start of `bytes`, which were read from `file_name`.
     fn decode(file_name: FileName, bytes: &[u8]) -> Result<Self> {
+        Ok(Self::decode_prefix(file_name, bytes)?.0)
+    }
+
+    /// Like [`Enveloped::decode`], and also returns the bytes after the envelope.
+    fn decode_prefix(file_name: FileName, bytes: &[u8]) -> Result<(Self, &[u8])> {
         let (version, payload) = split_envelope(Self::MAGIC, bytes)
             .ok_or_else(|| StorageError::damaged(file_name, "the header's checksum does not match"))?;
         if version != FORMAT_VERSION {
@@ -41,8 +46,9 @@ pub(crate) trait Enveloped: Serialize + DeserializeOwned {
                 supported_version: FORMAT_VERSION,
             });
         }
-        postcard::from_bytes(payload)
-            .map_err(|error| StorageError::damaged(file_name, format!("the header is malformed: {error}")))
+        let value = postcard::from_bytes(payload)
+            .map_err(|error| StorageError::damaged(file_name, format!("the header is malformed: {error}")))?;
+        Ok((value, &bytes[HEADER_BYTES + payload.len() + CHECKSUM_BYTES..]))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! `docs/storage-format.md` describes the files.
 
+mod checkpoint;
 mod directory;
 mod disk;
 mod envelope;
@@ -9,11 +10,20 @@ mod error;
 mod file_name;
 #[cfg(feature = "memory-disk")]
 mod memory_disk;
+mod transfer;
 mod wal;
 
+pub use checkpoint::{
+    Checkpoint, CheckpointConfig, CheckpointSource, CheckpointStore, CheckpointWriter, KeyBounds, Manifest,
+    RangeEntries, RangeInfo, WriterStep,
+};
 pub use disk::{Disk, DiskFile, FileIdentity};
 pub use error::{Damage, StorageError};
 pub use file_name::{NODE_FILE_PREFIX, check_directory};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::{DiskImage, MemoryDisk};
+pub use transfer::{
+    ReceiverConfig, ReceiverStep, TransferProgress, TransferReceiver, TransferRequest, TransferResponse,
+    TransferServer,
+};
 pub use wal::{LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRecovery};

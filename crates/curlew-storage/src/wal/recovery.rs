@@ -40,6 +40,9 @@ fn replay_log(directory: &Directory, config: WalConfig) -> Result<WalRecovery> {
         return Err(StorageError::damaged(name, detail));
     }
     if tail.sync_count == 0 {
+        // `Wal::create` removes the marker first. A crash then would make leftover segments look like damage.
+        marker.write_anchor(&Anchor { last_segment: 0, ..anchor })?;
+        remove_log_files(directory, |_| true)?;
         return Ok(WalRecovery::Empty);
     }
 

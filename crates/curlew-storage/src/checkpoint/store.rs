@@ -1,0 +1,274 @@
+//! The checkpoint files of one directory: the current manifest, pins, loading and garbage collection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::manifest::{Manifest, RangeInfo};
+use super::range_file::{RangeEntries, compute_hash};
+use crate::directory::Directory;
+use crate::disk::Disk;
+use crate::envelope::Enveloped;
+use crate::error::{Result, StorageError};
+use crate::file_name::FileName;
+
+const FILE_LOCK_COUNT: usize = 16;
+
+/// The checkpoints of one data directory. Clones refer to the same store, and any thread may use one.
+#[derive(Clone)]
+pub struct CheckpointStore {
+    files: Arc<RangeFiles>,
+    current: Arc<Mutex<Option<Checkpoint>>>,
+    /// Held while the manifest file changes, so that readers of `current` never wait for the disk.
+    manifest_lock: Arc<Mutex<()>>,
+}
+
+struct RangeFiles {
+    directory: Directory,
+    /// The number of pins of each file hash. Garbage collection keeps pinned files.
+    pin_counts: Mutex<BTreeMap<u128, usize>>,
+    /// Serializes the creation and the removal of one file. The hash selects the lock.
+    locks: [Mutex<()>; FILE_LOCK_COUNT],
+}
+
+/// Keeps files from garbage collection until it is dropped.
+pub(super) struct FilePins {
+    files: Arc<RangeFiles>,
+    hashes: Vec<u128>,
+}
+
+/// A checkpoint whose files stay on disk while any clone of this handle exists.
+#[derive(Clone)]
+pub struct Checkpoint(Arc<PinnedManifest>);
+
+struct PinnedManifest {
+    manifest: Manifest,
+    encoded: Bytes,
+    id: u128,
+    /// See [`CheckpointSource::get_version`](super::CheckpointSource::get_version). It is never stored.
+    source_version: Option<u64>,
+    pins: FilePins,
+}
+
+impl CheckpointStore {
+    /// Creates a store without a current checkpoint. Call [`CheckpointStore::recover`] next.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let files = RangeFiles {
+            directory: Directory(disk),
+            pin_counts: Mutex::default(),
+            locks: Default::default(),
+        };
+        Self { files: Arc::new(files), current: Arc::default(), manifest_lock: Arc::default() }
+    }
+
+    /// Reads the manifest on disk, if there is one, and makes it durable and current.
+    ///
+    /// A bad manifest or a missing file gives [`StorageError::Damaged`]. Loading checks the files'
+    /// contents. Files of an unfinished transfer are kept, so that it can resume.
+    pub fn recover(&self) -> Result<Option<Checkpoint>> {
+        let _guard = self.manifest_lock.lock();
+        let directory = &self.files.directory;
+        if !directory.list_files()?.complete.contains(&FileName::Manifest) {
+            return Ok(None);
+        }
+        let checkpoint =
+            self.pin_encoded_manifest(directory.open_file(FileName::Manifest)?.read_all()?.into())?;
+        self.check_files_exist(&checkpoint)?;
+        directory.sync()?;
+        *self.current.lock() = Some(checkpoint.clone());
+        Ok(Some(checkpoint))
+    }
+
+    /// Returns the last committed checkpoint.
+    pub fn get_current(&self) -> Option<Checkpoint> {
+        self.current.lock().clone()
+    }
+
+    /// Durably removes the manifest. The range files stay until garbage collection, so that a transfer
+    /// can reuse the undamaged ones.
+    pub fn discard_current(&self) -> Result<()> {
+        let _guard = self.manifest_lock.lock();
+        self.files.directory.remove_file(FileName::Manifest)?;
+        self.files.directory.sync()?;
+        *self.current.lock() = None;
+        Ok(())
+    }
+
+    /// Removes the range files that no [`Checkpoint`], writer or receiver pins.
+    ///
+    /// Call [`CheckpointStore::recover`] first, or the files of the manifest on disk count as garbage.
+    pub fn collect_garbage(&self) -> Result<()> {
+        let RangeFiles { directory, pin_counts, .. } = &*self.files;
+        let listing = directory.list_files()?;
+        for (names, is_temporary) in [(listing.temporary, true), (listing.complete, false)] {
+            for name in names {
+                let FileName::Range(hash) = name else { continue };
+                let _guard = self.files.get_lock(hash).lock();
+                if is_temporary {
+                    directory.remove_temporary_file(name)?;
+                } else if !pin_counts.lock().contains_key(&hash) {
+                    directory.remove_file(name)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads and verifies the file of `range`. A damaged file gives [`StorageError::Damaged`] and is
+    /// removed, so that the next checkpoint writes the range again instead of sharing it.
+    pub fn scrub_range(&self, range: &RangeInfo) -> Result<()> {
+        let _guard = self.files.get_lock(range.file_hash).lock();
+        let result = self.files.read_verified_file(range).map(drop);
+        if matches!(result, Err(StorageError::Damaged(_))) {
+            self.files.directory.remove_file(FileName::Range(range.file_hash))?;
+        }
+        result
+    }
+
+    pub(super) fn create_pins(&self) -> FilePins {
+        FilePins { files: Arc::clone(&self.files), hashes: Vec::new() }
+    }
+
+    pub(super) fn pin_manifest(&self, manifest: Manifest, source_version: Option<u64>) -> Checkpoint {
+        let mut pins = self.create_pins();
+        manifest.ranges.iter().for_each(|range| pins.add_file(range.file_hash));
+        let encoded = Bytes::from(manifest.encode());
+        Checkpoint(Arc::new(PinnedManifest {
+            manifest,
+            id: compute_hash(&encoded),
+            encoded,
+            source_version,
+            pins,
+        }))
+    }
+
+    pub(crate) fn pin_encoded_manifest(&self, encoded: Bytes) -> Result<Checkpoint> {
+        Ok(self.pin_manifest(Manifest::decode_and_validate(&encoded)?, None))
+    }
+
+    pub(crate) fn list_file_hashes(&self) -> Result<BTreeSet<u128>> {
+        let names = self.files.directory.list_files()?.complete.into_iter();
+        Ok(names
+            .filter_map(|name| if let FileName::Range(hash) = name { Some(hash) } else { None })
+            .collect())
+    }
+
+    pub(crate) fn check_files_exist(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let hashes = self.list_file_hashes()?;
+        match checkpoint.get_manifest().ranges.iter().find(|range| !hashes.contains(&range.file_hash)) {
+            Some(range) => {
+                Err(StorageError::damaged(FileName::Range(range.file_hash), "the file is missing"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Stores a range file, which the caller has pinned.
+    pub(crate) fn write_file(&self, hash: u128, contents: &[u8]) -> Result<()> {
+        let _guard = self.files.get_lock(hash).lock();
+        self.files.directory.create_file(FileName::Range(hash), |file| file.write_at(0, contents)).map(drop)
+    }
+
+    pub(crate) fn read_chunk(&self, hash: u128, offset: u64, length: usize) -> Result<Vec<u8>> {
+        self.files.directory.open_file(FileName::Range(hash))?.read_at(offset, length)
+    }
+
+    /// Makes `checkpoint` current if `may_replace` accepts the current one, and returns whether it did.
+    pub(crate) fn commit(
+        &self,
+        checkpoint: &Checkpoint,
+        may_replace: impl FnOnce(Option<&Checkpoint>) -> bool,
+    ) -> Result<bool> {
+        let _guard = self.manifest_lock.lock();
+        if !may_replace(self.get_current().as_ref()) {
+            return Ok(false);
+        }
+        let directory = &self.files.directory;
+        self.check_files_exist(checkpoint)?;
+        directory.sync()?;
+        directory.create_file(FileName::Manifest, |file| file.write_at(0, &checkpoint.0.encoded))?;
+        // The commit point. If the sync fails, either manifest may survive, so both must keep their files.
+        directory.sync().inspect_err(|_| self.files.pin_permanently(checkpoint))?;
+        *self.current.lock() = Some(checkpoint.clone());
+        Ok(true)
+    }
+}
+
+impl RangeFiles {
+    fn get_lock(&self, hash: u128) -> &Mutex<()> {
+        &self.locks[hash as usize % FILE_LOCK_COUNT]
+    }
+
+    fn pin_file(&self, hash: u128) {
+        *self.pin_counts.lock().entry(hash).or_default() += 1;
+    }
+
+    fn pin_permanently(&self, checkpoint: &Checkpoint) {
+        checkpoint.0.pins.hashes.iter().for_each(|hash| self.pin_file(*hash));
+    }
+
+    fn read_verified_file(&self, range: &RangeInfo) -> Result<Vec<u8>> {
+        let file = self.directory.open_file(FileName::Range(range.file_hash))?;
+        let contents = file.read_at(0, range.file_bytes as usize)?;
+        if compute_hash(&contents) != range.file_hash {
+            return Err(StorageError::damaged(file.name, "the contents do not match the hash in the name"));
+        }
+        Ok(contents)
+    }
+}
+
+impl FilePins {
+    pub fn add_file(&mut self, hash: u128) {
+        self.files.pin_file(hash);
+        self.hashes.push(hash);
+    }
+}
+
+impl Drop for FilePins {
+    fn drop(&mut self) {
+        let mut pin_counts = self.files.pin_counts.lock();
+        for hash in &self.hashes {
+            let count = pin_counts.get_mut(hash).expect("a pinned file has a count");
+            *count -= 1;
+            if *count == 0 {
+                pin_counts.remove(hash);
+            }
+        }
+    }
+}
+
+impl Checkpoint {
+    /// Returns the manifest.
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
+    /// Reads, verifies and decompresses `get_manifest().ranges[range_index]`. Several threads may call it.
+    pub fn load_range(&self, range_index: usize) -> Result<RangeEntries> {
+        let range = &self.0.manifest.ranges[range_index];
+        let file = self.0.pins.files.read_verified_file(range)?;
+        RangeEntries::decode(FileName::Range(range.file_hash), &file, self.0.manifest.get_bounds(range_index))
+    }
+
+    /// Returns the hash of the manifest.
+    pub(crate) fn get_id(&self) -> u128 {
+        self.0.id
+    }
+
+    pub(crate) fn get_encoded_manifest(&self) -> Bytes {
+        self.0.encoded.clone()
+    }
+
+    pub(super) fn get_source_version(&self) -> Option<u64> {
+        self.0.source_version
+    }
+}
+
+impl fmt::Debug for Checkpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "checkpoint {:032x} at index {}", self.0.id, self.0.manifest.index)
+    }
+}

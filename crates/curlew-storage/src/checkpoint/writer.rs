@@ -1,0 +1,264 @@
+//! Writes a checkpoint from an immutable source, one range at a time.
+//!
+//! Ranges keep the previous checkpoint's boundaries, so a change rewrites only its own range. A range
+//! splits when it exceeds twice the target size, and joins its successor when it falls below a quarter.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use curlew_types::LogIndex;
+
+use super::manifest::{KeyBounds, Manifest, RangeInfo};
+use super::range_file::{append_entry, compute_hash, encode_file};
+use super::store::{Checkpoint, CheckpointStore, FilePins};
+use crate::error::Result;
+
+/// An immutable set of ordered byte maps, called trees.
+pub trait CheckpointSource {
+    /// Returns the ids of the trees, in any order. Empty trees may be left out.
+    fn get_tree_ids(&self) -> Vec<u32>;
+
+    /// Calls `visit` with each key and value of `tree` within `bounds`, in ascending order, until it breaks.
+    fn scan_range(
+        &self,
+        tree: u32,
+        bounds: KeyBounds<'_>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    );
+
+    /// Returns a version that a later source gets in [`CheckpointSource::is_range_unchanged`]. The store
+    /// holds it in memory only, and forgets it when it installs a transferred checkpoint.
+    fn get_version(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns true only if no entry within `bounds` was added, changed or removed since the source that
+    /// had `version`. Otherwise the range is scanned, and is still shared if its hash is the same.
+    fn is_range_unchanged(&self, _tree: u32, _bounds: KeyBounds<'_>, _version: u64) -> bool {
+        false
+    }
+}
+
+/// The size of ranges.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckpointConfig {
+    /// The uncompressed size of a new range. One step scans at most twice as much, plus one entry.
+    pub target_range_bytes: usize,
+}
+
+impl Default for CheckpointConfig {
+    fn default() -> Self {
+        Self { target_range_bytes: 4 << 20 }
+    }
+}
+
+/// The result of [`CheckpointWriter::step`].
+#[derive(Debug)]
+pub enum WriterStep {
+    /// One range is done. The sizes let the caller throttle.
+    Advanced {
+        /// The uncompressed bytes that were read from the source.
+        scanned_bytes: u64,
+        /// The bytes that were written to the disk.
+        written_bytes: u64,
+    },
+    /// The checkpoint is durable and current, and obsolete files are removed.
+    Committed(Checkpoint),
+    /// The store's current checkpoint changed after this one began, so this one was dropped.
+    Superseded,
+}
+
+/// A checkpoint in progress. The files of a dropped writer go at the next garbage collection.
+pub struct CheckpointWriter<Source> {
+    store: CheckpointStore,
+    source: Source,
+    config: CheckpointConfig,
+    manifest: Manifest,
+    previous: Option<Checkpoint>,
+    previous_id: Option<u128>,
+    /// The files that existed at the start. Only these can be shared.
+    existing_hashes: BTreeSet<u128>,
+    pins: FilePins,
+    /// The unfinished trees in descending order. The last is the one in progress.
+    trees: Vec<u32>,
+    /// The first key of that tree that no range covers yet.
+    next_key: Bytes,
+    entries: Vec<u8>,
+    is_finished: bool,
+}
+
+/// The part of a tree from the writer's next key to the previous checkpoint's next boundary.
+struct Span {
+    end_key: Option<Bytes>,
+    /// The previous checkpoint's range with exactly these bounds.
+    previous_range: Option<RangeInfo>,
+}
+
+impl<Source: CheckpointSource> CheckpointWriter<Source> {
+    /// Begins a checkpoint of `source`, which is the state after log entry `index`.
+    pub fn new(
+        store: &CheckpointStore,
+        source: Source,
+        index: LogIndex,
+        metadata: Bytes,
+        config: CheckpointConfig,
+    ) -> Result<Self> {
+        let previous = store.get_current();
+        Ok(Self {
+            store: store.clone(),
+            config,
+            manifest: Manifest { index, metadata, ranges: Vec::new() },
+            previous_id: previous.as_ref().map(Checkpoint::get_id),
+            previous,
+            existing_hashes: store.list_file_hashes()?,
+            pins: store.create_pins(),
+            trees: BTreeSet::from_iter(source.get_tree_ids()).into_iter().rev().collect(),
+            source,
+            next_key: Bytes::new(),
+            entries: Vec::new(),
+            is_finished: false,
+        })
+    }
+
+    /// Writes or shares one range or, after the last, commits the manifest.
+    ///
+    /// An error ends the writer and removes its files. After [`DiskFull`](crate::StorageError::DiskFull),
+    /// or [`Damaged`](crate::StorageError::Damaged) for a shared file that has vanished, the previous
+    /// checkpoint is still current, and a new writer may try again.
+    ///
+    /// # Panics
+    /// If an earlier step returned anything but [`WriterStep::Advanced`].
+    pub fn step(&mut self) -> Result<WriterStep> {
+        assert!(!self.is_finished, "the checkpoint writer has already finished");
+        let result = match self.trees.last() {
+            Some(&tree) => self.write_range(tree),
+            None => self.commit(),
+        };
+        if matches!(result, Ok(WriterStep::Advanced { .. })) {
+            return result;
+        }
+        self.is_finished = true;
+        self.previous = None;
+        self.pins = self.store.create_pins();
+        let cleanup = self.store.collect_garbage();
+        result.and_then(|step| cleanup.map(|()| step))
+    }
+
+    fn commit(&self) -> Result<WriterStep> {
+        let checkpoint = self.store.pin_manifest(self.manifest.clone(), self.source.get_version());
+        let is_committed =
+            self.store.commit(&checkpoint, |current| current.map(Checkpoint::get_id) == self.previous_id)?;
+        Ok(if is_committed { WriterStep::Committed(checkpoint) } else { WriterStep::Superseded })
+    }
+
+    fn write_range(&mut self, tree: u32) -> Result<WriterStep> {
+        let start_key = self.next_key.clone();
+        let Span { end_key, previous_range } = self.find_span(tree, &start_key);
+        let target_bytes = self.config.target_range_bytes;
+        let limit_bytes = if previous_range.is_some() { 2 * target_bytes } else { target_bytes };
+        let shareable = previous_range.filter(|range| self.existing_hashes.contains(&range.file_hash));
+        let bounds = KeyBounds { start: &start_key, end: end_key.as_deref() };
+        self.entries.clear();
+
+        let previous_version = self.previous.as_ref().and_then(Checkpoint::get_source_version);
+        if let (Some(range), Some(version)) = (&shareable, previous_version)
+            && self.source.is_range_unchanged(tree, bounds, version)
+        {
+            return Ok(self.finish_range(Some(range.clone()), end_key, 0));
+        }
+
+        let mut cut = None;
+        let mut is_complete = self.scan_span(tree, bounds, limit_bytes, &mut cut);
+        let mut entries_hash = compute_hash(&self.entries);
+        if is_complete && self.entries.is_empty() {
+            return Ok(self.finish_range(None, end_key, 0));
+        }
+        if let Some(range) = shareable.filter(|range| is_complete && range.entries_hash == entries_hash) {
+            return Ok(self.finish_range(Some(range), end_key, 0));
+        }
+
+        let hashed_bytes = self.entries.len();
+        let mut end_key = end_key;
+        while is_complete
+            && self.entries.len() < target_bytes / 4
+            && let Some(merged_key) = end_key.take()
+        {
+            end_key = self.find_span(tree, &merged_key).end_key;
+            let bounds = KeyBounds { start: &merged_key, end: end_key.as_deref() };
+            is_complete = self.scan_span(tree, bounds, 2 * target_bytes, &mut cut);
+        }
+        let mut range_bytes = self.entries.len();
+        if let Some((offset, key)) = cut.filter(|_| !is_complete) {
+            (range_bytes, end_key) = (offset, Some(key));
+        }
+        if range_bytes != hashed_bytes {
+            entries_hash = compute_hash(&self.entries[..range_bytes]);
+        }
+
+        let file = encode_file(&self.entries[..range_bytes]);
+        let (file_hash, file_bytes) = (compute_hash(&file), file.len() as u64);
+        self.pins.add_file(file_hash);
+        self.store.write_file(file_hash, &file)?;
+        let range = RangeInfo { tree, start_key, file_hash, file_bytes, entries_hash };
+        Ok(self.finish_range(Some(range), end_key, file_bytes))
+    }
+
+    fn find_span(&self, tree: u32, start_key: &Bytes) -> Span {
+        let ranges = self.previous.as_ref().map_or(&[][..], |previous| &previous.get_manifest().ranges);
+        let (before, after) = ranges
+            .split_at(ranges.partition_point(|range| (range.tree, &range.start_key) <= (tree, start_key)));
+        Span {
+            end_key: after.first().filter(|range| range.tree == tree).map(|range| range.start_key.clone()),
+            previous_range: before
+                .last()
+                .filter(|range| (range.tree, &range.start_key) == (tree, start_key))
+                .cloned(),
+        }
+    }
+
+    /// Appends the entries within `bounds` until they reach `limit_bytes`, and returns whether all fitted.
+    /// `cut` gets the offset and the key of the first entry past the target size, where a split would be.
+    fn scan_span(
+        &mut self,
+        tree: u32,
+        bounds: KeyBounds<'_>,
+        limit_bytes: usize,
+        cut: &mut Option<(usize, Bytes)>,
+    ) -> bool {
+        let mut is_complete = true;
+        self.source.scan_range(tree, bounds, |key, value| {
+            let offset = self.entries.len();
+            if offset > 0 && offset >= self.config.target_range_bytes {
+                cut.get_or_insert_with(|| (offset, Bytes::copy_from_slice(key)));
+                if offset >= limit_bytes {
+                    is_complete = false;
+                    return ControlFlow::Break(());
+                }
+            }
+            append_entry(&mut self.entries, key, value);
+            ControlFlow::Continue(())
+        });
+        is_complete
+    }
+
+    /// Adds `range` to the manifest and moves to `end_key`. An empty span has no range: a neighbour covers it.
+    fn finish_range(
+        &mut self,
+        range: Option<RangeInfo>,
+        end_key: Option<Bytes>,
+        written_bytes: u64,
+    ) -> WriterStep {
+        if let Some(mut range) = range {
+            if self.manifest.ranges.last().is_none_or(|last| last.tree != range.tree) {
+                range.start_key = Bytes::new();
+            }
+            self.manifest.ranges.push(range);
+        }
+        if end_key.is_none() {
+            self.trees.pop();
+        }
+        self.next_key = end_key.unwrap_or_default();
+        WriterStep::Advanced { scanned_bytes: self.entries.len() as u64, written_bytes }
+    }
+}

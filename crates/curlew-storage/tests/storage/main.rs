@@ -1,0 +1,7 @@
+//! Seeded crash, corruption and transfer tests on the in-memory disk.
+
+mod checkpoint;
+mod fixture;
+mod transfer;
+mod wal_crash;
+mod wal_damage;
