@@ -1,0 +1,147 @@
+//! `curlew dev`: runs a local cluster, and deploys the application whenever its files change.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use curlew_bundler::{APPLICATION_ENTRY, Bundle, BundleError, bundle_application};
+use curlew_launcher::ClusterConfig;
+use curlew_types::ErrorOutcome;
+
+use super::deploy::{create_arguments, send_deploy};
+use crate::connection::Connection;
+use crate::local::Supervisor;
+use crate::output::{print_notice, print_result};
+
+const DEFAULT_DATA_DIRECTORY: &str = ".curlew";
+/// Polling a bundle's few inputs works on every file system, and with editors that save by renaming.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The directory that holds app.ts
+    #[arg(value_name = "APP_DIR", default_value = ".")]
+    app_directory: PathBuf,
+    /// The number of node processes
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=9))]
+    nodes: u8,
+    /// Where the data, logs and secret are kept across runs [default: APP_DIR/.curlew]
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// The first node's port, which the other nodes' ports follow [default: the last run's, or a free one]
+    #[arg(long, value_name = "P")]
+    port: Option<u16>,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let entry = options.app_directory.join(APPLICATION_ENTRY);
+    ensure!(entry.is_file(), "{} does not exist; APP_DIR must hold an application", entry.display());
+    let app_directory = options.app_directory.canonicalize()?;
+    let directory =
+        options.data_directory.map_or_else(|| create_default_data_directory(&app_directory), Ok)?;
+    let config = ClusterConfig {
+        directory: Some(directory),
+        first_client_port: options.port,
+        ..ClusterConfig::new(std::env::current_exe()?, options.nodes.into())
+    };
+    let supervisor = Supervisor::start(config, &app_directory)?;
+    let urls = supervisor.cluster.urls().join(",");
+    let connection = Connection::create_local(&supervisor.cluster)?;
+    let mut watcher = Watcher { app_directory, connection, versions: BTreeMap::new(), last_build: None };
+    let watch = async move {
+        watcher.deploy_application().await;
+        print_result(urls)?;
+        loop {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            if watcher.has_changed_file() {
+                watcher.deploy_application().await;
+            }
+        }
+    };
+    supervisor.run_until_stopped(RETRY_DELAY, watch).await
+}
+
+/// The directory ignores itself, so that its secret is not committed with the application.
+fn create_default_data_directory(app_directory: &Path) -> anyhow::Result<PathBuf> {
+    let directory = app_directory.join(DEFAULT_DATA_DIRECTORY);
+    std::fs::create_dir_all(&directory)
+        .and_then(|()| std::fs::write(directory.join(".gitignore"), "*\n"))
+        .with_context(|| format!("cannot write to {}; choose another --data-dir", directory.display()))?;
+    Ok(directory)
+}
+
+/// A file's modification time and length, or `None` if it is missing.
+type FileVersion = Option<(SystemTime, u64)>;
+
+fn read_version(path: &Path) -> FileVersion {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.modified().ok()?, metadata.len()))
+}
+
+struct Watcher {
+    app_directory: PathBuf,
+    connection: Connection,
+    /// The version that each watched path had before the last build read it.
+    versions: BTreeMap<PathBuf, FileVersion>,
+    /// The last bundle or error message. An equal one is neither deployed nor reported again.
+    last_build: Option<Result<Bundle, String>>,
+}
+
+impl Watcher {
+    fn has_changed_file(&self) -> bool {
+        self.versions.iter().any(|(path, version)| read_version(path) != *version)
+    }
+
+    async fn deploy_application(&mut self) {
+        let build = self.build_bundle();
+        if self.last_build.as_ref() == Some(&build) {
+            return;
+        }
+        match &build {
+            Ok(bundle) => self.deploy_bundle(bundle.clone()).await,
+            Err(message) => print_notice(format_args!("deploy failed: {message}")),
+        }
+        self.last_build = Some(build);
+    }
+
+    fn build_bundle(&mut self) -> Result<Bundle, String> {
+        self.versions.iter_mut().for_each(|(path, version)| *version = read_version(path));
+        let result = bundle_application(&self.app_directory);
+        let input_files = match &result {
+            Ok(Bundle { input_files, .. }) | Err(BundleError::InvalidSource { input_files, .. }) => {
+                &input_files[..]
+            }
+            Err(_) => &[],
+        };
+        // A directory changes when a missing import is created in it. A new path starts as missing, which
+        // causes one more build: the file may have changed after this one read it.
+        for path in input_files.iter().chain([&self.app_directory.join(APPLICATION_ENTRY)]) {
+            for watched in path.ancestors().take(2) {
+                self.versions.entry(watched.into()).or_default();
+            }
+        }
+        result.map_err(|error| error.to_string())
+    }
+
+    /// Retries until the cluster accepts or rejects `bundle`.
+    async fn deploy_bundle(&self, bundle: Bundle) {
+        let arguments = create_arguments(bundle);
+        loop {
+            let failure = match send_deploy(&self.connection, &arguments).await {
+                Ok(Ok(report)) => {
+                    report.changes.iter().for_each(print_notice);
+                    return print_notice("deployed");
+                }
+                Ok(Err(error)) if error.outcome != ErrorOutcome::Unknown && error.http_status() < 429 => {
+                    return print_notice(format_args!("deploy failed: {error}"));
+                }
+                Ok(Err(error)) => error.into(),
+                Err(error) => error,
+            };
+            print_notice(format_args!("retrying the deploy: {failure:#}"));
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! `curlew init`: creates the cluster from its empty nodes, and waits until it takes writes.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use curlew_client::{HttpClient, HttpError};
+use curlew_protocol::admin::AdminRequest;
+use curlew_types::{ErrorOutcome, SystemCode};
+use futures_util::future::join_all;
+use serde::de::IgnoredAny;
+
+use crate::connection::ConnectionOptions;
+use crate::output::{print_notice, print_result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The HTTP client retries silently, so this bounds the time until the user learns why.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let connection = options.connection.resolve()?;
+    let client = connection.create_http_client()?.with_timeout(ATTEMPT_TIMEOUT);
+    let mut progress = Progress { reason: "no node has answered".into() };
+    let initialize = async {
+        request_init(&client, &mut progress).await?;
+        wait_until_ready(&client, &mut progress).await;
+        print_result("the cluster is ready")
+    };
+    let result = tokio::time::timeout(connection.timeout, initialize).await;
+    result.map_err(|_| {
+        anyhow!("the cluster is not ready after {:?}: {}", connection.timeout, progress.reason)
+    })?
+}
+
+/// The last reason for waiting.
+struct Progress {
+    reason: String,
+}
+
+impl Progress {
+    async fn report_and_sleep(&mut self, reason: String) {
+        if reason != self.reason {
+            print_notice(format_args!("waiting: {reason}"));
+            self.reason = reason;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn request_init(client: &HttpClient, progress: &mut Progress) -> Result<(), HttpError> {
+    let mut may_have_succeeded = false;
+    loop {
+        let Err(error) = client.send_admin::<IgnoredAny>(&AdminRequest::Init {}).await else { return Ok(()) };
+        match &error {
+            HttpError::Unreachable { .. } => {}
+            HttpError::NoResponse { .. } => may_have_succeeded = true,
+            HttpError::Refused(refusal) => match refusal.system_code() {
+                _ if refusal.outcome == ErrorOutcome::Unknown => may_have_succeeded = true,
+                Some(SystemCode::Unavailable | SystemCode::Overloaded) => {}
+                Some(SystemCode::FailedPrecondition) if may_have_succeeded => return Ok(()),
+                _ => return Err(error),
+            },
+            HttpError::InvalidRequest(_) => return Err(error),
+        }
+        progress.report_and_sleep(error.to_string()).await;
+    }
+}
+
+/// Waits until at least one endpoint answers, and all that answer are ready.
+async fn wait_until_ready(client: &HttpClient, progress: &mut Progress) {
+    loop {
+        let results =
+            join_all((0..client.endpoints().urls().len()).map(|index| client.get_endpoint_status(index)))
+                .await;
+        let reason = match results.iter().flatten().find(|status| !status.ready) {
+            Some(status) => format!("{}: {}", status.name, status.detail.as_deref().unwrap_or("not ready")),
+            None if results.iter().any(Result::is_ok) => return,
+            None => "no node answers".into(),
+        };
+        progress.report_and_sleep(reason).await;
+    }
+}

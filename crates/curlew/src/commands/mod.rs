@@ -1,0 +1,14 @@
+//! One module for each command. `node` and `gateway` are in `curlew-node`.
+
+pub mod call;
+pub mod deploy;
+pub mod dev;
+pub mod init;
+pub mod listen;
+pub mod log;
+pub mod member;
+pub mod recover;
+pub mod secret;
+pub mod status;
+pub mod token;
+pub mod verify;

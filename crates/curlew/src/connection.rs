@@ -1,0 +1,138 @@
+//! The flags that every client command takes: which cluster to reach, and as whom.
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use curlew_client::{Endpoints, HttpClient, TokenSource};
+use curlew_gateway::token::{TokenKey, read_unix_time_ms};
+use curlew_types::{ADMIN_ROLE, ClusterSecret};
+
+use crate::local::registry;
+
+/// How long a token that a command mints for its own use is valid.
+pub const MINTED_TOKEN_TTL: Duration = Duration::from_secs(60 * 60);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionOptions {
+    /// Nodes or gateways, as http://HOST:PORT[,...] [default: a running `curlew dev`]
+    #[arg(long, env = "CURLEW_URL", value_delimiter = ',', global = true)]
+    url: Vec<String>,
+    /// The caller's token [env: CURLEW_TOKEN]
+    #[arg(long, conflicts_with = "secret_file", global = true)]
+    token: Option<String>,
+    /// Act as an admin, with the cluster secret in this file [env: CURLEW_SECRET_FILE]
+    #[arg(long, value_name = "FILE", global = true)]
+    secret_file: Option<PathBuf>,
+    /// How long to retry a request, at most 5m
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, global = true)]
+    timeout: Duration,
+}
+
+impl ConnectionOptions {
+    /// Applies the environment and finds a running `curlew dev`, whose secret is used only for its own URLs.
+    pub fn resolve(self) -> anyhow::Result<Connection> {
+        // The variables are read here so that either flag overrides both of them.
+        let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let (token, mut secret_file) = match (self.token, self.secret_file) {
+            (None, None) => {
+                (read_variable("CURLEW_TOKEN"), read_variable("CURLEW_SECRET_FILE").map(PathBuf::from))
+            }
+            flags => flags,
+        };
+        let mut urls: Vec<String> = self.url.into_iter().filter(|url| !url.is_empty()).collect();
+        if urls.is_empty() {
+            let local = registry::find_local_cluster().context("no --url or CURLEW_URL is given")?;
+            urls = local.urls;
+            secret_file.get_or_insert(local.secret_file);
+        }
+        let credential = match (token, secret_file) {
+            (Some(token), _) => Credential::Token(token.trim().to_owned()),
+            (None, Some(path)) => Credential::Signer(Box::new(TokenSigner::create_admin(&path)?)),
+            (None, None) => Credential::Anonymous,
+        };
+        Ok(Connection { endpoints: Endpoints::parse(urls)?, credential, timeout: self.timeout })
+    }
+}
+
+/// Reads the token key of the cluster secret in `secret_file`.
+pub fn read_token_key(secret_file: &Path) -> anyhow::Result<TokenKey> {
+    let read_secret = || anyhow::Ok(ClusterSecret::parse(&std::fs::read_to_string(secret_file)?)?);
+    let secret =
+        read_secret().with_context(|| format!("cannot read the secret file {}", secret_file.display()))?;
+    Ok(TokenKey::new(&secret))
+}
+
+/// Mints tokens with one role, whose name is also their subject.
+#[derive(Clone)]
+pub struct TokenSigner {
+    key: TokenKey,
+    role: &'static str,
+}
+
+impl TokenSigner {
+    pub fn new(secret_file: &Path, role: &'static str) -> anyhow::Result<Self> {
+        Ok(Self { key: read_token_key(secret_file)?, role })
+    }
+
+    fn create_admin(secret_file: &Path) -> anyhow::Result<Self> {
+        Self::new(secret_file, ADMIN_ROLE)
+    }
+
+    pub fn mint_token(&self) -> String {
+        let token = self.key.mint(self.role, &[self.role.into()], read_unix_time_ms(), MINTED_TOKEN_TTL);
+        token.expect("a built-in role is within the limits of a token")
+    }
+}
+
+enum Credential {
+    Anonymous,
+    Token(String),
+    Signer(Box<TokenSigner>),
+}
+
+/// A cluster's endpoints and the caller's credential.
+pub struct Connection {
+    pub endpoints: Endpoints,
+    pub timeout: Duration,
+    credential: Credential,
+}
+
+impl Connection {
+    /// Creates an admin's connection to a cluster that this process started.
+    pub fn create_local(cluster: &curlew_launcher::LocalCluster) -> anyhow::Result<Self> {
+        let options = ConnectionOptions {
+            url: cluster.urls(),
+            token: None,
+            secret_file: Some(cluster.secret_file().into()),
+            timeout: Duration::from_secs(60),
+        };
+        options.resolve()
+    }
+
+    /// Creates a client. With a secret file, it can be used for [`MINTED_TOKEN_TTL`].
+    pub fn create_http_client(&self) -> anyhow::Result<HttpClient> {
+        let token = match &self.credential {
+            Credential::Anonymous => None,
+            Credential::Token(token) => Some(token.clone()),
+            Credential::Signer(signer) => Some(signer.mint_token()),
+        };
+        Ok(HttpClient::new(self.endpoints.clone(), token.as_deref())?.with_timeout(self.timeout))
+    }
+
+    /// Returns the tokens for a WebSocket client. With a secret file, they never run out.
+    pub fn create_token_source(&self) -> TokenSource {
+        match &self.credential {
+            Credential::Anonymous => TokenSource::Anonymous,
+            Credential::Token(token) => TokenSource::Fixed(token.clone()),
+            Credential::Signer(signer) => {
+                let signer = signer.clone();
+                TokenSource::from_provider(move || {
+                    std::future::ready(Ok::<_, Infallible>(signer.mint_token()))
+                })
+            }
+        }
+    }
+}

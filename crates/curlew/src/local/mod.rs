@@ -1,0 +1,6 @@
+//! What `curlew dev` and `curlew demo` share: a supervised local cluster that client commands can find.
+
+pub mod registry;
+mod supervisor;
+
+pub use supervisor::Supervisor;

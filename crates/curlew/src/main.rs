@@ -1,0 +1,76 @@
+//! The `curlew` binary: parses the command line and runs one command. `docs/cli.md` is its manual.
+
+mod commands;
+mod connection;
+mod local;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::{call, deploy, dev, init, listen, log, member, recover, secret, status, token, verify};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated store for data and server logic, which pushes changes to its clients.
+#[derive(Parser)]
+#[command(name = "curlew", version)]
+enum Command {
+    /// Run a local cluster, and deploy an application on every save
+    Dev(dev::Options),
+    /// Print a new cluster secret
+    Secret,
+    /// Create the cluster from its empty nodes
+    Init(init::Options),
+    /// Bundle an application, and commit its code and schema
+    Deploy(deploy::Options),
+    /// Print a token signed with the cluster secret
+    Token(token::Options),
+    /// Call a query or mutation, and print its result
+    Call(call::Options),
+    /// Print the events of rooms as JSON Lines
+    Listen(listen::Options),
+    /// Show the cluster's members
+    Status(status::Options),
+    /// Print committed records as JSON Lines
+    Log(log::Options),
+    /// Compare the state hashes of all nodes
+    Verify(verify::Options),
+    /// List, add or remove members
+    Member(member::Options),
+    /// Restart a cluster that has permanently lost its majority
+    Recover(recover::Options),
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Dev(options) => run_async(dev::run(options)),
+        Command::Secret => secret::run(),
+        Command::Init(options) => run_async(init::run(options)),
+        Command::Deploy(options) => run_async(deploy::run(options)),
+        Command::Token(options) => token::run(options),
+        Command::Call(options) => run_async(call::run(options)),
+        Command::Listen(options) => run_async(listen::run(options)),
+        Command::Status(options) => run_async(status::run(options)),
+        Command::Log(options) => run_async(log::run(options)),
+        Command::Verify(options) => run_async(verify::run(options)),
+        Command::Member(options) => run_async(member::run(options)),
+        Command::Recover(options) => run_async(recover::run(options)),
+    }
+}
+
+fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn main() -> ExitCode {
+    match run_command(Command::parse()) {
+        Err(error) if !error.is::<output::OutputClosed>() => {
+            output::print_notice(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
