@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_protocol::frame::JoinQuery;
 use curlew_types::{CallError, Cursor, Payload, RoomAddress, SystemCode};
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::driver::{Driver, TokenSource};
 use crate::endpoint::Endpoints;
@@ -55,12 +55,12 @@ struct PendingJoin {
 impl Client {
     /// Starts connecting in the background. Must be called within a tokio runtime.
     pub fn new(endpoints: Endpoints, options: ClientOptions) -> Self {
-        let (requests, request_receiver) = mpsc::channel(options.core.max_pending_requests.max(1));
+        let (requests, request_receiver) = mpsc::channel(clamp_capacity(options.core.max_pending_requests));
         let (leaves, leave_receiver) = mpsc::unbounded_channel();
         let (state_sender, state) = watch::channel(ConnectionState::Connecting);
         let task = ClientTask {
             driver: Driver::new(endpoints, options.token, options.core),
-            max_buffered_items: options.max_buffered_items.max(1),
+            max_buffered_items: clamp_capacity(options.max_buffered_items),
             state: state_sender,
             calls: HashMap::new(),
             joins: HashMap::new(),
@@ -128,6 +128,11 @@ impl Client {
             TrySendError::Closed(_) => create_stopped_error(SystemCode::Unavailable),
         })
     }
+}
+
+/// Returns the nearest capacity that a channel accepts.
+fn clamp_capacity(capacity: usize) -> usize {
+    capacity.clamp(1, Semaphore::MAX_PERMITS)
 }
 
 fn create_stopped_error(code: SystemCode) -> CallError {

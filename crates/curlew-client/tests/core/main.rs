@@ -1,0 +1,7 @@
+//! Tests of the sans-IO core: scripted scenarios, and a seeded run against a faulty model of a cluster.
+
+mod calls;
+mod connection;
+mod harness;
+mod rooms;
+mod simulation;

@@ -1,0 +1,104 @@
+//! `HttpClient` against scripted HTTP servers.
+
+use std::sync::{Arc, Mutex};
+
+use curlew_client::{CallOptions, Endpoints, HttpClient, HttpError, Reply};
+use curlew_launcher::ReservedPort;
+use curlew_protocol::Encoding;
+use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::http::CallResponse;
+use curlew_types::{CallError, Cursor, Epoch, ErrorOutcome, Payload, Seq, SystemCode};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use crate::bind_listener;
+
+#[derive(Clone, Copy)]
+enum Behaviour {
+    Succeed,
+    Refuse(SystemCode),
+    /// Answers with the code as the stored outcome.
+    Store(SystemCode),
+    DropConnection,
+}
+
+fn format_response(behaviour: Behaviour) -> Vec<u8> {
+    let cursor = Some(Cursor::end_of(Epoch(1), Seq(5)));
+    let (result, cursor) = match behaviour {
+        Behaviour::Succeed => (Ok(Payload::NULL), cursor),
+        Behaviour::Refuse(code) => (Err(CallError::system(code, "scripted")), None),
+        Behaviour::Store(code) => (Err(CallError::system(code, "scripted")), cursor),
+        Behaviour::DropConnection => return Vec::new(),
+    };
+    let status = result.as_ref().map_or_else(CallError::http_status, |_| 200);
+    let mut response = format!("HTTP/1.1 {status} Scripted\r\nconnection: close\r\n\r\n").into_bytes();
+    Encoding::Json.encode(&CallResponse::new(result, cursor, false), &mut response).unwrap();
+    response
+}
+
+/// Starts one server for each behaviour. Returns their client, and the requests that they get.
+async fn start_servers(behaviours: &[Behaviour]) -> (HttpClient, Arc<Mutex<Vec<String>>>) {
+    let (mut urls, requests) = (Vec::new(), Arc::new(Mutex::new(Vec::new())));
+    for &behaviour in behaviours {
+        let ((listener, url), requests) = (bind_listener("http").await, requests.clone());
+        urls.push(url);
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let (mut stream, mut request) = (BufReader::new(stream), Vec::new());
+                stream.read_until(b'}', &mut request).await.unwrap();
+                let lines =
+                    str::from_utf8(&request).unwrap().lines().filter(|line| !line.starts_with("host:"));
+                requests.lock().unwrap().push(lines.collect::<Vec<_>>().join("\n"));
+                stream.write_all(&format_response(behaviour)).await.unwrap();
+            }
+        });
+    }
+    (HttpClient::new(Endpoints::parse(urls).unwrap(), Some("secret")).unwrap(), requests)
+}
+
+async fn call_procedure(behaviours: &[Behaviour]) -> (Reply, Vec<String>) {
+    let (client, requests) = start_servers(behaviours).await;
+    let reply = client.call("a/b", &Payload::EMPTY_OBJECT, &CallOptions::default()).await.unwrap();
+    (reply, requests.lock().unwrap().clone())
+}
+
+#[tokio::test]
+async fn call_is_retried_on_other_nodes_with_one_key() {
+    let behaviours =
+        [Behaviour::DropConnection, Behaviour::Refuse(SystemCode::Unavailable), Behaviour::Succeed];
+    let (reply, requests) = call_procedure(&behaviours).await;
+    assert_eq!(reply.seq(), Some(Seq(5)));
+    assert_eq!(requests, [requests[0].as_str(); 3]);
+    for expected in ["POST /v1/call/a%2Fb ", "idempotency-key: ", "authorization: Bearer secret"] {
+        assert!(requests[0].contains(expected), "{expected} is not in {}", requests[0]);
+    }
+}
+
+#[tokio::test]
+async fn refusal_after_a_lost_response_is_unknown_unless_it_is_stored() {
+    let (lost, code) = (Behaviour::DropConnection, SystemCode::AccessDenied);
+    for (behaviours, expected) in [
+        ([Behaviour::Refuse(SystemCode::Overloaded), Behaviour::Refuse(code)], ErrorOutcome::NotExecuted),
+        ([lost, Behaviour::Refuse(code)], ErrorOutcome::Unknown),
+        ([lost, Behaviour::Store(code)], ErrorOutcome::NotExecuted),
+    ] {
+        assert_eq!(call_procedure(&behaviours).await.0.result.unwrap_err().outcome, expected);
+    }
+}
+
+#[tokio::test]
+async fn admin_change_is_not_resent_after_a_lost_response() {
+    let (client, requests) = start_servers(&[Behaviour::DropConnection, Behaviour::Succeed]).await;
+    let result = client.send_admin::<serde_json::Value>(&AdminRequest::Recover {}).await;
+    assert!(matches!(result, Err(HttpError::NoResponse { .. })), "{result:?}");
+    assert_eq!(requests.lock().unwrap().len(), 1);
+    client.send_admin::<serde_json::Value>(&AdminRequest::Verify {}).await.unwrap();
+}
+
+#[tokio::test]
+async fn call_to_a_stopped_cluster_is_unreachable() {
+    let port = ReservedPort::reserve_any().unwrap();
+    let client =
+        HttpClient::new(Endpoints::parse([format!("http://{}", port.address())]).unwrap(), None).unwrap();
+    let result = client.call("add", &Payload::EMPTY_OBJECT, &CallOptions::default()).await;
+    assert!(matches!(result, Err(HttpError::Unreachable { .. })), "{result:?}");
+}

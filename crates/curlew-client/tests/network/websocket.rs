@@ -1,0 +1,151 @@
+//! `Client` against a scripted WebSocket server.
+
+use std::sync::Arc;
+
+use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem};
+use curlew_protocol::Encoding;
+use curlew_protocol::frame::{ClientFrame, ServerFrame};
+use curlew_types::{Cursor, Epoch, Payload, Seq, SystemCode};
+use futures_util::{SinkExt, StreamExt};
+use rustls::pki_types::PrivateKeyDer;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::bind_listener;
+
+const SEQ: Seq = Seq(1);
+const CURSOR: Cursor = Cursor::end_of(Epoch(1), SEQ);
+
+struct Peer<S>(WebSocketStream<S>);
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Peer<S> {
+    async fn welcome_client(stream: S) -> Self {
+        let mut peer = Self(tokio_tungstenite::accept_async(stream).await.unwrap());
+        assert!(matches!(peer.receive_frame().await, Some(ClientFrame::Hello { .. })));
+        let (name, epoch) = ("n1".into(), CURSOR.epoch);
+        peer.send_frame(ServerFrame::Welcome {
+            name,
+            epoch,
+            time_ms: 1,
+            heartbeat_ms: 600_000,
+            token_expires_ms: None,
+        })
+        .await;
+        peer
+    }
+
+    async fn receive_frame(&mut self) -> Option<ClientFrame> {
+        Some(Encoding::MessagePack.decode(&self.0.next().await?.ok()?.into_data()).unwrap())
+    }
+
+    async fn send_frame(&mut self, frame: ServerFrame) {
+        let mut bytes = Vec::new();
+        Encoding::MessagePack.encode(&frame, &mut bytes).unwrap();
+        self.0.send(Message::binary(bytes)).await.unwrap();
+    }
+
+    async fn echo_mutation(&mut self) {
+        let Some(ClientFrame::Mutate { id, args, .. }) = self.receive_frame().await else {
+            panic!("no mutation")
+        };
+        self.send_frame(ServerFrame::Reply {
+            id,
+            result: Some(args),
+            error: None,
+            seq: Some(SEQ),
+            cursor: Some(CURSOR),
+        })
+        .await;
+    }
+}
+
+async fn accept_stream(listener: &TcpListener) -> TcpStream {
+    listener.accept().await.unwrap().0
+}
+
+async fn start_client(options: ClientOptions) -> (Client, TcpListener) {
+    let (listener, url) = bind_listener("ws").await;
+    (Client::new(Endpoints::parse([url]).unwrap(), options), listener)
+}
+
+#[tokio::test]
+async fn large_mutation_survives_a_lost_connection_and_a_dropped_client() {
+    let (client, listener) = start_client(ClientOptions::default()).await;
+    let args = Payload::from_value(&"x".repeat(3 << 20)).unwrap();
+    let reply = client.mutate("echo", args.clone());
+    drop(client);
+    drop(Peer::welcome_client(accept_stream(&listener).await).await);
+    let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
+    peer.echo_mutation().await;
+    assert!(reply.await.result == Ok(args));
+    assert_eq!(peer.receive_frame().await, None);
+}
+
+#[tokio::test]
+async fn unread_subscription_ends_with_overloaded_and_blocks_no_reply() {
+    let (client, listener) =
+        start_client(ClientOptions { max_buffered_items: 2, ..Default::default() }).await;
+    let (subscription, reply) = (client.join(vec!["a".into()], None), client.mutate("echo", Payload::NULL));
+    let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
+    let Some(ClientFrame::Join { id, rooms, .. }) = peer.receive_frame().await else { panic!("no join") };
+    peer.send_frame(ServerFrame::Joined { id, result: None, seq: SEQ, cursor: CURSOR }).await;
+    for _ in 0..3 {
+        let (room, name) = ("a".into(), "changed".into());
+        peer.send_frame(ServerFrame::Event { room, name, data: Payload::NULL, seq: SEQ, cursor: CURSOR })
+            .await;
+    }
+    peer.echo_mutation().await;
+    assert_eq!(reply.await.result, Ok(Payload::NULL));
+    assert_eq!(peer.receive_frame().await, Some(ClientFrame::Leave { rooms }));
+
+    let mut subscription = subscription.await.unwrap();
+    for _ in 0..2 {
+        assert!(matches!(subscription.next_item().await, Some(SubscriptionItem::Event(_))));
+    }
+    let Some(SubscriptionItem::Removed { error, .. }) = subscription.next_item().await else {
+        panic!("no removal")
+    };
+    assert_eq!(error.system_code(), Some(SystemCode::Overloaded));
+    assert_eq!(subscription.next_item().await, None);
+}
+
+#[tokio::test]
+async fn tls_accepts_only_a_trusted_certificate() {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
+    let certificate = identity.cert.der().clone();
+    #[allow(deprecated, reason = "it finds ring, the only provider that is built")]
+    let config = rustls::ServerConfig::builder().with_no_client_auth();
+    let acceptor =
+        TlsAcceptor::from(Arc::new(config.with_single_cert(vec![certificate.clone()], key).unwrap()));
+    let start_tls_client = async |roots| {
+        let (listener, url) = bind_listener("https").await;
+        let client =
+            Client::new(Endpoints::parse_with_roots([url], roots).unwrap(), ClientOptions::default());
+        (client, acceptor.accept(accept_stream(&listener).await).await, listener)
+    };
+
+    let mut roots = rustls::RootCertStore::empty();
+    let (client, stream, _listener) = start_tls_client(roots.clone()).await;
+    assert!(stream.is_err());
+    let is_refused = |state: &_| matches!(state, ConnectionState::Reconnecting { reason } if reason.contains("certificate"));
+    client.watch_state().wait_for(is_refused).await.unwrap();
+
+    roots.add(certificate).unwrap();
+    let (client, stream, _listener) = start_tls_client(roots).await;
+    let reply = client.mutate("echo", Payload::NULL);
+    let mut peer = Peer::welcome_client(stream.unwrap()).await;
+    peer.echo_mutation().await;
+    assert_eq!(reply.await.result, Ok(Payload::NULL));
+}
+
+#[test]
+fn invalid_urls_are_refused_by_name() {
+    assert!(Endpoints::parse([""; 0]).unwrap_err().to_string().contains("at least one"));
+    for url in ["localhost:7000", "127.0.0.1:7000", "ftp://localhost"] {
+        assert!(Endpoints::parse([url]).unwrap_err().to_string().contains(url));
+    }
+}
