@@ -1,0 +1,207 @@
+//! Manifest validation, and what each schema change does to stored rows.
+
+use curlew_types::{Catalog, DeployError, Dialect, IndexChange};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn deploy_fields(current: &Catalog, fields: Value, allow_drop: &[&str]) -> Catalog {
+    deploy_table(current, declare_table(fields), allow_drop)
+}
+
+/// Returns a catalog with `fields`, and the row of `object` in it.
+fn create_catalog_and_row(fields: Value, object: Value) -> (Catalog, Vec<u8>) {
+    let catalog = deploy_fields(&Catalog::default(), fields, &[]);
+    let row = encode_row(get_only_table(&catalog), object);
+    (catalog, row)
+}
+
+#[test]
+fn invalid_declarations_are_named() {
+    let declare_tables = |fields: Value| json!({ "tables": [declare_table(fields)] });
+    let args = declare_object(json!({}));
+    for (manifest, expected) in [
+        (declare_tables(json!({ "key": "int" })), r#"jobs.primaryKey: the table has no field "id""#),
+        (
+            declare_tables(json!({ "id": { "nullable": "int" } })),
+            "has type nullable int, which cannot be part",
+        ),
+        (declare_tables(json!({ "id": "json" })), "has type json, which cannot be part"),
+        (declare_tables(json!({ "id": "int", "number": "serial" })), "jobs.number: t.serial() must be"),
+        (declare_tables(json!({ "id": "int", "__proto__": "int" })), "is not a valid field name"),
+        (
+            declare_tables(json!({ "id": { "enum": ["a", "a"] } })),
+            r#"jobs.id: the enum value "a" is used twice"#,
+        ),
+        (
+            declare_tables(json!({ "id": declare_default(json!("int"), json!("1")) })),
+            "jobs.id: invalid default: expected int",
+        ),
+        (json!({ "procedures": [{ "name": "$deploy", "kind": "mutation", "args": args }] }), "are reserved"),
+        (json!({ "tasks": [{ "name": "a", "args": args, "retry": { "maxAttempts": 0 } }] }), "maxAttempts"),
+        (json!({ "rooms": [{ "name": "a", "addressName": "a:b", "events": [] }] }), "contains ':'"),
+        (
+            json!({ "rooms": [{ "name": "a", "addressName": "a", "key": { "typed": "float" }, "events": [] }] }),
+            "a.key: expected",
+        ),
+    ] {
+        let message = plan_manifest(&Catalog::default(), manifest, &[]).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn an_added_field_reads_as_the_default_that_it_was_added_with() {
+    let (mut catalog, row) = create_catalog_and_row(json!({ "id": "int" }), json!({ "id": 1 }));
+    for default in ["low", "high"] {
+        let priority = declare_default(json!({ "enum": ["high", "low"] }), json!(default));
+        catalog = deploy_fields(
+            &catalog,
+            json!({ "priority": priority, "id": "int", "note": { "nullable": "string" } }),
+            &[],
+        );
+        let table = get_only_table(&catalog);
+        assert_eq!(read_row(table, &row), json!({ "id": 1, "priority": "low", "note": null }));
+        assert_eq!(read_row(table, &encode_row(table, json!({ "id": 2 })))["priority"], default);
+        let mut patched = Vec::new();
+        table
+            .patch_row(&row, &encode_json(&json!({ "note": "a" })).0, Dialect::Native, &mut patched)
+            .unwrap();
+        assert_eq!(read_row(table, &patched), json!({ "id": 1, "priority": "low", "note": "a" }));
+    }
+}
+
+#[test]
+fn an_added_nested_field_reads_as_the_default_that_it_was_added_with() {
+    let declare_stops = |stop: Value| json!({ "id": "int", "stops": { "array": declare_object(stop) } });
+    let (mut catalog, row) = create_catalog_and_row(
+        declare_stops(json!({ "zone": "int" })),
+        json!({ "id": 1, "stops": [{ "zone": 2 }] }),
+    );
+    for floor in
+        [declare_default(json!("int"), json!(3)), declare_default(json!("int"), json!(4)), json!("int")]
+    {
+        catalog = deploy_fields(&catalog, declare_stops(json!({ "floor": floor, "zone": "int" })), &[]);
+        assert_eq!(read_row(get_only_table(&catalog), &row)["stops"], json!([{ "floor": 3, "zone": 2 }]));
+    }
+}
+
+#[test]
+fn enums_can_grow_and_be_reordered_and_fields_can_become_nullable() {
+    let (catalog, row) = create_catalog_and_row(
+        json!({ "id": "int", "state": { "enum": ["a", "b"] } }),
+        json!({ "id": 1, "state": "b" }),
+    );
+    let catalog = deploy_fields(
+        &catalog,
+        json!({ "id": "int", "state": { "nullable": { "enum": ["b", "c", "a"] } } }),
+        &[],
+    );
+    assert_eq!(read_row(get_only_table(&catalog), &row)["state"], "b");
+}
+
+#[test]
+fn a_change_that_loses_data_needs_allow_drop() {
+    let (catalog, _) = create_catalog_and_row(
+        json!({ "id": "int", "state": { "nullable": { "enum": ["a", "b"] } } }),
+        json!({ "id": 1 }),
+    );
+    let state = json!({ "nullable": { "enum": ["a", "b"] } });
+    for (tables, expected_name) in [
+        (json!([]), "jobs"),
+        (json!([declare_table(json!({ "id": "int" }))]), "jobs.state"),
+        (
+            json!([declare_table(json!({ "id": "int", "state": { "nullable": { "enum": ["a"] } } }))]),
+            "jobs.state",
+        ),
+        (json!([declare_table(json!({ "id": "int", "state": { "enum": ["a", "b"] } }))]), "jobs"),
+        (json!([declare_table(json!({ "id": "string", "state": state }))]), "jobs"),
+        (json!([declare_table(json!({ "id": "int", "state": state, "zone": "int" }))]), "jobs"),
+    ] {
+        let manifest = json!({ "tables": tables });
+        let error = plan_manifest(&catalog, manifest.clone(), &["other"]).unwrap_err();
+        assert!(
+            matches!(&error, DeployError::DropNotAllowed { name, .. } if name == expected_name),
+            "{error}"
+        );
+        let plan = plan_manifest(&catalog, manifest, &[expected_name]).unwrap();
+        assert_eq!(plan.dropped_tables.len(), usize::from(expected_name == "jobs"));
+        assert!(plan.dropped_tables.iter().all(|&id| plan.catalog.get_table_by_id(id).is_none()));
+    }
+}
+
+#[test]
+fn a_dropped_field_stays_dropped_when_its_name_is_reused() {
+    let fields = json!({ "note": { "nullable": "string" }, "id": "int" });
+    let (catalog, row) = create_catalog_and_row(fields.clone(), json!({ "id": 1, "note": "old" }));
+    let catalog = deploy_fields(&catalog, json!({ "id": "int" }), &["jobs.note"]);
+    assert_eq!(read_row(get_only_table(&catalog), &row), json!({ "id": 1 }));
+    let catalog = deploy_fields(&catalog, fields, &[]);
+    let table = get_only_table(&catalog);
+    assert_eq!(read_row(table, &row), json!({ "id": 1, "note": null }));
+    assert_eq!(
+        read_row(table, &encode_row(table, json!({ "note": "new", "id": 2 }))),
+        json!({ "id": 2, "note": "new" })
+    );
+}
+
+#[test]
+fn a_rename_applies_once_even_if_it_swaps_names() {
+    let (mut catalog, row) = create_catalog_and_row(
+        json!({ "id": "int", "a": "int", "b": "int" }),
+        json!({ "id": 1, "a": 2, "b": 3 }),
+    );
+    let id = get_only_table(&catalog).id;
+    let mut table = declare_table(json!({ "id": "int", "a": "int", "b": "int" }));
+    (table["name"], table["renamedFrom"]) = (json!("orders"), json!("jobs"));
+    table["fields"][1]["renamedFrom"] = json!("b");
+    table["fields"][2]["renamedFrom"] = json!("a");
+    for _ in 0..2 {
+        catalog = deploy_table(&catalog, table.clone(), &[]);
+        let orders = catalog.get_table("orders").unwrap();
+        assert_eq!((orders.id, read_row(orders, &row)), (id, json!({ "id": 1, "a": 3, "b": 2 })));
+    }
+}
+
+#[test]
+fn an_index_is_rebuilt_only_if_its_definition_changes() {
+    let plan_indexes = |current: &Catalog, indexes: Value| {
+        let mut table = declare_table(json!({ "id": "int", "a": "int", "b": "int" }));
+        table["indexes"] = indexes;
+        plan_manifest(current, json!({ "tables": [table] }), &[]).unwrap()
+    };
+    let first = plan_indexes(
+        &Catalog::default(),
+        json!([{ "name": "byA", "fields": ["a"] }, { "name": "byB", "fields": ["b"] }]),
+    );
+    let second = plan_indexes(
+        &first.catalog,
+        json!([{ "name": "onA", "fields": ["a"] }, { "name": "byB", "fields": ["b"], "unique": true }]),
+    );
+    let table = get_only_table(&second.catalog);
+    assert_eq!(table.indexes[0].id, first.added_indexes[0].index);
+    assert_eq!(second.dropped_indexes, first.added_indexes[1..]);
+    assert_eq!(second.added_indexes, [IndexChange { table: table.id, index: table.indexes[1].id }]);
+    assert_ne!(second.added_indexes, second.dropped_indexes);
+}
+
+#[test]
+fn task_changes_are_reported_and_the_catalog_round_trips() {
+    let declare_task = |name: &str, fields: Value| json!({ "name": name, "args": declare_object(fields) });
+    let tasks = [declare_task("expire", json!({})), declare_task("remind", json!({}))];
+    let old = plan_manifest(&Catalog::default(), json!({ "tasks": tasks }), &[]).unwrap().catalog;
+    let mut renamed = declare_task("cancel", json!({ "id": declare_default(json!("bigint"), json!("1")) }));
+    renamed["renamedFrom"] = json!("expire");
+    let manifest = json!({ "tasks": [declare_task("added", json!({})), renamed], "tables": [declare_table(json!({ "id": "int" }))] });
+    let plan = plan_manifest(&old, manifest.clone(), &["remind"]).unwrap();
+
+    let id = old.get_task("expire").unwrap().id;
+    assert_eq!(&*plan.catalog.get_task_by_id(id).unwrap().name, "cancel");
+    assert!(matches!(&plan.changed_tasks[..], [task] if task.id == id && !task.is_drop_allowed));
+    assert!(matches!(&plan.dropped_tasks[..], [task] if &*task.name == "remind" && task.is_drop_allowed));
+
+    let decoded: Catalog = postcard::from_bytes(&postcard::to_stdvec(&plan.catalog).unwrap()).unwrap();
+    assert_eq!(decoded, plan.catalog);
+    let repeated = plan_manifest(&decoded, manifest, &[]).unwrap();
+    assert_eq!((repeated.catalog, repeated.descriptions), (decoded, vec![]));
+}

@@ -1,0 +1,10 @@
+//! Tests of values, schemas, rows and keys through the crate's public interface.
+
+mod check;
+mod deploy;
+mod keys;
+mod rooms;
+mod rows;
+mod secret;
+mod support;
+mod values;
