@@ -18,7 +18,7 @@ use usage::{Resource, Usage};
 
 use crate::rows::IndexChanges;
 use crate::store::{ReadStore, StoreCursor, TreeId};
-use crate::{CallOrigin, Origin, Overlay, TaskOccurrence, Version};
+use crate::{Bundle, CallOrigin, Origin, Overlay, TaskOccurrence, Version};
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
 ///
@@ -93,6 +93,14 @@ impl<'a> Transaction<'a> {
     /// Returns the schema that the transaction's rows are encoded with.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
+    }
+
+    /// Returns the code that was deployed with the catalog, or `None` before the first deploy.
+    pub fn bundle(&self) -> Option<&Arc<Bundle>> {
+        match &self.source {
+            Source::Version(version) => version.bundle(),
+            Source::Overlay(overlay) => overlay.base().bundle(),
+        }
     }
 
     /// Returns the cluster time, which is constant during the transaction.
