@@ -37,3 +37,21 @@ What the API therefore rules out:
 
 Keys and values of up to 22 bytes are stored inside the node. Integer keys and most index entries
 then need no allocation, and comparing them follows no pointer. Its gain was not measured separately.
+
+## What it costs on `imbl`
+
+Measured with a throwaway single-threaded release program with `mimalloc`, on the shared 32-core
+machine while it was busy with builds. The state had 1 million small rows with two indexes, and 400,000
+tasks. Each session call read and updated two uniformly chosen rows (moving one index entry each),
+scheduled a keyed task and emitted two 100-byte events, without the interpreter. A version was
+published after every batch. Three runs of 32,000 calls for each batch size, in µs per call:
+
+| Records per batch | Execute on the overlay | Apply and publish | Drop the previous version |
+|--:|--:|--:|--:|
+| 64 | 19 to 23 | 56 to 68 | 16 to 20 |
+| 2 | 16 to 21 | 56 to 79 | 11 to 17 |
+
+So the applier is the limit, at 13,000 to 18,000 such records a second, which agrees with the
+prototype. Small batches were expected to cost much more, since each copies the upper levels again.
+They did not, probably because uniform keys share few lower nodes even in a batch of 64. Whichever
+thread drops a version last pays the third column. A record took about 390 bytes.
