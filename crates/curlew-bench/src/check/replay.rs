@@ -1,0 +1,227 @@
+//! Replays the committed order on the model, and compares every answer with the state at its `seq`.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt;
+
+use curlew_types::{Position, Seq};
+
+use super::model::Model;
+use super::order::Record;
+use super::{ViolationKind, Violations};
+use crate::app::{DriverId, JobId, Room};
+use crate::dataset::Dataset;
+use crate::history::{Change, ClientId, FinalPage, History, Outcome, Read, ReadTarget, Table};
+
+/// An event that the model emitted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommittedEvent {
+    pub position: Position,
+    /// The hash of its name and data, or `None` if unseen changes may have affected them.
+    pub hash: Option<u32>,
+    /// The call's scheduled send time, or the task's due time.
+    pub scheduled_us: u64,
+    /// The caller, or `None` for a task.
+    pub caller: Option<ClientId>,
+}
+
+/// Everything that the model emitted up to the final read.
+#[derive(Default)]
+pub(crate) struct EventLog {
+    /// Each room's events, in order.
+    pub rooms: HashMap<Room, Vec<CommittedEvent>>,
+    /// The changes of the calls that committed although their callers were not told so.
+    pub unanswered_commits: HashSet<Change>,
+    /// For each timeout that ran, its due time and its record's time.
+    pub timeouts_ms: Vec<(u64, u64)>,
+    /// The rooms whose listeners all got gap notices, so that their events may not all be known.
+    pub unseen_rooms: HashSet<Room>,
+}
+
+struct Replay<'a> {
+    model: Model<'a>,
+    violations: &'a mut Violations,
+    log: EventLog,
+    unchecked_count: u64,
+}
+
+/// Returns the events that `records` emit, and the number of comparisons that had to be skipped.
+pub fn replay_records(
+    dataset: &Dataset,
+    history: &History,
+    records: &[Record<'_>],
+    violations: &mut Violations,
+) -> (EventLog, u64) {
+    let log = EventLog { unseen_rooms: find_unseen_rooms(history), ..EventLog::default() };
+    let mut replay = Replay { model: Model::new(dataset), violations, log, unchecked_count: 0 };
+    let mut reads: Vec<&Read> = history.reads.iter().collect();
+    reads.sort_unstable_by_key(|read| read.seq);
+    let mut pages: Vec<&FinalPage> = history.final_pages.iter().collect();
+    pages.sort_unstable_by_key(|page| page.seq);
+
+    let (mut reads, mut pages) = (reads.into_iter().peekable(), pages.into_iter().peekable());
+    for record in records.iter().map(Some).chain([None]) {
+        let next_seq = record.map_or(Seq(u64::MAX), |record| record.seq);
+        while let Some(read) = reads.next_if(|read| read.seq < next_seq) {
+            replay.check_read(read, history.seeded_seq);
+        }
+        while let Some(page) = pages.next_if(|page| page.seq < next_seq) {
+            replay.check_final_page(page);
+        }
+        record.inspect(|record| replay.apply_record(record));
+    }
+    replay.check_due_timeouts(history.due_by_ms);
+    (replay.log, replay.unchecked_count)
+}
+
+fn find_unseen_rooms(history: &History) -> HashSet<Room> {
+    let mut is_seen = HashMap::new();
+    for listener in &history.listeners {
+        for room in listener.rooms.iter().filter(|room| !matches!(room, Room::Driver(_))) {
+            *is_seen.entry(*room).or_insert(false) |=
+                listener.gaps.iter().all(|gap| !gap.rooms.contains(room));
+        }
+    }
+    is_seen.into_iter().filter_map(|(room, is_seen)| (!is_seen).then_some(room)).collect()
+}
+
+fn get_changed_row(change: Change) -> ReadTarget {
+    match change {
+        Change::Move(driver, _) => ReadTarget::Driver(driver),
+        Change::Create(id)
+        | Change::Accept(id, _)
+        | Change::Complete(id, _)
+        | Change::Expire(id, _)
+        | Change::DeleteThrough(id) => ReadTarget::Job(id),
+    }
+}
+
+impl Replay<'_> {
+    /// Returns whether the model has seen every change to `target`.
+    fn is_exact(&self, target: ReadTarget) -> bool {
+        let unseen_rooms = &self.log.unseen_rooms;
+        let is_zone_seen = |zone| !unseen_rooms.contains(&Room::Zone(zone));
+        unseen_rooms.is_empty()
+            || match target {
+                ReadTarget::OpenJobs(zone) => is_zone_seen(zone),
+                ReadTarget::Job(id) => self.model.get_job(id).is_some_and(|job| {
+                    is_zone_seen(job.zone) && (job.phase.is_live() || !unseen_rooms.contains(&Room::Archive))
+                }),
+                ReadTarget::Driver(_) => false,
+            }
+    }
+
+    /// Reports a difference between the model and the cluster, unless an unseen change may explain it.
+    fn report_difference(
+        &mut self,
+        target: ReadTarget,
+        kind: ViolationKind,
+        description: fmt::Arguments<'_>,
+    ) {
+        if self.is_exact(target) {
+            self.violations.add(kind, description);
+        } else {
+            self.unchecked_count += 1;
+        }
+    }
+
+    fn check_read(&mut self, read: &Read, seeded_seq: Seq) {
+        if read.seq < read.known_seq {
+            self.violations.add(ViolationKind::StaleRead, format_args!("{read:?}"));
+        }
+        let expected = self.model.read_target(read.target);
+        // A lagging node may rightly answer from a prefix that lacks some of the seeded rows.
+        if read.result != expected && read.seq >= seeded_seq {
+            let description = format_args!("{read:?}, expected {expected:?}");
+            self.report_difference(read.target, ViolationKind::WrongResult, description);
+        }
+    }
+
+    fn check_final_page(&mut self, page: &FinalPage) {
+        for (id, actual) in (page.first_id..).zip(&page.rows) {
+            let target = match page.table {
+                Table::Drivers => ReadTarget::Driver(DriverId(id)),
+                Table::Jobs => ReadTarget::Job(id),
+            };
+            let (expected, seq) = (self.model.read_target(target), page.seq);
+            let description = format_args!("{target:?} is {actual:?} at seq {seq}, expected {expected:?}");
+            // Unseen changes can only raise a revision, unless they delete the row.
+            let may_be_deleted = actual.revision == 0 && self.log.unseen_rooms.contains(&Room::Archive);
+            if actual.revision < expected.revision && !may_be_deleted {
+                self.violations.add(ViolationKind::LostWrite, description);
+            } else if *actual != expected {
+                self.report_difference(target, ViolationKind::UnexplainedState, description);
+            }
+        }
+    }
+
+    fn check_due_timeouts(&mut self, due_by_ms: u64) {
+        let live_jobs = self.model.list_live_jobs(JobId::MAX).map(|(id, job)| (*id, *job));
+        for (id, job) in live_jobs.filter(|(_, job)| job.deadline_ms <= due_by_ms).collect::<Vec<_>>() {
+            let description = format_args!("job {id} is still {job:?}, although it was due by {due_by_ms}");
+            self.report_difference(ReadTarget::Job(id), ViolationKind::MissedTimeout, description);
+        }
+    }
+
+    /// Returns the promise that committing `record`'s change in the current state breaks, if any.
+    fn find_illegal_commit(&self, record: &Record<'_>) -> Option<ViolationKind> {
+        match record.change {
+            Change::Expire(_, due_ms) if record.at_ms < due_ms => Some(ViolationKind::EarlyTimeout),
+            Change::Expire(id, due_ms) => {
+                let pending = self.model.get_job(id).filter(|job| job.phase.is_live());
+                (pending.map(|job| job.deadline_ms) != Some(due_ms)).then_some(ViolationKind::StaleTimeout)
+            }
+            Change::DeleteThrough(id) => {
+                self.model.list_live_jobs(id).next().map(|_| ViolationKind::LostWrite)
+            }
+            Change::Accept(id, _) if self.model.get_job(id).is_some_and(|job| job.driver.is_some()) => {
+                Some(ViolationKind::TwoDrivers)
+            }
+            change => self.model.find_rejection(change).map(|_| ViolationKind::WrongResult),
+        }
+    }
+
+    fn apply_record(&mut self, record: &Record<'_>) {
+        let Record { seq, change, at_ms, write } = *record;
+        let target = get_changed_row(change);
+        let job = if let ReadTarget::Job(id) = target { self.model.get_job(id) } else { None };
+        let description = format_args!("{record:?} on {job:?}");
+        let outcome = write.map(|write| write.outcome);
+        if let Some(Outcome::Rejected { rejection, .. }) = outcome {
+            if self.model.find_rejection(change) != Some(rejection) {
+                self.report_difference(target, ViolationKind::UnjustifiedRejection, description);
+            }
+            return;
+        }
+        match self.find_illegal_commit(record) {
+            // No unseen change can explain these two.
+            Some(kind @ (ViolationKind::TwoDrivers | ViolationKind::EarlyTimeout)) => {
+                self.violations.add(kind, description);
+            }
+            Some(kind) => self.report_difference(target, kind, description),
+            None => {}
+        }
+
+        let Some(effects) = self.model.apply_change(change, write, at_ms) else { return };
+        match outcome {
+            Some(Outcome::Committed { row, .. }) if row != effects.row => {
+                let description = format_args!("{record:?}, expected {:?}", effects.row);
+                self.report_difference(target, ViolationKind::WrongResult, description);
+            }
+            Some(Outcome::Unknown) => drop(self.log.unanswered_commits.insert(change)),
+            _ => {}
+        }
+        let due_ms = if let Change::Expire(_, due_ms) = change { Some(due_ms) } else { None };
+        self.log.timeouts_ms.extend(due_ms.map(|due_ms| (due_ms, at_ms)));
+        let hash = self.is_exact(target).then_some(effects.event_hash);
+        let scheduled_us = write.map_or(due_ms.unwrap_or(at_ms) * 1_000, |write| write.scheduled_us);
+        for (index, room) in (0..).zip(effects.rooms.into_iter().flatten()) {
+            let (position, caller) = (Position { seq, index }, write.map(|write| write.client));
+            self.log.rooms.entry(room).or_default().push(CommittedEvent {
+                position,
+                hash,
+                scheduled_us,
+                caller,
+            });
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Why a run could not be carried out. A violated promise is a result, not an error.
+
+use curlew_client::{EndpointsError, HttpError};
+use curlew_launcher::LaunchError;
+use curlew_types::CallError;
+
+/// Why a run or the demo's simulation ended without a result.
+#[derive(Debug, thiserror::Error)]
+pub enum BenchError {
+    /// The options contradict each other, or pass a limit.
+    #[error("{0}")]
+    InvalidOptions(String),
+    /// A URL cannot be used.
+    #[error(transparent)]
+    Endpoints(#[from] EndpointsError),
+    /// A local node could not be started or stopped.
+    #[error(transparent)]
+    Launch(#[from] LaunchError),
+    /// `curlew deploy` failed, with this output.
+    #[error("deploying the dispatch application failed: {0}")]
+    Deploy(String),
+    /// A call that prepares or ends the run failed.
+    #[error("{name} failed: {error}")]
+    Call {
+        /// The procedure or operation.
+        name: &'static str,
+        /// Its error.
+        error: CallError,
+    },
+    /// An HTTP request failed.
+    #[error(transparent)]
+    Http(#[from] HttpError),
+    /// What the text describes did not happen in time.
+    #[error("timed out waiting for {0}")]
+    Timeout(String),
+    /// A worker failed, with this description.
+    #[error("a worker failed: {0}")]
+    Worker(String),
+    /// A file, pipe or process operation failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

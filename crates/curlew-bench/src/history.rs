@@ -1,0 +1,337 @@
+//! What the clients sent and received: the checker's input.
+//!
+//! Rows and events are kept as digests, and an event's contents once per worker instead of once per
+//! delivery, so that a long run fits in memory. Times are microseconds on the run's [`Clock`](crate::Clock).
+
+use std::ops::Range;
+
+use curlew_types::{Position, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::app::{DriverId, DriverRow, JobId, JobRow, Room, ZoneId, compute_hash};
+
+/// A client's index: drivers first, in the order of their ids, and then the other clients.
+pub type ClientId = u32;
+/// The index of a node or gateway in the run's list of URLs.
+pub type NodeIndex = u16;
+
+/// Stands for a query's result or a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// The row's revision, 0 for a missing row, or a list's length.
+    pub revision: u32,
+    /// A hash of every field.
+    pub hash: u32,
+}
+
+impl Digest {
+    /// The digest of a row that does not exist.
+    pub const MISSING: Self = Self { revision: 0, hash: 0 };
+
+    pub(crate) fn from_job(row: &JobRow) -> Self {
+        Self { revision: row.revision, hash: compute_hash(row) }
+    }
+
+    pub(crate) fn from_driver(row: &DriverRow) -> Self {
+        Self { revision: row.revision, hash: compute_hash(row) }
+    }
+
+    pub(crate) fn from_list(rows: impl Iterator<Item = Self>) -> Self {
+        rows.fold(Self::MISSING, |list, row| Self {
+            revision: list.revision + 1,
+            hash: compute_hash(&(list.hash, row.hash)),
+        })
+    }
+}
+
+/// Identifies a change to the state. No two calls of one run ask for the same change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Change {
+    /// `createJob`.
+    Create(JobId),
+    /// `acceptJob`.
+    Accept(JobId, DriverId),
+    /// `completeJob`.
+    Complete(JobId, DriverId),
+    /// `updateLocation`, with its `sampledAtMs`.
+    Move(DriverId, u64),
+    /// The job's timeout, with its due time.
+    Expire(JobId, u64),
+    /// The deletion of all jobs up to this one.
+    DeleteThrough(JobId),
+}
+
+/// The errors by which the application refuses a change that the state does not allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rejection {
+    /// `duplicate_key` from `createJob`.
+    DuplicateKey,
+    /// `not_open` from `acceptJob`.
+    NotOpen,
+    /// `not_assigned` from `completeJob`.
+    NotAssigned,
+}
+
+/// What a mutation's caller was told.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It committed.
+    Committed {
+        /// Its record.
+        seq: Seq,
+        /// The record's cluster time.
+        at_ms: u64,
+        /// The row that it returned.
+        row: Digest,
+    },
+    /// The application rejected it.
+    Rejected {
+        /// Its record.
+        seq: Seq,
+        /// The error.
+        rejection: Rejection,
+    },
+    /// The system said that it had no effects.
+    Refused,
+    /// The system said `unknown`, or never answered.
+    Unknown,
+}
+
+impl Outcome {
+    /// Returns the record of a call that was committed or rejected.
+    pub fn get_seq(self) -> Option<Seq> {
+        match self {
+            Self::Committed { seq, .. } | Self::Rejected { seq, .. } => Some(seq),
+            Self::Refused | Self::Unknown => None,
+        }
+    }
+}
+
+/// One mutation, with all its attempts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// The caller.
+    pub client: ClientId,
+    /// The change that it asked for.
+    pub change: Change,
+    /// The `zone` argument of `createJob`, or else the zone whose room the change is emitted to.
+    pub zone: ZoneId,
+    /// The `timeoutMs` argument of `createJob` and `acceptJob`.
+    pub timeout_ms: u32,
+    /// When the open loop scheduled it.
+    pub scheduled_us: u64,
+    /// When it was handed to the client library, which is before its first byte was sent.
+    pub sent_us: u64,
+    /// When the answer arrived, or `u64::MAX`.
+    pub received_us: u64,
+    /// The node that answered.
+    pub node: NodeIndex,
+    /// The answer.
+    pub outcome: Outcome,
+}
+
+/// What a query asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReadTarget {
+    /// `getJob`.
+    Job(JobId),
+    /// `getDriver`.
+    Driver(DriverId),
+    /// `listOpenJobs`.
+    OpenJobs(ZoneId),
+}
+
+/// One answered query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// The caller.
+    pub client: ClientId,
+    /// What it asked for.
+    pub target: ReadTarget,
+    /// The highest `seq` in the replies that the caller had received when it sent the query.
+    pub known_seq: Seq,
+    /// The prefix that it read.
+    pub seq: Seq,
+    /// The result.
+    pub result: Digest,
+}
+
+/// An event as it arrived. One event may be listed more than once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObservedEvent {
+    /// Its record and its index in the record.
+    pub position: Position,
+    /// Its room.
+    pub room: Room,
+    /// The change that it announces.
+    pub change: Change,
+    /// The record's cluster time.
+    pub at_ms: u64,
+    /// A hash of its name and data.
+    pub hash: u32,
+}
+
+/// One `event` frame.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// An index into [`History::events`].
+    pub event_index: u32,
+    /// The node that sent it.
+    pub node: NodeIndex,
+    /// When it arrived.
+    pub received_us: u64,
+}
+
+/// One `gap` frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GapNotice {
+    /// The number of deliveries that preceded it.
+    pub delivery_count: usize,
+    /// The affected rooms.
+    pub rooms: Vec<Room>,
+    /// The last record whose events may be missing.
+    pub through: Seq,
+}
+
+/// Why a client had no connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutageCause {
+    /// The phone stopped using its socket without closing it.
+    Vanished,
+    /// The client closed its socket, at the same instant as many others.
+    Dropped,
+    /// The node closed the connection, died or fell silent. The client still counts as healthy.
+    Server,
+}
+
+/// The time from the loss of a client's connection until its rooms were resumed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    /// Why the connection was lost.
+    pub cause: OutageCause,
+    /// When it was lost.
+    pub start_us: u64,
+    /// When `joined` arrived on a new one, or `u64::MAX`.
+    pub end_us: u64,
+}
+
+/// The stream frames of one client, over all its connections.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listener {
+    /// The client.
+    pub client: ClientId,
+    /// The rooms of its one join.
+    pub rooms: Vec<Room>,
+    /// The `seq` of that join's `joined` frame.
+    pub joined_seq: Seq,
+    /// Its events, in order of arrival.
+    pub deliveries: Vec<Delivery>,
+    /// Its gap notices, in order of arrival.
+    pub gaps: Vec<GapNotice>,
+    /// Its outages, in order.
+    pub outages: Vec<Outage>,
+}
+
+impl Listener {
+    fn list_outages(&self, interval_us: Range<u64>) -> impl Iterator<Item = &Outage> {
+        let newest_first = self.outages.iter().rev();
+        newest_first
+            .take_while(move |outage| outage.end_us >= interval_us.start)
+            .filter(move |outage| outage.start_us <= interval_us.end)
+    }
+
+    /// Returns whether the client was without a connection by its own fault, at any time in `interval_us`.
+    pub fn was_unhealthy(&self, interval_us: Range<u64>) -> bool {
+        self.list_outages(interval_us).any(|outage| outage.cause != OutageCause::Server)
+    }
+
+    /// Returns whether the client kept one connection throughout `interval_us`.
+    pub fn stayed_connected(&self, interval_us: Range<u64>) -> bool {
+        self.list_outages(interval_us).next().is_none()
+    }
+}
+
+/// The table of a [`FinalPage`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Table {
+    /// `drivers`.
+    Drivers,
+    /// `jobs`.
+    Jobs,
+}
+
+/// Consecutive rows, read behind a read barrier after the load had stopped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinalPage {
+    /// The table.
+    pub table: Table,
+    /// The job id or driver index of the first row.
+    pub first_id: u32,
+    /// When the final read began.
+    pub sent_us: u64,
+    /// The prefix that was read.
+    pub seq: Seq,
+    /// One digest for each id.
+    pub rows: Vec<Digest>,
+}
+
+/// An interval during all of which a node could not reach a majority.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Isolation {
+    /// The node.
+    pub node: NodeIndex,
+    /// A time at which the node was already cut off.
+    pub start_us: u64,
+    /// A time at which it was still cut off.
+    pub end_us: u64,
+}
+
+/// The records of one worker, or of all of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// The mutations. Those of one client are in the order in which it made them.
+    pub writes: Vec<Write>,
+    /// The answered queries.
+    pub reads: Vec<Read>,
+    /// The contents of the delivered events.
+    pub events: Vec<ObservedEvent>,
+    /// The clients that joined rooms.
+    pub listeners: Vec<Listener>,
+    /// The final read of every row.
+    pub final_pages: Vec<FinalPage>,
+    /// Descriptions of frames that a correct cluster never sends to this workload.
+    pub anomalies: Vec<String>,
+    /// The last record that seeded rows.
+    pub seeded_seq: Seq,
+    /// Every timeout due by this cluster time had time to run before the final read.
+    pub due_by_ms: u64,
+    /// The intervals in which nodes were cut off.
+    pub isolations: Vec<Isolation>,
+    /// Each member's state hash at one sequence number, or `None` if it reported none.
+    pub state_hashes: Vec<(String, Option<String>)>,
+}
+
+impl History {
+    /// Adds another worker's records.
+    pub fn merge(&mut self, mut other: Self) {
+        let event_offset = self.events.len() as u32;
+        for delivery in other.listeners.iter_mut().flat_map(|listener| &mut listener.deliveries) {
+            delivery.event_index += event_offset;
+        }
+        self.writes.append(&mut other.writes);
+        self.reads.append(&mut other.reads);
+        self.events.append(&mut other.events);
+        self.listeners.append(&mut other.listeners);
+        self.final_pages.append(&mut other.final_pages);
+        self.anomalies.append(&mut other.anomalies);
+        self.isolations.append(&mut other.isolations);
+        self.state_hashes.append(&mut other.state_hashes);
+        self.seeded_seq = self.seeded_seq.max(other.seeded_seq);
+        self.due_by_ms = self.due_by_ms.max(other.due_by_ms);
+    }
+
+    /// Returns the last record that the final read saw. Listeners were read up to it.
+    pub fn get_final_seq(&self) -> Seq {
+        self.final_pages.iter().map(|page| page.seq).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,34 @@
+//! The load generator and history checker behind `curlew-bench`, the fault tests and `curlew demo`.
+//!
+//! [`run_on_cluster`] runs a [`Workload`] on a local cluster while a closure injects faults, and returns a
+//! [`Summary`] with the violations. Underneath, workers drive the clients and record a
+//! [`History`](history::History), which [`check_history`] checks. `docs/benchmark.md` describes the method.
+
+pub mod app;
+mod check;
+mod clock;
+mod cluster;
+mod dataset;
+pub mod demo;
+mod error;
+pub mod history;
+mod latency;
+mod measure;
+mod profile;
+mod run;
+mod summary;
+mod timeline;
+mod worker;
+mod workload;
+
+pub use check::{Verdict, ViolationKind, Violations, check_history};
+pub use clock::Clock;
+pub use cluster::ClusterAccess;
+pub use dataset::{Dataset, DatasetSpec};
+pub use error::BenchError;
+pub use profile::{LocalOptions, Profile, kill_and_restart_leader};
+pub use run::{run_on_cluster, run_on_urls};
+pub use summary::{StepSummary, Summary};
+pub use timeline::Timeline;
+pub use worker::pool::{WORKER_SUBCOMMAND, serve_worker};
+pub use workload::{LoadShape, Workload};

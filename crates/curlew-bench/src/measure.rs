@@ -1,0 +1,290 @@
+//! Computes latencies, late shares and stalls from a checked history.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use crate::app::Room;
+use crate::check::EventLog;
+use crate::check::streams::{StreamEntry, match_stream};
+use crate::history::{Change, ClientId, History, Listener, OutageCause, Outcome, Write};
+use crate::latency::Latencies;
+
+/// A delivery is late if it arrives more than this long after its call's scheduled send time.
+const LATE_THRESHOLD_US: u64 = 100_000;
+/// A stall that begins this long after a crash is no longer attributed to it.
+const CRASH_STALL_WINDOW_US: u64 = 5_000_000;
+
+/// Owed deliveries, and those among them that were late or never came.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LateCount {
+    pub owed: u64,
+    pub late: u64,
+}
+
+impl LateCount {
+    fn add(&mut self, is_late: bool) {
+        self.owed += 1;
+        self.late += u64::from(is_late);
+    }
+
+    pub fn compute_share(self) -> Option<f64> {
+        (self.owed > 0).then(|| self.late as f64 / self.owed as f64)
+    }
+}
+
+/// The deliveries owed for the calls and timeouts that were scheduled in one interval.
+#[derive(Default)]
+pub struct DeliveryMetrics {
+    pub all: LateCount,
+    pub zone: LateCount,
+    pub driver: LateCount,
+    /// Those whose caller and listener both kept their connections.
+    pub surviving: LateCount,
+    pub latencies: Latencies,
+    pub delivered_count: u64,
+}
+
+/// The writes that were scheduled in one interval.
+#[derive(Default)]
+pub struct WriteMetrics {
+    pub latencies: Latencies,
+    /// How long after their scheduled times the generator sent them.
+    pub send_lags: Latencies,
+    pub committed_count: u64,
+    pub rejected_count: u64,
+    pub failed_count: u64,
+}
+
+/// A checked history, indexed for measuring.
+pub struct Measurer<'a> {
+    history: &'a History,
+    log: &'a EventLog,
+    clients: HashMap<ClientId, &'a Listener>,
+}
+
+impl<'a> Measurer<'a> {
+    pub fn new(history: &'a History, log: &'a EventLog) -> Self {
+        Self {
+            history,
+            log,
+            clients: history.listeners.iter().map(|listener| (listener.client, listener)).collect(),
+        }
+    }
+
+    fn list_writes(&self, interval_us: &Range<u64>) -> impl Iterator<Item = &'a Write> {
+        self.history.writes.iter().filter(|write| interval_us.contains(&write.scheduled_us))
+    }
+
+    pub fn measure_writes(&self, interval_us: &Range<u64>) -> WriteMetrics {
+        let mut metrics = WriteMetrics::default();
+        for write in self.list_writes(interval_us) {
+            metrics.send_lags.record_duration(write.sent_us.saturating_sub(write.scheduled_us));
+            match write.outcome {
+                Outcome::Committed { .. } => metrics.committed_count += 1,
+                Outcome::Rejected { .. } => metrics.rejected_count += 1,
+                Outcome::Refused | Outcome::Unknown => metrics.failed_count += 1,
+            }
+            let is_healthy =
+                |caller: &&Listener| !caller.was_unhealthy(write.scheduled_us..write.received_us);
+            match write.outcome.get_seq() {
+                None => metrics.latencies.record_failures(1),
+                Some(_) if self.clients.get(&write.client).is_none_or(is_healthy) => {
+                    metrics.latencies.record_duration(write.received_us.saturating_sub(write.scheduled_us));
+                }
+                Some(_) => {}
+            }
+        }
+        metrics
+    }
+
+    pub fn measure_deliveries(&self, interval_us: &Range<u64>) -> DeliveryMetrics {
+        let mut metrics = DeliveryMetrics::default();
+        let mut listeners_by_room = HashMap::<Room, Vec<&Listener>>::new();
+        for listener in &self.history.listeners {
+            listener.rooms.iter().for_each(|room| listeners_by_room.entry(*room).or_default().push(listener));
+            match_stream(self.history, self.log, listener, |entry| {
+                if let StreamEntry::Owed(room, event, delivery) = entry
+                    && interval_us.contains(&event.scheduled_us)
+                {
+                    let received_us = delivery.map(|(delivery, _)| delivery.received_us);
+                    self.count_delivery(
+                        &mut metrics,
+                        listener,
+                        room,
+                        event.caller,
+                        event.scheduled_us,
+                        received_us,
+                    );
+                }
+            });
+        }
+        // A write that was refused or never answered owes what it would have emitted.
+        let has_failed = |write: &&Write| {
+            write.outcome.get_seq().is_none() && !self.log.unanswered_commits.contains(&write.change)
+        };
+        for write in self.list_writes(interval_us).filter(has_failed) {
+            let driver_room = match write.change {
+                Change::Accept(_, driver) | Change::Complete(_, driver) => Some(Room::Driver(driver)),
+                _ => None,
+            };
+            for room in [Some(Room::Zone(write.zone)), driver_room].into_iter().flatten() {
+                for listener in listeners_by_room.get(&room).into_iter().flatten() {
+                    self.count_delivery(
+                        &mut metrics,
+                        listener,
+                        room,
+                        Some(write.client),
+                        write.scheduled_us,
+                        None,
+                    );
+                }
+            }
+        }
+        metrics
+    }
+
+    fn count_delivery(
+        &self,
+        metrics: &mut DeliveryMetrics,
+        listener: &Listener,
+        room: Room,
+        caller: Option<ClientId>,
+        scheduled_us: u64,
+        received_us: Option<u64>,
+    ) {
+        let class_count = match room {
+            Room::Zone(_) => &mut metrics.zone,
+            Room::Driver(_) => &mut metrics.driver,
+            Room::Archive => return,
+        };
+        metrics.delivered_count += u64::from(received_us.is_some());
+        let latency_us = received_us.map(|received_us| received_us.saturating_sub(scheduled_us));
+        let owed_us = scheduled_us..scheduled_us + latency_us.unwrap_or(u64::MAX).min(LATE_THRESHOLD_US);
+        let ends = [Some(listener), caller.and_then(|caller| self.clients.get(&caller).copied())];
+        if ends.iter().flatten().any(|client| client.was_unhealthy(owed_us.clone())) {
+            return;
+        }
+        let is_late = latency_us.is_none_or(|latency_us| latency_us > LATE_THRESHOLD_US);
+        class_count.add(is_late);
+        metrics.all.add(is_late);
+        if ends.iter().flatten().all(|client| client.stayed_connected(owed_us.clone())) {
+            metrics.surviving.add(is_late);
+        }
+        match latency_us {
+            Some(latency_us) => metrics.latencies.record_duration(latency_us),
+            None => metrics.latencies.record_failures(1),
+        }
+    }
+
+    /// Returns how long after their due times the timeouts ran that were due in `interval_us`.
+    pub fn measure_task_lateness(&self, interval_us: &Range<u64>) -> Latencies {
+        let mut latencies = Latencies::default();
+        for (due_ms, at_ms) in
+            self.log.timeouts_ms.iter().filter(|(due_ms, _)| interval_us.contains(&(due_ms * 1_000)))
+        {
+            latencies.record_duration(at_ms.saturating_sub(*due_ms) * 1_000);
+        }
+        latencies
+    }
+
+    /// Returns the longest time without a committed write's answer in `interval_us`, and after each crash.
+    pub fn measure_stalls_us(&self, interval_us: &Range<u64>, crashes_us: &[u64]) -> (u64, Vec<u64>) {
+        let committed =
+            self.history.writes.iter().filter(|write| matches!(write.outcome, Outcome::Committed { .. }));
+        let mut times_us: Vec<u64> = committed.map(|write| write.received_us).collect();
+        times_us.sort_unstable();
+        if times_us.first().is_none_or(|first_us| *first_us > interval_us.start) {
+            times_us.insert(0, interval_us.start);
+        }
+        times_us.extend(Some(interval_us.end).filter(|end_us| times_us.last() < Some(end_us)));
+        let find_longest_us = |start_us: u64, end_us: u64| {
+            let overlapping = times_us.windows(2).filter(|pair| pair[1] > start_us && pair[0] < end_us);
+            overlapping.map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+        };
+        let next_crashes_us = crashes_us.iter().skip(1).chain([&interval_us.end]);
+        let crash_stalls_us = (crashes_us.iter().zip(next_crashes_us)).map(|(crash_us, next_us)| {
+            find_longest_us(*crash_us, (crash_us + CRASH_STALL_WINDOW_US).min(*next_us))
+        });
+        (find_longest_us(interval_us.start, interval_us.end), crash_stalls_us.collect())
+    }
+
+    /// Returns how long the slowest client took to resume after a mass disconnection.
+    pub fn measure_mass_resume_us(&self) -> Option<u64> {
+        let outages = self.history.listeners.iter().flat_map(|listener| &listener.outages);
+        let dropped = outages.filter(|outage| outage.cause == OutageCause::Dropped);
+        dropped.map(|outage| outage.end_us - outage.start_us).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::tests::{Scenario, get_time_us};
+    use crate::check_history;
+    use crate::history::Outage;
+
+    const DASHBOARD: ClientId = 2;
+    const OTHER_DASHBOARD: ClientId = 3;
+
+    fn measure_scenario<T>(edit: impl FnOnce(&mut Scenario), measure: impl FnOnce(&Measurer<'_>) -> T) -> T {
+        let mut scenario = Scenario::build_valid();
+        edit(&mut scenario);
+        let verdict = check_history(&scenario.dataset, &scenario.history);
+        measure(&Measurer::new(&scenario.history, &verdict.event_log))
+    }
+
+    /// Returns the late and owed counts of the zone rooms, the driver rooms and the surviving connections.
+    fn count_late(edit: impl FnOnce(&mut Scenario)) -> [(u64, u64); 3] {
+        let metrics = measure_scenario(edit, |measurer| measurer.measure_deliveries(&(0..u64::MAX)));
+        [metrics.zone, metrics.driver, metrics.surviving].map(|count| (count.late, count.owed))
+    }
+
+    #[test]
+    fn a_refused_write_owes_its_deliveries_and_a_rejected_one_owes_none() {
+        // Two dashboards get seven events each, and neither gets that of the refused location update.
+        assert_eq!(count_late(|_| {}), [(2, 16), (0, 2), (2, 18)]);
+    }
+
+    #[test]
+    fn a_delivery_is_late_past_100_ms_from_the_scheduled_time_or_if_it_never_comes() {
+        // A delivery of the scenario arrives 4 ms after its call was scheduled.
+        let delay = |delay_us| {
+            move |scenario: &mut Scenario| scenario.get_listener(0).deliveries[0].received_us += delay_us
+        };
+        assert_eq!(count_late(delay(96_000))[1], (0, 2));
+        assert_eq!(count_late(delay(96_001))[1], (1, 2));
+        assert_eq!(count_late(|scenario| scenario.get_listener(0).deliveries.clear())[1], (2, 2));
+    }
+
+    #[test]
+    fn a_client_is_owed_deliveries_while_its_node_is_down_but_not_while_it_is_away() {
+        let disconnect = |client, cause| {
+            move |scenario: &mut Scenario| {
+                let listener = scenario.get_listener(client);
+                listener.outages.push(Outage {
+                    cause,
+                    start_us: get_time_us(1),
+                    end_us: get_time_us(2) + 500_000,
+                });
+                listener.deliveries[0].received_us += 500_000;
+            }
+        };
+        assert_eq!(count_late(disconnect(OTHER_DASHBOARD, OutageCause::Server)), [(3, 16), (0, 2), (2, 17)]);
+        assert_eq!(
+            count_late(disconnect(OTHER_DASHBOARD, OutageCause::Vanished)),
+            [(2, 15), (0, 2), (2, 17)]
+        );
+        // This dashboard made the call, so nobody is owed its event on time.
+        assert_eq!(count_late(disconnect(DASHBOARD, OutageCause::Vanished)), [(2, 14), (0, 2), (2, 16)]);
+    }
+
+    #[test]
+    fn a_stall_is_the_longest_time_without_a_committed_write() {
+        // Writes commit at 2, 3, 5, 6, 7 and 9 s, and none in the last 3 s.
+        let interval_us = get_time_us(2)..get_time_us(12) + 2_000;
+        let crashes_us = [get_time_us(3) + 500_000, get_time_us(5) + 500_000, get_time_us(7)];
+        let stalls_us =
+            measure_scenario(|_| {}, |measurer| measurer.measure_stalls_us(&interval_us, &crashes_us));
+        assert_eq!(stalls_us, (3_000_000, vec![2_000_000, 1_000_000, 3_000_000]));
+    }
+}

@@ -1,0 +1,174 @@
+//! The named profiles: each is a load shape, a cluster and a schedule of faults.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use curlew_launcher::{ClusterConfig, LocalCluster};
+
+use crate::cluster::find_leader;
+use crate::run::watch_for_exits;
+use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
+use crate::{BenchError, LoadShape, Summary, Timeline, Workload, run_on_cluster};
+
+const NODE_COUNT: usize = 5;
+/// How long a killed node stays down.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// The parts of `catch-up`'s duration at which a follower is paused and resumed, and one is wiped.
+const PAUSE_FRACTIONS: [f64; 2] = [0.05, 0.3];
+const WIPE_FRACTION: f64 = 0.6;
+/// Far below the size of a write's record, so that the pause outlasts a log of this much per write.
+const RETAINED_BYTES_PER_PAUSED_WRITE: f64 = 40.0;
+
+/// A benchmark of `docs/benchmark.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Profile {
+    /// The peak load, without faults.
+    Peak,
+    /// The peak load while the leader is killed, and then a fifth of the clients are disconnected.
+    Failover,
+    /// The writes alone, at a growing rate. Reports the best step with a write p99 within 25 ms.
+    MaxWrites,
+    /// The peak load while one follower is paused past log retention, and then one is wiped.
+    CatchUp,
+    /// The peak load while all timeouts fall due at once, and the leader is killed midway.
+    TimerBurst,
+}
+
+/// How to run a profile's own cluster. The defaults suit the profile and the workload.
+#[derive(Clone, Debug, Default)]
+pub struct LocalOptions {
+    /// How often the leader is killed and restarted, at even intervals: once in `failover`, else never.
+    pub kill_count: Option<u32>,
+    /// The standalone gateways. There are none while the nodes can hold all connections.
+    pub gateway_count: Option<u32>,
+    /// A new directory for the nodes' data and logs, which is kept. Otherwise a temporary one.
+    pub data_directory: Option<PathBuf>,
+}
+
+impl Profile {
+    /// Returns the profile's workload at `scale`, for its default duration.
+    pub fn build_workload(self, scale: f64) -> Workload {
+        let (shape, duration_s) = match self {
+            Self::Peak => (LoadShape::Steady, 60),
+            Self::Failover => (LoadShape::MassDisconnect, 600),
+            Self::MaxWrites => (LoadShape::WriteRamp, 60),
+            Self::CatchUp => (LoadShape::Steady, 600),
+            Self::TimerBurst => (LoadShape::TimerBurst, 60),
+        };
+        Workload { shape, ..Workload::at_scale(scale, Duration::from_secs(duration_s)) }
+    }
+
+    /// Starts five nodes of `curlew_binary`, and runs `workload` on them with the profile's faults.
+    pub async fn run_locally(
+        self,
+        workload: &Workload,
+        curlew_binary: &Path,
+        options: &LocalOptions,
+    ) -> Result<Summary, BenchError> {
+        workload.build_dataset_spec(0)?;
+        if options.kill_count.is_some() && matches!(self, Self::CatchUp | Self::TimerBurst) {
+            let message =
+                "catch-up and timer-burst schedule their own faults, so they take no number of kills";
+            return Err(BenchError::InvalidOptions(message.to_owned()));
+        }
+        let mut config = ClusterConfig::new(curlew_binary, NODE_COUNT);
+        config.directory.clone_from(&options.data_directory);
+        if self == Self::CatchUp {
+            let pause_s = workload.duration.as_secs_f64() * (PAUSE_FRACTIONS[1] - PAUSE_FRACTIONS[0]);
+            let retention_bytes =
+                (workload.get_write_rate() * pause_s * RETAINED_BYTES_PER_PAUSED_WRITE).ceil();
+            config.node_arguments = vec![format!("--log-retention={retention_bytes}").into()];
+        }
+        let mut cluster = LocalCluster::start(config)?;
+        for _ in 0..options.gateway_count.unwrap_or(count_needed_gateways(workload.connection_count)) {
+            cluster.add_gateway(Vec::new())?;
+        }
+        cluster.wait_until_ready()?;
+        let kill_count = options.kill_count.unwrap_or((self == Self::Failover).into());
+        run_on_cluster(workload, &mut cluster, async |cluster, timeline| match self {
+            Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
+            Self::TimerBurst => kill_leader_during_burst(cluster, timeline, workload.task_count).await,
+            _ => kill_leaders(cluster, timeline, kill_count).await,
+        })
+        .await
+    }
+}
+
+/// Leaves room for the clients of one failed server.
+fn count_needed_gateways(connection_count: u32) -> u32 {
+    let server_count = connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS) + 1;
+    if server_count <= NODE_COUNT as u32 { 0 } else { server_count }
+}
+
+/// Kills the leader with SIGKILL, restarts it, and waits until it has caught up.
+pub async fn kill_and_restart_leader(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+) -> Result<(), BenchError> {
+    let (index, _) = timeline.access.wait_for_leader().await?;
+    cluster.nodes_mut()[index].check_alive()?;
+    timeline.record_crash();
+    cluster.nodes_mut()[index].kill()?;
+    tokio::time::sleep(RESTART_DELAY).await;
+    start_and_catch_up(cluster, timeline, index).await
+}
+
+async fn start_and_catch_up(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    index: usize,
+) -> Result<(), BenchError> {
+    cluster.nodes_mut()[index].start()?;
+    timeline.watch_processes(cluster);
+    watch_for_exits(cluster, timeline.measure_catch_up(index)).await
+}
+
+/// A kill waits for the last killed node to catch up, and is skipped if the load has ended by then.
+async fn kill_leaders(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    kill_count: u32,
+) -> Result<(), BenchError> {
+    for kill in 1..=kill_count {
+        timeline
+            .sleep_until_fraction(MASS_DISCONNECT_FRACTION * f64::from(kill) / f64::from(kill_count + 1))
+            .await;
+        if timeline.is_load_running() {
+            kill_and_restart_leader(cluster, timeline).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+    let find_follower = async |offset: usize| {
+        timeline.access.wait_for_leader().await.map(|(leader_index, _)| (leader_index + offset) % NODE_COUNT)
+    };
+    timeline.sleep_until_fraction(PAUSE_FRACTIONS[0]).await;
+    let index = find_follower(1).await?;
+    cluster.nodes_mut()[index].pause()?;
+    timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]).await;
+    cluster.nodes_mut()[index].resume()?;
+    watch_for_exits(cluster, timeline.measure_catch_up(index)).await?;
+
+    timeline.sleep_until_fraction(WIPE_FRACTION).await;
+    let index = find_follower(2).await?;
+    cluster.wipe_node(index)?;
+    start_and_catch_up(cluster, timeline, index).await
+}
+
+/// Kills the leader once it has committed as many records since the burst as half of the tasks.
+async fn kill_leader_during_burst(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    task_count: u32,
+) -> Result<(), BenchError> {
+    timeline.clock.sleep_until(timeline.burst_us.unwrap_or_default()).await;
+    let (_, leader) = timeline.access.wait_for_leader().await?;
+    let halfway_seq = leader.applied_seq.0 + u64::from(task_count / 2);
+    let is_halfway =
+        |statuses: &[_]| find_leader(statuses).filter(|(_, leader)| leader.applied_seq.0 >= halfway_seq);
+    timeline.access.wait_for_statuses("half of the timeouts to run", is_halfway).await?;
+    kill_and_restart_leader(cluster, timeline).await
+}

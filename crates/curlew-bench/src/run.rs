@@ -1,0 +1,193 @@
+//! One run from start to end: deploy, seed, connect, load while faults are injected, read back, check.
+
+use std::path::Path;
+
+use curlew_launcher::{LocalCluster, ServerProcess};
+use curlew_types::{ADMIN_ROLE, ClusterSecret};
+use serde_json::json;
+
+use crate::app::encode_arguments;
+use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
+use crate::dataset::{Dataset, DatasetSpec};
+use crate::timeline::{Observations, Timeline};
+use crate::worker::pool::WorkerPool;
+use crate::worker::{Command, LoadPlan, Partition, WorkerSetup};
+use crate::{BenchError, Clock, Summary, Workload, check_history};
+
+/// Gives every worker time to receive the plan before its first call is due.
+const START_DELAY_US: u64 = 100_000;
+/// A timer burst's due time is in the seeded rows, so it is chosen before they are seeded. It allows
+/// each live job this multiple of the time that a finished one took, and at least the minimum.
+const LIVE_SEEDING_COST_FACTOR: u64 = 3;
+const MIN_LIVE_SEEDING_COST_US: u64 = 60;
+/// The application deletes one batch of old jobs ten times a second. This many seconds' worth of new
+/// jobs per batch lets it catch up at twice their rate.
+const DELETION_BATCH_S: f64 = 0.2;
+const MAX_DELETION_BATCH_SIZE: f64 = 1_000.0;
+
+/// Runs `workload` on `cluster`, which must be empty, while `inject_faults` runs.
+///
+/// Clients connect to the cluster's standalone gateways if it has any, and else to its nodes.
+/// `inject_faults` starts with the warm-up, may outlast the load, and must leave every node running and
+/// reachable. A server that exits by itself outside of it ends the run with an error.
+pub async fn run_on_cluster<E: From<BenchError>>(
+    workload: &Workload,
+    cluster: &mut LocalCluster,
+    inject_faults: impl AsyncFnOnce(&mut LocalCluster, &Timeline) -> Result<(), E>,
+) -> Result<Summary, E> {
+    let access = ClusterAccess::new(&cluster.urls(), &read_secret(cluster.secret_file())?)?;
+    let gateway_urls: Vec<String> = cluster.gateways().iter().map(ServerProcess::url).collect();
+    let client_urls = if gateway_urls.is_empty() { cluster.urls() } else { gateway_urls };
+    let curlew_binary = cluster.create_command().get_program().to_owned();
+    let mut run =
+        watch_for_exits(cluster, Run::prepare(workload, access, client_urls, curlew_binary.as_ref())).await?;
+    let observations = run
+        .run_load(async |timeline| {
+            timeline.watch_processes(cluster);
+            inject_faults(cluster, timeline).await
+        })
+        .await?;
+    Ok(watch_for_exits(cluster, run.finish(observations)).await?)
+}
+
+/// Runs `workload` on the empty cluster at `urls`, which others may disturb in any way meanwhile.
+pub async fn run_on_urls(
+    workload: &Workload,
+    urls: &[String],
+    secret_file: &Path,
+    curlew_binary: &Path,
+) -> Result<Summary, BenchError> {
+    let access = ClusterAccess::new(urls, &read_secret(secret_file)?)?;
+    let mut run = Run::prepare(workload, access, urls.to_vec(), curlew_binary).await?;
+    let observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
+    run.finish(observations).await
+}
+
+fn read_secret(path: &Path) -> Result<ClusterSecret, BenchError> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+    text.and_then(|text| ClusterSecret::parse(&text).map_err(|error| error.to_string()))
+        .map_err(|error| BenchError::InvalidOptions(format!("secret file {}: {error}", path.display())))
+}
+
+/// Runs `future`, unless one of `cluster`'s servers exits first.
+pub(crate) async fn watch_for_exits<T>(
+    cluster: &mut LocalCluster,
+    future: impl Future<Output = Result<T, BenchError>>,
+) -> Result<T, BenchError> {
+    let mut future = std::pin::pin!(future);
+    loop {
+        cluster.nodes_mut().iter_mut().try_for_each(ServerProcess::check_alive)?;
+        cluster.gateways_mut().iter_mut().try_for_each(ServerProcess::check_alive)?;
+        if let Ok(result) = tokio::time::timeout(POLL_INTERVAL, &mut future).await {
+            return result;
+        }
+    }
+}
+
+struct Run<'a> {
+    workload: &'a Workload,
+    access: ClusterAccess,
+    clock: Clock,
+    dataset: Dataset,
+    plan: LoadPlan,
+    workers: WorkerPool,
+}
+
+impl<'a> Run<'a> {
+    async fn prepare(
+        workload: &'a Workload,
+        access: ClusterAccess,
+        client_urls: Vec<String>,
+        curlew_binary: &Path,
+    ) -> Result<Self, BenchError> {
+        let clock = Clock::start();
+        let spec = workload.build_dataset_spec(clock.read_ms())?;
+        access.deploy_app(curlew_binary).await?;
+        let admin = access.connect_client("bench", ADMIN_ROLE);
+        let (zones, _) =
+            require_success("listZones", admin.query("listZones", encode_arguments(&json!({}))).await)?;
+        if zones.to_json().is_ok_and(|text| text != "[]") {
+            return Err(BenchError::InvalidOptions(
+                "the cluster already holds dispatch rows, expected none".into(),
+            ));
+        }
+
+        let count = workload.count_workers();
+        let build_setup = |index| WorkerSetup {
+            urls: client_urls.clone(),
+            secret_text: access.secret.expose_text().to_owned(),
+            clock,
+            partition: Partition { index, count },
+            spec: spec.clone(),
+        };
+        let program = workload.worker_program.as_deref();
+        let mut workers =
+            WorkerPool::start(clock, (0..count).map(build_setup), program, workload.shows_progress)?;
+        let seeding_start_us = clock.read_us();
+        workers.run_phase("seeding", Command::SeedStaticRows).await?;
+        let row_cost_us =
+            (clock.read_us() - seeding_start_us) / u64::from(workload.row_count - workload.task_count);
+        // The listeners join before any timeout exists, so that every one that fires is seen.
+        workers.run_phase("connecting", Command::Connect).await?;
+
+        let live_cost_us = (row_cost_us * LIVE_SEEDING_COST_FACTOR).max(MIN_LIVE_SEEDING_COST_US);
+        let burst_start_us = clock.read_us() + live_cost_us * u64::from(workload.task_count) + START_DELAY_US;
+        let burst_us = burst_start_us + workload.get_burst_delay_us();
+        let live_origin_ms = if spec.has_timer_burst { burst_us / 1_000 } else { clock.read_ms() };
+        workers.run_phase("seeding live jobs", Command::SeedLiveJobs { live_origin_ms }).await?;
+        let dataset = Dataset::new(DatasetSpec { live_origin_ms, ..spec });
+
+        let retention = json!({
+            "retentionMs": dataset.compute_history_span_ms() + clock.read_ms() - spec.seeded_at_ms,
+            "batchSize": (workload.get_creation_rate() * DELETION_BATCH_S).ceil().min(MAX_DELETION_BATCH_SIZE) as u32,
+        });
+        require_success("setRetention", admin.mutate("setRetention", encode_arguments(&retention)).await)?;
+
+        let earliest_us = clock.read_us() + START_DELAY_US;
+        let plan = workload.plan_load(if spec.has_timer_burst {
+            earliest_us.max(burst_start_us)
+        } else {
+            earliest_us
+        });
+        if spec.has_timer_burst && burst_us < plan.measured_us.start {
+            return Err(BenchError::Timeout("the seeding to end before the timer burst".to_owned()));
+        }
+        Ok(Self { workload, access, clock, dataset, plan, workers })
+    }
+
+    async fn run_load<E: From<BenchError>>(
+        &mut self,
+        inject_faults: impl AsyncFnOnce(&Timeline) -> Result<(), E>,
+    ) -> Result<Observations, E> {
+        let spec = &self.dataset.spec;
+        let timeline = Timeline {
+            clock: self.clock,
+            access: self.access.clone(),
+            measured_us: self.plan.measured_us.clone(),
+            burst_us: spec.has_timer_burst.then_some(spec.live_origin_ms * 1_000),
+            observations: Default::default(),
+        };
+        let load = async { Ok(self.workers.run_phase("load", Command::RunLoad(self.plan.clone())).await?) };
+        tokio::select! {
+            result = futures_util::future::try_join(load, inject_faults(&timeline)) => drop(result?),
+            never = timeline.monitor_cluster() => match never {},
+        }
+        Ok(timeline.observations.into_inner())
+    }
+
+    async fn finish(mut self, observations: Observations) -> Result<Summary, BenchError> {
+        let end_job_id = self.workers.run_phase("draining", Command::Drain).await?.next_job_id;
+        let read_command = Command::ReadFinalState { end_job_id };
+        let final_seq = self.workers.run_phase("reading the final state", read_command).await?.final_seq;
+        self.workers.run_phase("collecting the histories", Command::Finish { final_seq }).await?;
+        let mut results = self.workers.into_results();
+        results.history.isolations.clone_from(&observations.isolations);
+        results.history.state_hashes = self.access.read_state_hashes().await?;
+        if self.workload.shows_progress {
+            let history = &results.history;
+            eprintln!("checking {} writes and {} reads", history.writes.len(), history.reads.len());
+        }
+        let verdict = check_history(&self.dataset, &results.history);
+        Ok(Summary::new(self.workload, &self.plan, &results, verdict, &observations))
+    }
+}

@@ -1,0 +1,210 @@
+//! The summary of a run. Its field names are stable, because versions are compared by them.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::Serialize;
+use serde_json::{Map, Value};
+
+use crate::Workload;
+use crate::check::{Verdict, Violations};
+use crate::latency::Latencies;
+use crate::measure::{Measurer, WriteMetrics};
+use crate::timeline::Observations;
+use crate::worker::{LoadPlan, WorkerResults};
+
+/// The write p99 up to which a step of a ramp counts as sustained.
+const MAX_RAMP_P99_MS: f64 = 25.0;
+/// The p99 of the generator's own delay in sending, past which it counts as saturated.
+const MAX_SEND_LAG_P99_MS: f64 = 5.0;
+
+/// One step of a write ramp.
+#[derive(Clone, Debug, Serialize)]
+pub struct StepSummary {
+    /// The rate that the step was to offer.
+    pub target_writes_per_s: f64,
+    /// The writes that were committed or rejected.
+    pub writes_per_s: f64,
+    /// Their 99th percentile latency.
+    pub write_p99_ms: f64,
+}
+
+/// The result of a run. `docs/benchmark.md` defines each field. Those that do not apply are omitted.
+#[derive(Clone, Debug, Default, Serialize)]
+#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+pub struct Summary {
+    pub seed: u64,
+    pub duration_s: f64,
+    pub row_count: u32,
+    pub task_count: u32,
+    pub connection_count: u32,
+    pub worker_count: u32,
+    pub violation_count: u64,
+    pub unchecked_count: u64,
+    pub late_share: Option<f64>,
+    pub late_share_zone: Option<f64>,
+    pub late_share_driver: Option<f64>,
+    pub late_share_surviving: Option<f64>,
+    pub writes_per_s: f64,
+    pub commits_per_s: f64,
+    pub reads_per_s: f64,
+    pub deliveries_per_s: f64,
+    pub failed_write_count: u64,
+    pub failed_read_count: u64,
+    pub timeout_count: u64,
+    /// `NAME_p50_ms`, `NAME_p99_ms`, `NAME_p999_ms` and `NAME_max_ms` of each kind of latency.
+    #[serde(flatten)]
+    pub percentiles: Map<String, Value>,
+    pub max_write_stall_ms: f64,
+    pub crash_count: usize,
+    pub crash_write_stalls_ms: Vec<f64>,
+    pub median_crash_write_stall_ms: Option<f64>,
+    pub catch_up_times_ms: Vec<f64>,
+    pub mass_resume_ms: Option<f64>,
+    pub election_count: usize,
+    pub gap_count: usize,
+    pub server_cores: Option<f64>,
+    pub max_rss_bytes: Option<u64>,
+    pub generator_saturated: bool,
+    pub steps: Vec<StepSummary>,
+    #[serde(skip)]
+    pub violations: Violations,
+}
+
+fn convert_to_ms(duration_us: u64) -> f64 {
+    duration_us as f64 / 1_000.0
+}
+
+fn compute_rate(count: u64, interval_us: &Range<u64>) -> f64 {
+    (count as f64 * 1e6 / (interval_us.end - interval_us.start).max(1) as f64).round()
+}
+
+fn compute_write_rate(writes: &WriteMetrics, interval_us: &Range<u64>) -> f64 {
+    compute_rate(writes.committed_count + writes.rejected_count, interval_us)
+}
+
+/// Returns the steps of a ramp that were reached, and the interval of the best sustained one.
+fn summarize_ramp(measurer: &Measurer<'_>, plan: &LoadPlan) -> (Vec<StepSummary>, Range<u64>) {
+    let measured_steps = plan.steps.iter().filter(|step| step.start_us >= plan.measured_us.start);
+    let steps: Vec<_> = measured_steps
+        .map_while(|step| {
+            let interval_us = step.start_us..step.end_us;
+            let writes = measurer.measure_writes(&interval_us);
+            let summary = StepSummary {
+                target_writes_per_s: step.writes_per_s.round(),
+                writes_per_s: compute_write_rate(&writes, &interval_us),
+                write_p99_ms: writes.latencies.get_quantile_ms(0.99)?,
+            };
+            Some((summary, interval_us))
+        })
+        .collect();
+    let sustained = steps.iter().filter(|(step, _)| step.write_p99_ms <= MAX_RAMP_P99_MS);
+    let best = sustained.max_by(|(left, _), (right, _)| left.writes_per_s.total_cmp(&right.writes_per_s));
+    // Without a sustained step, the empty interval makes every rate 0.
+    let interval_us = best.map_or(0..0, |(_, interval_us)| interval_us.clone());
+    (steps.into_iter().map(|(step, _)| step).collect(), interval_us)
+}
+
+impl Summary {
+    pub(crate) fn new(
+        workload: &Workload,
+        plan: &LoadPlan,
+        results: &WorkerResults,
+        verdict: Verdict,
+        observations: &Observations,
+    ) -> Self {
+        let measurer = Measurer::new(&results.history, &verdict.event_log);
+        let (steps, interval_us) = if plan.is_ramp {
+            summarize_ramp(&measurer, plan)
+        } else {
+            (Vec::new(), plan.measured_us.clone())
+        };
+        let writes = measurer.measure_writes(&interval_us);
+        let deliveries = measurer.measure_deliveries(&interval_us);
+        let task_lateness = measurer.measure_task_lateness(&interval_us);
+        let mut read_latencies = results.read_latencies.clone();
+        read_latencies.record_failures(results.failed_read_count);
+        let (max_stall_us, crash_stalls_us) =
+            measurer.measure_stalls_us(&interval_us, &observations.crashes_us);
+        let mut sorted_stalls_us = crash_stalls_us.clone();
+        sorted_stalls_us.sort_unstable();
+        Self {
+            seed: workload.seed,
+            duration_s: workload.duration.as_secs_f64(),
+            row_count: workload.row_count,
+            task_count: workload.task_count,
+            connection_count: workload.connection_count,
+            worker_count: workload.count_workers(),
+            violation_count: verdict.violations.count_all(),
+            unchecked_count: verdict.unchecked_count,
+            late_share: deliveries.all.compute_share(),
+            late_share_zone: deliveries.zone.compute_share(),
+            late_share_driver: deliveries.driver.compute_share(),
+            late_share_surviving: deliveries.surviving.compute_share(),
+            writes_per_s: compute_write_rate(&writes, &interval_us),
+            commits_per_s: compute_rate(writes.committed_count, &interval_us),
+            reads_per_s: compute_rate(results.read_latencies.count_samples(), &interval_us),
+            deliveries_per_s: compute_rate(deliveries.delivered_count, &interval_us),
+            failed_write_count: writes.failed_count,
+            failed_read_count: results.failed_read_count,
+            timeout_count: task_lateness.count_samples(),
+            percentiles: list_percentiles([
+                ("write", &writes.latencies),
+                ("read", &read_latencies),
+                ("delivery", &deliveries.latencies),
+                ("task_lateness", &task_lateness),
+                ("send_lag", &writes.send_lags),
+            ]),
+            max_write_stall_ms: convert_to_ms(max_stall_us),
+            crash_count: observations.crashes_us.len(),
+            crash_write_stalls_ms: crash_stalls_us.into_iter().map(convert_to_ms).collect(),
+            median_crash_write_stall_ms: sorted_stalls_us
+                .get(sorted_stalls_us.len() / 2)
+                .copied()
+                .map(convert_to_ms),
+            catch_up_times_ms: observations.catch_ups_us.iter().copied().map(convert_to_ms).collect(),
+            mass_resume_ms: measurer.measure_mass_resume_us().map(convert_to_ms),
+            election_count: observations.leader_terms.len().saturating_sub(1),
+            gap_count: results.history.listeners.iter().map(|listener| listener.gaps.len()).sum(),
+            server_cores: observations
+                .compute_core_count(&interval_us)
+                .map(|cores| (cores * 100.0).round() / 100.0),
+            max_rss_bytes: observations.max_rss_bytes,
+            generator_saturated: writes.send_lags.get_quantile_ms(0.99) > Some(MAX_SEND_LAG_P99_MS),
+            steps,
+            violations: verdict.violations.clone(),
+        }
+    }
+
+    /// Returns the fields that apply, as a JSON object's entries.
+    pub fn list_fields(&self) -> Map<String, Value> {
+        let Ok(Value::Object(mut fields)) = serde_json::to_value(self) else {
+            unreachable!("a struct of numbers serializes as an object")
+        };
+        fields.retain(|_, value| !value.is_null() && value.as_array().is_none_or(|items| !items.is_empty()));
+        fields
+    }
+}
+
+fn list_percentiles<const N: usize>(histograms: [(&str, &Latencies); N]) -> Map<String, Value> {
+    let mut fields = Map::new();
+    for (name, latencies) in histograms {
+        for (suffix, quantile) in [("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("max", 1.0)] {
+            fields.extend(
+                latencies.get_quantile_ms(quantile).map(|ms| (format!("{name}_{suffix}_ms"), ms.into())),
+            );
+        }
+    }
+    fields
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.list_fields().iter().try_for_each(|(name, value)| match value.as_array() {
+            Some(items) if items.iter().all(Value::is_object) => {
+                items.iter().try_for_each(|item| writeln!(formatter, "{name:<28} {item}"))
+            }
+            _ => writeln!(formatter, "{name:<28} {value}"),
+        })
+    }
+}

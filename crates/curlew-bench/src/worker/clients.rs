@@ -1,0 +1,429 @@
+//! One worker's connections: sends their calls, and records what arrives on them.
+//!
+//! They are polled by one task, each with its own waker, so that a call costs no task switch.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
+
+use curlew_client::{
+    ConnectionState, CoreConfig, Driver, Endpoints, Notification, Reply, RequestId, RoomEvent,
+    SubscriptionItem, TokenSource,
+};
+use curlew_types::{CallError, Seq};
+use tokio::sync::mpsc;
+
+use super::calls::{decode_event, decode_outcome, decode_read, encode_read, encode_write};
+use super::traffic::{Action, ScheduledAction};
+use super::{Counters, Partition, WorkerResults};
+use crate::app::Room;
+use crate::clock::Clock;
+use crate::dataset::Dataset;
+use crate::history::{
+    Change, ClientId, Delivery, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome, Read,
+    ReadTarget, Write,
+};
+
+const MAX_ANOMALY_COUNT: usize = 1_000;
+/// The slots of the cache that lets the deliveries of one event share its record.
+const EVENT_CACHE_SLOT_COUNT: usize = 1 << 14;
+
+/// Queues a connection's index when its socket or timer is ready. Each index is queued at most once.
+struct ReadySignal {
+    index: usize,
+    is_queued: AtomicBool,
+    queue: mpsc::UnboundedSender<usize>,
+}
+
+impl Wake for ReadySignal {
+    fn wake(self: Arc<Self>) {
+        if !self.is_queued.swap(true, Ordering::AcqRel) {
+            // The receiver is gone only when the worker has ended.
+            let _ = self.queue.send(self.index);
+        }
+    }
+}
+
+enum PendingCall {
+    /// An index into the history's writes.
+    Write(usize),
+    Read {
+        target: ReadTarget,
+        scheduled_us: u64,
+        known_seq: Seq,
+    },
+}
+
+struct Connection {
+    driver: Driver,
+    signal: Arc<ReadySignal>,
+    waker: Waker,
+    node: NodeIndex,
+    is_away: bool,
+    /// The subscription to the listener's rooms, once it is joined.
+    subscription: Option<RequestId>,
+    /// A second join of one room, made only to advance the stream's cursor.
+    probe: Option<RequestId>,
+    pending_calls: HashMap<RequestId, PendingCall>,
+    known_seq: Seq,
+    listener: Listener,
+}
+
+impl Connection {
+    fn join_rooms(&mut self, room_count: usize) -> Result<RequestId, CallError> {
+        let rooms = self.listener.rooms[..room_count].iter().map(|room| room.to_string().into()).collect();
+        let now = self.driver.now();
+        self.waker.wake_by_ref();
+        self.driver.core_mut().join(now, rooms, None)
+    }
+
+    fn get_current_outage(&mut self) -> Option<&mut Outage> {
+        self.listener.outages.last_mut().filter(|outage| outage.end_us == u64::MAX)
+    }
+
+    fn start_outage(&mut self, cause: OutageCause, start_us: u64) {
+        if let Some(outage) = self.get_current_outage() {
+            if cause == OutageCause::Server {
+                return;
+            }
+            outage.end_us = start_us;
+        }
+        self.listener.outages.push(Outage { cause, start_us, end_us: u64::MAX });
+    }
+
+    fn force_reconnect(&mut self) {
+        let now = self.driver.now();
+        self.driver.core_mut().handle_disconnected(now, "the workload dropped the connection");
+        self.is_away = false;
+        self.waker.wake_by_ref();
+    }
+}
+
+pub struct Clients {
+    clock: Clock,
+    partition: Partition,
+    endpoints: Endpoints,
+    ready_queue: mpsc::UnboundedSender<usize>,
+    /// In order of their client ids.
+    connections: Vec<Connection>,
+    event_cache: Vec<u32>,
+    /// The indexes of the writes that were answered since they were last taken.
+    new_answers: Vec<usize>,
+    /// Calls that are scheduled in this interval count towards the histograms.
+    pub measured_us: Range<u64>,
+    pub counters: Counters,
+    pub joined_count: usize,
+    /// When the last event arrived of a timeout that was due by the history's `due_by_ms`.
+    pub last_overdue_timeout_us: u64,
+    pub results: WorkerResults,
+}
+
+impl Clients {
+    /// Returns no clients yet, and the queue of indexes to pass to `poll_connection`.
+    pub fn new(
+        clock: Clock,
+        partition: Partition,
+        endpoints: Endpoints,
+    ) -> (Self, mpsc::UnboundedReceiver<usize>) {
+        let (ready_queue, receiver) = mpsc::unbounded_channel();
+        let clients = Self {
+            clock,
+            partition,
+            endpoints,
+            ready_queue,
+            connections: Vec::new(),
+            event_cache: vec![u32::MAX; EVENT_CACHE_SLOT_COUNT],
+            new_answers: Vec::new(),
+            measured_us: 0..0,
+            counters: Counters::default(),
+            joined_count: 0,
+            last_overdue_timeout_us: 0,
+            results: WorkerResults::default(),
+        };
+        (clients, receiver)
+    }
+
+    /// Connects the partition's next client, and joins `rooms`.
+    pub fn add_client(&mut self, client: ClientId, token: String, rooms: Vec<Room>) -> Result<(), CallError> {
+        let index = self.connections.len();
+        assert_eq!(index, self.partition.get_offset(client), "clients are added in order");
+        let node_index = (index + self.partition.index as usize) % self.endpoints.urls().len();
+        let config = CoreConfig { first_endpoint_index: Some(node_index), ..CoreConfig::default() };
+        let signal =
+            Arc::new(ReadySignal { index, is_queued: false.into(), queue: self.ready_queue.clone() });
+        let mut connection = Connection {
+            driver: Driver::new(self.endpoints.clone(), TokenSource::Fixed(token), config),
+            waker: signal.clone().into(),
+            signal,
+            node: node_index as NodeIndex,
+            is_away: false,
+            subscription: None,
+            probe: None,
+            pending_calls: HashMap::new(),
+            known_seq: Seq(0),
+            listener: Listener { client, rooms, ..Listener::default() },
+        };
+        connection.join_rooms(connection.listener.rooms.len())?;
+        self.connections.push(connection);
+        Ok(())
+    }
+
+    pub fn count_clients(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Returns the node that `client` last connected to, or `None` from when it vanishes until it is back.
+    pub fn locate_client(&self, client: ClientId) -> Option<NodeIndex> {
+        let connection = &self.connections[self.partition.get_offset(client)];
+        let is_vanished =
+            |outage: &Outage| outage.cause == OutageCause::Vanished && outage.end_us == u64::MAX;
+        (!connection.listener.outages.last().is_some_and(is_vanished)).then_some(connection.node)
+    }
+
+    pub fn perform_action(&mut self, dataset: &Dataset, scheduled: ScheduledAction) {
+        let ScheduledAction { client, scheduled_us, action } = scheduled;
+        let index = self.partition.get_offset(client);
+        let connection = &mut self.connections[index];
+        let (sent_us, now) = (self.clock.read_us(), connection.driver.now());
+        let (request, call) = match action {
+            Action::Vanish { .. } => {
+                connection.is_away = true;
+                return connection.start_outage(OutageCause::Vanished, sent_us);
+            }
+            Action::Write { change, zone, timeout_ms } => {
+                let writes = &mut self.results.history.writes;
+                let (received_us, node, outcome) = (u64::MAX, connection.node, Outcome::Unknown);
+                writes.push(Write {
+                    client,
+                    change,
+                    zone,
+                    timeout_ms,
+                    scheduled_us,
+                    sent_us,
+                    received_us,
+                    node,
+                    outcome,
+                });
+                let (name, arguments) = encode_write(dataset, change, zone, timeout_ms);
+                let request = connection.driver.core_mut().mutate(now, name.into(), arguments);
+                (request, PendingCall::Write(writes.len() - 1))
+            }
+            Action::Read(target) => {
+                let (name, arguments) = encode_read(target);
+                let request = connection.driver.core_mut().query(now, name.into(), arguments);
+                (request, PendingCall::Read { target, scheduled_us, known_seq: connection.known_seq })
+            }
+        };
+        self.counters.pending_call_count += 1;
+        match request {
+            Ok(id) => drop(connection.pending_calls.insert(id, call)),
+            Err(error) => self.record_reply(index, call, &error.into()),
+        }
+        self.poll_connection(index);
+    }
+
+    /// Brings a vanished phone back, on another node.
+    pub fn return_client(&mut self, client: ClientId) {
+        self.connections[self.partition.get_offset(client)].force_reconnect();
+    }
+
+    /// Closes the connection of every `stride`th client that is not away.
+    pub fn drop_connections(&mut self, stride: usize) {
+        let now_us = self.clock.read_us();
+        // The stride applies to whole rounds of the nodes, so that every node loses its share.
+        let rounds = self.connections.chunks_mut(self.endpoints.urls().len()).step_by(stride);
+        for connection in rounds.flatten().filter(|connection| !connection.is_away) {
+            connection.start_outage(OutageCause::Dropped, now_us);
+            connection.force_reconnect();
+        }
+    }
+
+    /// Returns whether every client is connected and has no unanswered call.
+    pub fn is_idle(&mut self) -> bool {
+        self.counters.pending_call_count == 0
+            && self.connections.iter_mut().all(|connection| connection.get_current_outage().is_none())
+    }
+
+    /// Asks for the cursor of each stream that is not known to have reached `seq`, and counts those.
+    pub fn probe_streams(&mut self, seq: Seq) -> usize {
+        let mut behind_count = 0;
+        for connection in &mut self.connections {
+            let cursor = connection.driver.core_mut().stream_cursor();
+            if cursor.is_none_or(|cursor| cursor.position < curlew_types::Position::end_of(seq)) {
+                behind_count += 1;
+                if connection.probe.is_none() {
+                    connection.probe = connection.join_rooms(1).ok();
+                }
+            }
+        }
+        behind_count
+    }
+
+    pub fn take_new_answers(&mut self) -> impl Iterator<Item = &Write> {
+        self.new_answers.drain(..).map(|index| &self.results.history.writes[index])
+    }
+
+    /// Closes the connections, and returns all records.
+    pub fn finish(mut self) -> WorkerResults {
+        for index in 0..self.connections.len() {
+            let event_count = self.connections[index].driver.core_mut().ignored_event_count();
+            if event_count > 0 {
+                self.record_anomaly(
+                    index,
+                    format_args!("{event_count} events of rooms that it had not joined"),
+                );
+            }
+        }
+        let listeners = self.connections.into_iter().map(|connection| connection.listener);
+        self.results.history.listeners.extend(listeners);
+        self.results
+    }
+
+    /// Sends what the connection has queued, and records everything that it has received.
+    pub fn poll_connection(&mut self, index: usize) {
+        self.connections[index].signal.is_queued.store(false, Ordering::Release);
+        loop {
+            let connection = &mut self.connections[index];
+            if connection.is_away {
+                return;
+            }
+            match connection.driver.poll_notification(&mut Context::from_waker(&connection.waker)) {
+                Poll::Ready(notification) => self.handle_notification(index, notification),
+                Poll::Pending => return,
+            }
+        }
+    }
+
+    fn handle_notification(&mut self, index: usize, notification: Notification) {
+        let now_us = self.clock.read_us();
+        let connection = &mut self.connections[index];
+        match notification {
+            Notification::Reply { id, reply } => match connection.pending_calls.remove(&id) {
+                Some(call) => self.record_reply(index, call, &reply),
+                None => self.record_anomaly(index, format_args!("a second reply to call {id}: {reply:?}")),
+            },
+            Notification::Joined { id, .. } if connection.probe == Some(id) => {
+                connection.probe = None;
+                connection.driver.core_mut().leave(id);
+            }
+            Notification::Joined { id, result: Ok(joined) } => {
+                connection.subscription = Some(id);
+                connection.listener.joined_seq = joined.cursor.position.seq;
+                self.joined_count += 1;
+            }
+            Notification::Item { id, .. } if connection.subscription != Some(id) => {}
+            Notification::Item { item: SubscriptionItem::Event(event), .. } => {
+                self.record_event(index, &event)
+            }
+            Notification::Item { item: SubscriptionItem::Gap { rooms, seq, .. }, .. } => {
+                let listener = &mut connection.listener;
+                let rooms = rooms.iter().filter_map(|room| room.parse().ok()).collect();
+                listener.gaps.push(GapNotice {
+                    delivery_count: listener.deliveries.len(),
+                    rooms,
+                    through: seq,
+                });
+            }
+            Notification::State(ConnectionState::Connected { endpoint_index, .. }) => {
+                connection.node = endpoint_index as NodeIndex;
+                if let Some(outage) = connection.get_current_outage() {
+                    outage.end_us = now_us;
+                }
+            }
+            Notification::State(ConnectionState::Reconnecting { .. }) => {
+                connection.start_outage(OutageCause::Server, now_us);
+            }
+            Notification::State(ConnectionState::Connecting) => {}
+            Notification::Joined { result: Err(error), .. }
+            | Notification::Item { item: SubscriptionItem::Removed { error, .. }, .. }
+            | Notification::State(ConnectionState::Closed { error }) => {
+                self.record_anomaly(index, format_args!("the error {error} instead of its rooms' events"));
+            }
+        }
+    }
+
+    fn record_anomaly(&mut self, index: usize, description: fmt::Arguments<'_>) {
+        let (connection, anomalies) = (&self.connections[index], &mut self.results.history.anomalies);
+        if anomalies.len() < MAX_ANOMALY_COUNT {
+            let (client, node) = (connection.listener.client, connection.node);
+            anomalies.push(format!("client {client} on node index {node} got {description}"));
+        }
+    }
+
+    fn record_reply(&mut self, index: usize, call: PendingCall, reply: &Reply) {
+        let received_us = self.clock.read_us();
+        let connection = &mut self.connections[index];
+        connection.known_seq = connection.known_seq.max(reply.seq().unwrap_or_default());
+        self.counters.pending_call_count -= 1;
+        match call {
+            PendingCall::Write(write_index) => {
+                let write = &mut self.results.history.writes[write_index];
+                (write.received_us, write.node) = (received_us, connection.node);
+                let change = write.change;
+                match decode_outcome(change, reply) {
+                    Ok(outcome) => write.outcome = outcome,
+                    Err(error) => return self.record_anomaly(index, format_args!("for {change:?}: {error}")),
+                }
+                self.counters.write_count += u64::from(write.outcome.get_seq().is_some());
+                self.new_answers.push(write_index);
+            }
+            PendingCall::Read { target, scheduled_us, known_seq } => {
+                let listener = &connection.listener;
+                let is_measured = self.measured_us.contains(&scheduled_us)
+                    && !listener.was_unhealthy(scheduled_us..received_us);
+                match (decode_read(target, reply), reply.seq()) {
+                    (Ok(Some(result)), Some(seq)) => {
+                        self.results.history.reads.push(Read {
+                            client: listener.client,
+                            target,
+                            known_seq,
+                            seq,
+                            result,
+                        });
+                        self.counters.read_count += 1;
+                        if is_measured {
+                            self.results
+                                .read_latencies
+                                .record_duration(received_us.saturating_sub(scheduled_us));
+                        }
+                    }
+                    (Ok(None), _) => self.results.failed_read_count += u64::from(is_measured),
+                    (decoded, seq) => {
+                        self.record_anomaly(
+                            index,
+                            format_args!("for {target:?}: {decoded:?} at seq {seq:?}"),
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    fn record_event(&mut self, index: usize, event: &RoomEvent) {
+        let received_us = self.clock.read_us();
+        let observed = match decode_event(event) {
+            Ok(observed) => observed,
+            Err(error) => return self.record_anomaly(index, format_args!("{event:?}: {error}")),
+        };
+        let history = &mut self.results.history;
+        if matches!(observed.change, Change::Expire(_, due_ms) if due_ms <= history.due_by_ms) {
+            self.last_overdue_timeout_us = received_us;
+        }
+        let slot = observed.position.seq.0 as usize * 2 + observed.position.index as usize;
+        let event_index = &mut self.event_cache[slot % EVENT_CACHE_SLOT_COUNT];
+        if history.events.get(*event_index as usize) != Some(&observed) {
+            *event_index = history.events.len() as u32;
+            history.events.push(observed);
+        }
+        let connection = &mut self.connections[index];
+        connection.listener.deliveries.push(Delivery {
+            event_index: *event_index,
+            node: connection.node,
+            received_us,
+        });
+        self.counters.delivery_count += 1;
+    }
+}

@@ -1,0 +1,396 @@
+//! A worker: one thread that runs its share of the clients through the phases of a run.
+//!
+//! Workers share nothing but the clock. Each owns every `count`th client and job, and exchanges only
+//! serializable messages with the coordinator, so it can as well be a process of its own.
+
+mod calls;
+mod clients;
+pub(crate) mod pool;
+pub(crate) mod tables;
+pub(crate) mod traffic;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{ADMIN_ROLE, ClusterSecret, Seq};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use self::clients::Clients;
+use self::tables::Tables;
+use self::traffic::{Action, LoadStep, ScheduledAction, Traffic};
+use crate::BenchError;
+use crate::app::{DriverId, JobId, Room};
+use crate::clock::{Clock, SendTimer};
+use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
+use crate::dataset::{Dataset, DatasetSpec};
+use crate::history::{ClientId, History, Outcome};
+use crate::latency::Latencies;
+
+/// The most arrivals or connections that are handled in one turn, so that neither starves the other.
+const TURN_SIZE: usize = 64;
+/// The connections that may be opening at once, which keeps the nodes' listen queues short.
+const MAX_OPENING_COUNT: usize = 200;
+const PROGRESS_INTERVAL_US: u64 = 1_000_000;
+/// How long no overdue timeout must have fired before the backlog of tasks counts as empty.
+const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
+/// A ramp stops when this much of its load is unanswered, because no later step can do better.
+const MAX_RAMP_BACKLOG_S: f64 = 2.0;
+/// One in this many clients loses its connection in a mass disconnection.
+const DROPPED_CLIENT_STRIDE: usize = 5;
+
+/// One worker's share of any range of ids: those that equal `index` modulo `count`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Partition {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Partition {
+    pub fn contains(self, id: u32) -> bool {
+        id % self.count == self.index
+    }
+
+    pub fn list_members(self, ids: Range<u32>) -> impl Iterator<Item = u32> {
+        ids.filter(move |id| self.contains(*id))
+    }
+
+    /// Returns the number of members below the member `id`.
+    pub fn get_offset(self, id: u32) -> usize {
+        (id / self.count) as usize
+    }
+}
+
+/// What a worker needs to start.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WorkerSetup {
+    pub urls: Vec<String>,
+    pub secret_text: String,
+    pub clock: Clock,
+    pub partition: Partition,
+    pub spec: DatasetSpec,
+}
+
+/// When the load runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LoadPlan {
+    pub steps: Vec<LoadStep>,
+    pub measured_us: Range<u64>,
+    pub is_ramp: bool,
+    /// When a fifth of the clients lose their connections.
+    pub mass_disconnect_us: Option<u64>,
+}
+
+/// A phase of the run. The coordinator sends them in this order, each after all workers finished the last.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Command {
+    SeedStaticRows,
+    Connect,
+    SeedLiveJobs {
+        live_origin_ms: u64,
+    },
+    RunLoad(LoadPlan),
+    /// Waits for every answer and every due timeout.
+    Drain,
+    ReadFinalState {
+        end_job_id: JobId,
+    },
+    /// Waits for every stream to reach `final_seq`. Answered by [`Report::Results`].
+    Finish {
+        final_seq: Seq,
+    },
+}
+
+/// A worker's running totals.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub bulk_row_count: u64,
+    pub write_count: u64,
+    pub read_count: u64,
+    pub delivery_count: u64,
+    pub pending_call_count: u64,
+}
+
+/// What a worker knows at the end of a phase. The coordinator takes the maximum of each field.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Watermarks {
+    pub next_job_id: JobId,
+    pub final_seq: Seq,
+}
+
+/// Everything that a worker recorded.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct WorkerResults {
+    pub history: History,
+    pub read_latencies: Latencies,
+    pub failed_read_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Report {
+    Progress(Counters),
+    Done(Watermarks),
+    Results(Box<WorkerResults>),
+    Failed(String),
+}
+
+struct Worker {
+    clock: Clock,
+    partition: Partition,
+    access: ClusterAccess,
+    dataset: Arc<Dataset>,
+    tables: Rc<Tables>,
+    clients: Clients,
+    ready_indexes: mpsc::UnboundedReceiver<usize>,
+    traffic: Option<Traffic>,
+    /// When each vanished phone comes back.
+    returns: BinaryHeap<Reverse<(u64, ClientId)>>,
+    mass_disconnect_us: Option<u64>,
+    next_progress_us: u64,
+    timer: SendTimer,
+    send_report: Box<dyn Fn(Report)>,
+    action_buffer: Vec<ScheduledAction>,
+}
+
+/// Runs a worker on the calling thread, until it has sent its results or `commands` is closed.
+pub(crate) fn run_worker(
+    setup: WorkerSetup,
+    mut commands: mpsc::Receiver<Command>,
+    send_report: impl Fn(Report) + Clone + 'static,
+) {
+    let run = async {
+        let mut worker = Worker::new(setup, Box::new(send_report.clone()))?;
+        while let Some(command) = worker.run_until(commands.recv()).await? {
+            let is_last = matches!(command, Command::Finish { .. });
+            tokio::select! {
+                result = worker.run_command(command) => result?,
+                // No command is sent before the last one was answered, so the coordinator has ended.
+                _ = commands.recv() => break,
+            }
+            if is_last {
+                send_report(Report::Results(Box::new(worker.clients.finish())));
+                break;
+            }
+            send_report(Report::Done(worker.get_watermarks()));
+        }
+        Ok::<(), BenchError>(())
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    // The worker bounds its own turns. Tokio's budget would only cause spurious polls of its connections.
+    let result = runtime
+        .map_err(BenchError::from)
+        .and_then(|runtime| runtime.block_on(tokio::task::unconstrained(run)));
+    if let Err(error) = result {
+        send_report(Report::Failed(error.to_string()));
+    }
+}
+
+impl Worker {
+    fn new(setup: WorkerSetup, send_report: Box<dyn Fn(Report)>) -> Result<Self, BenchError> {
+        let WorkerSetup { urls, secret_text, clock, partition, spec } = setup;
+        let secret =
+            ClusterSecret::parse(&secret_text).map_err(|error| BenchError::Worker(error.to_string()))?;
+        let access = ClusterAccess::new(&urls, &secret)?;
+        let (clients, ready_indexes) = Clients::new(clock, partition, access.endpoints.clone());
+        Ok(Self {
+            clock,
+            partition,
+            tables: Rc::new(Tables::connect(&access, partition)),
+            access,
+            dataset: Arc::new(Dataset::new(spec)),
+            clients,
+            ready_indexes,
+            traffic: None,
+            returns: BinaryHeap::new(),
+            mass_disconnect_us: None,
+            next_progress_us: 0,
+            timer: SendTimer::new(clock)?,
+            send_report,
+            action_buffer: Vec::new(),
+        })
+    }
+
+    fn get_watermarks(&self) -> Watermarks {
+        let next_job_id = self.traffic.as_ref().map_or(0, Traffic::get_next_job_id);
+        Watermarks { next_job_id, final_seq: self.clients.results.history.get_final_seq() }
+    }
+
+    async fn run_command(&mut self, command: Command) -> Result<(), BenchError> {
+        let (tables, dataset) = (self.tables.clone(), self.dataset.clone());
+        match command {
+            Command::SeedStaticRows => {
+                self.clients.results.history.seeded_seq =
+                    self.run_until(tables.seed_static_rows(&dataset)).await??;
+            }
+            Command::Connect => self.connect_clients().await?,
+            Command::SeedLiveJobs { live_origin_ms } => {
+                let dataset = Arc::new(Dataset::new(DatasetSpec { live_origin_ms, ..dataset.spec.clone() }));
+                let seq = self.run_until(tables.seed_jobs(&dataset, dataset.get_live_job_ids())).await??;
+                let history = &mut self.clients.results.history;
+                history.seeded_seq = history.seeded_seq.max(seq);
+                self.traffic = Some(Traffic::new(dataset.clone(), self.partition));
+                self.dataset = dataset;
+            }
+            Command::RunLoad(plan) => self.run_load(plan).await?,
+            Command::Drain => self.drain_calls_and_timeouts().await?,
+            Command::ReadFinalState { end_job_id } => {
+                let tables = Rc::new(Tables::connect(&self.access, self.partition));
+                tables.row_count.set(self.tables.row_count.get());
+                self.tables = tables.clone();
+                let pages = tables.read_final_pages(self.clock, dataset.spec.driver_count, end_job_id);
+                self.clients.results.history.final_pages = self.run_until(pages).await??;
+            }
+            // A stream that stays behind shows up as missing events.
+            Command::Finish { final_seq } => {
+                self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.probe_streams(final_seq) == 0)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Connects the drivers, the dashboards, and one admin who listens for deletions.
+    async fn connect_clients(&mut self) -> Result<(), BenchError> {
+        let DatasetSpec { driver_count, dashboard_count, .. } = self.dataset.spec;
+        for client in self.partition.list_members(0..driver_count + dashboard_count + 1) {
+            let (subject, role, rooms) = match client.checked_sub(driver_count) {
+                None => (DriverId(client).to_string(), "driver", vec![Room::Driver(DriverId(client))]),
+                Some(dashboard) if dashboard < dashboard_count => {
+                    let rooms = self.dataset.list_dashboard_zones(dashboard).into_iter().map(Room::Zone);
+                    (format!("dispatcher{dashboard}"), "dispatcher", rooms.collect())
+                }
+                Some(_) => ("archiver".to_owned(), ADMIN_ROLE, vec![Room::Archive]),
+            };
+            let result = self.clients.add_client(client, self.access.mint_token(&subject, role), rooms);
+            result.map_err(|error| BenchError::Call { name: "join", error })?;
+            self.wait_for_joins(MAX_OPENING_COUNT).await?;
+        }
+        self.wait_for_joins(0).await
+    }
+
+    async fn wait_for_joins(&mut self, max_unjoined_count: usize) -> Result<(), BenchError> {
+        let is_joined =
+            |clients: &Clients| clients.count_clients() <= clients.joined_count + max_unjoined_count;
+        let has_failed = |clients: &Clients| !clients.results.history.anomalies.is_empty();
+        self.wait_until(RECOVERY_TIMEOUT, |worker| is_joined(&worker.clients) || has_failed(&worker.clients))
+            .await?;
+        if is_joined(&self.clients) {
+            return Ok(());
+        }
+        let anomaly = self.clients.results.history.anomalies.first();
+        Err(BenchError::Worker(format!("a client could not join its rooms: {anomaly:?}")))
+    }
+
+    async fn run_load(&mut self, plan: LoadPlan) -> Result<(), BenchError> {
+        self.clients.measured_us = plan.measured_us;
+        self.mass_disconnect_us = plan.mass_disconnect_us;
+        self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.steps);
+        let has_ended = |worker: &mut Self| {
+            let Some(step) = worker.traffic.as_ref().and_then(Traffic::get_step) else { return true };
+            let writes_per_s = step.writes_per_s / f64::from(worker.partition.count);
+            let next_us = worker.traffic.as_ref().and_then(Traffic::get_next_time_us).unwrap_or(u64::MAX);
+            let unsent_s = worker.clock.read_us().saturating_sub(next_us) as f64 / 1e6;
+            let unanswered_s = worker.clients.counters.pending_call_count as f64 / writes_per_s;
+            plan.is_ramp && unsent_s + unanswered_s > MAX_RAMP_BACKLOG_S
+        };
+        self.wait_until(Duration::MAX, has_ended).await?;
+        self.traffic.iter_mut().for_each(Traffic::stop_load);
+        Ok(())
+    }
+
+    async fn drain_calls_and_timeouts(&mut self) -> Result<(), BenchError> {
+        self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.is_idle()).await?;
+        // A timeout that is due now can fire only once a leader executes, which a mutation proves.
+        let due_by_ms = self.clock.read_ms();
+        let tables = self.tables.clone();
+        self.run_until(tables.commit_empty_record()).await??;
+        self.clients.results.history.due_by_ms = due_by_ms;
+        self.clients.last_overdue_timeout_us = self.clock.read_us();
+        self.wait_until(RECOVERY_TIMEOUT, |worker| {
+            worker.clock.read_us() >= worker.clients.last_overdue_timeout_us + TASK_QUIET_PERIOD_US
+        })
+        .await
+    }
+
+    /// Runs the clients until `is_done` or `timeout`.
+    async fn wait_until(
+        &mut self,
+        timeout: Duration,
+        is_done: impl Fn(&mut Self) -> bool,
+    ) -> Result<(), BenchError> {
+        let start = std::time::Instant::now();
+        while !is_done(self) && start.elapsed() < timeout {
+            self.run_until(tokio::time::sleep(POLL_INTERVAL)).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs the clients until `future` completes.
+    async fn run_until<T>(&mut self, future: impl Future<Output = T>) -> Result<T, BenchError> {
+        let mut future = std::pin::pin!(future);
+        let mut indexes = Vec::with_capacity(TURN_SIZE);
+        loop {
+            let next_us = self.perform_due_actions();
+            if next_us <= self.clock.read_us() {
+                // Behind schedule, the timer below is ready at once, so the runtime would never poll sockets.
+                tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                output = &mut future => return Ok(output),
+                _ = self.ready_indexes.recv_many(&mut indexes, 4 * TURN_SIZE) => {}
+                result = self.timer.sleep_until(next_us) => result?,
+            }
+            indexes.drain(..).for_each(|index| self.clients.poll_connection(index));
+        }
+    }
+
+    /// Does what is due, and returns when something is next due.
+    fn perform_due_actions(&mut self) -> u64 {
+        let now_us = self.clock.read_us();
+        if now_us >= self.next_progress_us {
+            self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
+            let bulk_row_count = self.tables.row_count.get();
+            (self.send_report)(Report::Progress(Counters { bulk_row_count, ..self.clients.counters }));
+        }
+        if self.mass_disconnect_us.take_if(|time_us| *time_us <= now_us).is_some() {
+            self.clients.drop_connections(DROPPED_CLIENT_STRIDE);
+        }
+        while let Some(&Reverse((_, client))) = self.returns.peek().filter(|entry| entry.0.0 <= now_us) {
+            self.returns.pop();
+            self.clients.return_client(client);
+        }
+        let next_call_us = self.send_due_calls(now_us);
+        let next_return_us = self.returns.peek().map(|entry| entry.0.0);
+        [next_call_us, next_return_us, self.mass_disconnect_us]
+            .into_iter()
+            .flatten()
+            .fold(self.next_progress_us, u64::min)
+    }
+
+    fn send_due_calls(&mut self, now_us: u64) -> Option<u64> {
+        let traffic = self.traffic.as_mut()?;
+        for write in self.clients.take_new_answers() {
+            if let Outcome::Committed { at_ms, .. } = write.outcome {
+                traffic.handle_commit(write.change, write.zone, at_ms);
+            }
+        }
+        for _ in 0..TURN_SIZE {
+            if traffic.get_next_time_us()? > now_us {
+                break;
+            }
+            traffic.generate_actions(&|driver| self.clients.locate_client(driver.0), &mut self.action_buffer);
+            for scheduled in self.action_buffer.drain(..) {
+                if let Action::Vanish { until_us } = scheduled.action {
+                    self.returns.push(Reverse((until_us, scheduled.client)));
+                }
+                self.clients.perform_action(&self.dataset, scheduled);
+            }
+        }
+        traffic.get_next_time_us()
+    }
+}

@@ -1,0 +1,463 @@
+//! Decides which calls one worker's clients make, and when. It performs no I/O.
+//!
+//! Arrivals never wait for answers. An answer only puts its job into the pool from which a later
+//! arrival takes one, as a driver can accept only a job that exists.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+use super::Partition;
+use crate::app::{DriverId, JobId, JobPhase, ZoneId};
+use crate::dataset::{Dataset, PhasePlan, Stream, TIMEOUT_SHARE};
+use crate::history::{Change, ClientId, NodeIndex, ReadTarget};
+
+/// The share of the writes that are `createJob`.
+pub const CREATE_SHARE: f64 = 0.20;
+/// Each job is raced once, by two drivers on average. Races against the timeout are scheduled by
+/// the job's deadline instead.
+const RACE_SHARE: f64 = CREATE_SHARE * (1.0 - TIMEOUT_SHARE);
+const COMPLETE_SHARE: f64 = 0.18;
+const MOVE_SHARE: f64 = 0.22;
+const MAX_RACER_COUNT: usize = 8;
+/// When racers call relative to the timeout, such that either side can win.
+const TIMEOUT_RACE_OFFSETS_US: Range<i64> = -4_000..2_000;
+const BURST_PERIOD_US: u64 = 60_000_000;
+const BURST_OFFSETS_US: Range<u64> = 20_000_000..30_000_000;
+const BURST_FACTOR: f64 = 3.0;
+const VANISH_SHARE_PER_S: f64 = 0.001;
+const AWAY_DURATIONS_US: Range<u64> = 1_000_000..10_000_000;
+/// The number of a city's most recently changed jobs, which most reads ask for.
+const RECENT_JOB_COUNT: usize = 32;
+/// How often a choice is redrawn because the driver is away, or shares a node with another racer.
+const MAX_DRAW_COUNT: usize = 16;
+
+/// A period with constant rates, which count the calls of all workers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoadStep {
+    pub start_us: u64,
+    pub end_us: u64,
+    pub writes_per_s: f64,
+    pub reads_per_s: f64,
+}
+
+/// Something that a client does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Write {
+        change: Change,
+        zone: ZoneId,
+        timeout_ms: u32,
+    },
+    Read(ReadTarget),
+    /// The phone stops using its socket until this time.
+    Vanish {
+        until_us: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ScheduledAction {
+    pub client: ClientId,
+    pub scheduled_us: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy)]
+enum Arrival {
+    Create,
+    Race,
+    Complete,
+    Move,
+    GetAnyJob,
+    GetRecentJob,
+    GetDriver,
+    ListOpenJobs,
+    Vanish,
+}
+
+/// A live job that waits for its next call. The earliest planned one is taken first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct WaitingJob {
+    planned_us: u64,
+    id: JobId,
+    zone: ZoneId,
+    driver: Option<DriverId>,
+    deadline_us: u64,
+}
+
+type JobPool = BinaryHeap<Reverse<WaitingJob>>;
+
+#[derive(Default)]
+struct City {
+    drivers: Vec<DriverId>,
+    open_jobs: JobPool,
+    assigned_jobs: JobPool,
+    recent_jobs: Vec<JobId>,
+}
+
+/// Returns the node that a driver last connected to, or `None` while the phone is away.
+pub type LocateDriver<'a> = &'a dyn Fn(DriverId) -> Option<NodeIndex>;
+
+pub struct Traffic {
+    dataset: Arc<Dataset>,
+    partition: Partition,
+    rng: SmallRng,
+    steps: Vec<LoadStep>,
+    step_index: usize,
+    next_arrival_us: f64,
+    drivers: Vec<DriverId>,
+    dashboards: Vec<ClientId>,
+    cities: Vec<City>,
+    timeout_races: JobPool,
+    next_job_id: JobId,
+    last_samples_ms: HashMap<DriverId, u64>,
+}
+
+impl Traffic {
+    /// Creates the traffic of `partition`, with its seeded live jobs in the pools and no load yet.
+    pub fn new(dataset: Arc<Dataset>, partition: Partition) -> Self {
+        let spec = &dataset.spec;
+        let mut traffic = Self {
+            partition,
+            rng: dataset.create_rng(Stream::Traffic, partition.index.into()),
+            steps: Vec::new(),
+            step_index: 0,
+            next_arrival_us: 0.0,
+            drivers: partition.list_members(0..spec.driver_count).map(DriverId).collect(),
+            dashboards: partition
+                .list_members(spec.driver_count..spec.driver_count + spec.dashboard_count)
+                .collect(),
+            cities: dataset.get_city_weights().iter().map(|_| City::default()).collect(),
+            timeout_races: JobPool::new(),
+            next_job_id: dataset.get_live_job_ids().end + partition.index,
+            last_samples_ms: HashMap::new(),
+            dataset: dataset.clone(),
+        };
+        for &driver in &traffic.drivers {
+            traffic.cities[dataset.get_city(dataset.get_driver_zone(driver))].drivers.push(driver);
+        }
+        // The jobs of a timer burst are left alone, so that all their timeouts fire.
+        for id in dataset.get_live_job_ids().filter(|_| !spec.has_timer_burst) {
+            let Some((job, Some(plan))) = dataset.get_seeded_job(id) else { continue };
+            if partition.contains(job.driver.map_or(id, |driver| driver.0)) {
+                traffic.add_job(id, job.zone, job.driver, spec.live_origin_ms, plan);
+            }
+        }
+        traffic
+    }
+
+    /// Starts the load. `steps` follow each other without a pause.
+    pub fn start_load(&mut self, steps: Vec<LoadStep>) {
+        let start_us = steps.first().map_or(0, |step| step.start_us);
+        self.timeout_races.retain(|job| job.0.planned_us >= start_us);
+        (self.steps, self.step_index, self.next_arrival_us) = (steps, 0, start_us as f64);
+    }
+
+    pub fn stop_load(&mut self) {
+        self.step_index = self.steps.len();
+    }
+
+    /// Returns the current step, or `None` once the load has ended.
+    pub fn get_step(&self) -> Option<&LoadStep> {
+        self.steps.get(self.step_index)
+    }
+
+    /// Returns an id above that of every job that this worker created.
+    pub fn get_next_job_id(&self) -> JobId {
+        self.next_job_id
+    }
+
+    /// Returns when `generate_actions` is next due, or `None` once the load has ended.
+    pub fn get_next_time_us(&self) -> Option<u64> {
+        let race_us = self.timeout_races.peek().map_or(u64::MAX, |job| job.0.planned_us);
+        self.get_step().map(|_| race_us.min(self.next_arrival_us as u64))
+    }
+
+    /// Reports a committed write, so that its job's next call can be planned.
+    pub fn handle_commit(&mut self, change: Change, zone: ZoneId, at_ms: u64) {
+        let (id, driver, phase) = match change {
+            Change::Create(id) => (id, None, JobPhase::Open),
+            Change::Accept(id, driver) => (id, Some(driver), JobPhase::Assigned),
+            _ => return,
+        };
+        self.add_job(id, zone, driver, at_ms, self.dataset.plan_phase(id, phase));
+    }
+
+    fn add_job(&mut self, id: JobId, zone: ZoneId, driver: Option<DriverId>, start_ms: u64, plan: PhasePlan) {
+        let [planned_us, deadline_us] =
+            [plan.duration_ms, plan.timeout_ms].map(|offset_ms| (start_ms + u64::from(offset_ms)) * 1_000);
+        let job = WaitingJob { planned_us, id, zone, driver, deadline_us };
+        let city = &mut self.cities[self.dataset.get_city(zone)];
+        match (driver, plan.ends_at_timeout()) {
+            (None, false) => city.open_jobs.push(Reverse(job)),
+            (Some(_), false) => city.assigned_jobs.push(Reverse(job)),
+            (None, true) => {
+                let mut rng = self.dataset.create_rng(Stream::Traffic, u64::from(id) << 32);
+                let planned_us = deadline_us.saturating_add_signed(rng.random_range(TIMEOUT_RACE_OFFSETS_US));
+                self.timeout_races.push(Reverse(WaitingJob { planned_us, ..job }));
+            }
+            (Some(_), true) => {}
+        }
+        if city.recent_jobs.len() == RECENT_JOB_COUNT {
+            city.recent_jobs.remove(0);
+        }
+        city.recent_jobs.push(id);
+    }
+
+    /// Appends the actions that are scheduled for `get_next_time_us`, and advances that time.
+    pub fn generate_actions(&mut self, locate_driver: LocateDriver<'_>, output: &mut Vec<ScheduledAction>) {
+        let (Some(scheduled_us), Some(&step)) = (self.get_next_time_us(), self.get_step()) else { return };
+        let mut emit = |client, action| output.push(ScheduledAction { client, scheduled_us, action });
+        if let Some(&Reverse(job)) = self.timeout_races.peek().filter(|job| job.0.planned_us == scheduled_us)
+        {
+            self.timeout_races.pop();
+            return self.start_race(job, locate_driver, &mut emit);
+        }
+
+        let arrivals = self.list_arrival_rates(&step);
+        let (arrival, _) =
+            *arrivals.choose_weighted(&mut self.rng, |(_, rate)| *rate).expect("rates are positive");
+        let (burst_city, extra_share) = self.get_burst(scheduled_us);
+        let is_burst_arrival = self.rng.random_bool(extra_share / (1.0 + extra_share));
+        let city = if is_burst_arrival { burst_city } else { self.dataset.sample_city(&mut self.rng) };
+        self.handle_arrival(arrival, city, scheduled_us, locate_driver, &mut emit);
+
+        let rate_per_s = arrivals.iter().map(|(_, rate)| rate).sum::<f64>() * (1.0 + extra_share);
+        self.next_arrival_us -= (1.0 - self.rng.random::<f64>()).ln() * 1e6 / rate_per_s;
+        while self.get_step().is_some_and(|step| step.end_us <= self.next_arrival_us as u64) {
+            self.step_index += 1;
+        }
+    }
+
+    /// Returns this worker's arrivals per second, outside a burst.
+    fn list_arrival_rates(&self, step: &LoadStep) -> [(Arrival, f64); 9] {
+        let worker_count = f64::from(self.partition.count);
+        let (writes, reads) = (step.writes_per_s / worker_count, step.reads_per_s / worker_count);
+        [
+            (Arrival::Create, writes * CREATE_SHARE),
+            (Arrival::Race, writes * RACE_SHARE),
+            (Arrival::Complete, writes * COMPLETE_SHARE),
+            (Arrival::Move, writes * MOVE_SHARE),
+            (Arrival::GetAnyJob, reads * 0.20),
+            (Arrival::GetRecentJob, reads * 0.40),
+            (Arrival::GetDriver, reads * 0.25),
+            (Arrival::ListOpenJobs, reads * 0.15),
+            (Arrival::Vanish, self.drivers.len() as f64 * VANISH_SHARE_PER_S),
+        ]
+    }
+
+    /// Returns this minute's bursting city, and its added traffic now as a share of the usual total.
+    fn get_burst(&self, time_us: u64) -> (usize, f64) {
+        let elapsed_us = time_us - self.steps[0].start_us;
+        if !BURST_OFFSETS_US.contains(&(elapsed_us % BURST_PERIOD_US)) {
+            return (0, 0.0);
+        }
+        let mut rng = self.dataset.create_rng(Stream::Traffic, !(elapsed_us / BURST_PERIOD_US));
+        let city = rng.random_range(0..self.cities.len());
+        (city, (BURST_FACTOR - 1.0) * self.dataset.get_city_weights()[city])
+    }
+
+    fn handle_arrival(
+        &mut self,
+        arrival: Arrival,
+        city: usize,
+        now_us: u64,
+        locate_driver: LocateDriver<'_>,
+        emit: &mut impl FnMut(ClientId, Action),
+    ) {
+        let Some(driver) = self.choose_driver(city, |driver| locate_driver(driver).is_some()) else { return };
+        let zone = self.dataset.sample_zone_of_city(&mut self.rng, city);
+        let any_job = self.rng.random_range(1..=self.next_job_id);
+        match arrival {
+            Arrival::Create => {
+                let id = self.next_job_id;
+                self.next_job_id += self.partition.count;
+                let timeout_ms = self.dataset.plan_phase(id, JobPhase::Open).timeout_ms;
+                let dashboard = *self.dashboards.choose(&mut self.rng).expect("each worker has a dashboard");
+                emit(dashboard, Action::Write { change: Change::Create(id), zone, timeout_ms });
+            }
+            // An arrival that finds its pool empty becomes the call that fills the pool.
+            Arrival::Race => match pop_live_job(&mut self.cities[city].open_jobs, now_us) {
+                Some(job) => self.start_race(job, locate_driver, emit),
+                None => self.handle_arrival(Arrival::Create, city, now_us, locate_driver, emit),
+            },
+            Arrival::Complete => match self.pop_completable_job(city, now_us, locate_driver) {
+                Some((WaitingJob { id, zone, .. }, holder)) => {
+                    emit(
+                        holder.0,
+                        Action::Write { change: Change::Complete(id, holder), zone, timeout_ms: 0 },
+                    );
+                }
+                None => self.handle_arrival(Arrival::Race, city, now_us, locate_driver, emit),
+            },
+            Arrival::Move => {
+                let sampled_at_ms = self.last_samples_ms.entry(driver).or_default();
+                *sampled_at_ms = (now_us / 1_000).max(*sampled_at_ms + 1);
+                let (change, zone) =
+                    (Change::Move(driver, *sampled_at_ms), self.dataset.get_driver_zone(driver));
+                emit(driver.0, Action::Write { change, zone, timeout_ms: 0 });
+            }
+            Arrival::GetAnyJob => emit(driver.0, Action::Read(ReadTarget::Job(any_job))),
+            Arrival::GetRecentJob => {
+                let job = *self.cities[city].recent_jobs.choose(&mut self.rng).unwrap_or(&any_job);
+                emit(driver.0, Action::Read(ReadTarget::Job(job)));
+            }
+            Arrival::GetDriver => emit(driver.0, Action::Read(ReadTarget::Driver(driver))),
+            Arrival::ListOpenJobs => emit(driver.0, Action::Read(ReadTarget::OpenJobs(zone))),
+            Arrival::Vanish => {
+                emit(
+                    driver.0,
+                    Action::Vanish { until_us: now_us + self.rng.random_range(AWAY_DURATIONS_US) },
+                );
+            }
+        }
+    }
+
+    /// Draws a suitable driver of `city`, or of any city if that fails.
+    fn choose_driver(&mut self, city: usize, is_suitable: impl Fn(DriverId) -> bool) -> Option<DriverId> {
+        [&self.cities[city].drivers, &self.drivers].into_iter().find_map(|drivers| {
+            let draw_driver = |_| drivers.choose(&mut self.rng).copied();
+            (0..MAX_DRAW_COUNT).filter_map(draw_driver).find(|driver| is_suitable(*driver))
+        })
+    }
+
+    fn pop_completable_job(
+        &mut self,
+        city: usize,
+        now_us: u64,
+        locate_driver: LocateDriver<'_>,
+    ) -> Option<(WaitingJob, DriverId)> {
+        let pool = &mut self.cities[city].assigned_jobs;
+        let mut postponed = Vec::new();
+        let found = std::iter::from_fn(|| pop_live_job(pool, now_us)).find_map(|job| {
+            let holder = job.driver.filter(|driver| locate_driver(*driver).is_some());
+            if holder.is_none() {
+                postponed
+                    .push(Reverse(WaitingJob { planned_us: job.planned_us + AWAY_DURATIONS_US.end, ..job }));
+            }
+            Some((job, holder?))
+        });
+        pool.extend(postponed);
+        found
+    }
+
+    /// Makes one to eight drivers, two on average, accept `job` at once through different nodes.
+    fn start_race(
+        &mut self,
+        job: WaitingJob,
+        locate_driver: LocateDriver<'_>,
+        emit: &mut impl FnMut(ClientId, Action),
+    ) {
+        let racer_count = 1 + (self.rng.random::<u32>().trailing_ones() as usize).min(MAX_RACER_COUNT - 1);
+        let timeout_ms = self.dataset.plan_phase(job.id, JobPhase::Assigned).timeout_ms;
+        let city = self.dataset.get_city(job.zone);
+        let mut racers: Vec<DriverId> = Vec::with_capacity(racer_count);
+        for _ in 0..racer_count {
+            let is_new = |driver| locate_driver(driver).is_some() && !racers.contains(&driver);
+            let has_new_node =
+                |driver| racers.iter().all(|racer| locate_driver(*racer) != locate_driver(driver));
+            let racer = self.choose_driver(city, |driver| is_new(driver) && has_new_node(driver));
+            racers.extend(racer.or_else(|| self.choose_driver(city, is_new)));
+        }
+        for racer in racers {
+            emit(
+                racer.0,
+                Action::Write { change: Change::Accept(job.id, racer), zone: job.zone, timeout_ms },
+            );
+        }
+    }
+}
+
+/// Takes the earliest planned job whose timeout has not passed.
+fn pop_live_job(pool: &mut JobPool, now_us: u64) -> Option<WaitingJob> {
+    std::iter::from_fn(|| pool.pop()).map(|job| job.0).find(|job| job.deadline_us > now_us)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::dataset::DatasetSpec;
+
+    const START_MS: u64 = 1_800_000_000_000;
+
+    /// Returns 15 s of 25,000 calls a second. Every `createJob` and each race's first call commits.
+    fn generate_load(seed: u64) -> Vec<ScheduledAction> {
+        let dataset = Dataset::new(DatasetSpec {
+            seed,
+            driver_count: 10_000,
+            dashboard_count: 150,
+            finished_job_count: 100_000,
+            live_job_count: 10_000,
+            lifetime_ms: 10_000,
+            seeded_at_ms: START_MS,
+            live_origin_ms: START_MS,
+            has_timer_burst: false,
+        });
+        let mut traffic = Traffic::new(Arc::new(dataset), Partition { index: 0, count: 1 });
+        let (start_us, end_us) = (START_MS * 1_000, (START_MS + 15_000) * 1_000);
+        traffic.start_load(vec![LoadStep { start_us, end_us, writes_per_s: 5_000.0, reads_per_s: 20_000.0 }]);
+        let mut actions = Vec::new();
+        while let Some(time_us) = traffic.get_next_time_us() {
+            let first_index = actions.len();
+            traffic.generate_actions(&|driver| Some((driver.0 % 5) as NodeIndex), &mut actions);
+            if let Some(Action::Write { change, zone, .. }) =
+                actions.get(first_index).map(|first| first.action)
+            {
+                traffic.handle_commit(change, zone, time_us / 1_000);
+            }
+        }
+        actions
+    }
+
+    #[test]
+    fn calls_follow_the_specified_mix() {
+        let mut counts = [0.0; 8];
+        for scheduled in generate_load(1) {
+            counts[match scheduled.action {
+                Action::Write { change: Change::Create(_), .. } => 0,
+                Action::Write { change: Change::Accept(..), .. } => 1,
+                Action::Write { change: Change::Complete(..), .. } => 2,
+                Action::Write { .. } => 3,
+                Action::Read(ReadTarget::Job(_)) => 4,
+                Action::Read(ReadTarget::Driver(_)) => 5,
+                Action::Read(ReadTarget::OpenJobs(_)) => 6,
+                Action::Vanish { .. } => 7,
+            }] += 1.0;
+        }
+        let expected_rates = [1_000.0, 2_000.0, 900.0, 1_100.0, 12_000.0, 5_000.0, 3_000.0, 10.0];
+        for (count, expected_per_s) in counts.into_iter().zip(expected_rates) {
+            let expected: f64 = expected_per_s * 15.0;
+            assert!((count - expected).abs() < 6.0 * expected.sqrt(), "counts are {counts:?}");
+        }
+    }
+
+    #[test]
+    fn no_change_repeats_and_racers_use_different_nodes() {
+        let mut changes = HashSet::new();
+        let mut racers = HashMap::<JobId, Vec<u32>>::new();
+        for scheduled in generate_load(2) {
+            let Action::Write { change, .. } = scheduled.action else { continue };
+            assert!(changes.insert(change), "{change:?} is repeated");
+            if let Change::Accept(job, driver) = change {
+                racers.entry(job).or_default().push(driver.0 % 5);
+            }
+        }
+        assert_eq!(racers.values().map(Vec::len).max(), Some(MAX_RACER_COUNT));
+        assert!(racers.values().all(|nodes| nodes.len() < 2 || nodes[0] != nodes[1]));
+    }
+
+    #[test]
+    fn the_seed_decides_the_calls() {
+        assert_eq!(generate_load(3), generate_load(3));
+        assert_ne!(generate_load(3), generate_load(4));
+    }
+}

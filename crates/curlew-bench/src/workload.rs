@@ -1,0 +1,237 @@
+//! The sizes and rates of a run, and the dataset and load schedule that follow from them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::BenchError;
+use crate::dataset::DatasetSpec;
+use crate::worker::LoadPlan;
+use crate::worker::traffic::{CREATE_SHARE, LoadStep};
+
+const FULL_ROW_COUNT: f64 = 60e6;
+const FULL_TASK_COUNT: f64 = 400e3;
+const FULL_CONNECTION_COUNT: f64 = 200e3;
+const FULL_CALLS_PER_S: f64 = 25e3;
+const DASHBOARD_SHARE: f64 = 0.015;
+const WRITE_SHARE: f64 = 0.2;
+/// A process may hold 20,000 descriptors, and needs some for files and peers.
+pub(crate) const MAX_SOCKETS_PER_PROCESS: u32 = 18_000;
+/// Keeps a worker's thread mostly idle, so that it adds little to the latencies that it measures.
+const CALLS_PER_S_PER_WORKER: f64 = 6_250.0;
+const MAX_WORKERS_FOR_RATE: u32 = 12;
+const MIN_CONNECTION_COUNT: u32 = 20;
+/// Driver ids have seven digits.
+const MAX_CONNECTION_COUNT: u32 = 9_000_000;
+/// Leaves half of the job ids for new jobs.
+const MAX_ROW_COUNT: u32 = u32::MAX / 2;
+/// A job's timeout is up to two lifetimes away, and the application allows a day.
+const MAX_LIFETIME_MS: f64 = 8.0 * 3_600_000.0;
+const WARM_UP_US: u64 = 3_000_000;
+const RAMP_STEP_COUNT: u64 = 20;
+const RAMP_FACTOR: f64 = 1.25;
+/// The share of the duration after which a mass disconnection happens.
+pub(crate) const MASS_DISCONNECT_FRACTION: f64 = 0.85;
+
+/// What sets a run's load apart from the steady peak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoadShape {
+    /// Nothing.
+    Steady,
+    /// Late in the run, a fifth of the clients lose their connections at once.
+    MassDisconnect,
+    /// Every seeded timeout is due at one instant, a third into the run.
+    TimerBurst,
+    /// Only the writes, at a rate that grows by a quarter in each of twenty steps.
+    WriteRamp,
+}
+
+/// The parameters of one run of the dispatch workload.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// The seed of the data and the traffic.
+    pub seed: u64,
+    /// The rows of all tables together.
+    pub row_count: u32,
+    /// The live jobs, each with a timeout task.
+    pub task_count: u32,
+    /// The drivers and dashboards.
+    pub connection_count: u32,
+    /// The calls a second, a fifth of them writes. A ramp starts at those writes.
+    pub calls_per_s: f64,
+    /// The measured time, which follows a warm-up of 3 s.
+    pub duration: Duration,
+    /// How the load varies.
+    pub shape: LoadShape,
+    /// The number of workers, or `None` for as many as the rate and the connections need.
+    pub worker_count: Option<u32>,
+    /// The `curlew-bench` binary, to run each worker as a process of it. `None` runs them as threads.
+    pub worker_program: Option<PathBuf>,
+    /// Whether to print progress to standard error.
+    pub shows_progress: bool,
+}
+
+impl Workload {
+    /// Returns the steady workload with all rows, clients and rates multiplied by `scale`.
+    pub fn at_scale(scale: f64, duration: Duration) -> Self {
+        let scale_count = |full_count: f64| (full_count * scale).round() as u32;
+        Self {
+            seed: 1,
+            row_count: scale_count(FULL_ROW_COUNT),
+            task_count: scale_count(FULL_TASK_COUNT),
+            connection_count: scale_count(FULL_CONNECTION_COUNT),
+            calls_per_s: FULL_CALLS_PER_S * scale,
+            duration,
+            shape: LoadShape::Steady,
+            worker_count: None,
+            worker_program: None,
+            shows_progress: false,
+        }
+    }
+
+    fn count_dashboards(&self) -> u32 {
+        (f64::from(self.connection_count) * DASHBOARD_SHARE).ceil() as u32
+    }
+
+    /// Returns the writes a second, before any ramp.
+    pub(crate) fn get_write_rate(&self) -> f64 {
+        self.calls_per_s * WRITE_SHARE
+    }
+
+    /// Returns the jobs that are created each second, before any ramp.
+    pub(crate) fn get_creation_rate(&self) -> f64 {
+        self.get_write_rate() * CREATE_SHARE
+    }
+
+    /// Returns the number of workers. Each needs a dashboard, through which it creates jobs.
+    pub(crate) fn count_workers(&self) -> u32 {
+        let peak_calls_per_s = self.list_rates().map(|(writes, reads)| writes + reads).fold(0.0, f64::max);
+        let for_rate = ((peak_calls_per_s / CALLS_PER_S_PER_WORKER).ceil() as u32).min(MAX_WORKERS_FOR_RATE);
+        let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
+        self.worker_count.unwrap_or(for_rate.max(for_sockets)).clamp(1, self.count_dashboards().max(1))
+    }
+
+    /// Returns whether one process cannot hold all connections.
+    pub fn needs_worker_processes(&self) -> bool {
+        self.connection_count > MAX_SOCKETS_PER_PROCESS
+    }
+
+    /// Checks the parameters, and returns the dataset's for a run that is seeded at `now_ms`.
+    pub(crate) fn build_dataset_spec(&self, now_ms: u64) -> Result<DatasetSpec, BenchError> {
+        let Self { row_count, task_count, connection_count, calls_per_s, .. } = *self;
+        let require = |is_valid: bool, message: String| {
+            is_valid.then_some(()).ok_or(BenchError::InvalidOptions(message))
+        };
+        require(
+            (MIN_CONNECTION_COUNT..=MAX_CONNECTION_COUNT).contains(&connection_count),
+            format!(
+                "connections is {connection_count}, expected {MIN_CONNECTION_COUNT} to {MAX_CONNECTION_COUNT}"
+            ),
+        )?;
+        let sockets_per_process =
+            connection_count / self.worker_program.as_ref().map_or(1, |_| self.count_workers());
+        require(
+            sockets_per_process <= MAX_SOCKETS_PER_PROCESS,
+            format!(
+                "a load process would hold {sockets_per_process} sockets, expected at most {MAX_SOCKETS_PER_PROCESS}"
+            ),
+        )?;
+        require(!self.duration.is_zero(), "the duration is 0, expected more".to_owned())?;
+        let lifetime_ms = f64::from(task_count) / self.get_creation_rate() * 1_000.0;
+        require(
+            (1.0..=MAX_LIFETIME_MS).contains(&lifetime_ms),
+            format!(
+                "{task_count} tasks at {calls_per_s} calls/s make jobs live {lifetime_ms} ms, expected 1 ms to 8 h"
+            ),
+        )?;
+        let dashboard_count = self.count_dashboards();
+        let mut spec = DatasetSpec {
+            seed: self.seed,
+            driver_count: connection_count - dashboard_count,
+            dashboard_count,
+            finished_job_count: 0,
+            live_job_count: task_count,
+            lifetime_ms: lifetime_ms as u32,
+            seeded_at_ms: now_ms,
+            live_origin_ms: now_ms,
+            has_timer_burst: self.shape == LoadShape::TimerBurst,
+        };
+        let zone_count = crate::Dataset::new(spec.clone()).get_zone_count();
+        let min_row_count = task_count.saturating_add(spec.driver_count + zone_count);
+        require(
+            (min_row_count..=MAX_ROW_COUNT).contains(&row_count),
+            format!(
+                "rows is {row_count}, expected {min_row_count} (live jobs, drivers and zones) to {MAX_ROW_COUNT}"
+            ),
+        )?;
+        spec.finished_job_count = row_count - min_row_count;
+        Ok(spec)
+    }
+
+    /// Returns the writes and reads a second of each measured step.
+    fn list_rates(&self) -> impl Iterator<Item = (f64, f64)> {
+        let writes_per_s = self.get_write_rate();
+        let (step_count, reads_per_s) = match self.shape {
+            LoadShape::WriteRamp => (RAMP_STEP_COUNT, 0.0),
+            _ => (1, self.calls_per_s - writes_per_s),
+        };
+        (0..step_count).map(move |step| (writes_per_s * RAMP_FACTOR.powi(step as i32), reads_per_s))
+    }
+
+    /// Returns the time from the start of the warm-up to a timer burst.
+    pub(crate) fn get_burst_delay_us(&self) -> u64 {
+        WARM_UP_US + self.duration.as_micros() as u64 / 3
+    }
+
+    /// Returns the schedule of a load whose warm-up starts at `warm_up_start_us`.
+    pub(crate) fn plan_load(&self, warm_up_start_us: u64) -> LoadPlan {
+        let (start_us, duration_us) = (warm_up_start_us + WARM_UP_US, self.duration.as_micros() as u64);
+        let step_count = self.list_rates().count() as u64;
+        let build_step = |(index, (writes_per_s, reads_per_s)): (u64, (f64, f64))| {
+            let [start_us, end_us] =
+                [index, index + 1].map(|index| start_us + duration_us * index / step_count);
+            LoadStep { start_us, end_us, writes_per_s, reads_per_s }
+        };
+        let mut steps: Vec<LoadStep> = (0..).zip(self.list_rates()).map(build_step).collect();
+        steps.insert(0, LoadStep { start_us: warm_up_start_us, end_us: start_us, ..steps[0] });
+        let disconnect_us = start_us + (duration_us as f64 * MASS_DISCONNECT_FRACTION) as u64;
+        LoadPlan {
+            steps,
+            measured_us: start_us..start_us + duration_us,
+            is_ramp: self.shape == LoadShape::WriteRamp,
+            mass_disconnect_us: (self.shape == LoadShape::MassDisconnect).then_some(disconnect_us),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scale_1_is_the_full_workload() {
+        let program = Some(PathBuf::from("curlew-bench"));
+        let workload =
+            Workload { worker_program: program, ..Workload::at_scale(1.0, Duration::from_secs(60)) };
+        let spec = workload.build_dataset_spec(0).unwrap();
+        assert_eq!((spec.driver_count, spec.dashboard_count), (197_000, 3_000));
+        assert_eq!((spec.live_job_count, spec.lifetime_ms), (400_000, 400_000));
+        assert_eq!(spec.finished_job_count, 60_000_000 - 400_000 - 197_000 - 12_000);
+        assert_eq!(workload.count_workers(), 12);
+    }
+
+    #[test]
+    fn impossible_sizes_are_refused_by_name() {
+        let valid = Workload::at_scale(0.01, Duration::from_secs(1));
+        for (workload, expected_text) in [
+            (Workload { row_count: 100, ..valid.clone() }, "rows is 100"),
+            (Workload { connection_count: 3, ..valid.clone() }, "connections is 3"),
+            (Workload { connection_count: 19_000, ..valid.clone() }, "19000 sockets"),
+            (Workload { calls_per_s: f64::NAN, ..valid.clone() }, "NaN calls/s"),
+            (Workload { task_count: 0, ..valid.clone() }, "0 tasks"),
+            (Workload { duration: Duration::ZERO, ..valid.clone() }, "duration is 0"),
+        ] {
+            let message = workload.build_dataset_spec(0).unwrap_err().to_string();
+            assert!(message.contains(expected_text), "{message}");
+        }
+    }
+}
