@@ -91,3 +91,43 @@ impl FrameDecoder {
         Ok(frames)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::{Payload, Position, Seq};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn encode_event(encoding: Encoding, data: Payload) -> Vec<u8> {
+        let event =
+            Event { position: Position::end_of(Seq(5)), room: "a".into(), name: "changed".into(), data };
+        let mut bytes = Vec::new();
+        Format::WebSocket(encoding).encode_event(&event, Epoch(1), &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn event_with_an_invalid_value_becomes_a_gap() {
+        let frames =
+            FrameDecoder::default().decode(&encode_event(Encoding::Json, Payload::copy_from_slice(&[0xc1])));
+        assert!(matches!(frames.unwrap()[..], [ServerFrame::Gap { seq: Seq(5), .. }]));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn decoder_holds_no_more_than_its_mutated_or_arbitrary_input(
+            mutation in any::<(prop::sample::Index, u8)>(), noise in vec(any::<u8>(), 0..40),
+        ) {
+            let mut bytes = [encode_event(Encoding::MessagePack, Payload::NULL), noise].concat();
+            *mutation.0.get_mut(&mut bytes) = mutation.1;
+            let mut decoder = FrameDecoder::default();
+            let frame_count = decoder.decode(&bytes).map_or(0, |frames| frames.len());
+            prop_assert!(frame_count <= 1 && decoder.partial_input.len() <= bytes.len());
+        }
+    }
+}

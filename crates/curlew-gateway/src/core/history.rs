@@ -24,7 +24,7 @@ pub(super) enum HistoryState {
     Idle,
     /// It is in the [`HistoryQueue`].
     Queued,
-    /// It accepts the page with this id. A change of its rooms makes it `Idle`, which discards the page.
+    /// It accepts the page with this id. Leaving a room makes it `Idle`, which discards the page.
     Reading(RequestId),
 }
 

@@ -302,10 +302,9 @@ impl Core {
             id,
             &ServerFrame::Joined { id: frame_id, result, seq: start.position.seq, cursor: start },
         );
-        let connection = &mut self.connections[id];
-        let listener = &mut connection.listener;
+        // No history page is awaited here: the listener has reached its hold, or is in no room.
+        let listener = &mut self.connections[id].listener;
         listener.position = start.position;
-        connection.history_state = HistoryState::Idle;
         let (mut gap_rooms, mut last_gap) = (Vec::new(), None);
         for &key in keys {
             if listener.is_in(key) {

@@ -403,3 +403,16 @@ fn drain_answers_pending_calls_before_it_ends_their_connection() {
     check_transcript(&mut simulation, 10, &["error unavailable", "result 1", "unavailable shutting_down"]);
     assert!(simulation.core.is_idle());
 }
+
+#[test]
+fn client_that_reads_no_replies_is_reset_when_the_output_pool_is_full() {
+    let config = GatewayConfig { queue_bytes: 100_000, ..create_config(Topology::Embedded) };
+    let mut simulation = start_simulation(config, None);
+    simulation.set_capacity(0, 0);
+    for _ in 0..3 {
+        assert!(!simulation.core.is_idle());
+        (0..700).for_each(|_| simulation.send(0, ClientFrame::Ping {}));
+        simulation.run_for_ms(1);
+    }
+    assert!(simulation.core.is_idle());
+}
