@@ -101,6 +101,12 @@ impl CheckpointStore {
     ///
     /// Call [`CheckpointStore::recover`] first, or the files of the manifest on disk count as garbage.
     pub fn collect_garbage(&self) -> Result<()> {
+        // A copy-on-write file system can be too full to remove a file. The next collection tries again,
+        // and a caller that has just committed must not take this for a failed commit.
+        self.remove_unpinned_files().or_else(|error| if error.is_disk_full() { Ok(()) } else { Err(error) })
+    }
+
+    fn remove_unpinned_files(&self) -> Result<()> {
         let RangeFiles { directory, pin_counts, .. } = &*self.files;
         let listing = directory.list_files()?;
         for (names, is_temporary) in [(listing.temporary, true), (listing.complete, false)] {

@@ -30,7 +30,7 @@ impl Default for ReceiverConfig {
     }
 }
 
-/// The result of [`TransferReceiver::step`]. After anything but `Waiting` and `Committed`, step again.
+/// The result of [`TransferReceiver::step`]. After anything but `Waiting` and `Complete`, step again.
 #[derive(Debug)]
 pub enum ReceiverStep {
     /// Send this request to the source.
@@ -45,8 +45,9 @@ pub enum ReceiverStep {
     /// The source has no usable checkpoint. The receiver asks again after its timeout, unless the caller
     /// picks another source and calls [`TransferReceiver::restart`].
     SourceUnavailable,
-    /// The checkpoint is durable and current, and obsolete files are removed.
-    Committed(Checkpoint),
+    /// Every file is stored and verified, so the checkpoint can be loaded. It is neither durable nor
+    /// current until [`TransferReceiver::commit`]. Later steps repeat this.
+    Complete(Checkpoint),
 }
 
 /// How far a transfer is.
@@ -85,6 +86,7 @@ enum Phase {
     ManifestArrived(Bytes),
     SourceUnavailable,
     Fetching(Fetch),
+    Complete(Checkpoint),
     Committed(Checkpoint),
 }
 
@@ -135,6 +137,11 @@ impl TransferReceiver {
         self.phase = Phase::RequestingManifest;
         self.last_response = now;
         self.retry_timeout = self.config.retry_timeout;
+    }
+
+    /// Returns the checkpoint that is being fetched, once its manifest has arrived.
+    pub fn get_target(&self) -> Option<&Checkpoint> {
+        self.target.as_ref()
     }
 
     /// Returns how far the transfer is.
@@ -193,7 +200,9 @@ impl TransferReceiver {
             }
             Phase::ManifestArrived(encoded) => self.accept_manifest(encoded.clone()),
             Phase::Fetching(_) => self.fetch_files(now, deadline),
-            Phase::Committed(checkpoint) => Ok(ReceiverStep::Committed(checkpoint.clone())),
+            Phase::Complete(checkpoint) | Phase::Committed(checkpoint) => {
+                Ok(ReceiverStep::Complete(checkpoint.clone()))
+            }
         }
     }
 
@@ -287,7 +296,8 @@ impl TransferReceiver {
         }
         if fetch.downloads.is_empty() {
             let checkpoint = fetch.checkpoint.clone();
-            return self.commit(checkpoint);
+            self.phase = Phase::Complete(checkpoint.clone());
+            return Ok(ReceiverStep::Complete(checkpoint));
         }
         if now < deadline {
             return Ok(ReceiverStep::Waiting { deadline });
@@ -299,7 +309,17 @@ impl TransferReceiver {
         Ok(ReceiverStep::Advanced)
     }
 
-    fn commit(&mut self, checkpoint: Checkpoint) -> Result<ReceiverStep> {
+    /// Makes the complete checkpoint durable and current, removes obsolete files, and returns it.
+    ///
+    /// `None` means that the transfer is not complete, that a file has vanished, or that the store has a
+    /// newer checkpoint: continue to step. After `None` or [`StorageError::DiskFull`] the current
+    /// checkpoint is unchanged. Any other error is fatal.
+    pub fn commit(&mut self) -> Result<Option<Checkpoint>> {
+        let checkpoint = match &self.phase {
+            Phase::Complete(checkpoint) => checkpoint.clone(),
+            Phase::Committed(checkpoint) => return Ok(Some(checkpoint.clone())),
+            _ => return Ok(None),
+        };
         // The log may already be compacted through the current checkpoint, so the index must not decrease.
         let index = checkpoint.get_manifest().index;
         match self.store.commit(&checkpoint, |current| {
@@ -308,12 +328,12 @@ impl TransferReceiver {
             Ok(true) => {
                 self.phase = Phase::Committed(checkpoint.clone());
                 self.store.collect_garbage()?;
-                Ok(ReceiverStep::Committed(checkpoint))
+                Ok(Some(checkpoint))
             }
             Ok(false) | Err(StorageError::Damaged(_)) => {
                 self.stored_hashes.clear();
                 self.phase = Phase::RequestingManifest;
-                Ok(ReceiverStep::Advanced)
+                Ok(None)
             }
             Err(error) => Err(error),
         }

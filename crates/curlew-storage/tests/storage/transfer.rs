@@ -134,8 +134,12 @@ impl Harness {
     }
 
     fn run_to_commit(&mut self) -> Result<Checkpoint, StorageError> {
-        self.run_until(|_, step| matches!(step, ReceiverStep::Committed(_)))?;
-        Ok(self.store.get_current().unwrap())
+        self.run_until_complete()?;
+        Ok(self.receiver.commit()?.unwrap())
+    }
+
+    fn run_until_complete(&mut self) -> Result<ReceiverStep, StorageError> {
+        self.run_until(|_, step| matches!(step, ReceiverStep::Complete(_)))
     }
 
     /// Finishes the transfer, checks its durable result, and returns the sent bytes per checkpoint byte.
@@ -264,6 +268,19 @@ fn a_transfer_never_replaces_a_newer_local_checkpoint() {
     harness.run_to_half();
     let newer_trees = Trees::generate(&mut harness.random, 500);
     newer_trees.write_checkpoint(&harness.store).unwrap();
+    harness.run_until_complete().unwrap();
+    assert!(harness.receiver.commit().unwrap().is_none());
     harness.run_until_unavailable();
     newer_trees.check_checkpoint(&open_store(&harness.disk).get_current().unwrap());
+}
+
+#[test]
+fn a_checkpoint_is_loadable_when_complete_and_current_only_after_the_commit() {
+    let mut harness = Harness::new(1);
+    harness.run_to_half();
+    assert!(harness.receiver.commit().unwrap().is_none());
+    harness.run_until_complete().unwrap();
+    harness.trees.check_checkpoint(harness.receiver.get_target().unwrap());
+    assert!(harness.store.get_current().is_none() && open_store(&harness.disk).get_current().is_none());
+    assert_eq!(harness.finish_transfer(), 1.0);
 }
