@@ -249,3 +249,17 @@ fn an_interrupted_discard_leaves_the_whole_log_or_none() {
 fn a_gap_in_the_log_panics() {
     write_entries(&MemoryDisk::new(1), 2).append(&create_batch(4, 1));
 }
+
+#[test]
+fn a_partly_written_frame_is_retried_in_place() {
+    let disk = MemoryDisk::new(1);
+    let mut wal = write_entries(&disk, 1);
+    wal.get_maintenance().run().unwrap();
+    let file_count = disk.get_file_sizes().len();
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + 100));
+    (2..30).for_each(|index| wal.append(&create_batch(index, 1)));
+    assert!(wal.sync().is_err_and(|error| error.is_disk_full()));
+    disk.set_capacity_bytes(None);
+    assert_eq!(wal.sync().unwrap(), 2);
+    assert_eq!((disk.get_file_sizes().len(), read_contents(&disk).entries.len()), (file_count, 29));
+}
