@@ -82,6 +82,9 @@ pub enum StartError {
     /// The node's own name is not among its peers.
     #[error("the peer list does not contain this node's name, {0}")]
     NameNotInPeers(NodeName),
+    /// The data directory is that of another member.
+    #[error("the data directory belongs to the member {0}")]
+    WrongName(NodeName),
     /// Another release wrote the log.
     #[error("the consensus state in the write-ahead log has the unknown version {0}")]
     UnknownStateVersion(u8),

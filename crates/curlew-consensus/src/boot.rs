@@ -102,6 +102,12 @@ impl Consensus {
             node.writes.abandon_wal();
             node.distrust(Condition::Damaged, reason);
         }
+        if let Some(owner) = node.get_log_end_membership().find_name(node.raft.id)
+            && node.condition.has_valid_id()
+            && *owner != node.config.name
+        {
+            return Err(StartError::WrongName(owner.clone()));
+        }
         if is_checkpoint_damaged {
             node.discard_applied_state();
         }

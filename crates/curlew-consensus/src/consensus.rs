@@ -94,11 +94,11 @@ impl Consensus {
         }
         let Message { sender, body } = message;
         match body {
-            Body::Probe { sent_at_us, address } => self.handle_probe(from, sender, sent_at_us, address),
+            Body::Probe(probe) => self.handle_probe(from, sender, probe),
             Body::Report(report) => self.handle_report(from, sender, *report),
             _ if !self.is_from_running_boot(from, sender) => {}
             Body::Group { to_id, to_boot_id, term, message } => {
-                let is_rolled_back = self.peers.record_sync_count(sender);
+                let is_rolled_back = self.record_sync_count(from, sender);
                 let is_addressee = (to_id, to_boot_id) == (self.raft.id, self.boot_id);
                 if is_addressee && !is_rolled_back && self.condition.has_valid_id() {
                     self.handle_group_message(from, sender, term, message);

@@ -15,7 +15,7 @@ use crate::message::{Condition, GroupMessage};
 /// The recent term changes that do not yet lengthen the timeouts.
 const FREE_TERM_CHANGE_COUNT: u32 = 3;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
-/// The election timeouts without a term change after which one term change is forgotten.
+/// The election timeouts under one leader after which one term change is forgotten.
 const BACKOFF_DECAY_TIMEOUT_COUNT: u32 = 10;
 /// The election timeouts for which an unfit node lets the others campaign first.
 const UNFIT_DELAY_TIMEOUT_COUNT: u32 = 3;
@@ -73,6 +73,13 @@ impl Consensus {
         self.election.deadline = self.run_time + self.apply_backoff(timeout) + write_allowance;
     }
 
+    /// Gives a node that got this one's pre-vote time to win. Its log is at least as new, so a rival
+    /// campaign could only split the vote.
+    pub(crate) fn defer_campaign(&mut self) {
+        let delay = self.apply_backoff(self.config.timeouts.min_election) / 2;
+        self.election.deadline = self.election.deadline.max(self.run_time + delay);
+    }
+
     pub(crate) fn observe_term(&mut self) {
         if self.raft.term == self.election.observed_term {
             return;
@@ -117,7 +124,9 @@ impl Consensus {
     pub(crate) fn tick_election(&mut self) {
         let decay_period =
             self.apply_backoff(self.config.timeouts.min_election) * BACKOFF_DECAY_TIMEOUT_COUNT;
-        if self.run_time >= self.election.backoff_changed_at + decay_period {
+        if self.raft.leader_id == raft::INVALID_ID {
+            self.election.backoff_changed_at = self.run_time;
+        } else if self.run_time >= self.election.backoff_changed_at + decay_period {
             self.election.recent_term_change_count = self.election.recent_term_change_count.saturating_sub(1);
             self.election.backoff_changed_at = self.run_time;
         }

@@ -72,17 +72,18 @@ impl Consensus {
             heartbeat.majority_proof_us.map(|time_us| Duration::from_micros(time_us).min(self.now));
         self.majority_proof_at = self.majority_proof_at.max(proof_at);
 
-        let mut is_missing_entries = false;
-        match heartbeat.position {
-            FollowerPosition::Probing => {}
-            FollowerPosition::Sent(last) => {
-                is_missing_entries = last.index > self.get_commit_index() && !self.get_log().contains(last);
-                self.clear_checkpoint_need();
+        let is_missing_entries = match heartbeat.position {
+            FollowerPosition::After(last) => {
+                last.index > self.get_commit_index() && !self.get_log().contains(last)
             }
             FollowerPosition::Compacted(base) => {
                 self.learn_committed_position(base);
                 self.note_leader_log_base(base.index);
+                true
             }
+        };
+        if !is_missing_entries {
+            self.clear_checkpoint_need();
         }
         let persisted_index = self.raft.raft_log.persisted;
         let is_from_leader = self.get_log().contains(LogPosition { term, index: persisted_index });

@@ -100,11 +100,10 @@ impl Consensus {
                     self.found_cluster(&views);
                 }
             }
-            Some((FoundingReason::Recover { superseded }, arrived_at)) => {
+            Some((FoundingReason::Recover { superseded }, _)) => {
                 // The operation has already waited for every peer that is up, so older reports count.
                 let views = self.collect_views(Duration::ZERO);
                 if superseded == self.newest_membership.history
-                    && self.now > arrived_at
                     && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
                 {
                     self.found_recovered_history(&views);

@@ -195,6 +195,10 @@ impl Consensus {
             | GroupMessage::VoteResponse { is_pre_vote: false, is_granted: true, .. } => {
                 self.send_when_durable(to_id, term, message);
             }
+            GroupMessage::VoteResponse { is_pre_vote: true, is_granted: true, .. } => {
+                self.defer_campaign();
+                self.send_to_id(to_id, term, message);
+            }
             // A sole voter leads before its term is durable. After a crash it could lead that term again.
             GroupMessage::Append { .. } if !self.is_vote_durable() => {}
             _ => self.send_to_id(to_id, term, message),

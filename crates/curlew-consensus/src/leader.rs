@@ -160,10 +160,13 @@ impl Consensus {
         let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
         // Messages to a peer arrive in order, so whatever preceded the heartbeat has arrived or is lost.
         if response.round > follower.retransmission_round {
-            if response.is_missing_entries && progress.state == ProgressState::Replicate {
-                progress.become_probe();
+            match (progress.state, response.is_missing_entries) {
+                (ProgressState::Replicate, true) => progress.become_probe(),
+                (ProgressState::Probe, true) => progress.resume(),
+                // The probe's acknowledgement may be waiting for a slow disk, but the logs match.
+                (ProgressState::Probe, false) => progress.state = ProgressState::Replicate,
+                _ => {}
             }
-            progress.resume();
         }
         // This also replaces a lost acknowledgement.
         if response.durable_index > progress.matched {
@@ -249,11 +252,9 @@ impl Consensus {
 
     fn get_follower_position(&self, id: RaftId) -> FollowerPosition {
         let progress = self.raft.prs().get(id).expect("the id is a follower");
-        match self.get_log().get_position(progress.next_idx - 1) {
-            None => FollowerPosition::Compacted(self.get_log().get_base()),
-            Some(last) if progress.state == ProgressState::Replicate => FollowerPosition::Sent(last),
-            Some(_) => FollowerPosition::Probing,
-        }
+        let log = self.get_log();
+        log.get_position(progress.next_idx - 1)
+            .map_or(FollowerPosition::Compacted(log.get_base()), FollowerPosition::After)
     }
 
     /// Sends each follower its new entries, or else the new commit index, and serves read barriers.
@@ -281,8 +282,9 @@ impl Consensus {
             let is_probing = progress.state == ProgressState::Probe;
             let has_room = progress.next_idx <= log.get_last_index()
                 && log.count_bytes(progress.matched, progress.next_idx - 1) < MAX_BYTES_IN_FLIGHT;
-            if progress.is_paused() || progress.next_idx <= log.get_base().index || !(is_probing || has_room)
-            {
+            let is_compacted = progress.next_idx <= log.get_base().index;
+
+            if progress.is_paused() || is_compacted || !(is_probing || has_room) {
                 needs_commit_index &= !is_probing;
                 break;
             }

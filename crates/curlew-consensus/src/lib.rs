@@ -36,3 +36,6 @@ pub use boot::StoredLog;
 pub use consensus::Consensus;
 pub use membership::{AppliedState, CommittedEntry, EntryPayload, MemberInfo, Membership};
 pub use message::{MESSAGE_VERSION, Message};
+
+#[cfg(test)]
+mod tests;

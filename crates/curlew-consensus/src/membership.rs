@@ -111,6 +111,11 @@ impl Membership {
         self.position.index == 0
     }
 
+    /// Returns what identifies this configuration among those of all clusters.
+    pub(crate) fn get_key(&self) -> (History, LogPosition) {
+        (self.history, self.position)
+    }
+
     pub(crate) fn get_version(&self) -> MembershipVersion {
         let History { recovery_count, epoch, .. } = self.history;
         MembershipVersion { recovery_count, is_formed: !self.is_forming(), epoch, index: self.position.index }

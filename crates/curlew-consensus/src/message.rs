@@ -56,10 +56,7 @@ pub(crate) enum Body {
         message: GroupMessage,
     },
     /// Asks for a `Report`. A node answers in every state.
-    Probe {
-        sent_at_us: u64,
-        address: String,
-    },
+    Probe(Probe),
     Report(Box<Report>),
     /// Asks the leader to admit `id` as a learner, if the sender's `Member::join_index` is unchanged.
     Join {
@@ -168,9 +165,8 @@ pub(crate) struct Heartbeat {
 /// What the leader believes about the follower's log.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum FollowerPosition {
-    Probing,
-    /// Every entry up to this one has been sent.
-    Sent(LogPosition),
+    /// The next append continues after this entry.
+    After(LogPosition),
     /// The leader's log starts after this entry, which the follower seems to lack.
     Compacted(LogPosition),
 }
@@ -181,7 +177,7 @@ pub(crate) struct HeartbeatResponse {
     pub sent_at_us: u64,
     /// The follower's log is durable and equal to the leader's up to here.
     pub durable_index: u64,
-    /// The follower lacks the entry of `FollowerPosition::Sent`.
+    /// The follower lacks the entry of the heartbeat's `position`.
     pub is_missing_entries: bool,
     pub is_fit_to_lead: bool,
 }
@@ -214,6 +210,15 @@ impl Condition {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub sent_at_us: u64,
+    /// Where to send the report, if the prober is not a member.
+    pub address: String,
+    /// Identifies the newest committed configuration that the prober knows of.
+    pub membership_key: (History, LogPosition),
+}
+
 /// A node's answer to a probe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -228,9 +233,11 @@ pub(crate) struct Report {
     pub log_end: (History, LogPosition),
     pub commit_index: u64,
     pub checkpoint_index: u64,
-    /// The newest committed configuration that the sender knows of.
-    pub membership: Arc<Membership>,
-    /// The names in the sender's `--peers`.
+    /// Identifies the newest committed configuration that the sender knows of.
+    pub membership_key: (History, LogPosition),
+    /// That configuration, unless the prober has it.
+    pub membership: Option<Arc<Membership>>,
+    /// The names in the sender's `--peers`, if it is empty.
     pub configured_names: Vec<NodeName>,
     /// The highest sync count that the sender saw from earlier boots of the prober's id.
     pub remembered_sync_count: Option<(RaftId, u64)>,

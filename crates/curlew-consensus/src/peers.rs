@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::Output;
 use crate::consensus::Consensus;
 use crate::membership::{Membership, RaftId};
-use crate::message::{Body, BootId, Condition, Report, Sender};
+use crate::message::{Body, BootId, Condition, Probe, Report, Sender};
 use crate::reconfiguration::MAX_MEMBER_COUNT;
 
 const SETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,7 +55,11 @@ pub(crate) struct SyncRecord {
 
 impl Peers {
     pub fn find_boot(&self, id: RaftId) -> Option<(NodeName, BootId)> {
-        let (name, view) = self.views.iter().find(|(_, view)| view.sender.id == id)?;
+        // A copy of a data directory shows the original's id until it has its own.
+        let (name, view) = self
+            .views
+            .iter()
+            .find(|(_, view)| view.sender.id == id && view.report.condition.has_valid_id())?;
         Some((name.clone(), view.sender.boot_id))
     }
 
@@ -63,10 +67,15 @@ impl Peers {
     pub fn get_views_since(&self, time: Duration) -> impl Iterator<Item = (&NodeName, &View)> {
         self.views.iter().filter(move |(_, view)| view.report.probe_sent_at_us >= time.as_micros() as u64)
     }
+}
 
+impl Consensus {
     /// Records the sync count of a running boot, and returns whether its disk went backwards.
-    pub fn record_sync_count(&mut self, sender: Sender) -> bool {
-        let Some(record) = self.sync_records.get_mut(&sender.id) else { return false };
+    pub(crate) fn record_sync_count(&mut self, from: &NodeName, sender: Sender) -> bool {
+        let is_owner = self.newest_membership.find_name(sender.id) == Some(from);
+        let Some(record) = self.peers.sync_records.get_mut(&sender.id).filter(|_| is_owner) else {
+            return false;
+        };
         if record.boot_id != sender.boot_id {
             let earlier_boots_sync_count = record.earlier_boots_sync_count.max(record.sync_count);
             *record = SyncRecord { boot_id: sender.boot_id, sync_count: 0, earlier_boots_sync_count };
@@ -74,9 +83,7 @@ impl Peers {
         record.sync_count = record.sync_count.max(sender.sync_count);
         sender.boot_sync_count < record.earlier_boots_sync_count
     }
-}
 
-impl Consensus {
     /// Returns whether a message comes from the running boot and current id of the peer `from`.
     pub(crate) fn is_from_running_boot(&self, from: &NodeName, sender: Sender) -> bool {
         let view = self.peers.views.get(from);
@@ -103,26 +110,33 @@ impl Consensus {
 
     fn send_probe(&mut self, to: &NodeName) {
         let address = self.config.peers[&self.config.name].clone();
-        self.send(to, Body::Probe { sent_at_us: self.get_now_us(), address });
+        let membership_key = self.newest_membership.get_key();
+        self.send(to, Body::Probe(Probe { sent_at_us: self.get_now_us(), address, membership_key }));
     }
 
-    pub(crate) fn handle_probe(&mut self, from: &NodeName, sender: Sender, sent_at_us: u64, address: String) {
+    pub(crate) fn handle_probe(&mut self, from: &NodeName, sender: Sender, probe: Probe) {
         if !self.config.peers.contains_key(from) && !self.newest_membership.members.contains_key(from) {
             if self.peers.strangers.len() >= MAX_MEMBER_COUNT && !self.peers.strangers.contains_key(from) {
                 return;
             }
-            self.peers.strangers.insert(from.clone(), (address, self.now));
+            self.peers.strangers.insert(from.clone(), (probe.address, self.now));
             self.publish_peers();
         }
         let knows_boot = self.is_from_running_boot(from, sender);
-        let record = self.peers.sync_records.get(&sender.id);
+        let record = self
+            .peers
+            .sync_records
+            .get(&sender.id)
+            .filter(|_| self.newest_membership.find_name(sender.id) == Some(from));
         let remembered_sync_count = record.map(|record| {
             let is_same_boot = record.boot_id == sender.boot_id;
             (sender.id, record.earlier_boots_sync_count.max(if is_same_boot { 0 } else { record.sync_count }))
         });
         let report = Report {
             to_boot_id: sender.boot_id,
-            probe_sent_at_us: sent_at_us,
+            probe_sent_at_us: probe.sent_at_us,
+            membership: (probe.membership_key != self.newest_membership.get_key())
+                .then(|| Arc::clone(&self.newest_membership)),
             knows_boot,
             remembered_sync_count,
             ..self.build_report()
@@ -146,8 +160,15 @@ impl Consensus {
             log_end: (self.get_log_end_membership().history, self.get_log().get_last()),
             commit_index: self.get_commit_index(),
             checkpoint_index: self.catch_up.checkpoint_index,
-            membership: Arc::clone(&self.newest_membership),
-            configured_names: self.config.peers.keys().cloned().collect(),
+            membership_key: self.newest_membership.get_key(),
+            membership: None,
+            configured_names: self
+                .config
+                .peers
+                .keys()
+                .filter(|_| self.condition == Condition::Empty)
+                .cloned()
+                .collect(),
             remembered_sync_count: None,
         }
     }
@@ -171,17 +192,19 @@ impl Consensus {
             return;
         }
         if report.condition != Condition::Empty {
-            self.learn_membership(&report.membership);
+            if let Some(membership) = &report.membership {
+                self.learn_membership(membership);
+            }
+            let (history, position) = report.membership_key;
             // A removed voter may be the only node left that knows that its removal committed.
-            if self.leadership.is_none() && report.membership.history == self.get_log_end_membership().history
-            {
-                self.learn_committed_position(report.membership.position);
+            if self.leadership.is_none() && history == self.get_log_end_membership().history {
+                self.learn_committed_position(position);
             }
         }
         if let Some((id, sync_count)) = report.remembered_sync_count {
             self.check_remembered_sync_count(from, id, sync_count);
         }
-        self.peers.record_sync_count(sender);
+        self.record_sync_count(from, sender);
         self.peers.views.insert(from.clone(), View { sender, report, received_at_us: self.get_now_us() });
         self.needs_maintenance = true;
     }
@@ -224,7 +247,7 @@ impl Consensus {
     pub(crate) fn find_reported_leader(&self) -> Option<NodeName> {
         (self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE)))
             .filter(|(_, view)| view.report.is_leader)
-            .filter(|(_, view)| view.report.membership.history == self.newest_membership.history)
+            .filter(|(_, view)| view.report.membership_key.0 == self.newest_membership.history)
             .max_by_key(|(_, view)| view.report.term)
             .map(|(name, _)| name.clone())
     }

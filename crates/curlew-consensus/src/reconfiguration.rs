@@ -53,7 +53,9 @@ impl Consensus {
         let next = if self.membership.is_joint() {
             Some(Membership { outgoing_voters: Default::default(), ..Membership::clone(&self.membership) })
         } else {
-            self.admit_learners().or_else(|| self.promote_learners())
+            self.admit_learners()
+                .or_else(|| self.promote_learners())
+                .or_else(|| self.drop_abandoned_learner())
         };
         if let Some(next) = next {
             self.propose_membership(next);
@@ -76,6 +78,17 @@ impl Consensus {
             tracing::info!(%name, "admitting a learner");
         }
         next
+    }
+
+    /// Drops the learner of a member that is back on its previous data directory.
+    fn drop_abandoned_learner(&self) -> Option<Membership> {
+        let is_running =
+            |id| self.is_responsive(id) && (id == self.raft.id || self.peers.find_boot(id).is_some());
+        let (name, _) = (self.membership.members.iter())
+            .find(|(_, member)| member.learner_id.is_some() && member.voter_id.is_some_and(is_running))?;
+        let mut next = Membership::clone(&self.membership);
+        next.members.get_mut(name)?.learner_id = None;
+        Some(next)
     }
 
     fn promote_learners(&self) -> Option<Membership> {

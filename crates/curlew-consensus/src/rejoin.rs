@@ -45,7 +45,7 @@ pub(crate) struct Rejoin {
     pub next_id: RaftId,
     /// Why the stored id cannot be used, for operators.
     pub distrust_reason: String,
-    fence_index: u64,
+    pub fence_index: u64,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
     waiting_since: Duration,
     next_join_at: Duration,

@@ -1,0 +1,183 @@
+//! `init`, membership changes, and nodes that belong elsewhere.
+
+use curlew_protocol::link::Role;
+
+use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
+use crate::message::Condition;
+use crate::{AdminError, Consensus};
+
+fn add_member(cluster: &mut Cluster, via: usize, index: usize) -> Result<(), AdminError> {
+    cluster.run_admin(via, |consensus, now, id| {
+        consensus.add_member(now, id, get_name(index), format!("host{index}"))
+    })
+}
+
+fn remove_member(cluster: &mut Cluster, via: usize, index: usize) -> Result<(), AdminError> {
+    cluster.run_admin(via, |consensus, now, id| consensus.remove_member(now, id, get_name(index)))
+}
+
+#[test]
+fn empty_nodes_create_nothing_by_themselves() {
+    let mut cluster = Cluster::start_empty(3, 1);
+    cluster.run_for(seconds(10));
+    assert!((0..3).all(|index| cluster.get_status(index).role == Role::Uninitialized));
+}
+
+#[test]
+fn concurrent_and_repeated_init_creates_one_cluster() {
+    let mut cluster = Cluster::start_empty(5, 1);
+    let ids: Vec<_> = (0..5).map(|index| cluster.start_admin(index, Consensus::initialize)).collect();
+    assert!(cluster.wait_until("it is ready", Cluster::is_converged) < milliseconds(300));
+    assert!(ids.into_iter().all(|id| cluster.wait_for_admin(id).is_ok()));
+    assert!(matches!(cluster.run_admin(2, Consensus::initialize), Err(AdminError::AlreadyInitialized(_))));
+}
+
+#[test]
+fn init_survives_a_power_loss_at_any_moment() {
+    for elapsed_ms in 0..150 {
+        let mut cluster = Cluster::start_empty(3, elapsed_ms);
+        cluster.start_admin(1, Consensus::initialize);
+        cluster.run_for(milliseconds(elapsed_ms));
+        (0..3)
+            .filter(|index| elapsed_ms % 4 == 3 || elapsed_ms % 4 == *index as u64)
+            .for_each(|index| cluster.restart(index));
+        let result = cluster.run_admin(2, Consensus::initialize);
+        assert!(matches!(result, Ok(()) | Err(AdminError::AlreadyInitialized(_))), "{result:?}");
+        cluster.commit(1);
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn new_cluster_takes_no_write_until_every_node_votes() {
+    let mut cluster = Cluster::start_empty(3, 1);
+    cluster.filter =
+        Box::new(|_, to, message| if to == 2 && message.is_some() { Route::Drop } else { Route::Deliver });
+    cluster.start_admin(0, Consensus::initialize);
+    cluster.run_for(seconds(3));
+    assert_eq!((cluster.get_status(0).role, cluster.find_leader()), (Role::Leader, None));
+    cluster.heal();
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn init_needs_every_peer_and_one_peer_list() {
+    let mut cluster = Cluster::start_empty(3, 1);
+    cluster.kill(2);
+    assert_eq!(
+        cluster.run_admin(0, Consensus::initialize),
+        Err(AdminError::TimedOut("no answer from n2".into()))
+    );
+    cluster.nodes[2].peers.remove("n0");
+    cluster.restart(2);
+    assert_eq!(cluster.run_admin(0, Consensus::initialize), Err(AdminError::PeerListMismatch(get_name(2))));
+    assert!((0..3).all(|index| cluster.get_condition(index) == Condition::Empty));
+}
+
+#[test]
+fn init_creates_no_second_cluster_over_wiped_nodes() {
+    let mut cluster = Cluster::start(3, 1);
+    for index in [0, 1] {
+        cluster.nodes[index].wipe();
+        cluster.restart(index);
+    }
+    assert_eq!(cluster.run_admin(0, Consensus::initialize), Err(AdminError::AlreadyInitialized(get_name(2))));
+    cluster.nodes[2].damage_log(false);
+    cluster.restart(2);
+    assert_eq!(cluster.run_admin(0, Consensus::initialize), Err(AdminError::AlreadyInitialized(get_name(2))));
+}
+
+#[test]
+fn node_of_another_cluster_is_ignored_and_keeps_its_data() {
+    let mut other = Cluster::start(3, 2);
+    other.commit(20);
+    other.write_checkpoint(1, 0);
+    let mut cluster = Cluster::start(3, 1);
+    let image = other.nodes[1].capture_image();
+    cluster.nodes[1].restore_image(&image, true);
+    cluster.restart(1);
+    cluster.nodes[1].apply_latency = seconds(3600);
+    cluster.commit(3);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_condition(1), Condition::Quarantined);
+    assert_eq!(cluster.get_epoch(1), other.get_epoch(1));
+}
+
+#[test]
+fn new_node_waits_for_add_member_and_then_votes() {
+    let mut cluster = Cluster::start(3, 1);
+    // It is told of one follower only.
+    let follower = (cluster.get_leader() + 1) % 3;
+    let index = cluster.add_node(follower..follower + 1);
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.get_status(index).not_ready_reason.unwrap(), "waiting for `curlew member add`");
+    assert_eq!(add_member(&mut cluster, follower, index), Ok(()));
+    cluster.wait_until("it is ready", |cluster| cluster.is_ready(index));
+    assert_eq!(add_member(&mut cluster, follower, index), Ok(()));
+    let mut add_at = |name: usize, address: &str| {
+        cluster
+            .run_admin(0, |consensus, now, id| consensus.add_member(now, id, get_name(name), address.into()))
+    };
+    assert_eq!(add_at(index, "elsewhere"), Err(AdminError::NameTaken(get_name(index))));
+    assert_eq!(add_at(9, ""), Err(AdminError::InvalidMember));
+}
+
+#[test]
+fn removed_leader_hands_over_and_stays_out_even_when_wiped() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    assert_eq!(remove_member(&mut cluster, leader, leader), Ok(()));
+    cluster.wait_until("it knows", |cluster| cluster.get_status(leader).is_removed);
+    cluster.commit(1);
+    cluster.nodes[leader].wipe();
+    cluster.restart(leader);
+    cluster.run_for(seconds(5));
+    assert_eq!(
+        cluster.get_status(leader).not_ready_reason.unwrap(),
+        "this node was removed from the cluster"
+    );
+    assert_eq!(add_member(&mut cluster, leader, leader), Ok(()));
+    cluster.wait_until("it is ready again", |cluster| cluster.is_ready(leader));
+}
+
+#[test]
+fn removal_that_would_stop_the_cluster_is_refused() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let (dead, alive) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.kill(dead);
+    cluster.run_for(seconds(1));
+    assert_eq!(
+        remove_member(&mut cluster, alive, alive),
+        Err(AdminError::WouldLoseMajority(get_name(alive)))
+    );
+    assert_eq!(remove_member(&mut cluster, alive, 7), Err(AdminError::UnknownMember(get_name(7))));
+    assert_eq!(remove_member(&mut cluster, alive, dead), Ok(()));
+    assert_eq!(remove_member(&mut cluster, alive, alive), Ok(()));
+    assert_eq!(
+        remove_member(&mut cluster, leader, leader),
+        Err(AdminError::WouldLoseMajority(get_name(leader)))
+    );
+    cluster.commit(1);
+}
+
+#[test]
+fn isolated_leader_told_to_remove_its_peers_commits_nothing() {
+    for node_count in [2, 3, 5] {
+        let mut cluster = Cluster::start(node_count, 1);
+        let leader = cluster.get_leader();
+        let commit_index = cluster.get_status(leader).commit_index;
+        cluster.isolate(&[leader]);
+        let start_removal = |peer| {
+            cluster.start_admin(leader, |consensus, now, id| consensus.remove_member(now, id, get_name(peer)))
+        };
+        let ids: Vec<_> = (0..node_count).filter(|peer| *peer != leader).map(start_removal).collect();
+        cluster.run_for(milliseconds(10));
+        cluster.propose(leader).unwrap();
+        assert!(ids.into_iter().all(|id| matches!(cluster.wait_for_admin(id), Err(AdminError::TimedOut(_)))));
+        assert_eq!(cluster.get_status(leader).commit_index, commit_index);
+        cluster.heal();
+        cluster.commit(1);
+        cluster.wait_until_converged();
+    }
+}

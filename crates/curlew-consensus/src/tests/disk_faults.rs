@@ -1,0 +1,425 @@
+//! Empty, damaged, copied and rolled-back disks, checkpoint installs, and forced recovery.
+
+use std::time::Duration;
+
+use curlew_storage::{Wal, WalBatch};
+
+use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
+use super::node::{Checkpoint, State, WAL_CONFIG};
+use crate::message::{Condition, GroupMessage};
+use crate::{
+    AdminError, CheckpointRefused, Config, Consensus, LocalCheckpoint, StartError, StoredLog, Timeouts,
+};
+
+/// Returns a cluster, with its leader first and then its followers.
+fn start_cluster<const N: usize>() -> (Cluster, [usize; N]) {
+    let mut cluster = Cluster::start(N, 1);
+    cluster.commit(3);
+    cluster.run_for(seconds(1));
+    let leader = cluster.get_leader();
+    (cluster, std::array::from_fn(|offset| (leader + offset) % N))
+}
+
+fn wipe(cluster: &mut Cluster, index: usize) {
+    cluster.nodes[index].wipe();
+    cluster.restart(index);
+}
+
+fn move_to_new_disk(cluster: &mut Cluster, index: usize) {
+    cluster.nodes[index].crash();
+    let image = cluster.nodes[index].capture_image();
+    cluster.nodes[index].restore_image(&image, false);
+    cluster.restart(index);
+}
+
+fn compact_everywhere(cluster: &mut Cluster) {
+    cluster.run_for(seconds(11));
+    cluster.get_running().into_iter().for_each(|index| cluster.write_checkpoint(index, 0));
+}
+
+fn get_checkpoint(cluster: &Cluster, index: usize) -> State {
+    let Checkpoint::Intact(state) = &cluster.nodes[index].checkpoint else {
+        panic!("n{index} has no checkpoint")
+    };
+    state.clone()
+}
+
+fn get_reason(cluster: &Cluster, index: usize) -> String {
+    cluster.get_status(index).not_ready_reason.expect("the node is not ready")
+}
+
+#[test]
+fn rolling_disk_replacement_keeps_the_quorum() {
+    let (mut cluster, nodes) = start_cluster::<3>();
+    for index in nodes.repeat(2) {
+        let old_id = cluster.get_raft_id(index);
+        compact_everywhere(&mut cluster);
+        wipe(&mut cluster, index);
+        cluster.wait_until("it is ready", |cluster| cluster.is_ready(index));
+        assert_ne!(cluster.get_raft_id(index), old_id);
+        // The next disk goes at the first moment that an operator could see this one ready.
+        let next = (index + 1) % 3;
+        wipe(&mut cluster, next);
+        cluster.commit(1);
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn wiped_node_does_not_acknowledge_a_deposed_leader() {
+    let (mut cluster, [deposed, wiped, other]) = start_cluster();
+    let commit_index = cluster.get_status(deposed).commit_index;
+    cluster.isolate(&[deposed]);
+    cluster.nodes[deposed].paused_until = cluster.now + seconds(1);
+    cluster.run_for(milliseconds(500));
+    cluster.commit(1);
+    cluster.heal();
+    cluster.isolate(&[other]);
+    wipe(&mut cluster, wiped);
+    cluster.run_for(milliseconds(510));
+    cluster.propose(deposed).expect("it does not know that it was deposed");
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_status(deposed).commit_index, commit_index);
+    cluster.heal();
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn rolled_back_node_does_not_vote_while_its_acknowledged_append_is_in_flight() {
+    let (mut cluster, [leader, victim, a, b, c]) = start_cluster();
+    let image = cluster.nodes[victim].capture_image();
+    // Only the leader and the victim get the entry, and only the leader sees the victim's sync count.
+    cluster.blocked_links.extend([a, b, c].map(|other| (victim, other)));
+    cluster.filter = Box::new(move |from, to, message| match message {
+        Some(GroupMessage::Append { .. }) if from == leader && to != victim => Route::Drop,
+        _ => Route::Deliver,
+    });
+    let index = cluster.propose(leader).unwrap();
+    cluster.run_for(milliseconds(5));
+    cluster.nodes[victim].restore_image(&image, true);
+    cluster.blocked_links = [(victim, leader), (leader, victim)].into();
+    cluster.restart(victim);
+    cluster.run_for(milliseconds(60));
+
+    // Three peers have told the victim that they lack nothing that it has. Now the append arrives.
+    cluster.heal();
+    cluster.isolate(&[leader, a]);
+    cluster.wait_until("it commits", |cluster| cluster.get_committed_index() == index);
+    cluster.run_for(seconds(2));
+    assert_eq!((cluster.get_condition(victim), cluster.find_leader()), (Condition::Quarantined, None));
+    cluster.heal();
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn forgotten_vote_is_void_once_the_fence_commits() {
+    let (mut cluster, [leader, victim, candidate, a, b]) = start_cluster();
+    let image = cluster.nodes[victim].capture_image();
+    cluster
+        .blocked_links
+        .extend([leader, a, b].into_iter().flat_map(|other| [(victim, other), (other, victim)]));
+    cluster.filter = Box::new(move |from, to, message| match message {
+        Some(GroupMessage::VoteRequest { .. }) if to == a => Route::Hold,
+        Some(_) if (from == candidate || to == candidate) && from != victim && to != victim => Route::Drop,
+        _ => Route::Deliver,
+    });
+    // A handover makes a campaign that ignores the leader's lease. The victim's vote arrives.
+    let (term, leader_id) = (cluster.get_status(leader).term, cluster.get_raft_id(leader));
+    cluster.call(candidate, |consensus, now| {
+        consensus.advance_time(now);
+        consensus.step_raft(leader_id, term.0, GroupMessage::TimeoutNow);
+    });
+    cluster.run_for(milliseconds(5));
+    assert_eq!(cluster.get_process(victim).consensus.raft.vote, cluster.get_raft_id(candidate));
+
+    cluster.nodes[candidate].paused_until = cluster.now + milliseconds(300);
+    cluster.nodes[victim].restore_image(&image, true);
+    cluster.blocked_links = [(victim, candidate), (candidate, victim)].into();
+    cluster.restart(victim);
+    cluster.run_for(milliseconds(295));
+    assert_eq!(cluster.get_condition(victim), Condition::Trusted);
+
+    // With a third vote the candidate would lead, while the victim helps the old leader to commit.
+    cluster.filter =
+        Box::new(move |from, to, _| if (from, to) == (a, leader) { Route::Drop } else { Route::Deliver });
+    cluster
+        .blocked_links
+        .extend([leader, b].into_iter().flat_map(|other| [(candidate, other), (other, candidate)]));
+    cluster.release_held_messages();
+    assert!(!cluster.run_until(seconds(1), |cluster| cluster.get_status(candidate).writable.is_some()));
+    assert!(cluster.get_status(a).term > term);
+    cluster.heal();
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn follower_whose_log_went_backwards_without_a_trace_is_repaired() {
+    let (mut cluster, [_, victim, _]) = start_cluster();
+    let (image, id) = (cluster.nodes[victim].capture_image(), cluster.get_raft_id(victim));
+    cluster.commit(10);
+    cluster.nodes[victim].restore_image(&image, true);
+    for process in cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+        process.consensus.peers.sync_records.insert(id, Default::default());
+    }
+    cluster.restart(victim);
+    cluster.wait_until_converged();
+    assert_eq!((cluster.get_raft_id(victim), cluster.get_count("confirmed by a fence")), (id, 1));
+}
+
+#[test]
+fn peer_that_remembers_a_higher_sync_count_exposes_an_old_disk_for_good() {
+    let (mut cluster, [leader, victim, lagging]) = start_cluster();
+    let image = cluster.nodes[victim].capture_image();
+    cluster.run_for(seconds(1));
+    cluster.filter = Box::new(move |_, to, message| match message {
+        Some(GroupMessage::Append { .. }) if to == lagging => Route::Drop,
+        _ => Route::Deliver,
+    });
+    cluster.commit(1);
+    cluster.run_for(seconds(1));
+    cluster.kill(leader);
+    cluster.heal();
+    cluster.nodes[victim].restore_image(&image, true);
+    cluster.restart(victim);
+    cluster.run_for(seconds(5));
+    assert!(get_reason(&cluster, victim).contains("its disk is old"));
+    // Recording that fact was a sync, so the counts are equal now.
+    cluster.restart(victim);
+    cluster.run_for(seconds(10));
+    assert_eq!((cluster.get_condition(victim), cluster.find_leader()), (Condition::Damaged, None));
+    cluster.restart(leader);
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn truncated_log_is_not_mistaken_for_a_rollback() {
+    let (mut cluster, [deposed, ..]) = start_cluster::<3>();
+    let id = cluster.get_raft_id(deposed);
+    cluster.isolate(&[deposed]);
+    (0..20).for_each(|_| _ = cluster.propose(deposed));
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    cluster.wait_until_converged();
+    cluster.restart(deposed);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_raft_id(deposed), id);
+}
+
+#[test]
+fn work_resumes_when_any_majority_restarts() {
+    let (mut cluster, nodes) = start_cluster::<5>();
+    let epoch = cluster.get_epoch(0);
+    nodes.iter().for_each(|&index| cluster.restart(index));
+    assert!(cluster.wait_until("all are back", Cluster::is_converged) < milliseconds(500));
+    nodes.iter().for_each(|&index| cluster.kill(index));
+    nodes[2..].iter().for_each(|&index| cluster.restart(index));
+    assert!((seconds(3)..seconds(4)).contains(&cluster.wait_until("three are back", Cluster::is_converged)));
+    assert_eq!(cluster.get_epoch(nodes[2]), epoch);
+}
+
+#[test]
+fn damaged_minority_repairs_itself() {
+    let (mut cluster, [a, b, c, d, _]) = start_cluster();
+    compact_everywhere(&mut cluster);
+    cluster.commit(200);
+    cluster.nodes[a].damage_log(false);
+    cluster.nodes[b].damage_log(true);
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until_converged();
+    // Their checkpoints were intact, so the log was enough.
+    assert_eq!(cluster.get_count("checkpoint installed"), 0);
+    compact_everywhere(&mut cluster);
+    cluster.nodes[c].checkpoint = Checkpoint::Damaged;
+    cluster.nodes[d].checkpoint = Checkpoint::Absent;
+    [c, d].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_count("rejoined after damage"), 4);
+}
+
+#[test]
+fn stale_join_request_does_not_evict_a_newer_incarnation() {
+    let (mut cluster, [leader, victim, _]) = start_cluster();
+    let membership = cluster.get_status(leader).membership;
+    let join_index = membership.members[&get_name(victim)].join_index;
+    wipe(&mut cluster, victim);
+    cluster.wait_until_converged();
+    let expected = cluster.get_status(leader).membership;
+    cluster.call(leader, |consensus, _| {
+        consensus.handle_join(&get_name(victim), 12345, membership.history, join_index)
+    });
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get_status(leader).membership, expected);
+}
+
+#[test]
+fn node_that_briefly_ran_on_an_empty_directory_returns_to_its_own() {
+    let (mut cluster, [leader, victim, _]) = start_cluster();
+    let (image, id) = (cluster.nodes[victim].capture_image(), cluster.get_raft_id(victim));
+    cluster.filter = Box::new(
+        move |_, to, message| if to == victim && message.is_some() { Route::Drop } else { Route::Deliver },
+    );
+    wipe(&mut cluster, victim);
+    cluster.run_for(seconds(1));
+    let is_every_member_a_voter =
+        |cluster: &Cluster| cluster.get_status(leader).membership.get_members().all(|member| member.is_voter);
+    assert!(!is_every_member_a_voter(&cluster));
+    cluster.heal();
+    cluster.nodes[victim].restore_image(&image, true);
+    cluster.restart(victim);
+    cluster.wait_until("the learner is dropped", is_every_member_a_voter);
+    assert_eq!(cluster.get_raft_id(victim), id);
+}
+
+#[test]
+fn copy_under_another_name_does_not_disturb_the_original() {
+    let (mut cluster, [_, original, _]) = start_cluster();
+    let (image, id) = (cluster.nodes[original].capture_image(), cluster.get_raft_id(original));
+    let copy = cluster.add_node(0..3);
+    cluster.nodes[copy].restore_image(&image, false);
+    cluster.restart(copy);
+    cluster.commit(100);
+    cluster.run_for(seconds(2));
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_raft_id(original), id);
+}
+
+#[test]
+fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
+    let (mut cluster, _) = start_cluster::<3>();
+    cluster.kill(0);
+    let node = &cluster.nodes[0];
+    let open_log = || StoredLog::split(Wal::open(node.disk.to_shared(), WAL_CONFIG).unwrap());
+    let start = |name, timeouts| {
+        let config = Config { name: get_name(name), peers: node.peers.clone(), seed: 1, timeouts };
+        Consensus::new(config, open_log().1, LocalCheckpoint::Absent, Duration::ZERO).err()
+    };
+    let (timeouts, bad_timeouts) = (Timeouts::default(), Timeouts::with_election_timeout(Duration::ZERO));
+    assert_eq!(start(1, timeouts), Some(StartError::WrongName(get_name(0))));
+    assert_eq!(start(9, timeouts), Some(StartError::NameNotInPeers(get_name(9))));
+    assert_eq!(start(0, bad_timeouts), Some(StartError::InvalidTimeouts(bad_timeouts)));
+    let mut wal = open_log().0.unwrap();
+    wal.append(&WalBatch { state: Some(vec![99].into()), ..WalBatch::default() });
+    wal.sync().unwrap();
+    drop(wal);
+    assert_eq!(start(0, timeouts), Some(StartError::UnknownStateVersion(99)));
+}
+
+#[test]
+fn one_slow_transfer_is_enough_for_a_divergent_log_under_compaction() {
+    let (mut cluster, [lagging, ..]) = start_cluster::<5>();
+    cluster.isolate(&[lagging]);
+    (0..50).for_each(|_| _ = cluster.propose(lagging));
+    cluster.run_for(seconds(1));
+    cluster.commit(10);
+    compact_everywhere(&mut cluster);
+    cluster.transfer_duration = seconds(20);
+    cluster.heal();
+    for step in 0..25 {
+        cluster.run_for(seconds(1));
+        cluster.commit(5);
+        cluster.get_others(&[lagging]).into_iter().for_each(|index| cluster.write_checkpoint(index, 0));
+        if step == 10 {
+            cluster.call(cluster.get_leader(), Consensus::begin_shutdown);
+        }
+    }
+    cluster.wait_until_converged();
+    assert_eq!((cluster.get_count("checkpoint fetched"), cluster.get_count("checkpoint installed")), (1, 1));
+}
+
+#[test]
+fn checkpoint_is_judged_before_the_state_is_replaced_and_a_crash_then_is_no_damage() {
+    let (mut cluster, [leader, lagging, _]) = start_cluster();
+    let id = cluster.get_raft_id(lagging);
+    cluster.kill(lagging);
+    cluster.commit(5);
+    cluster.write_checkpoint(leader, u64::MAX);
+    let old = get_checkpoint(&cluster, leader);
+    cluster.commit(5);
+    compact_everywhere(&mut cluster);
+    let latest = get_checkpoint(&cluster, leader);
+    let mut foreign = Cluster::start(1, 2);
+    foreign.commit(50);
+
+    cluster.transfer_duration = seconds(3600);
+    cluster.restart(lagging);
+    cluster.wait_until("it fetches", |cluster| cluster.get_count("checkpoint fetched") == 1);
+    let check = |cluster: &Cluster, state: &State| {
+        cluster.get_process(lagging).consensus.check_checkpoint(&state.applied)
+    };
+    assert_eq!(check(&cluster, &old), Err(CheckpointRefused::TooOld { min_index: latest.applied.index }));
+    assert_eq!(check(&cluster, &foreign.get_process(0).state), Err(CheckpointRefused::WrongHistory));
+    assert_eq!(
+        cluster.call(lagging, |consensus, _| consensus.begin_checkpoint_install(&latest.applied)),
+        Some(Ok(()))
+    );
+    cluster.call(lagging, |consensus, _| consensus.cancel_checkpoint_install());
+    assert_eq!(check(&cluster, &latest), Ok(()));
+
+    // The manifest is committed, and the power fails before the log restarts.
+    cluster.nodes[lagging].checkpoint = Checkpoint::Intact(latest.clone());
+    cluster.restart(lagging);
+    cluster.wait_until_converged();
+    assert_eq!(
+        (cluster.get_raft_id(lagging), check(&cluster, &latest)),
+        (id, Err(CheckpointRefused::NotNeeded))
+    );
+}
+
+#[test]
+fn cluster_moved_to_new_disks_recovers_unaided_once_every_member_answers() {
+    let (mut cluster, [leader, a, b, c, absent]) = start_cluster();
+    let epoch = cluster.get_epoch(leader);
+    compact_everywhere(&mut cluster);
+    cluster.isolate(&[a, b]);
+    cluster.commit(5);
+    cluster.kill(absent);
+    [leader, a, b].into_iter().for_each(|index| move_to_new_disk(&mut cluster, index));
+    wipe(&mut cluster, c);
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    assert!(get_reason(&cluster, a).contains(&format!("no answer from n{absent}")));
+    move_to_new_disk(&mut cluster, absent);
+    cluster.wait_until_converged();
+    assert_ne!(cluster.get_epoch(leader), epoch);
+    assert_eq!(cluster.get_count("state discarded"), 0);
+
+    // The files are their own now.
+    let epoch = cluster.get_epoch(leader);
+    (0..5).for_each(|index| cluster.restart(index));
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_epoch(leader), epoch);
+}
+
+#[test]
+fn lost_majority_needs_recover_and_a_returning_node_discards_its_state() {
+    let (mut cluster, [leader, wiped, survivor]) = start_cluster();
+    assert_eq!(cluster.run_admin(wiped, Consensus::recover), Err(AdminError::RecoveryNotNeeded));
+    let epoch = cluster.get_epoch(leader);
+    cluster.isolate(&[survivor]);
+    cluster.commit(5);
+    cluster.write_checkpoint(leader, 0);
+    cluster.kill(leader);
+    cluster.heal();
+    wipe(&mut cluster, wiped);
+    cluster.run_for(seconds(20));
+    assert!(get_reason(&cluster, survivor).contains("curlew recover --accept-data-loss"));
+
+    cluster.accepts_data_loss = true;
+    assert_eq!(cluster.run_admin(wiped, Consensus::recover), Ok(()));
+    cluster.commit(1);
+    cluster.restart(leader);
+    cluster.wait_until_converged();
+    assert_ne!(cluster.get_epoch(leader), epoch);
+    assert_eq!(cluster.get_count("state discarded"), 1);
+}
+
+#[test]
+fn damaged_majority_does_not_recover_unaided() {
+    let (mut cluster, [a, b, _]) = start_cluster();
+    cluster.nodes[a].damage_log(false);
+    cluster.restart(a);
+    wipe(&mut cluster, b);
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.find_leader(), None);
+    assert!(get_reason(&cluster, a).contains("a majority has lost data"));
+}

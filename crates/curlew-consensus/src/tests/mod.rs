@@ -1,0 +1,9 @@
+//! Tests that run whole clusters of [`crate::Consensus`] on simulated disks and a simulated network.
+
+mod administration;
+mod cluster;
+mod decoding;
+mod disk_faults;
+mod node;
+mod random_faults;
+mod replication;

@@ -1,0 +1,347 @@
+//! Elections, replication, reads and handover on sound disks, including the known traps of `raft`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_protocol::link::Role;
+use curlew_types::LogIndex;
+
+use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
+use crate::message::GroupMessage;
+use crate::{Consensus, EntryPayload, Refused, Writable};
+
+fn propose_in(
+    cluster: &mut Cluster,
+    index: usize,
+    writable: Writable,
+    data: Bytes,
+) -> Result<LogIndex, Refused> {
+    cluster.call(index, |consensus, _| consensus.propose(writable.term, writable.generation, data)).unwrap()
+}
+
+/// Proposes at every writable node each millisecond, and returns the longest time without a commit.
+fn run_load(cluster: &mut Cluster, duration: Duration) -> Duration {
+    let (deadline, mut committed_at, mut max_stall) = (cluster.now + duration, cluster.now, Duration::ZERO);
+    while cluster.now < deadline {
+        let committed_index = cluster.get_committed_index();
+        cluster.get_running().into_iter().for_each(|index| _ = cluster.propose(index));
+        cluster.run_for(milliseconds(1));
+        max_stall = max_stall.max(cluster.now - committed_at);
+        if cluster.get_committed_index() > committed_index {
+            committed_at = cluster.now;
+        }
+    }
+    max_stall
+}
+
+/// Returns the median and the maximum write stall after the leader's death, in simulated time.
+fn measure_failover(round_trip: Duration, closes_connections: bool) -> (Duration, Duration) {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.latency = round_trip * 4 / 10..round_trip * 6 / 10;
+    let measure_stall = |_| {
+        run_load(&mut cluster, milliseconds(50));
+        let leader = cluster.get_leader();
+        if closes_connections {
+            cluster.kill(leader)
+        } else {
+            cluster.nodes[leader].crash()
+        }
+        let stall = run_load(&mut cluster, milliseconds(600));
+        cluster.restart(leader);
+        cluster.run_for(seconds(2));
+        stall
+    };
+    let mut stalls: Vec<_> = (0..30).map(measure_stall).collect();
+    stalls.sort();
+    let (median, max) = (stalls[stalls.len() / 2], stalls[stalls.len() - 1]);
+    eprintln!(
+        "round trip {round_trip:?}, closes connections {closes_connections}: median {median:?}, max {max:?}"
+    );
+    (median, max)
+}
+
+#[test]
+fn failover_meets_its_simulated_deadlines() {
+    for round_trip in [Duration::from_micros(200), milliseconds(3), milliseconds(10)] {
+        let (silent_median, silent_max) = measure_failover(round_trip, false);
+        assert!(silent_median <= milliseconds(150) && silent_max <= milliseconds(300));
+        let (median, max) = measure_failover(round_trip, true);
+        assert!(median <= milliseconds(60) && max <= milliseconds(300));
+    }
+}
+
+#[test]
+fn single_node_commits_reads_and_restarts() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit(3);
+    cluster.write_checkpoint(0, 0);
+    cluster.commit(3);
+    cluster.restart(0);
+    let barrier_id = cluster.request_barrier(0);
+    assert!(
+        cluster.wait_until("it reads", |cluster| cluster.barrier_results.contains_key(&barrier_id))
+            < milliseconds(50)
+    );
+    cluster.commit(1);
+}
+
+#[test]
+fn retained_entries_are_readable_and_bounded() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.commit(100);
+    cluster.run_for(seconds(1));
+    let read_all =
+        |cluster: &Cluster| cluster.get_process(0).consensus.read_committed(LogIndex(0)).collect::<Vec<_>>();
+    assert_eq!(read_all(&cluster)[0].payload, EntryPayload::Epoch(cluster.get_epoch(0)));
+    cluster.write_checkpoint(0, 1280);
+    assert_eq!(cluster.get_process(0).consensus.get_retained_bytes(), 1280);
+    assert_eq!(read_all(&cluster).len(), 10);
+    assert_eq!(read_all(&cluster)[9].index, cluster.get_committed_index());
+}
+
+#[test]
+fn lone_proposal_costs_three_messages_per_follower() {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.run_for(seconds(1));
+    cluster.counts.clear();
+    cluster.commit(1);
+    assert!(cluster.wait_until("all apply it", Cluster::is_converged) <= milliseconds(1));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get_count("message other than a heartbeat"), 3 * 4);
+}
+
+#[test]
+fn follower_refuses_proposal_and_forwards_nothing() {
+    let mut cluster = Cluster::start(3, 1);
+    let (leader, committed_index) = (cluster.get_leader(), cluster.get_committed_index());
+    let writable = cluster.get_status(leader).writable.unwrap();
+    let result = propose_in(&mut cluster, (leader + 1) % 3, writable, Bytes::from_static(b"job"));
+    assert_eq!(result, Err(Refused::NotWritable));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get_committed_index(), committed_index);
+}
+
+#[test]
+fn proposal_refused_in_aborted_handover_blocks_its_successor() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let writable = cluster.get_status(leader).writable.unwrap();
+    let ann_index = propose_in(&mut cluster, leader, writable, Bytes::from_static(b"job to Ann")).unwrap();
+    cluster.filter =
+        Box::new(
+            |_, _, message| {
+                if message == Some(&GroupMessage::TimeoutNow) { Route::Drop } else { Route::Deliver }
+            },
+        );
+    cluster.run_for(milliseconds(50));
+    cluster.call(leader, |consensus, _| consensus.start_handover());
+    assert_eq!(cluster.get_status(leader).writable, None);
+    assert!(propose_in(&mut cluster, leader, writable, Bytes::from_static(b"refused")).is_err());
+
+    cluster.wait_until("the handover is aborted", |cluster| cluster.get_status(leader).writable.is_some());
+    assert!(propose_in(&mut cluster, leader, writable, Bytes::from_static(b"its successor")).is_err());
+    let next = cluster.get_status(leader).writable.unwrap();
+    assert_eq!((next.term, next.last_index), (writable.term, ann_index));
+    assert_eq!(
+        propose_in(&mut cluster, leader, next, Bytes::from_static(b"job to Bob")),
+        Ok(ann_index.next())
+    );
+}
+
+#[test]
+fn overload_refusal_ends_the_generation() {
+    let mut cluster = Cluster::start(1, 1);
+    let consensus = &mut cluster.nodes[0].process.as_mut().unwrap().consensus;
+    let Writable { term, generation, .. } = consensus.get_writable().unwrap();
+    let data = Bytes::from(vec![0; 8 << 20]);
+    let results: Vec<_> = (0..34).map(|_| consensus.propose(term, generation, data.clone()).err()).collect();
+    assert_eq!(results[31..], [None, Some(Refused::Overloaded), Some(Refused::NotWritable)]);
+}
+
+#[test]
+fn deposed_leader_answers_no_barrier_from_delayed_responses() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    cluster.filter = Box::new(move |_, to, _| if to == leader { Route::Hold } else { Route::Deliver });
+    cluster.request_barrier(leader);
+    cluster.run_for(milliseconds(30));
+    cluster.isolate(&[leader]);
+    cluster.wait_until("another node leads", |cluster| cluster.find_leader() != Some(leader));
+    cluster.commit(1);
+    assert_eq!(cluster.get_status(leader).role, Role::Leader);
+
+    let barrier_id = cluster.request_barrier(leader);
+    cluster.release_held_messages();
+    cluster.run_for(seconds(2));
+    assert!(!cluster.barrier_results.contains_key(&barrier_id));
+    cluster.heal();
+    cluster.wait_until("the new leader answers", |cluster| cluster.barrier_results.contains_key(&barrier_id));
+}
+
+#[test]
+fn restarted_node_ignores_read_responses_to_its_earlier_boot() {
+    let mut cluster = Cluster::start(3, 1);
+    let follower = (cluster.get_leader() + 1) % 3;
+    cluster.filter = Box::new(|_, _, message| match message {
+        Some(GroupMessage::ReadResponse { .. }) => Route::Hold,
+        _ => Route::Deliver,
+    });
+    cluster.request_barrier(follower);
+    cluster.run_for(milliseconds(200));
+    cluster.restart(follower);
+    cluster.commit(2);
+    cluster.wait_until_converged();
+    let barrier_id = cluster.request_barrier(follower);
+    cluster.release_held_messages();
+    cluster.run_for(milliseconds(1));
+    assert!(!cluster.barrier_results.contains_key(&barrier_id));
+}
+
+#[test]
+fn nothing_commits_before_a_majority_has_synced() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    cluster
+        .get_others(&[leader])
+        .into_iter()
+        .for_each(|index| cluster.nodes[index].sync_latency = milliseconds(700));
+    let term = cluster.get_status(leader).term;
+    let index = cluster.propose(leader).unwrap();
+    // Heartbeats and reads continue meanwhile.
+    let barrier_id = cluster.request_barrier(leader);
+    cluster.run_for(milliseconds(5));
+    assert!(cluster.barrier_results.contains_key(&barrier_id));
+    assert!(
+        cluster.wait_until("it commits", |cluster| cluster.get_committed_index() == index)
+            > milliseconds(690)
+    );
+    assert_eq!(cluster.get_status(leader).term, term);
+}
+
+#[test]
+fn slow_follower_applies_before_its_own_sync() {
+    let mut cluster = Cluster::start(3, 1);
+    let follower = (cluster.get_leader() + 1) % 3;
+    cluster.nodes[follower].sync_latency = seconds(5);
+    cluster.commit(1);
+    assert!(cluster.wait_until("all apply it", Cluster::is_converged) < milliseconds(5));
+    assert!(cluster.get_status(follower).durable_index < cluster.get_committed_index());
+}
+
+#[test]
+fn bytes_in_flight_to_a_stalled_follower_are_bounded() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let (follower, writable) = ((leader + 1) % 3, cluster.get_status(leader).writable.unwrap());
+    cluster.nodes[follower].sync_latency = seconds(2);
+    for _ in 0..32 {
+        propose_in(&mut cluster, leader, writable, Bytes::from(vec![1; 256 << 10])).unwrap();
+    }
+    cluster.run_for(seconds(1));
+    assert!((4 << 20..5 << 20).contains(&cluster.get_process(follower).consensus.get_retained_bytes()));
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn dropped_appends_and_acknowledgements_are_repaired_within_two_heartbeats() {
+    for drops_appends in [true, false] {
+        let mut cluster = Cluster::start(3, 1);
+        cluster.filter = Box::new(move |_, _, message| match message {
+            Some(GroupMessage::Append { .. }) if drops_appends => Route::Drop,
+            Some(GroupMessage::AppendAccepted { .. }) => Route::Drop,
+            _ => Route::Deliver,
+        });
+        let index = cluster.propose(cluster.get_leader()).unwrap();
+        cluster.run_for(milliseconds(3));
+        cluster.heal();
+        assert!(
+            cluster.wait_until("it commits", |cluster| cluster.get_committed_index() == index)
+                < milliseconds(40)
+        );
+    }
+}
+
+#[test]
+fn unfit_leader_hands_over_and_stays_a_follower() {
+    let faults: [fn(&mut Cluster, usize); 4] = [
+        |cluster, index| cluster.nodes[index].sync_latency = seconds(60),
+        |cluster, index| cluster.nodes[index].disk.set_capacity_bytes(Some(0)),
+        |cluster, index| cluster.nodes[index].apply_latency = seconds(60),
+        |cluster, index| _ = cluster.call(index, Consensus::begin_shutdown),
+    ];
+    for inject_fault in faults {
+        let mut cluster = Cluster::start(5, 1);
+        let leader = cluster.get_leader();
+        inject_fault(&mut cluster, leader);
+        assert!(run_load(&mut cluster, seconds(3)) < milliseconds(20));
+        let successor = cluster.get_leader();
+        assert_ne!(successor, leader);
+        cluster.kill(successor);
+        run_load(&mut cluster, seconds(1));
+        assert_ne!(cluster.get_leader(), leader);
+    }
+}
+
+#[test]
+fn leader_cut_off_with_a_follower_and_that_follower_lose_the_majority() {
+    let mut cluster = Cluster::start(5, 1);
+    let side = [cluster.get_leader(), (cluster.get_leader() + 1) % 5];
+    let others = cluster.get_others(&side);
+    cluster.isolate(&side);
+    let is_any_other_unavailable =
+        |cluster: &Cluster| others.iter().any(|&index| !cluster.get_status(index).has_majority);
+    assert!(!cluster.run_until(milliseconds(1001), is_any_other_unavailable));
+    assert!(side.iter().all(|&index| !cluster.get_status(index).has_majority));
+    assert_eq!(cluster.get_status(side[0]).writable, None);
+}
+
+#[test]
+fn delayed_heartbeats_prove_no_majority() {
+    let mut cluster = Cluster::start(3, 1);
+    let follower = (cluster.get_leader() + 1) % 3;
+    cluster.nodes[follower].paused_until = cluster.now + seconds(3);
+    cluster.run_for(seconds(1));
+    cluster.isolate(&[follower]);
+    cluster.run_for(milliseconds(2010));
+    assert!(!cluster.get_status(follower).has_majority);
+}
+
+#[test]
+fn pauses_partitions_and_false_disconnects_of_followers_cause_no_election() {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.latency = milliseconds(1)..milliseconds(15);
+    let leader = cluster.get_leader();
+    let term = cluster.get_status(leader).term;
+    for follower in cluster.get_others(&[leader]) {
+        cluster.nodes[follower].paused_until = cluster.now + milliseconds(700);
+        run_load(&mut cluster, seconds(1));
+        cluster.isolate(&[follower]);
+        run_load(&mut cluster, seconds(1));
+        cluster.heal();
+        cluster.call(follower, |consensus, now| consensus.handle_peer_disconnected(now, &get_name(leader)));
+        cluster.restart(follower);
+        run_load(&mut cluster, seconds(1));
+    }
+    // The whole host stops, as in a virtual machine's migration.
+    cluster.nodes.iter_mut().for_each(|node| node.paused_until = cluster.now + seconds(5));
+    cluster.run_for(seconds(6));
+    cluster.wait_until_converged();
+    assert!((0..5).all(|index| cluster.get_status(index).term == term));
+}
+
+#[test]
+fn elections_converge_on_slow_links_and_disks() {
+    for (link_ms, sync_ms) in [(150, 1), (350, 1), (1, 900), (100, 400)] {
+        let mut cluster = Cluster::start(5, 1);
+        cluster.latency = milliseconds(link_ms)..milliseconds(link_ms + link_ms / 5 + 1);
+        cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(sync_ms));
+        cluster.run_for(seconds(10));
+        cluster.commit(1);
+        cluster.kill(cluster.get_leader());
+        cluster.run_for(seconds(20));
+        let (leader, term) = (cluster.get_leader(), cluster.get_status(cluster.get_leader()).term);
+        cluster.commit(20);
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.get_status(leader).term, term, "link {link_ms} ms, sync {sync_ms} ms");
+    }
+}
