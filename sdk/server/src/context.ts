@@ -5,10 +5,7 @@ import type { InferInput, InferInputFields, Json, Value } from "./types.js";
 
 /** The caller's verified identity. */
 export interface Auth<Subject = string | null> {
-  /**
-   * The token's subject. It is `null` in tasks and for a caller without a token, which only `"public"` and
-   * access functions can allow.
-   */
+  /** The token's subject. It is `null` in tasks, and for a caller of a `"public"` procedure without a token. */
   readonly subject: Subject;
   readonly roles: readonly string[];
   readonly claims: { readonly [name: string]: Json | undefined };
@@ -102,8 +99,7 @@ export interface TaskReader {
 
 /** Task changes commit with the call's writes. */
 export interface TaskScheduler extends TaskReader {
-  /** Returns the task's key, which is generated if `schedule` has none. */
-  schedule<T extends Task>(task: T, args: InferInputFields<T["args"]>, schedule: Schedule): string;
+  schedule<T extends Task>(task: T, args: InferInputFields<T["args"]>, schedule: Schedule): void;
   /** Returns whether the task existed. */
   cancel(key: string): boolean;
 }
@@ -151,7 +147,7 @@ export interface MutationContext<Subject = string | null> extends QueryContext<S
 /** The context of a task. */
 export interface TaskContext extends MutationContext<null> {
   readonly task: {
-    readonly key: string;
+    readonly key: string | null;
     /** When this occurrence was due. */
     readonly dueMs: number;
     /** The number of this attempt, from 1. */

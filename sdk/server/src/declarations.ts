@@ -9,7 +9,7 @@ import { checkFields, checkType } from "./types.js";
 export type Access<Input> = StaticAccess | AccessFunction<Input>;
 
 type StaticAccess = "public" | readonly string[];
-type AccessFunction<Input> = (ctx: QueryContext, input: Input) => boolean;
+type AccessFunction<Input> = (ctx: QueryContext<string>, input: Input) => boolean;
 
 /** An index: rows ordered by `fields`, and then by the primary key. */
 export interface Index<Name = string> {
@@ -27,6 +27,7 @@ export interface Table<F extends Fields = Fields, P = PrimaryKey, I = Indexes> {
   readonly fields: F;
   readonly primaryKey: P;
   readonly indexes: I;
+  readonly renamedFrom?: string;
 }
 
 /** A row of table `T`. */
@@ -90,6 +91,7 @@ export interface Task<A extends Fields = Fields> {
   readonly kind: "task";
   readonly args: A;
   readonly retry?: Retry;
+  readonly renamedFrom?: string;
   readonly handler: (ctx: never, args: never) => void;
 }
 
@@ -133,9 +135,9 @@ export function table<
   F extends Fields,
   const P extends PrimaryKey<keyof F & string>,
   const I extends Indexes<keyof F & string> = Empty,
->(fields: F, options: { primaryKey: P; indexes?: I }): Table<F, P, I> {
+>(fields: F, options: { primaryKey: P; indexes?: I; renamedFrom?: string }): Table<F, P, I> {
   checkFields("the fields of a table", fields);
-  checkOptions("a table", options, ["primaryKey", "indexes"]);
+  checkOptions("a table", options, ["primaryKey", "indexes", "renamedFrom"]);
   const { primaryKey, indexes = {} } = options;
   checkFieldNames("primaryKey", typeof primaryKey === "string" ? [primaryKey] : primaryKey, fields);
   checkObject("indexes", indexes);
@@ -143,7 +145,7 @@ export function table<
     checkOptions(`index ${name}`, index, ["fields", "unique"]);
     checkFieldNames(`the fields of index ${name}`, index.fields, fields);
   }
-  return registerDeclaration({ kind: "table", fields, primaryKey, indexes });
+  return registerDeclaration({ ...options, kind: "table", fields, indexes });
 }
 
 /** Declares a room. Its address is `NAME:KEY`, or `NAME` with `key: null`. */
@@ -161,7 +163,7 @@ export function room<E extends Fields = Empty, K extends Type | null | undefined
   return registerDeclaration({ ...options, kind: "room", events });
 }
 
-/** A caller that has a role has a token, and so a subject. */
+/** Every rule but `"public"` requires a token, and so a subject. */
 type Subject<Rule> = Rule extends readonly string[] ? string : string | null;
 
 type Context<Kind, Rule> = Kind extends "query"
@@ -179,7 +181,7 @@ type DeclareProcedure<Kind> = <
   A extends Fields = Empty,
   R extends Type | undefined = undefined,
   Result extends AllowedResult<R> = AllowedResult<R>,
-  Rule extends StaticAccess = "public",
+  Rule extends StaticAccess = readonly string[],
 >(options: {
   args?: A;
   returns?: R;
@@ -209,9 +211,10 @@ export const mutation: DeclareProcedure<"mutation"> = (options) => declareProced
 export function task<A extends Fields = Empty>(options: {
   args?: A;
   retry?: Retry;
+  renamedFrom?: string;
   handler: (ctx: TaskContext, args: InferFields<NoInfer<A>>) => void;
 }): Task<A> {
-  checkOptions("a task", options, ["args", "retry", "handler"]);
+  checkOptions("a task", options, ["args", "retry", "renamedFrom", "handler"]);
   checkHandler("a task", options);
   if (options.retry !== undefined) checkOptions("retry", options.retry, ["maxAttempts", "backoffMs"]);
   return registerDeclaration({ ...options, kind: "task", args: options.args ?? {} });

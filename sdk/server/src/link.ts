@@ -2,6 +2,7 @@
 
 import { type Declaration, isDeclaration } from "./declarations.js";
 import { AppError } from "./errors.js";
+import { describeApplication } from "./manifest.js";
 
 /** The version of the object that `linkApplication` returns. Bundles are stored, so they outlive a release. */
 const BUNDLE_FORMAT_VERSION = 1;
@@ -15,6 +16,10 @@ export function linkApplication(exports: object): object {
       throw new TypeError(`one ${value.kind} is exported as ${names.get(value)} and ${name}`);
     names.set(value, name);
   }
-  const declarations = Array.from(names, ([declaration, name]) => ({ name, declaration }));
-  return { formatVersion: BUNDLE_FORMAT_VERSION, declarations, appErrorPrototype: AppError.prototype };
+  return {
+    formatVersion: BUNDLE_FORMAT_VERSION,
+    declarations: Object.fromEntries(Array.from(names, ([declaration, name]) => [name, declaration])),
+    AppError,
+    describe: () => describeApplication(names),
+  };
 }

@@ -1,7 +1,7 @@
 // Checks of a declaration's options. They throw while the declaration runs, so the stack names its line.
 
 /** Options that the API reserves and this version does not implement. */
-const UNSUPPORTED_OPTIONS = ["cron", "publish", "renamedFrom", "timeZone"];
+const UNSUPPORTED_OPTIONS = ["cron", "publish", "timeZone"];
 
 /** Throws unless `value` is an object. `description` names it in the message. */
 export function checkObject(description: string, value: unknown): asserts value is object {

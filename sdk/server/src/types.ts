@@ -34,12 +34,18 @@ export class Type<Output = unknown, Input = Output> {
   constructor(
     readonly shape: Shape,
     readonly defaultValue?: unknown,
+    readonly previousName?: string,
   ) {}
 
   /** Returns this type with the value that an omitted field gets. */
   default(value: Exclude<Input, undefined>): Type<Output, Input | undefined> {
     if (value === undefined) throw new TypeError("the value of default() must not be undefined");
-    return new Type(this.shape, value);
+    return new Type(this.shape, value, this.previousName);
+  }
+
+  /** Returns this type as that of a table's field which the previous deploy called `previousName`. */
+  renamedFrom(previousName: string): Type<Output, Input> {
+    return new Type(this.shape, this.defaultValue, previousName);
   }
 }
 
@@ -105,7 +111,7 @@ export const t = {
   /** A value of `item`, or `null`. An omitted field is `null`. */
   nullable<T extends Type>(item: T): Type<Infer<T> | null, InferInput<T> | null | undefined> {
     checkType("the argument of t.nullable", item);
-    return new Type({ kind: "nullable", item }, item.defaultValue);
+    return new Type({ kind: "nullable", item }, undefined, item.previousName);
   },
 
   /** A list of values of `item`. */

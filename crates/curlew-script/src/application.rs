@@ -1,0 +1,224 @@
+//! A loaded bundle: evaluating its top level, and running one of its functions from the snapshot.
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_state::{Bundle, TaskOccurrence, Transaction};
+use curlew_types::{
+    Access, CallError, CallResult, Catalog, Dialect, Manifest, Payload, SystemCode, Type, check_payload, json,
+};
+
+use crate::bindings::{Bindings, Prelude};
+use crate::call::Call;
+use crate::convert::{decode_value, encode_value};
+use crate::database::Database;
+use crate::engine::{Kind, Runtime, Scope, Value};
+use crate::failure::{Failure, get_detail};
+use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
+use crate::{CallContext, Host};
+
+/// The version of the object that `sdk/server/src/link.ts` registers.
+const BUNDLE_FORMAT_VERSION: f64 = 1.0;
+/// The source of what the top level logs.
+const TOP_LEVEL_NAME: &str = "(top level)";
+/// The capacity of the encoding buffer that is kept between calls.
+const MAX_KEPT_BUFFER_BYTES: usize = 64 << 10;
+
+/// Which function of a declaration runs, and what is done with its result.
+#[derive(Clone, Copy)]
+pub(crate) enum Entry<'a> {
+    Access,
+    Handler { returns: Option<&'a Type>, may_write: bool },
+    Task,
+}
+
+/// The inputs of the functions of one declaration.
+#[derive(Clone, Copy)]
+pub(crate) struct Invocation<'a> {
+    /// The export's name.
+    pub(crate) name: &'a str,
+    pub(crate) arguments: &'a Payload,
+    pub(crate) context: &'a CallContext<'a>,
+    pub(crate) task: Option<&'a TaskOccurrence>,
+}
+
+pub(crate) struct Application {
+    bundle: Arc<Bundle>,
+    catalog: Arc<Catalog>,
+    runtime: Runtime,
+    prelude: Prelude,
+    bindings: Bindings,
+    translator: StackTranslator,
+    buffer: Vec<u8>,
+}
+
+impl Application {
+    pub(crate) fn load(
+        host: &Rc<dyn Host>,
+        bundle: &Arc<Bundle>,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Self, CallError> {
+        // The top level is deterministic and met the time limit at the deploy. A slow node must not fail it now.
+        let (mut runtime, prelude, bindings) =
+            evaluate_bundle(host, &bundle.code, &bundle.source_map, Duration::MAX, |scope, application| {
+                Ok(Bindings::new(scope, &application.get_property("declarations")?, catalog)?)
+            })?;
+        runtime.take_snapshot().map_err(convert_memory_error)?;
+        let (bundle, catalog) = (bundle.clone(), catalog.clone());
+        Ok(Self {
+            bundle,
+            catalog,
+            runtime,
+            prelude,
+            bindings,
+            translator: StackTranslator::default(),
+            buffer: Vec::new(),
+        })
+    }
+
+    pub(crate) fn is_loaded_from(&self, bundle: &Bundle, catalog: &Arc<Catalog>) -> bool {
+        self.bundle.hash == bundle.hash && Arc::ptr_eq(&self.catalog, catalog)
+    }
+
+    pub(crate) fn run_entry(
+        &mut self,
+        host: &dyn Host,
+        transaction: &mut Transaction<'_>,
+        entry: Entry<'_>,
+        invocation: Invocation<'_>,
+        deadline: Duration,
+    ) -> CallResult {
+        let Invocation { name, arguments, .. } = invocation;
+        let functions = self.bindings.get_functions(name);
+        let function = functions.and_then(|functions| match entry {
+            Entry::Access => functions.access,
+            Entry::Handler { .. } | Entry::Task => functions.handler,
+        });
+        let function = function.ok_or_else(|| {
+            CallError::system(
+                SystemCode::UnknownProcedure,
+                format!("the bundle has no function for {name:?}"),
+            )
+        })?;
+        let may_write = matches!(entry, Entry::Task | Entry::Handler { may_write: true, .. });
+        let buffer = std::mem::take(&mut self.buffer);
+        let database = Database::new(transaction, &self.catalog, &self.bindings, may_write, buffer);
+        let call = Call::new(host, name, Some((invocation, &database)));
+        call.set_prelude(self.prelude);
+
+        let result = self.runtime.enter(&call, deadline, |scope| {
+            let run_function = || {
+                let arguments = decode_value(scope, &arguments.0)?;
+                let result =
+                    scope.get_pinned(function).call([&scope.get_pinned(self.prelude.ctx), &arguments])?;
+                convert_result(&result, entry, name, &database)
+            };
+            call.finish(scope, run_function(), |stack| {
+                self.translator.translate_stack(&self.bundle.source_map, stack)
+            })
+        });
+        self.buffer = database.into_buffer();
+        self.buffer.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        result
+    }
+}
+
+fn convert_result(
+    result: &Value<'_>,
+    entry: Entry<'_>,
+    name: &str,
+    database: &Database<'_, '_>,
+) -> Result<Payload, Failure> {
+    if result.is_promise() {
+        return Err(Failure::from_bug(format!(
+            "{name} returned a promise; handlers and access functions must be synchronous"
+        )));
+    }
+    match entry {
+        Entry::Access if result.get_kind() != Kind::Bool(true) => Err(Access::create_denial(name).into()),
+        Entry::Access | Entry::Task => Ok(Payload::NULL),
+        Entry::Handler { returns, .. } => database.use_buffer(|buffer| {
+            match result.get_kind() {
+                Kind::Undefined => buffer.extend_from_slice(&Payload::NULL.0),
+                _ => encode_value(result, "result", buffer)?,
+            }
+            match returns {
+                Some(returns) => check_payload(returns, buffer, Dialect::Native)
+                    .map_err(|error| Failure::from_invalid_value(error.in_field("result"))),
+                None => Ok(Payload::copy_from_slice(buffer)),
+            }
+        }),
+    }
+}
+
+pub(crate) fn describe_bundle(
+    host: &Rc<dyn Host>,
+    code: &str,
+    source_map: &str,
+    deadline: Duration,
+) -> Result<Manifest, CallError> {
+    let result = evaluate_bundle(host, code, source_map, deadline, |_, application| {
+        let mut bytes = Vec::new();
+        encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
+        // A manifest's defaults are in the JSON dialect.
+        Payload(bytes.into())
+            .to_json()
+            .and_then(|text| json::from_slice(text.as_bytes()))
+            .map_err(Failure::from_bug)
+    });
+    result.map(|(_, _, manifest)| manifest).map_err(|error| match error.outcome {
+        curlew_types::ErrorOutcome::NotExecuted => error,
+        _ => CallError::system(SystemCode::InvalidDeploy, get_detail(&error)),
+    })
+}
+
+/// Runs the top level of a bundle in a new runtime, and passes the object that it registers to `inspect`.
+fn evaluate_bundle<T>(
+    host: &Rc<dyn Host>,
+    code: &str,
+    source_map: &str,
+    deadline: Duration,
+    inspect: impl for<'s> FnOnce(Scope<'s>, &Value<'s>) -> Result<T, Failure>,
+) -> Result<(Runtime, Prelude, T), CallError> {
+    let mut runtime = Runtime::new(host.clone()).map_err(convert_memory_error)?;
+    let call = Call::new(&**host, TOP_LEVEL_NAME, None);
+    let (prelude, output) = runtime.enter(&call, deadline, |scope| {
+        let run_top_level = || {
+            let (prelude, prelude_object) = Prelude::install(scope)?;
+            call.set_prelude(prelude);
+            scope.evaluate(code, BUNDLE_FILE_NAME)?;
+            let application = prelude_object.get_property("application")?;
+            check_format_version(&application)?;
+            Ok((prelude, inspect(scope, &application)?))
+        };
+        call.finish(scope, run_top_level(), |stack| {
+            StackTranslator::default().translate_stack(source_map, stack)
+        })
+    })?;
+    Ok((runtime, prelude, output))
+}
+
+fn check_format_version(application: &Value<'_>) -> Result<(), Failure> {
+    if application.get_kind() != Kind::Object {
+        return Err(Failure::from_bug(
+            "the code is not an application bundle; build it with `curlew deploy`",
+        ));
+    }
+    let version = application.get_property("formatVersion")?;
+    if version.get_kind() == Kind::Number(BUNDLE_FORMAT_VERSION) {
+        return Ok(());
+    }
+    let version = crate::failure::read_message(&version)?;
+    Err(Failure::from_bug(format!(
+        "bundle format version {version} is not supported, expected {BUNDLE_FORMAT_VERSION}"
+    )))
+}
+
+fn convert_memory_error(error: io::Error) -> CallError {
+    CallError::system(
+        SystemCode::Unavailable,
+        format!("the node cannot map the interpreter's memory: {error}"),
+    )
+}

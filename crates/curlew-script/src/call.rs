@@ -1,0 +1,270 @@
+//! The state of one running function, and the native functions that the prelude gives it.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::ffi::CStr;
+
+use curlew_types::{CallError, ErrorSource, SystemCode};
+use jiff::Timestamp;
+use jiff::tz::TimeZoneDatabase;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::application::Invocation;
+use crate::bindings::Prelude;
+use crate::convert::{create_object, decode_value, read_text};
+use crate::database::Database;
+use crate::engine::{Arguments, Kind, Limit, Natives, Scope, Thrown, Value};
+use crate::failure::{Failure, read_message, read_stack, throw_error};
+use crate::{Host, LogLevel};
+
+/// The lines that one call logs. Each is truncated like an error's message.
+const MAX_LOG_LINES_PER_CALL: usize = 100;
+/// What one native function counts as against the time limit, so that a loop of them reads the clock often.
+const WORK_PER_NATIVE_CALL: usize = 1024;
+
+macro_rules! define_natives {
+    ($($variant:ident = $name:literal,)*) => {
+        /// A function that the prelude receives.
+        #[derive(Clone, Copy)]
+        pub(crate) enum Native {
+            $($variant,)*
+        }
+
+        impl Native {
+            /// Each function with its name in JavaScript, by id.
+            pub(crate) const ALL: &[(Self, &CStr)] = &[$((Self::$variant, $name)),*];
+        }
+    };
+}
+
+define_natives! {
+    Get = c"get",
+    Scan = c"scan",
+    Count = c"count",
+    Insert = c"insert",
+    Upsert = c"upsert",
+    Update = c"update",
+    Delete = c"delete",
+    Emit = c"emit",
+    ScheduleTask = c"scheduleTask",
+    CancelTask = c"cancelTask",
+    GetTask = c"getTask",
+    GetNow = c"getNow",
+    GetSubject = c"getSubject",
+    GetRoles = c"getRoles",
+    GetClaims = c"getClaims",
+    GetTaskInfo = c"getTaskInfo",
+    GetRandomNumber = c"getRandomNumber",
+    GetRandomUuid = c"getRandomUuid",
+    ToLocalTime = c"toLocalTime",
+    WriteLog = c"writeLog",
+    GuardBuiltin = c"guardBuiltin",
+}
+
+/// One run of a handler, an access function or a bundle's top level.
+pub(crate) struct Call<'a, 'd, 't> {
+    host: &'a dyn Host,
+    name: &'a str,
+    /// `None` at the top level, whose result must be the same whenever and wherever it runs.
+    inputs: Option<(Invocation<'a>, &'a Database<'d, 't>)>,
+    prelude: OnceCell<Prelude>,
+    generator: OnceCell<Box<RefCell<ChaCha20Rng>>>,
+    log_line_count: Cell<usize>,
+    /// The error of [`Limit::Output`].
+    limit_error: Cell<Option<Box<CallError>>>,
+}
+
+impl<'a, 'd, 't> Call<'a, 'd, 't> {
+    pub(crate) fn new(
+        host: &'a dyn Host,
+        name: &'a str,
+        inputs: Option<(Invocation<'a>, &'a Database<'d, 't>)>,
+    ) -> Self {
+        Self {
+            host,
+            name,
+            inputs,
+            prelude: OnceCell::new(),
+            generator: OnceCell::new(),
+            log_line_count: Cell::new(0),
+            limit_error: Cell::new(None),
+        }
+    }
+
+    pub(crate) fn set_prelude(&self, prelude: Prelude) {
+        self.prelude.get_or_init(|| prelude);
+    }
+
+    /// Returns the outcome of code that ended with `result`. Any limit that it passed overrides that.
+    pub(crate) fn finish<T>(
+        &self,
+        scope: Scope<'_>,
+        result: Result<T, Failure>,
+        translate_stack: impl FnOnce(&str) -> String,
+    ) -> Result<T, CallError> {
+        let mut failure = match result {
+            Ok(value) if scope.get_exceeded_limit().is_none() => return Ok(value),
+            Ok(_) => Failure::Thrown,
+            Err(failure) => failure,
+        };
+        let mut stack = None;
+        if let Failure::Thrown = failure {
+            let exception = scope.take_exception();
+            if let (Some(prelude), None) = (self.prelude.get(), scope.get_exceeded_limit()) {
+                let (Ok(classified) | Err(classified)) =
+                    Failure::from_exception(&scope.get_pinned(prelude.classify_error), &exception);
+                failure = classified;
+            }
+            let is_app_error =
+                matches!(&failure, Failure::Refused(error) if error.source_kind == ErrorSource::App);
+            stack = (!is_app_error).then(|| read_stack(&exception)).flatten();
+        }
+        let limit_failure = scope.get_exceeded_limit().and_then(|limit| {
+            Failure::from_engine_limit(limit).or_else(|| self.limit_error.take().map(Failure::Refused))
+        });
+        Err(limit_failure
+            .unwrap_or(failure)
+            .into_call_error(|| stack.as_deref().map(translate_stack).unwrap_or_default()))
+    }
+
+    fn run_native<'s>(
+        &self,
+        scope: Scope<'s>,
+        native: Native,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Failure> {
+        scope.charge_work(WORK_PER_NATIVE_CALL)?;
+        let get_inputs = || {
+            let message =
+                "the time, crypto.randomUUID and ctx are available only inside a call, not at the top level";
+            self.inputs.ok_or_else(|| Failure::from_bug(message))
+        };
+        let get_database = || get_inputs().map(|(_, database)| database);
+        let get_auth = || get_inputs().map(|(invocation, _)| invocation.context.auth);
+        let create_optional_string =
+            |text: Option<&str>| text.map_or(Ok(scope.create_null()), |text| scope.create_string(text));
+        Ok(match native {
+            Native::Get => get_database()?.get_row(scope, arguments)?,
+            Native::Scan => get_database()?.scan_rows(scope, arguments)?,
+            Native::Count => get_database()?.count_rows(scope, arguments)?,
+            Native::Insert => get_database()?.put_row(scope, arguments, false)?,
+            Native::Upsert => get_database()?.put_row(scope, arguments, true)?,
+            Native::Update => get_database()?.update_row(scope, arguments)?,
+            Native::Delete => scope.create_bool(get_database()?.delete_row(arguments)?),
+            Native::Emit => get_database()?.emit_event(arguments).map(|()| scope.create_undefined())?,
+            Native::ScheduleTask => {
+                get_database()?.schedule_task(arguments).map(|()| scope.create_undefined())?
+            }
+            Native::CancelTask => scope.create_bool(get_database()?.cancel_task(arguments)?),
+            Native::GetTask => get_database()?.get_task(scope, arguments)?,
+            Native::GetNow => scope.create_number(get_database()?.get_time_ms() as f64),
+            Native::GetSubject => create_optional_string(get_auth()?.subject.as_deref())?,
+            Native::GetRoles => scope.create_array(
+                get_auth()?.roles.iter().map(|role| scope.create_string(role)).collect::<Result<_, _>>()?,
+            )?,
+            Native::GetClaims => decode_value(scope, &get_auth()?.claims.0)?,
+            Native::GetTaskInfo => match get_inputs()?.0.task {
+                None => scope.create_undefined(),
+                Some(task) => create_object(
+                    scope,
+                    [
+                        ("key", create_optional_string(task.key.as_str())?),
+                        ("dueMs", scope.create_number(task.due_ms as f64)),
+                        ("attempt", scope.create_number(task.attempt.into())),
+                    ],
+                )?,
+            },
+            Native::GetRandomNumber => scope.create_number(self.get_generator().borrow_mut().random()),
+            Native::GetRandomUuid => {
+                get_inputs()?;
+                let uuid =
+                    uuid::Builder::from_random_bytes(self.get_generator().borrow_mut().random()).into_uuid();
+                scope.create_string(uuid.hyphenated().encode_lower(&mut uuid::Uuid::encode_buffer()))?
+            }
+            Native::ToLocalTime => convert_to_local_time(scope, arguments)?,
+            Native::WriteLog => self.write_log(arguments).map(|()| scope.create_undefined())?,
+            Native::GuardBuiltin => {
+                scope.guard_builtin(&arguments.get(0), arguments.get(1).get_kind() == Kind::Bool(true))?
+            }
+        })
+    }
+
+    fn get_generator(&self) -> &RefCell<ChaCha20Rng> {
+        self.generator.get_or_init(|| {
+            let seed = self.inputs.map_or([0; 32], |(invocation, _)| invocation.context.random_seed);
+            let mut generator = ChaCha20Rng::from_seed(seed);
+            // An access function has the same seed as its handler, and must not draw the same numbers.
+            generator.set_stream(self.inputs.is_some_and(|(_, database)| database.may_write()).into());
+            Box::new(RefCell::new(generator))
+        })
+    }
+
+    fn write_log(&self, arguments: Arguments<'_>) -> Result<(), Thrown> {
+        let line_count = self.log_line_count.replace(self.log_line_count.get().saturating_add(1));
+        if line_count < MAX_LOG_LINES_PER_CALL {
+            let level = match read_message(&arguments.get(0))?.as_str() {
+                "debug" => LogLevel::Debug,
+                "warn" => LogLevel::Warn,
+                "error" => LogLevel::Error,
+                _ => LogLevel::Info,
+            };
+            self.host.write_log(level, self.name, &read_message(&arguments.get(1))?);
+        } else if line_count == MAX_LOG_LINES_PER_CALL {
+            let message =
+                format!("the call logged more than {MAX_LOG_LINES_PER_CALL} lines; the rest are dropped");
+            self.host.write_log(LogLevel::Warn, self.name, &message);
+        }
+        Ok(())
+    }
+}
+
+impl Natives for Call<'_, '_, '_> {
+    fn call_native<'s>(
+        &self,
+        scope: Scope<'s>,
+        id: usize,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Thrown> {
+        let error = match self.run_native(scope, Native::ALL[id].0, arguments) {
+            Ok(value) => return Ok(value),
+            Err(Failure::Thrown) => return Err(Thrown),
+            Err(Failure::Refused(error)) => error,
+        };
+        if error.system_code() == Some(SystemCode::LimitExceeded) {
+            self.limit_error.set(Some(error));
+            return Err(scope.stop(Limit::Output));
+        }
+        let prelude = self.prelude.get().expect("the prelude's own native calls are valid");
+        Err(throw_error(scope, &scope.get_pinned(prelude.create_error), &error)?)
+    }
+}
+
+fn convert_to_local_time<'s>(scope: Scope<'s>, arguments: Arguments<'s>) -> Result<Value<'s>, Failure> {
+    let timestamp = match arguments.get(0).get_kind() {
+        Kind::Number(time_ms) if time_ms.fract() == 0.0 => Timestamp::from_millisecond(time_ms as i64).ok(),
+        _ => None,
+    };
+    let timestamp = timestamp.ok_or_else(|| {
+        Failure::from_invalid_value(
+            "timeMs of toLocalTime must be whole Unix milliseconds in the years -9999 to 9999",
+        )
+    })?;
+    let time_zone = read_text(&arguments.get(1), "timeZone of toLocalTime", |name| {
+        let time_zone =
+            TimeZoneDatabase::bundled().get(name).ok().filter(|time_zone| !time_zone.is_unknown());
+        time_zone.ok_or_else(|| Failure::from_invalid_value(format!("{name:.64} is not an IANA time zone")))
+    })?;
+    let time = timestamp.to_zoned(time_zone);
+    let fields: [(_, f64); _] = [
+        ("year", time.year().into()),
+        ("month", time.month().into()),
+        ("day", time.day().into()),
+        ("hour", time.hour().into()),
+        ("minute", time.minute().into()),
+        ("second", time.second().into()),
+        ("millisecond", time.millisecond().into()),
+        ("weekday", time.weekday().to_monday_one_offset().into()),
+        ("offsetMinutes", f64::from(time.offset().seconds()) / 60.0),
+    ];
+    Ok(create_object(scope, fields.map(|(name, value)| (name, scope.create_number(value))))?)
+}

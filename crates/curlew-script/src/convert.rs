@@ -1,0 +1,176 @@
+//! Converts between JavaScript values and native MessagePack. A value is converted exactly, or refused.
+
+use curlew_types::SystemCode;
+use curlew_types::limits::{MAX_NESTING_DEPTH, MAX_OUTPUT_BYTES_PER_CALL};
+use curlew_types::msgpack::{self, MAX_SAFE_INTEGER, PendingHeader, Reader, Token};
+
+use crate::engine::{Kind, Scope, Thrown, Value};
+use crate::failure::Failure;
+
+const VALID_PAYLOAD: &str = "values are validated before they reach the interpreter";
+/// The most characters of a property name that an error's path quotes.
+const MAX_PATH_NAME_CHARS: usize = 64;
+
+/// Appends `value` to `output`. An error's path starts with `root_name`.
+pub(crate) fn encode_value(value: &Value<'_>, root_name: &str, output: &mut Vec<u8>) -> Result<(), Failure> {
+    encode_nested(value, 0, output).map_err(|error| match error {
+        EncodeError::Thrown => Failure::Thrown,
+        EncodeError::TooLarge => Failure::from_limit(
+            SystemCode::LimitExceeded,
+            format!("{root_name} is larger than the limit of {MAX_OUTPUT_BYTES_PER_CALL} bytes"),
+        ),
+        EncodeError::TooDeep => Failure::from_invalid_value(format!(
+            "{root_name} has a cycle, or is nested more than {MAX_NESTING_DEPTH} levels deep"
+        )),
+        EncodeError::Unsupported { path, given } => {
+            Failure::from_invalid_value(format!("{root_name}{path}: {given} cannot be stored or sent"))
+        }
+    })
+}
+
+enum EncodeError {
+    Thrown,
+    TooLarge,
+    TooDeep,
+    Unsupported { path: String, given: &'static str },
+}
+
+impl EncodeError {
+    fn create_unsupported(given: &'static str) -> Self {
+        Self::Unsupported { path: String::new(), given }
+    }
+
+    #[cold]
+    fn prepend_path(mut self, segment: &str) -> Self {
+        if let Self::Unsupported { path, .. } = &mut self {
+            path.insert_str(0, segment);
+        }
+        self
+    }
+}
+
+impl From<Thrown> for EncodeError {
+    fn from(_: Thrown) -> Self {
+        Self::Thrown
+    }
+}
+
+fn encode_nested(value: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), EncodeError> {
+    let refuse = |given| Err(EncodeError::create_unsupported(given));
+    match value.get_kind() {
+        Kind::Null => msgpack::write_null(output),
+        Kind::Bool(value) => msgpack::write_bool(output, value),
+        Kind::Number(number) => match convert_to_integer(number) {
+            Some(integer) => msgpack::write_int(output, integer),
+            None if number.is_finite() => msgpack::write_float(output, number),
+            None => return refuse("NaN or an infinite number"),
+        },
+        Kind::BigInt => match value.get_bigint()? {
+            Some(integer) => msgpack::write_bigint(output, integer),
+            None => return refuse("a bigint of more than 64 bits"),
+        },
+        Kind::String => {
+            if value.read_string(|text| text.map(|text| msgpack::write_str(output, text)))?.is_none() {
+                return refuse("a string with a lone surrogate");
+            }
+        }
+        Kind::Object if value.is_plain_object() => encode_object(value, depth, output)?,
+        Kind::Object if value.is_plain_array() => encode_array(value, depth, output)?,
+        Kind::Object if value.copy_bytes(output, msgpack::write_bin)? => {}
+        Kind::Object => return refuse("a function or class instance (such as a Date, Map or Promise)"),
+        Kind::Undefined => return refuse("undefined"),
+        Kind::Symbol => return refuse("a symbol"),
+    }
+    // Shared references make the encoding of a small value arbitrarily large.
+    if output.len() > MAX_OUTPUT_BYTES_PER_CALL { Err(EncodeError::TooLarge) } else { Ok(()) }
+}
+
+/// Returns `number` as an integer if that loses nothing. Negative zero stays a float.
+fn convert_to_integer(number: f64) -> Option<i64> {
+    let integer = number as i64;
+    let is_exact = (integer as f64).to_bits() == number.to_bits();
+    (is_exact && integer.unsigned_abs() <= MAX_SAFE_INTEGER.unsigned_abs()).then_some(integer)
+}
+
+fn encode_object(object: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), EncodeError> {
+    if depth == MAX_NESTING_DEPTH {
+        return Err(EncodeError::TooDeep);
+    }
+    let header = PendingHeader::reserve(output);
+    let mut property_count = 0;
+    object.visit_properties(|name, value| {
+        let name = name.ok_or(EncodeError::create_unsupported("a property name with a lone surrogate"))?;
+        msgpack::write_str(output, name);
+        property_count += 1;
+        encode_nested(&value, depth + 1, output)
+            .map_err(|error| error.prepend_path(&format!(".{name:.MAX_PATH_NAME_CHARS$}")))
+    })?;
+    header.finish_map(output, property_count);
+    Ok(())
+}
+
+fn encode_array(array: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), EncodeError> {
+    if depth == MAX_NESTING_DEPTH {
+        return Err(EncodeError::TooDeep);
+    }
+    let length = u32::try_from(array.get_length()?).expect("an array's length has 32 bits");
+    msgpack::write_array_len(output, length);
+    (0..length).try_for_each(|index| {
+        encode_nested(&array.get_item(index)?, depth + 1, output)
+            .map_err(|error| error.prepend_path(&format!("[{index}]")))
+    })
+}
+
+/// Returns the value of `bytes`, which have been validated.
+pub(crate) fn decode_value<'s>(scope: Scope<'s>, bytes: &[u8]) -> Result<Value<'s>, Thrown> {
+    decode_nested(scope, &mut Reader::new(bytes))
+}
+
+fn decode_nested<'s>(scope: Scope<'s>, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
+    match reader.read_token().expect(VALID_PAYLOAD) {
+        Token::Null => Ok(scope.create_null()),
+        Token::Bool(value) => Ok(scope.create_bool(value)),
+        Token::Int(value) if value.unsigned_abs() <= MAX_SAFE_INTEGER.unsigned_abs() => {
+            Ok(scope.create_number(value as f64))
+        }
+        // Only a token's claims can hold an integer that no declared type has checked.
+        Token::Int(value) | Token::BigInt(value) => scope.create_bigint(value),
+        Token::Float(value) => Ok(scope.create_number(value)),
+        Token::Str(text) => scope.create_string(text),
+        Token::Bin(bytes) => scope.create_bytes(bytes),
+        Token::Array(length) => {
+            scope.create_array((0..length).map(|_| decode_nested(scope, reader)).collect::<Result<_, _>>()?)
+        }
+        Token::Map(length) => {
+            let object = scope.create_object()?;
+            for _ in 0..length {
+                let name = reader.read_key().expect(VALID_PAYLOAD);
+                object.define_property(name, decode_nested(scope, reader)?)?;
+            }
+            Ok(object)
+        }
+    }
+}
+
+/// Returns a plain object with `properties`.
+pub(crate) fn create_object<'s, const COUNT: usize>(
+    scope: Scope<'s>,
+    properties: [(&str, Value<'s>); COUNT],
+) -> Result<Value<'s>, Thrown> {
+    let object = scope.create_object()?;
+    properties.into_iter().try_for_each(|(name, value)| object.define_property(name, value))?;
+    Ok(object)
+}
+
+/// Passes the string `value` to `read`, and refuses any other value. `name` is the parameter's, for errors.
+pub(crate) fn read_text<T>(
+    value: &Value<'_>,
+    name: &str,
+    read: impl FnOnce(&str) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    let result =
+        if value.get_kind() == Kind::String { value.read_string(|text| text.map(read))? } else { None };
+    result.unwrap_or_else(|| {
+        Err(Failure::from_invalid_value(format!("{name} must be a string without lone surrogates")))
+    })
+}

@@ -1,0 +1,271 @@
+//! `ctx.db`, `ctx.emit` and `ctx.tasks`: converts their arguments, calls the transaction and converts the result.
+//!
+//! Encoding a value can run its getters, which can call `ctx` again. So every function encodes all of its
+//! arguments before it borrows the transaction. Decoding runs none of the application's code.
+
+use std::cell::{Cell, RefCell, RefMut};
+
+use curlew_state::{Recurrence, ScanOptions, Transaction};
+use curlew_types::{Catalog, Payload};
+
+use crate::bindings::{Bindings, Declaration, TableBinding};
+use crate::convert::{create_object, decode_value, encode_value, read_text};
+use crate::engine::{Arguments, Kind, Scope, Thrown, Value};
+use crate::failure::Failure;
+use crate::options::{parse_scan_options, parse_schedule_options};
+
+/// What reading one row counts as against the time limit, besides its bytes.
+const WORK_PER_ROW: usize = 256;
+
+/// A transaction, as the running function may use it.
+pub(crate) struct Database<'d, 't> {
+    transaction: RefCell<&'d mut Transaction<'t>>,
+    catalog: &'d Catalog,
+    bindings: &'d Bindings,
+    may_write: bool,
+    buffer: Cell<Vec<u8>>,
+}
+
+/// Appends `value`, or `omitted` if it is `undefined`. Returns the new length of `output`.
+fn encode_optional(
+    value: &Value<'_>,
+    name: &str,
+    omitted: &[u8],
+    output: &mut Vec<u8>,
+) -> Result<usize, Failure> {
+    match value.get_kind() {
+        Kind::Undefined => output.extend_from_slice(omitted),
+        _ => encode_value(value, name, output)?,
+    }
+    Ok(output.len())
+}
+
+fn create_declaration_error(kind: &str) -> Failure {
+    Failure::from_invalid_value(format!("the first argument must be a {kind} that app.ts exports"))
+}
+
+impl<'d, 't> Database<'d, 't> {
+    pub(crate) fn new(
+        transaction: &'d mut Transaction<'t>,
+        catalog: &'d Catalog,
+        bindings: &'d Bindings,
+        may_write: bool,
+        buffer: Vec<u8>,
+    ) -> Self {
+        Self {
+            transaction: RefCell::new(transaction),
+            catalog,
+            bindings,
+            may_write,
+            buffer: Cell::new(buffer),
+        }
+    }
+
+    pub(crate) fn into_buffer(self) -> Vec<u8> {
+        self.buffer.into_inner()
+    }
+
+    /// Lends an empty buffer to `run`. A reentrant call gets a new one.
+    pub(crate) fn use_buffer<T>(&self, run: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        let mut buffer = self.buffer.take();
+        let result = run(&mut buffer);
+        buffer.clear();
+        self.buffer.set(buffer);
+        result
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        self.may_write
+    }
+
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        self.transaction.borrow().time_ms()
+    }
+
+    /// A mutation's access function has a writable transaction too, so the transaction cannot make this check.
+    fn borrow_writable(&self) -> Result<RefMut<'_, &'d mut Transaction<'t>>, Failure> {
+        if self.may_write {
+            Ok(self.transaction.borrow_mut())
+        } else {
+            Err(Failure::from_bug("a query or an access function cannot write, emit or change tasks"))
+        }
+    }
+
+    fn get_table(&self, arguments: Arguments<'_>) -> Result<&TableBinding, Failure> {
+        match self.bindings.get_declaration(&arguments.get(0)) {
+            Some(Declaration::Table(table)) => Ok(table),
+            _ => Err(create_declaration_error("table")),
+        }
+    }
+
+    fn decode_row<'s>(
+        &self,
+        scope: Scope<'s>,
+        table: &TableBinding,
+        row: &[u8],
+    ) -> Result<Value<'s>, Thrown> {
+        scope.charge_work(WORK_PER_ROW + row.len())?;
+        let schema = self.catalog.get_table_by_id(table.id).expect("bindings are made from this catalog");
+        let object = scope.create_object()?;
+        for ((_, value), &name) in schema.read_fields(row).zip(&table.column_names) {
+            object.define_interned(name, decode_value(scope, &value)?)?;
+        }
+        Ok(object)
+    }
+
+    pub(crate) fn get_row<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Failure> {
+        let table = self.get_table(arguments)?;
+        self.use_buffer(|key| {
+            encode_value(&arguments.get(1), "key", key)?;
+            let mut transaction = self.transaction.borrow_mut();
+            Ok(transaction
+                .get(table.id, key)?
+                .map_or(Ok(scope.create_null()), |row| self.decode_row(scope, table, row))?)
+        })
+    }
+
+    fn read_range<T>(
+        &self,
+        arguments: Arguments<'_>,
+        read: impl FnOnce(&mut Transaction<'t>, &TableBinding, &ScanOptions<'_>) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let table = self.get_table(arguments)?;
+        self.use_buffer(|options| {
+            encode_optional(&arguments.get(1), "options", &[], options)?;
+            read(&mut self.transaction.borrow_mut(), table, &parse_scan_options(options)?)
+        })
+    }
+
+    pub(crate) fn scan_rows<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Failure> {
+        self.read_range(arguments, |transaction, table, options| {
+            let rows = transaction
+                .scan(table.id, options)?
+                .into_iter()
+                .map(|row| self.decode_row(scope, table, row));
+            Ok(scope.create_array(rows.collect::<Result<_, _>>()?)?)
+        })
+    }
+
+    pub(crate) fn count_rows<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Failure> {
+        self.read_range(arguments, |transaction, table, options| {
+            Ok(scope.create_number(transaction.count(table.id, options)? as f64))
+        })
+    }
+
+    pub(crate) fn put_row<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
+        may_replace: bool,
+    ) -> Result<Value<'s>, Failure> {
+        let table = self.get_table(arguments)?;
+        self.use_buffer(|object| {
+            encode_value(&arguments.get(1), "row", object)?;
+            let mut transaction = self.borrow_writable()?;
+            let row = if may_replace {
+                transaction.upsert(table.id, object)
+            } else {
+                transaction.insert(table.id, object)
+            };
+            Ok(self.decode_row(scope, table, row?)?)
+        })
+    }
+
+    pub(crate) fn update_row<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Failure> {
+        let table = self.get_table(arguments)?;
+        self.use_buffer(|buffer| {
+            encode_value(&arguments.get(1), "key", buffer)?;
+            let key_length = buffer.len();
+            encode_value(&arguments.get(2), "patch", buffer)?;
+            let (key, patch) = buffer.split_at(key_length);
+            Ok(self.decode_row(scope, table, self.borrow_writable()?.update(table.id, key, patch)?)?)
+        })
+    }
+
+    pub(crate) fn delete_row(&self, arguments: Arguments<'_>) -> Result<bool, Failure> {
+        let table = self.get_table(arguments)?;
+        self.use_buffer(|key| {
+            encode_value(&arguments.get(1), "key", key)?;
+            Ok(self.borrow_writable()?.delete(table.id, key)?)
+        })
+    }
+
+    pub(crate) fn emit_event(&self, arguments: Arguments<'_>) -> Result<(), Failure> {
+        let Some(Declaration::Room(room)) = self.bindings.get_declaration(&arguments.get(0)) else {
+            return Err(create_declaration_error("room"));
+        };
+        self.use_buffer(|buffer| {
+            let key_length = encode_optional(&arguments.get(1), "key", &Payload::NULL.0, buffer)?;
+            encode_value(&arguments.get(3), "data", buffer)?;
+            let (key, data) = buffer.split_at(key_length);
+            read_text(&arguments.get(2), "eventName", |name| {
+                Ok(self.borrow_writable()?.emit(room, key, name, data)?)
+            })
+        })
+    }
+
+    pub(crate) fn schedule_task(&self, arguments: Arguments<'_>) -> Result<(), Failure> {
+        let Some(&Declaration::Task(task)) = self.bindings.get_declaration(&arguments.get(0)) else {
+            return Err(create_declaration_error("task"));
+        };
+        self.use_buffer(|buffer| {
+            let arguments_length =
+                encode_optional(&arguments.get(1), "args", &Payload::EMPTY_OBJECT.0, buffer)?;
+            encode_optional(&arguments.get(2), "options", &[], buffer)?;
+            let (task_arguments, options) = buffer.split_at(arguments_length);
+            Ok(self.borrow_writable()?.schedule_task(
+                task,
+                task_arguments,
+                &parse_schedule_options(options)?,
+            )?)
+        })
+    }
+
+    pub(crate) fn cancel_task(&self, arguments: Arguments<'_>) -> Result<bool, Failure> {
+        read_text(&arguments.get(0), "key", |key| Ok(self.borrow_writable()?.cancel_task(key)?))
+    }
+
+    pub(crate) fn get_task<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Failure> {
+        let key = arguments.get(0);
+        let Some(task) = read_text(&key, "key", |key| Ok(self.transaction.borrow_mut().get_task(key)?))?
+        else {
+            return Ok(scope.create_null());
+        };
+        scope.charge_work(task.arguments.0.len())?;
+        let schema = self.catalog.get_task_by_id(task.handler).expect("a stored task is declared");
+        let every_ms = match task.recurrence {
+            Recurrence::Once => scope.create_null(),
+            Recurrence::Interval { every_ms } => scope.create_number(every_ms as f64),
+        };
+        let properties = [
+            ("key", key),
+            ("name", scope.create_string(&schema.name)?),
+            ("args", decode_value(scope, &task.arguments.0)?),
+            ("dueMs", scope.create_number(task.due_ms as f64)),
+            ("everyMs", every_ms),
+            ("attempt", scope.create_number(task.attempt.into())),
+            ("failed", scope.create_bool(task.run_at_ms.is_none())),
+        ];
+        Ok(create_object(scope, properties)?)
+    }
+}

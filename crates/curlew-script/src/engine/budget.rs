@@ -1,0 +1,87 @@
+//! Decides when running code has passed its limit on time, memory or stack.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use curlew_types::limits::MAX_CALL_MEMORY_BYTES;
+
+use crate::Host;
+
+/// The work between two readings of the clock. A unit is one element, character or byte.
+const WORK_PER_CHECK: usize = 64 * 1024;
+/// What stopped code may still allocate while it unwinds. The engine's out-of-memory paths are its least
+/// tested, so small requests keep succeeding until the next interrupt.
+const UNWIND_BYTES: usize = 8 << 20;
+/// What each interrupt adds to that. An interrupt whose error cannot be allocated would be catchable.
+const INTERRUPT_BYTES: usize = 16 << 10;
+/// The most that loading or one call uses, unwinding included.
+pub(super) const MAX_USED_BYTES: usize = MAX_CALL_MEMORY_BYTES + 4 * UNWIND_BYTES;
+
+/// A limit that stops a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Limit {
+    Time,
+    Memory,
+    Stack,
+    /// A limit on rows, events, tasks or output, whose error the caller of the engine holds.
+    Output,
+}
+
+/// The limits of the code that is running. Once one is passed, that stays the outcome whatever the code catches.
+pub(super) struct Budget {
+    host: Rc<dyn Host>,
+    deadline: Cell<Duration>,
+    unchecked_work: Cell<usize>,
+    allowed_bytes: Cell<usize>,
+    exceeded_limit: Cell<Option<Limit>>,
+}
+
+impl Budget {
+    pub(super) fn new(host: Rc<dyn Host>) -> Self {
+        Self {
+            host,
+            deadline: Cell::new(Duration::MAX),
+            unchecked_work: Cell::new(0),
+            allowed_bytes: Cell::new(MAX_CALL_MEMORY_BYTES),
+            exceeded_limit: Cell::new(None),
+        }
+    }
+
+    pub(super) fn reset(&self, deadline: Duration) {
+        self.deadline.set(deadline);
+        self.unchecked_work.set(0);
+        self.allowed_bytes.set(MAX_CALL_MEMORY_BYTES);
+        self.exceeded_limit.set(None);
+    }
+
+    pub(super) fn get_exceeded_limit(&self) -> Option<Limit> {
+        self.exceeded_limit.get()
+    }
+
+    pub(super) fn get_allowed_bytes(&self) -> usize {
+        self.allowed_bytes.get()
+    }
+
+    /// Records that code which has `used_bytes` passed `limit`, unless it already passed one.
+    pub(super) fn record_limit(&self, limit: Limit, used_bytes: usize) {
+        if self.exceeded_limit.get().is_none() {
+            self.exceeded_limit.set(Some(limit));
+            self.allowed_bytes.set(used_bytes + UNWIND_BYTES);
+        }
+    }
+
+    pub(super) fn allow_interrupt_error(&self) {
+        self.allowed_bytes.set(MAX_USED_BYTES.min(self.allowed_bytes.get() + INTERRUPT_BYTES));
+    }
+
+    /// Adds `work`, and returns whether the time is up. It asks the host only after enough work.
+    pub(super) fn is_overdue_after(&self, work: usize) -> bool {
+        self.unchecked_work.set(self.unchecked_work.get().saturating_add(work));
+        if self.unchecked_work.get() < WORK_PER_CHECK {
+            return false;
+        }
+        self.unchecked_work.set(0);
+        self.host.is_interrupted() || self.host.read_clock() > self.deadline.get()
+    }
+}

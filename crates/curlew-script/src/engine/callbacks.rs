@@ -1,0 +1,219 @@
+//! The functions that QuickJS calls: allocation, interrupts, native functions and the guards of builtins.
+
+use std::ffi::{c_int, c_void};
+use std::ptr;
+
+use curlew_types::limits::{MAX_CALL_MEMORY_BYTES, MAX_CALL_STACK_BYTES};
+use rquickjs::qjs;
+
+use super::allocator::Allocator;
+use super::runtime::{Engine, get_stack_address};
+use super::{Kind, Limit, Scope, Thrown, Value};
+
+/// The longest array that fits in a call's memory. Builtins would loop over a longer, sparse one for minutes.
+const MAX_ARRAY_LENGTH: usize = MAX_CALL_MEMORY_BYTES / size_of::<qjs::JSValue>();
+/// The most character comparisons that one substring search may need in the worst case.
+const MAX_SEARCH_COMPARISONS: usize = 1 << 33;
+/// The frames in an error's `stack`.
+const STACK_TRACE_FRAMES: i32 = 16;
+
+/// The implementation of the functions that [`Scope::create_native`] creates.
+pub(crate) trait Natives {
+    /// Runs the function `id`. It may be reentered through any getter that it triggers.
+    fn call_native<'s>(
+        &self,
+        scope: Scope<'s>,
+        id: usize,
+        arguments: Arguments<'s>,
+    ) -> Result<Value<'s>, Thrown>;
+}
+
+/// The arguments of a native function.
+#[derive(Clone, Copy)]
+pub(crate) struct Arguments<'s> {
+    scope: Scope<'s>,
+    values: &'s [qjs::JSValue],
+}
+
+impl<'s> Arguments<'s> {
+    /// # Safety
+    /// The parameters must be those of a running call from `context`.
+    unsafe fn from_call(context: *mut qjs::JSContext, count: c_int, values: *const qjs::JSValue) -> Self {
+        // SAFETY: the context's opaque pointer is its engine, and the caller keeps the values alive.
+        unsafe {
+            let scope = Scope::new(&*qjs::JS_GetContextOpaque(context).cast::<Engine>());
+            Self {
+                scope,
+                values: if count == 0 { &[] } else { std::slice::from_raw_parts(values, count as usize) },
+            }
+        }
+    }
+
+    /// Returns argument `index`, or `undefined`.
+    pub(crate) fn get(self, index: usize) -> Value<'s> {
+        // SAFETY: the arguments are alive during the call.
+        unsafe {
+            Value::from_borrowed(self.scope, self.values.get(index).copied().unwrap_or(qjs::JS_UNDEFINED))
+        }
+    }
+}
+
+pub(super) static MALLOC_FUNCTIONS: qjs::JSMallocFunctions = qjs::JSMallocFunctions {
+    js_calloc: Some(allocate_zeroed),
+    js_malloc: Some(allocate),
+    js_free: Some(free),
+    js_realloc: Some(reallocate),
+    js_malloc_usable_size: Some(get_usable_bytes),
+};
+
+unsafe extern "C" fn allocate(engine: *mut c_void, length: qjs::size_t) -> *mut c_void {
+    // SAFETY: a null block is allowed.
+    unsafe { reallocate(engine, ptr::null_mut(), length) }
+}
+
+unsafe extern "C" fn allocate_zeroed(
+    engine: *mut c_void,
+    count: qjs::size_t,
+    size: qjs::size_t,
+) -> *mut c_void {
+    let length = count.saturating_mul(size);
+    // SAFETY: a block that is not null has `length` bytes.
+    unsafe {
+        let block = allocate(engine, length);
+        if !block.is_null() {
+            block.cast::<u8>().write_bytes(0, length as usize);
+        }
+        block
+    }
+}
+
+unsafe extern "C" fn reallocate(engine: *mut c_void, block: *mut c_void, length: qjs::size_t) -> *mut c_void {
+    // SAFETY: the opaque pointer is the engine, `block` is null or live, and `may_use` stays inside the memory.
+    unsafe {
+        let engine = &*engine.cast::<Engine>();
+        // Most slow builtins allocate in proportion to their work, so this is where their time is checked.
+        engine.charge_work(length as usize);
+        let may_use = |used_bytes| engine.may_use(used_bytes);
+        if block.is_null() {
+            engine.allocator.allocate(length as usize, may_use).cast()
+        } else {
+            engine.allocator.reallocate(block.cast(), length as usize, may_use).cast()
+        }
+    }
+}
+
+unsafe extern "C" fn free(engine: *mut c_void, block: *mut c_void) {
+    if !block.is_null() {
+        // SAFETY: the opaque pointer is the engine, and QuickJS frees only its live blocks.
+        unsafe { (*engine.cast::<Engine>()).allocator.free(block.cast()) };
+    }
+}
+
+unsafe extern "C" fn get_usable_bytes(block: *const c_void) -> qjs::size_t {
+    // SAFETY: QuickJS asks only about its live blocks.
+    if block.is_null() { 0 } else { unsafe { Allocator::get_usable_bytes(block.cast()) as qjs::size_t } }
+}
+
+/// Seeds the engine's hash tables with a constant, since it would otherwise ask the operating system.
+pub(super) unsafe extern "C" fn fill_hash_seed(_: *mut c_void, bytes: *mut u8, length: qjs::size_t) -> c_int {
+    use rand::{RngCore, SeedableRng};
+    // SAFETY: QuickJS passes a buffer of `length` bytes, which is initialized before it is borrowed.
+    let bytes = unsafe {
+        bytes.write_bytes(0, length as usize);
+        std::slice::from_raw_parts_mut(bytes, length as usize)
+    };
+    rand_chacha::ChaCha8Rng::seed_from_u64(0).fill_bytes(bytes);
+    0
+}
+
+pub(super) unsafe extern "C" fn handle_interrupt(_: *mut qjs::JSContext, engine: *mut c_void) -> c_int {
+    // SAFETY: the opaque pointer is the engine.
+    let engine = unsafe { &*engine.cast::<Engine>() };
+    engine.charge_work(usize::MAX);
+    let is_stopped = engine.budget.get_exceeded_limit().is_some();
+    if is_stopped {
+        engine.budget.allow_interrupt_error();
+    }
+    is_stopped.into()
+}
+
+/// The `valueOf` of the engine's `Error.stackTraceLimit`, which the engine calls whenever it creates an error.
+///
+/// A stack overflow is an ordinary `RangeError`, and this is the only place where it can be seen before a
+/// `catch`. It is a class's call hook because the engine calls no other function on a full stack.
+pub(super) unsafe extern "C" fn check_stack_of_error(
+    context: *mut qjs::JSContext,
+    _function: qjs::JSValue,
+    _this: qjs::JSValue,
+    _count: c_int,
+    _values: *mut qjs::JSValue,
+    _flags: c_int,
+) -> qjs::JSValue {
+    // SAFETY: the context's opaque pointer is its engine.
+    let engine = unsafe { &*qjs::JS_GetContextOpaque(context).cast::<Engine>() };
+    if engine.stack_start.get().saturating_sub(get_stack_address()) > MAX_CALL_STACK_BYTES {
+        engine.stop(Limit::Stack);
+    }
+    qjs::JS_MKVAL(qjs::JS_TAG_INT, STACK_TRACE_FRAMES)
+}
+
+pub(super) unsafe extern "C" fn dispatch_native(
+    context: *mut qjs::JSContext,
+    _this: qjs::JSValue,
+    count: c_int,
+    values: *mut qjs::JSValue,
+    id: c_int,
+    _opaque: *mut c_void,
+) -> qjs::JSValue {
+    // SAFETY: these are the parameters of this call.
+    let arguments = unsafe { Arguments::from_call(context, count, values) };
+    let scope = arguments.scope;
+    let natives = scope.engine.natives.get().expect("code runs only inside `Runtime::enter`");
+    // SAFETY: `Runtime::enter` borrows the natives for as long as they are set.
+    let result = unsafe { natives.as_ref() }.call_native(scope, id as usize, arguments);
+    result.map_or(qjs::JS_EXCEPTION, Value::into_raw)
+}
+
+/// Calls the builtin in `data`, which the engine cannot interrupt, after charging for the size of its input.
+pub(super) unsafe extern "C" fn call_guarded_builtin(
+    context: *mut qjs::JSContext,
+    this: qjs::JSValue,
+    count: c_int,
+    values: *mut qjs::JSValue,
+    is_search: c_int,
+    data: *mut qjs::JSValue,
+) -> qjs::JSValue {
+    // SAFETY: these are the parameters of this call, and `Scope::guard_builtin` stored one value in `data`.
+    unsafe {
+        let arguments = Arguments::from_call(context, count, values);
+        match charge_builtin(&Value::from_borrowed(arguments.scope, this), arguments, is_search != 0) {
+            Ok(()) => qjs::JS_Call(context, *data, this, count, values),
+            Err(Thrown) => qjs::JS_EXCEPTION,
+        }
+    }
+}
+
+fn charge_builtin<'s>(this: &Value<'s>, arguments: Arguments<'s>, is_search: bool) -> Result<(), Thrown> {
+    let scope = arguments.scope;
+    // The receiver may be any object with a `length`. Arguments are looped over only if they are arrays.
+    let measure = |value: &Value<'s>, is_receiver| match value.get_kind() {
+        Kind::String => value.get_length(),
+        Kind::Object if value.is_typed_array() => value.get_length(),
+        Kind::Object if is_receiver || value.is_array() => match value.get_length()? {
+            length if length > MAX_ARRAY_LENGTH => Err(scope.stop(Limit::Memory)),
+            length => Ok(length),
+        },
+        _ => Ok(0),
+    };
+    let this_length = measure(this, true)?;
+    scope.charge_work(this_length)?;
+    for index in 0..arguments.values.len() {
+        let length = measure(&arguments.get(index), false)?;
+        let comparison_count = this_length.saturating_sub(length).saturating_mul(length);
+        if is_search && index == 0 && comparison_count > MAX_SEARCH_COMPARISONS {
+            return Err(scope.stop(Limit::Time));
+        }
+        scope.charge_work(if is_search && index == 0 { comparison_count } else { length })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,267 @@
+//! A memory mapping whose prefix can be snapshotted, and restored in time proportional to the pages written.
+//!
+//! The snapshot's pages are read-only. The first write to one faults, and the signal handler saves the page
+//! and makes it writable. It then stays writable and is copied back by every restore, so a steady workload
+//! takes no faults and makes no system calls.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::io;
+use std::mem::MaybeUninit;
+use std::ptr;
+use std::sync::OnceLock;
+
+/// The writable pages at which the whole snapshot becomes writable. Each page may split the mapping, and the
+/// kernel limits a process's mappings.
+const MAX_TRACKED_PAGES: usize = 1024;
+/// The page copies after which all pages become read-only again, so that pages which the workload no longer
+/// writes stop being copied. A fault costs about as much as a hundred copies.
+const COPIES_PER_PROTECTION: usize = 500_000;
+/// The signals that a write to a read-only page raises: Linux uses the first and macOS the second.
+const FAULT_SIGNALS: [c_int; 2] = [libc::SIGSEGV, libc::SIGBUS];
+
+static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
+
+thread_local! {
+    /// The memory that this thread may be writing. It has no destructor, so a signal handler can read it.
+    static ACTIVE_MEMORY: Cell<*const Memory> = const { Cell::new(ptr::null()) };
+}
+
+/// `capacity` usable bytes, followed by as many that hold the saved pages at the same offsets.
+pub(super) struct Memory {
+    base: *mut u8,
+    capacity: usize,
+    page_bytes: usize,
+    /// Whether each page of the snapshot is writable. Its length is the snapshot's page count.
+    is_writable: Vec<Cell<bool>>,
+    /// The first `writable_count` items are the indexes of the writable pages, all of which are saved.
+    writable_pages: Vec<Cell<usize>>,
+    writable_count: Cell<usize>,
+    copy_count: Cell<usize>,
+}
+
+impl Memory {
+    /// Reserves `capacity` bytes, a multiple of the page size. Pages use physical memory once written.
+    pub(super) fn new(capacity: usize) -> io::Result<Self> {
+        PREVIOUS_ACTIONS.get_or_init(|| FAULT_SIGNALS.map(install_fault_handler));
+        // SAFETY: a new anonymous mapping aliases nothing.
+        let base = unsafe { map_anonymous(ptr::null_mut(), 2 * capacity, 0) }?;
+        Ok(Self {
+            base,
+            capacity,
+            // SAFETY: `sysconf` has no preconditions.
+            page_bytes: unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize,
+            is_writable: Vec::new(),
+            writable_pages: Vec::new(),
+            writable_count: Cell::new(0),
+            copy_count: Cell::new(0),
+        })
+    }
+
+    pub(super) fn get_base(&self) -> *mut u8 {
+        self.base
+    }
+
+    /// Returns the size of the snapshot, or 0 before it is taken.
+    pub(super) fn get_snapshot_bytes(&self) -> usize {
+        self.is_writable.len() * self.page_bytes
+    }
+
+    /// Snapshots the pages that hold the first `length` bytes. They may then be written only in
+    /// [`Self::track_writes`].
+    pub(super) fn take_snapshot(&mut self, length: usize) -> io::Result<()> {
+        assert!(self.is_writable.is_empty() && length <= self.capacity);
+        let page_count = length.div_ceil(self.page_bytes);
+        self.is_writable = vec![Cell::new(false); page_count];
+        self.writable_pages = vec![Cell::new(0); page_count];
+        self.protect_pages(0, page_count, libc::PROT_READ).then_some(()).ok_or_else(io::Error::last_os_error)
+    }
+
+    /// Runs `write`, during which this thread may write to the snapshot's pages.
+    pub(super) fn track_writes<T>(&self, write: impl FnOnce() -> T) -> T {
+        struct RestorePrevious(*const Memory);
+        impl Drop for RestorePrevious {
+            fn drop(&mut self) {
+                ACTIVE_MEMORY.set(self.0);
+            }
+        }
+        let _previous = RestorePrevious(ACTIVE_MEMORY.replace(self));
+        write()
+    }
+
+    /// Gives the snapshot's pages the contents that they had when it was taken.
+    ///
+    /// # Safety
+    /// Nothing may rely on what was written since the snapshot.
+    pub(super) unsafe fn restore_snapshot(&self) {
+        let pages = &self.writable_pages[..self.writable_count.get()];
+        for page in pages {
+            let offset = page.get() * self.page_bytes;
+            // SAFETY: the page is writable, and its saved copy is in the other half of the mapping.
+            unsafe {
+                self.base
+                    .add(offset)
+                    .copy_from_nonoverlapping(self.base.add(self.capacity + offset), self.page_bytes)
+            };
+        }
+        self.copy_count.set(self.copy_count.get() + pages.len());
+        if self.copy_count.get() >= COPIES_PER_PROTECTION {
+            self.copy_count.set(0);
+            let is_protected = self.protect_pages(0, self.is_writable.len(), libc::PROT_READ);
+            assert!(is_protected, "mprotect failed to merge mappings: {}", io::Error::last_os_error());
+            pages.iter().for_each(|page| self.is_writable[page.get()].set(false));
+            self.writable_count.set(0);
+        }
+    }
+
+    /// Returns the physical memory of the pages from `offset`, which lies past the snapshot, to the system.
+    ///
+    /// # Safety
+    /// Nothing may rely on their contents.
+    pub(super) unsafe fn discard_pages(&self, offset: usize) {
+        let start = offset.next_multiple_of(self.page_bytes);
+        assert!(self.get_snapshot_bytes() <= start && start < self.capacity);
+        // SAFETY: the range is inside this mapping, and the caller gives up its contents.
+        let result = unsafe { map_anonymous(self.base.add(start), self.capacity - start, libc::MAP_FIXED) };
+        result.expect("replacing part of a mapping needs no new resources");
+    }
+
+    fn protect_pages(&self, first_page: usize, page_count: usize, protection: c_int) -> bool {
+        // SAFETY: callers pass pages of the snapshot, to which no Rust reference points.
+        unsafe {
+            let start = self.base.add(first_page * self.page_bytes);
+            libc::mprotect(start.cast(), page_count * self.page_bytes, protection) == 0
+        }
+    }
+
+    fn save_page(&self, page: usize) {
+        if self.is_writable[page].replace(true) {
+            return;
+        }
+        let offset = page * self.page_bytes;
+        // SAFETY: the page is readable, and the other half of the mapping is always writable.
+        unsafe {
+            self.base
+                .add(offset)
+                .copy_to_nonoverlapping(self.base.add(self.capacity + offset), self.page_bytes)
+        };
+        self.writable_pages[self.writable_count.get()].set(page);
+        self.writable_count.set(self.writable_count.get() + 1);
+    }
+
+    /// Makes `address` writable if it is in a read-only page of the snapshot. It neither allocates nor locks.
+    fn handle_fault(&self, address: usize) -> bool {
+        const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
+        let page = address.wrapping_sub(self.base.addr()) / self.page_bytes;
+        if self.is_writable.get(page).is_none_or(Cell::get) {
+            return false;
+        }
+        self.save_page(page);
+        if self.writable_count.get() < MAX_TRACKED_PAGES && self.protect_pages(page, 1, READ_WRITE) {
+            return true;
+        }
+        (0..self.is_writable.len()).for_each(|page| self.save_page(page));
+        self.protect_pages(0, self.is_writable.len(), READ_WRITE)
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        // SAFETY: this is the whole mapping, and its only owner.
+        unsafe { libc::munmap(self.base.cast(), 2 * self.capacity) };
+    }
+}
+
+/// # Safety
+/// With `MAP_FIXED` in `flags`, the caller must own the range and give up its contents.
+unsafe fn map_anonymous(address: *mut u8, length: usize, flags: c_int) -> io::Result<*mut u8> {
+    let flags = flags | libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_NORESERVE;
+    // SAFETY: guaranteed by the caller.
+    let start =
+        unsafe { libc::mmap(address.cast(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
+    if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(start.cast()) }
+}
+
+/// Installs [`handle_signal`] for `signal`, and returns the action that it replaces.
+fn install_fault_handler(signal: c_int) -> libc::sigaction {
+    // SAFETY: all zeros are a valid `sigaction`, and the handler has the signature that `SA_SIGINFO` requires.
+    unsafe {
+        let mut action: libc::sigaction = MaybeUninit::zeroed().assume_init();
+        let mut previous_action = action;
+        action.sa_sigaction = handle_signal as *const () as usize;
+        // Rust's stack overflow handler, to which other faults are passed, needs the alternate stack.
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        assert_eq!(
+            libc::sigaction(signal, &action, &mut previous_action),
+            0,
+            "signal {signal} accepts a handler"
+        );
+        previous_action
+    }
+}
+
+unsafe extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_void) {
+    // SAFETY: the kernel passes a valid `info`. `ACTIVE_MEMORY` is set only while `track_writes` borrows it,
+    // and this signal is synchronous: it interrupts a write by the engine, never a method of `Memory`.
+    let (memory, address) = unsafe { (ACTIVE_MEMORY.get().as_ref(), (*info).si_addr().addr()) };
+    if memory.is_some_and(|memory| memory.handle_fault(address)) {
+        return;
+    }
+    // Any other fault is fatal. The instruction faults again on return, into the previous handler.
+    if let Some(actions) = PREVIOUS_ACTIONS.get() {
+        // SAFETY: the action is one that `sigaction` returned for this signal.
+        unsafe {
+            libc::sigaction(signal, &actions[usize::from(signal == FAULT_SIGNALS[1])], ptr::null_mut())
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SNAPSHOT_BYTES: usize = 32 << 20;
+    const STRIDE: usize = 4096;
+
+    fn create_memory() -> Memory {
+        let mut memory = Memory::new(2 * SNAPSHOT_BYTES).unwrap();
+        // SAFETY: the range is inside the mapping.
+        unsafe { memory.base.write_bytes(7, SNAPSHOT_BYTES) };
+        memory.take_snapshot(SNAPSHOT_BYTES).unwrap();
+        memory
+    }
+
+    fn check_restore(memory: &Memory, offsets: &[usize]) {
+        // SAFETY: the offsets are inside the snapshot, which holds only these test bytes.
+        unsafe {
+            memory.track_writes(|| {
+                offsets.iter().for_each(|&offset| memory.base.add(offset).write_volatile(9))
+            });
+            assert!(offsets.iter().all(|&offset| memory.base.add(offset).read_volatile() == 9));
+            memory.restore_snapshot();
+            assert!(offsets.iter().all(|&offset| memory.base.add(offset).read_volatile() == 7));
+        }
+    }
+
+    #[test]
+    fn restores_arbitrary_writes() {
+        let memory = create_memory();
+        proptest!(ProptestConfig::with_cases(64), |(offsets in prop::collection::vec(0..SNAPSHOT_BYTES, 0..40))| {
+            check_restore(&memory, &offsets);
+        });
+    }
+
+    #[test]
+    fn stops_copying_pages_that_are_no_longer_written() {
+        let memory = create_memory();
+        check_restore(&memory, &(0..SNAPSHOT_BYTES).step_by(STRIDE).collect::<Vec<_>>());
+        assert_eq!(memory.writable_count.get(), memory.is_writable.len());
+
+        memory.copy_count.set(COPIES_PER_PROTECTION);
+        check_restore(&memory, &[]);
+        check_restore(&memory, &[5]);
+        assert_eq!(memory.writable_count.get(), 1);
+    }
+}

@@ -1,0 +1,18 @@
+//! The binding to QuickJS. It holds all of the crate's unsafe code, and offers a safe API to the rest.
+//!
+//! All of a runtime's state lives in one [`memory::Memory`]. After the application has loaded, that memory is
+//! snapshotted, and every call ends by restoring it. `journal/call-isolation.md` compares the alternatives.
+
+#![allow(unsafe_code)]
+
+mod allocator;
+mod budget;
+mod callbacks;
+mod memory;
+mod runtime;
+mod value;
+
+pub(crate) use budget::Limit;
+pub(crate) use callbacks::{Arguments, Natives};
+pub(crate) use runtime::{Atom, Pinned, Runtime, Scope};
+pub(crate) use value::{Kind, Thrown, Value};

@@ -1,0 +1,380 @@
+//! One QuickJS runtime: its creation, its snapshot, and entering it under the limits.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, c_int, c_void};
+use std::io;
+use std::ptr::{self, NonNull};
+use std::rc::Rc;
+use std::time::Duration;
+
+use curlew_types::limits::MAX_CALL_STACK_BYTES;
+use rquickjs::qjs;
+
+use super::allocator::Allocator;
+use super::budget::{Budget, MAX_USED_BYTES};
+use super::memory::Memory;
+use super::{Limit, Natives, Thrown, Value, callbacks};
+use crate::Host;
+
+/// How far past the stack limit the engine's own check is. Its error is then created past the limit too.
+const STACK_MARGIN_BYTES: usize = 128 << 10;
+/// What a call may allocate before the cycle collector runs. A collection writes to every page of the snapshot.
+const COLLECTION_THRESHOLD_BYTES: usize = 16 << 20;
+/// The memory past the snapshot that stays resident between calls.
+const RESIDENT_BYTES: usize = 16 << 20;
+/// The largest request that QuickJS serves from its own arenas.
+const MAX_ARENA_REQUEST_BYTES: usize = 504;
+
+/// The state that callbacks reach through the runtime's opaque pointers. It is outside the snapshot.
+pub(super) struct Engine {
+    runtime: Cell<*mut qjs::JSRuntime>,
+    context: Cell<*mut qjs::JSContext>,
+    pub(super) allocator: Allocator,
+    pub(super) budget: Budget,
+    pub(super) natives: Cell<Option<NonNull<dyn Natives>>>,
+    pub(super) stack_start: Cell<usize>,
+    pub(super) plain_class: Cell<qjs::JSClassID>,
+    /// The addresses of `Object.prototype` and `Array.prototype`.
+    pub(super) plain_prototypes: Cell<[usize; 2]>,
+    has_snapshot: Cell<bool>,
+    pinned_values: RefCell<Vec<qjs::JSValue>>,
+    pinned_atoms: RefCell<Vec<qjs::JSAtom>>,
+    /// The text of each pinned atom, indexed by the engine's number for it.
+    pub(super) atom_texts: RefCell<Vec<Option<Box<str>>>>,
+}
+
+impl Engine {
+    pub(super) fn stop(&self, limit: Limit) {
+        self.budget.record_limit(limit, self.allocator.get_used_bytes());
+        if !self.runtime.get().is_null() {
+            // Every function call now throws, which brings the next interrupt closer.
+            // SAFETY: the runtime is live, and this only sets two of its fields.
+            unsafe { qjs::JS_SetMaxStackSize(self.runtime.get(), 1) };
+        }
+    }
+
+    fn allow_calls(&self) {
+        // SAFETY: the runtime is live.
+        unsafe {
+            qjs::JS_SetMaxStackSize(self.runtime.get(), (MAX_CALL_STACK_BYTES + STACK_MARGIN_BYTES) as _)
+        };
+    }
+
+    pub(super) fn charge_work(&self, work: usize) {
+        if self.budget.is_overdue_after(work) {
+            self.stop(Limit::Time);
+        }
+    }
+
+    /// Returns whether the allocator may grow to `used_bytes`. It never accepts more than `MAX_USED_BYTES`.
+    pub(super) fn may_use(&self, used_bytes: usize) -> bool {
+        if used_bytes > self.budget.get_allowed_bytes() {
+            self.stop(Limit::Memory);
+        }
+        used_bytes <= self.budget.get_allowed_bytes()
+    }
+}
+
+/// Returns an address in the caller's stack frame.
+#[inline(always)]
+pub(super) fn get_stack_address() -> usize {
+    let marker = 0_u8;
+    std::hint::black_box(&raw const marker).addr()
+}
+
+/// A QuickJS runtime with one context. Dropping it unmaps its memory, so nothing in it is finalized.
+pub(crate) struct Runtime {
+    engine: Rc<Engine>,
+    memory: Memory,
+}
+
+impl Runtime {
+    pub(crate) fn new(host: Rc<dyn Host>) -> io::Result<Self> {
+        // One half is for loading, and the other for a call.
+        let memory = Memory::new(2 * MAX_USED_BYTES)?;
+        let engine = Rc::new(Engine {
+            runtime: Cell::new(ptr::null_mut()),
+            context: Cell::new(ptr::null_mut()),
+            allocator: Allocator::new(memory.get_base()),
+            budget: Budget::new(host),
+            natives: Cell::new(None),
+            stack_start: Cell::new(0),
+            plain_class: Cell::new(0),
+            plain_prototypes: Cell::new([0; 2]),
+            has_snapshot: Cell::new(false),
+            pinned_values: RefCell::default(),
+            pinned_atoms: RefCell::default(),
+            atom_texts: RefCell::default(),
+        });
+        let opaque = Rc::as_ptr(&engine).cast_mut().cast::<c_void>();
+        let options = qjs::JSRuntimeOptions {
+            version: qjs::JS_RUNTIME_OPTIONS_VERSION as c_int,
+            malloc_functions: &callbacks::MALLOC_FUNCTIONS,
+            malloc_opaque: opaque,
+            random_bytes: Some(callbacks::fill_hash_seed),
+            random_opaque: ptr::null_mut(),
+        };
+        // SAFETY: the engine outlives the runtime, whose memory is dropped with it. A new runtime needs far
+        // less memory than is allowed, and the pointers are checked before use.
+        unsafe {
+            let runtime = qjs::JS_NewRuntime3(&options);
+            assert!(!runtime.is_null(), "a new runtime fits in the memory limit");
+            let context = qjs::JS_NewContext(runtime);
+            assert!(!context.is_null(), "a new context fits in the memory limit");
+            qjs::JS_SetContextOpaque(context, opaque);
+            qjs::JS_SetInterruptHandler(runtime, Some(callbacks::handle_interrupt), opaque);
+            engine.runtime.set(runtime);
+            engine.context.set(context);
+        }
+        Scope::new(&engine).record_plain_classes().expect("two objects fit in the memory limit");
+        Ok(Self { engine, memory })
+    }
+
+    /// Runs `run` until the host's clock passes `deadline`.
+    ///
+    /// Once there is a snapshot, everything that `run` does to the runtime is undone when it returns.
+    pub(crate) fn enter<T>(
+        &mut self,
+        natives: &dyn Natives,
+        deadline: Duration,
+        run: impl for<'s> FnOnce(Scope<'s>) -> T,
+    ) -> T {
+        let engine = &*self.engine;
+        assert!(engine.natives.get().is_none(), "a runtime is not used after a panic inside it");
+        engine.budget.reset(deadline);
+        engine.stack_start.set(get_stack_address());
+        // SAFETY: only the lifetime changes. The pointer is cleared below, or else never read again.
+        let natives =
+            unsafe { std::mem::transmute::<NonNull<dyn Natives + '_>, NonNull<dyn Natives>>(natives.into()) };
+        engine.natives.set(Some(natives));
+        let result = self.memory.track_writes(|| {
+            // SAFETY: the runtime is live and belongs to this thread.
+            unsafe { qjs::JS_UpdateStackTop(engine.runtime.get()) };
+            engine.allow_calls();
+            run(Scope::new(engine))
+        });
+        engine.natives.set(None);
+
+        if engine.has_snapshot.get() {
+            let snapshot_bytes = self.memory.get_snapshot_bytes();
+            // SAFETY: `T` cannot hold a value of the scope, and pinned values and atoms are in the snapshot.
+            unsafe {
+                self.memory.restore_snapshot();
+                if engine.allocator.get_used_bytes() > RESIDENT_BYTES {
+                    self.memory.discard_pages(snapshot_bytes + RESIDENT_BYTES);
+                }
+            }
+            engine.allocator.reset(snapshot_bytes);
+        }
+        result
+    }
+
+    /// Makes the runtime's present state the one in which every later [`Self::enter`] starts.
+    pub(crate) fn take_snapshot(&mut self) -> io::Result<()> {
+        let engine = &*self.engine;
+        assert!(!engine.has_snapshot.replace(true));
+        let runtime = engine.runtime.get();
+        engine.budget.reset(Duration::MAX);
+        // SAFETY: the runtime is live and idle. The blocks are leaked on purpose.
+        unsafe {
+            qjs::JS_RunGC(runtime);
+            let threshold = engine.allocator.get_used_bytes() + COLLECTION_THRESHOLD_BYTES;
+            qjs::JS_SetGCThreshold(runtime, threshold as _);
+            // Calls would scatter their objects over the holes in every arena, and so write to every page.
+            // Filling the holes until the memory grows leaves one nearly empty arena for each size.
+            for length in (8..=MAX_ARENA_REQUEST_BYTES).step_by(8) {
+                let used_bytes = engine.allocator.get_used_bytes();
+                while engine.allocator.get_used_bytes() == used_bytes
+                    && !qjs::js_malloc_rt(runtime, length as _).is_null()
+                {}
+            }
+        }
+        self.memory.take_snapshot(engine.allocator.get_used_bytes())?;
+        engine.allocator.reset(self.memory.get_snapshot_bytes());
+        Ok(())
+    }
+}
+
+/// A value that lives as long as its runtime.
+#[derive(Clone, Copy)]
+pub(crate) struct Pinned(usize);
+
+/// An interned property name that lives as long as its runtime.
+#[derive(Clone, Copy)]
+pub(crate) struct Atom(usize);
+
+/// Proof that a runtime is entered. Values cannot outlive it.
+#[derive(Clone, Copy)]
+pub(crate) struct Scope<'s> {
+    pub(super) engine: &'s Engine,
+    /// Makes `'s` invariant, so that values of two runtimes cannot be mixed.
+    brand: std::marker::PhantomData<Cell<&'s ()>>,
+}
+
+impl<'s> Scope<'s> {
+    pub(super) fn new(engine: &'s Engine) -> Self {
+        Self { engine, brand: std::marker::PhantomData }
+    }
+
+    pub(super) fn get_context(self) -> *mut qjs::JSContext {
+        self.engine.context.get()
+    }
+
+    fn record_plain_classes(self) -> Result<(), Thrown> {
+        let (object, array) = (self.create_object()?, self.create_array(Vec::new())?);
+        self.engine.plain_class.set(object.get_class());
+        self.engine.plain_prototypes.set([object.get_prototype_address(), array.get_prototype_address()]);
+        Ok(())
+    }
+
+    /// Ends the running code because it passed `limit`.
+    pub(crate) fn stop(self, limit: Limit) -> Thrown {
+        self.engine.stop(limit);
+        self.engine.budget.allow_interrupt_error();
+        // SAFETY: the context is live, and the new error is given to it.
+        let error = unsafe { Value::from_result(self, qjs::JS_NewError(self.get_context())) };
+        error.map_or(Thrown, |error| {
+            // SAFETY: the error is live.
+            unsafe { qjs::JS_SetUncatchableError(self.get_context(), error.raw) };
+            error.throw()
+        })
+    }
+
+    /// Returns the limit that was passed, which decides the outcome whatever the code returned or caught.
+    pub(crate) fn get_exceeded_limit(self) -> Option<Limit> {
+        self.engine.budget.get_exceeded_limit()
+    }
+
+    /// Accounts for `work` elements, characters or bytes of native work, and throws if a limit is passed.
+    pub(crate) fn charge_work(self, work: usize) -> Result<(), Thrown> {
+        self.engine.charge_work(work);
+        self.engine.budget.get_exceeded_limit().map_or(Ok(()), |limit| Err(self.stop(limit)))
+    }
+
+    /// Returns the exception that the last [`Thrown`] stands for, once the code that threw it has unwound.
+    pub(crate) fn take_exception(self) -> Value<'s> {
+        // Reading an error's `stack` is a call.
+        self.engine.allow_calls();
+        // SAFETY: the context is live and returns an owned value.
+        unsafe { Value::from_owned(self, qjs::JS_GetException(self.get_context())) }
+    }
+
+    /// Evaluates `code` as a strict script. Stack traces call it `file_name`.
+    pub(crate) fn evaluate(self, code: &str, file_name: &CStr) -> Result<Value<'s>, Thrown> {
+        let text = [code.as_bytes(), b"\0"].concat();
+        let flags = (qjs::JS_EVAL_TYPE_GLOBAL | qjs::JS_EVAL_FLAG_STRICT) as c_int;
+        // SAFETY: `text` has the terminator that the parser requires after `code.len()` bytes.
+        unsafe {
+            let result = qjs::JS_Eval(
+                self.get_context(),
+                text.as_ptr().cast(),
+                code.len() as _,
+                file_name.as_ptr(),
+                flags,
+            );
+            Value::from_result(self, result)
+        }
+    }
+
+    /// Keeps `value` for later scopes. It panics after the snapshot, which a new value would not be in.
+    pub(crate) fn pin_value(self, value: Value<'s>) -> Pinned {
+        assert!(!self.engine.has_snapshot.get());
+        let mut values = self.engine.pinned_values.borrow_mut();
+        values.push(value.into_raw());
+        Pinned(values.len() - 1)
+    }
+
+    pub(crate) fn get_pinned(self, pinned: Pinned) -> Value<'s> {
+        // SAFETY: the list holds a reference to each of its values, all of this runtime.
+        unsafe { Value::from_borrowed(self, self.engine.pinned_values.borrow()[pinned.0]) }
+    }
+
+    /// Interns `name` for later scopes. It panics after the snapshot.
+    pub(crate) fn pin_atom(self, name: &str) -> Result<Atom, Thrown> {
+        assert!(!self.engine.has_snapshot.get());
+        let atom = self.create_atom(name)?;
+        // An atom with the top bit set is an array index, and not a position in the engine's table.
+        if let Ok(index) = usize::try_from(atom.cast_signed()) {
+            let mut texts = self.engine.atom_texts.borrow_mut();
+            if texts.len() <= index {
+                texts.resize(index + 1, None);
+            }
+            texts[index] = Some(name.into());
+        }
+        let mut atoms = self.engine.pinned_atoms.borrow_mut();
+        atoms.push(atom);
+        Ok(Atom(atoms.len() - 1))
+    }
+
+    pub(super) fn get_raw_atom(self, atom: Atom) -> qjs::JSAtom {
+        self.engine.pinned_atoms.borrow()[atom.0]
+    }
+
+    /// Returns a reference to the atom for `name`, which the caller frees or keeps.
+    pub(super) fn create_atom(self, name: &str) -> Result<qjs::JSAtom, Thrown> {
+        // `JS_NewAtomLen` first looks its bytes up as Latin-1, which would turn "é" into an existing "Ã©".
+        let atom = if name.is_ascii() {
+            // SAFETY: the context is live, and `name` has that length.
+            unsafe { qjs::JS_NewAtomLen(self.get_context(), name.as_ptr().cast(), name.len() as _) }
+        } else {
+            let text = self.create_string(name)?;
+            // SAFETY: the context and the string are live.
+            unsafe { qjs::JS_ValueToAtom(self.get_context(), text.raw) }
+        };
+        if atom == qjs::JS_ATOM_NULL { Err(Thrown) } else { Ok(atom) }
+    }
+
+    /// Creates a function that calls [`Natives::call_native`] with `id`.
+    pub(crate) fn create_native(self, id: usize, name: &CStr) -> Result<Value<'s>, Thrown> {
+        let id = i16::try_from(id).expect("there are few native functions").into();
+        let function: qjs::JSCClosure = Some(callbacks::dispatch_native);
+        // SAFETY: the context is live, and the function uses no opaque pointer.
+        unsafe {
+            Value::from_result(
+                self,
+                qjs::JS_NewCClosure(
+                    self.get_context(),
+                    function,
+                    name.as_ptr(),
+                    None,
+                    0,
+                    id,
+                    ptr::null_mut(),
+                ),
+            )
+        }
+    }
+
+    /// Wraps `builtin` so that it counts against the time limit, and refuses inputs that would take far longer.
+    pub(crate) fn guard_builtin(self, builtin: &Value<'s>, is_search: bool) -> Result<Value<'s>, Thrown> {
+        let mut data = builtin.raw;
+        let function: qjs::JSCFunctionData = Some(callbacks::call_guarded_builtin);
+        // SAFETY: the engine takes its own reference to the one value in `data`.
+        unsafe {
+            Value::from_result(
+                self,
+                qjs::JS_NewCFunctionData(self.get_context(), function, 0, is_search.into(), 1, &mut data),
+            )
+        }
+    }
+
+    /// Creates the function [`callbacks::check_stack_of_error`].
+    pub(crate) fn create_stack_check(self) -> Result<Value<'s>, Thrown> {
+        let definition = qjs::JSClassDef {
+            class_name: c"StackCheck".as_ptr(),
+            finalizer: None,
+            gc_mark: None,
+            call: Some(callbacks::check_stack_of_error),
+            exotic: ptr::null_mut(),
+        };
+        let mut class = 0;
+        // SAFETY: the runtime is live and copies the definition.
+        unsafe {
+            qjs::JS_NewClassID(self.engine.runtime.get(), &mut class);
+            if qjs::JS_NewClass(self.engine.runtime.get(), class, &definition) < 0 {
+                return Err(self.stop(Limit::Memory));
+            }
+            Value::from_result(self, qjs::JS_NewObjectClass(self.get_context(), class))
+        }
+    }
+}

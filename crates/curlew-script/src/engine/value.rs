@@ -1,0 +1,369 @@
+//! Owned JavaScript values: creating them, inspecting them and calling them.
+
+use std::ffi::c_int;
+use std::mem::ManuallyDrop;
+use std::ptr;
+
+use rquickjs::qjs;
+
+use super::{Atom, Scope};
+
+/// An exception is pending in the runtime.
+#[derive(Debug)]
+pub(crate) struct Thrown;
+
+/// A value's type, with the contents of a boolean or a number.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Kind {
+    Undefined,
+    Null,
+    Bool(bool),
+    Number(f64),
+    BigInt,
+    String,
+    Symbol,
+    Object,
+}
+
+/// One reference to a value.
+pub(crate) struct Value<'s> {
+    /// Live for as long as this reference is held. The `SAFETY` comments of this file rely on that.
+    pub(super) raw: qjs::JSValue,
+    scope: Scope<'s>,
+}
+
+fn check_status(status: c_int) -> Result<(), Thrown> {
+    if status < 0 { Err(Thrown) } else { Ok(()) }
+}
+
+impl<'s> Scope<'s> {
+    fn wrap_scalar(self, raw: qjs::JSValue) -> Value<'s> {
+        Value { raw, scope: self }
+    }
+
+    pub(crate) fn create_undefined(self) -> Value<'s> {
+        self.wrap_scalar(qjs::JS_UNDEFINED)
+    }
+
+    pub(crate) fn create_null(self) -> Value<'s> {
+        self.wrap_scalar(qjs::JS_NULL)
+    }
+
+    pub(crate) fn create_bool(self, value: bool) -> Value<'s> {
+        self.wrap_scalar(qjs::JS_MKVAL(qjs::JS_TAG_BOOL, value.into()))
+    }
+
+    pub(crate) fn create_number(self, value: f64) -> Value<'s> {
+        let integer = value as i32;
+        let is_integer = f64::from(integer).to_bits() == value.to_bits();
+        self.wrap_scalar(if is_integer {
+            qjs::JS_MKVAL(qjs::JS_TAG_INT, integer)
+        } else {
+            qjs::__JS_NewFloat64(value)
+        })
+    }
+
+    pub(crate) fn create_bigint(self, value: i64) -> Result<Value<'s>, Thrown> {
+        // SAFETY: the context is live.
+        unsafe { Value::from_result(self, qjs::JS_NewBigInt64(self.get_context(), value)) }
+    }
+
+    pub(crate) fn create_string(self, text: &str) -> Result<Value<'s>, Thrown> {
+        // SAFETY: the context is live and copies `text`.
+        unsafe {
+            Value::from_result(
+                self,
+                qjs::JS_NewStringLen(self.get_context(), text.as_ptr().cast(), text.len() as _),
+            )
+        }
+    }
+
+    pub(crate) fn create_bytes(self, bytes: &[u8]) -> Result<Value<'s>, Thrown> {
+        // SAFETY: the context is live and copies `bytes`.
+        unsafe {
+            Value::from_result(
+                self,
+                qjs::JS_NewUint8ArrayCopy(self.get_context(), bytes.as_ptr(), bytes.len() as _),
+            )
+        }
+    }
+
+    pub(crate) fn create_object(self) -> Result<Value<'s>, Thrown> {
+        // SAFETY: the context is live.
+        unsafe { Value::from_result(self, qjs::JS_NewObject(self.get_context())) }
+    }
+
+    pub(crate) fn create_array(self, items: Vec<Value<'s>>) -> Result<Value<'s>, Thrown> {
+        let items: Vec<_> = items.into_iter().map(Value::into_raw).collect();
+        let length = c_int::try_from(items.len()).expect("inputs are far smaller than 2 GiB");
+        // SAFETY: the context is live and takes over the references in `items`.
+        unsafe { Value::from_result(self, qjs::JS_NewArrayFrom(self.get_context(), length, items.as_ptr())) }
+    }
+}
+
+impl<'s> Value<'s> {
+    /// # Safety
+    /// `raw` must be a reference, owned by the caller, to a value of the scope's runtime.
+    pub(super) unsafe fn from_owned(scope: Scope<'s>, raw: qjs::JSValue) -> Self {
+        Self { raw, scope }
+    }
+
+    /// # Safety
+    /// `raw` must be a live value of the scope's runtime.
+    pub(super) unsafe fn from_borrowed(scope: Scope<'s>, raw: qjs::JSValue) -> Self {
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            if qjs::JS_VALUE_HAS_REF_COUNT(raw) {
+                qjs::JS_DupValue(scope.get_context(), raw);
+            }
+        }
+        Self { raw, scope }
+    }
+
+    /// # Safety
+    /// As for [`Self::from_owned`], except that `raw` may be the exception marker.
+    pub(super) unsafe fn from_result(scope: Scope<'s>, raw: qjs::JSValue) -> Result<Self, Thrown> {
+        // SAFETY: this reads only the tag.
+        if unsafe { qjs::JS_IsException(raw) } { Err(Thrown) } else { Ok(Self { raw, scope }) }
+    }
+
+    pub(super) fn into_raw(self) -> qjs::JSValue {
+        ManuallyDrop::new(self).raw
+    }
+
+    fn get_context(&self) -> *mut qjs::JSContext {
+        self.scope.get_context()
+    }
+
+    pub(crate) fn get_kind(&self) -> Kind {
+        // SAFETY: each accessor matches the tag.
+        unsafe {
+            match qjs::JS_VALUE_GET_NORM_TAG(self.raw) {
+                qjs::JS_TAG_INT => Kind::Number(qjs::JS_VALUE_GET_INT(self.raw).into()),
+                qjs::JS_TAG_FLOAT64 => Kind::Number(qjs::JS_VALUE_GET_FLOAT64(self.raw)),
+                qjs::JS_TAG_BOOL => Kind::Bool(qjs::JS_VALUE_GET_BOOL(self.raw)),
+                qjs::JS_TAG_NULL => Kind::Null,
+                qjs::JS_TAG_STRING | qjs::JS_TAG_STRING_ROPE => Kind::String,
+                qjs::JS_TAG_BIG_INT | qjs::JS_TAG_SHORT_BIG_INT => Kind::BigInt,
+                qjs::JS_TAG_SYMBOL => Kind::Symbol,
+                qjs::JS_TAG_OBJECT => Kind::Object,
+                _ => Kind::Undefined,
+            }
+        }
+    }
+
+    /// Returns a number that identifies an object for as long as it lives, or 0 for another value.
+    pub(crate) fn get_address(&self) -> usize {
+        // SAFETY: an object's payload is a pointer.
+        if self.get_kind() == Kind::Object { unsafe { qjs::JS_VALUE_GET_PTR(self.raw).addr() } } else { 0 }
+    }
+
+    pub(super) fn get_class(&self) -> qjs::JSClassID {
+        // SAFETY: the value is live.
+        unsafe { qjs::JS_GetClassID(self.raw) }
+    }
+
+    /// Returns the address of the prototype, or 0 if there is none.
+    pub(super) fn get_prototype_address(&self) -> usize {
+        // SAFETY: the value is live, and the result is owned.
+        let prototype =
+            unsafe { Self::from_result(self.scope, qjs::JS_GetPrototype(self.get_context(), self.raw)) };
+        prototype.map_or(0, |prototype| prototype.get_address())
+    }
+
+    /// Returns whether this is an ordinary object whose prototype is `Object.prototype` or `null`.
+    pub(crate) fn is_plain_object(&self) -> bool {
+        let engine = self.scope.engine;
+        self.get_class() == engine.plain_class.get()
+            && [engine.plain_prototypes.get()[0], 0].contains(&self.get_prototype_address())
+    }
+
+    /// Returns whether this is an array, and not an instance of a subclass.
+    pub(crate) fn is_plain_array(&self) -> bool {
+        self.is_array() && self.get_prototype_address() == self.scope.engine.plain_prototypes.get()[1]
+    }
+
+    pub(super) fn is_array(&self) -> bool {
+        // SAFETY: the value is live.
+        unsafe { qjs::JS_IsArray(self.raw) }
+    }
+
+    pub(super) fn is_typed_array(&self) -> bool {
+        // SAFETY: the value is live.
+        unsafe { qjs::JS_GetTypedArrayType(self.raw) >= 0 }
+    }
+
+    pub(crate) fn is_promise(&self) -> bool {
+        // SAFETY: the value is live.
+        unsafe { qjs::JS_IsPromise(self.raw) }
+    }
+
+    /// Returns the value of a `bigint`, or `None` if it needs more than 64 bits.
+    pub(crate) fn get_bigint(&self) -> Result<Option<i64>, Thrown> {
+        let mut truncated = 0;
+        // SAFETY: the value is live.
+        check_status(unsafe { qjs::JS_ToBigInt64(self.get_context(), &mut truncated, self.raw) })?;
+        let copy = self.scope.create_bigint(truncated)?;
+        // SAFETY: both values are live.
+        Ok(unsafe { qjs::JS_IsStrictEqual(self.get_context(), self.raw, copy.raw) }.then_some(truncated))
+    }
+
+    /// Passes the value's string form to `read`, or `None` if it has a lone surrogate.
+    pub(crate) fn read_string<T>(&self, read: impl FnOnce(Option<&str>) -> T) -> Result<T, Thrown> {
+        let mut length = 0;
+        // SAFETY: the engine returns null or `length` immutable bytes, which stay valid until they are freed.
+        unsafe {
+            let start = qjs::JS_ToCStringLen2(self.get_context(), &mut length, self.raw, false);
+            if start.is_null() {
+                return Err(Thrown);
+            }
+            // A lone surrogate is encoded like a code point, which UTF-8 does not allow.
+            let result = read(str::from_utf8(std::slice::from_raw_parts(start.cast(), length as usize)).ok());
+            qjs::JS_FreeCString(self.get_context(), start);
+            Ok(result)
+        }
+    }
+
+    /// Appends the contents of a `Uint8Array` to `output` with `write`. Returns `false` for any other value.
+    pub(crate) fn copy_bytes(
+        &self,
+        output: &mut Vec<u8>,
+        write: fn(&mut Vec<u8>, &[u8]),
+    ) -> Result<bool, Thrown> {
+        let mut length = 0;
+        // SAFETY: the engine returns null or `length` bytes. `write` cannot reach the runtime to change them.
+        unsafe {
+            if qjs::JS_GetTypedArrayType(self.raw) != qjs::JSTypedArrayEnum_JS_TYPED_ARRAY_UINT8 as c_int {
+                return Ok(false);
+            }
+            let start = qjs::JS_GetUint8Array(self.get_context(), &mut length, self.raw);
+            if start.is_null() {
+                return Err(Thrown);
+            }
+            write(output, std::slice::from_raw_parts(start, length as usize));
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn get_length(&self) -> Result<usize, Thrown> {
+        let mut length = 0;
+        // SAFETY: the value is live.
+        check_status(unsafe { qjs::JS_GetLength(self.get_context(), self.raw, &mut length) })?;
+        Ok(length as usize)
+    }
+
+    pub(crate) fn get_item(&self, index: u32) -> Result<Self, Thrown> {
+        // SAFETY: the value is live, and the result is owned.
+        unsafe {
+            Self::from_result(self.scope, qjs::JS_GetPropertyUint32(self.get_context(), self.raw, index))
+        }
+    }
+
+    fn get_by_raw_atom(&self, atom: qjs::JSAtom) -> Result<Self, Thrown> {
+        // SAFETY: the value is live, callers pass a live atom, and the result is owned.
+        unsafe { Self::from_result(self.scope, qjs::JS_GetProperty(self.get_context(), self.raw, atom)) }
+    }
+
+    fn define_by_raw_atom(&self, atom: qjs::JSAtom, value: Self) -> Result<(), Thrown> {
+        let flags = (qjs::JS_PROP_C_W_E | qjs::JS_PROP_THROW) as c_int;
+        // SAFETY: the object is live, callers pass a live atom, and the engine takes over `value`.
+        check_status(unsafe {
+            qjs::JS_DefinePropertyValue(self.get_context(), self.raw, atom, value.into_raw(), flags)
+        })
+    }
+
+    fn use_atom<T>(
+        &self,
+        name: &str,
+        run: impl FnOnce(qjs::JSAtom) -> Result<T, Thrown>,
+    ) -> Result<T, Thrown> {
+        let atom = self.scope.create_atom(name)?;
+        let result = run(atom);
+        // SAFETY: this releases the reference that `create_atom` returned.
+        unsafe { qjs::JS_FreeAtom(self.get_context(), atom) };
+        result
+    }
+
+    pub(crate) fn get_property(&self, name: &str) -> Result<Self, Thrown> {
+        self.use_atom(name, |atom| self.get_by_raw_atom(atom))
+    }
+
+    /// Defines an own data property. No setter runs, so `__proto__` is an ordinary name.
+    pub(crate) fn define_property(&self, name: &str, value: Self) -> Result<(), Thrown> {
+        self.use_atom(name, |atom| self.define_by_raw_atom(atom, value))
+    }
+
+    /// Like [`Self::define_property`], without hashing the name.
+    pub(crate) fn define_interned(&self, name: Atom, value: Self) -> Result<(), Thrown> {
+        self.define_by_raw_atom(self.scope.get_raw_atom(name), value)
+    }
+
+    /// Passes each own, enumerable, string-keyed property that is not `undefined` to `visit`. The name is
+    /// `None` if it has a lone surrogate.
+    pub(crate) fn visit_properties<E: From<Thrown>>(
+        &self,
+        mut visit: impl FnMut(Option<&str>, Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut table, mut count) = (ptr::null_mut(), 0);
+        let flags = (qjs::JS_GPN_STRING_MASK | qjs::JS_GPN_ENUM_ONLY) as c_int;
+        // SAFETY: the value is live.
+        check_status(unsafe {
+            qjs::JS_GetOwnPropertyNames(self.get_context(), &mut table, &mut count, self.raw, flags)
+        })?;
+        let mut visit_index = |index: usize| {
+            // SAFETY: the table has `count` entries, and holds a reference to each atom.
+            let atom = unsafe { (*table.add(index)).atom };
+            let value = self.get_by_raw_atom(atom)?;
+            if value.get_kind() == Kind::Undefined {
+                return Ok(());
+            }
+            if let Some(Some(name)) = self.scope.engine.atom_texts.borrow().get(atom as usize) {
+                return visit(Some(name), value);
+            }
+            // SAFETY: the atom is live, and the result is owned.
+            let name =
+                unsafe { Self::from_result(self.scope, qjs::JS_AtomToString(self.get_context(), atom)) }?;
+            name.read_string(|name| visit(name, value))?
+        };
+        let result = (0..count as usize).try_for_each(&mut visit_index);
+        // SAFETY: the table is not used again.
+        unsafe { qjs::JS_FreePropertyEnum(self.get_context(), table, count) };
+        result?;
+        Ok(self.scope.charge_work(count as usize)?)
+    }
+
+    /// Calls this function with an `undefined` receiver.
+    pub(crate) fn call<const COUNT: usize>(&self, arguments: [&Self; COUNT]) -> Result<Self, Thrown> {
+        let mut arguments = arguments.map(|argument| argument.raw);
+        // SAFETY: the values are live and only borrowed by the call, and the result is owned.
+        unsafe {
+            let result = qjs::JS_Call(
+                self.get_context(),
+                self.raw,
+                qjs::JS_UNDEFINED,
+                COUNT as c_int,
+                arguments.as_mut_ptr(),
+            );
+            Self::from_result(self.scope, result)
+        }
+    }
+
+    /// Makes this value the pending exception.
+    pub(crate) fn throw(self) -> Thrown {
+        // SAFETY: the context takes over the reference.
+        unsafe { qjs::JS_Throw(self.get_context(), self.into_raw()) };
+        Thrown
+    }
+}
+
+impl Drop for Value<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: this releases the one reference that the value owns.
+        unsafe {
+            if qjs::JS_VALUE_HAS_REF_COUNT(self.raw) {
+                qjs::JS_FreeValue(self.get_context(), self.raw);
+            }
+        }
+    }
+}

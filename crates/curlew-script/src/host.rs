@@ -1,0 +1,33 @@
+//! What an interpreter needs from the process around it.
+
+use std::time::Duration;
+
+/// The `console` method that wrote a line. `console.log` is `Info`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogLevel {
+    /// `console.debug`.
+    Debug,
+    /// `console.log` and `console.info`.
+    Info,
+    /// `console.warn`.
+    Warn,
+    /// `console.error`.
+    Error,
+}
+
+/// The clock and the log of an interpreter. Its methods are called inside the engine, where a panic aborts.
+pub trait Host {
+    /// Returns monotonic time, against which the time limit is measured.
+    fn read_clock(&self) -> Duration;
+
+    /// Returns whether the running call must stop now, with `time_limit_exceeded`. It is polled with the clock.
+    ///
+    /// A watchdog on another thread can set a flag that this reads. The interpreter never clears it.
+    fn is_interrupted(&self) -> bool {
+        false
+    }
+
+    /// Receives a line of `console` output from the procedure, task or room `source`. The lines of one call are
+    /// limited in number and length. `message` is the application's text, and may hold control characters.
+    fn write_log(&self, level: LogLevel, source: &str, message: &str);
+}

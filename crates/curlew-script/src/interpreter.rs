@@ -1,0 +1,145 @@
+//! The crate's entry points, and the cache of loaded bundles.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_state::{Bundle, DueTask, TaskOccurrence, Transaction, Version};
+use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_CALL_STACK_BYTES};
+use curlew_types::{
+    Access, Auth, CallError, CallResult, Catalog, Manifest, Payload, Procedure, ProcedureKind, Room,
+    SystemCode,
+};
+
+use crate::Host;
+use crate::application::{self, Application, Entry, Invocation};
+
+/// The stack size of a thread that runs an interpreter: a call's limit, the engine's margin and the caller's frames.
+pub const THREAD_STACK_BYTES: usize = 4 * MAX_CALL_STACK_BYTES;
+
+/// The bundles that stay loaded. Around a deploy, queries alternate between the old and the new one.
+const MAX_LOADED_BUNDLES: usize = 2;
+
+/// The inputs of a call besides its arguments. `ctx.now` is the transaction's time.
+#[derive(Clone, Copy, Debug)]
+pub struct CallContext<'a> {
+    /// The caller, which is [`Auth::ANONYMOUS`] for a task.
+    pub auth: &'a Auth,
+    /// The seed of `Math.random` and `crypto.randomUUID`. It must be unpredictable and differ between calls.
+    pub random_seed: [u8; 32],
+}
+
+/// Runs an application's code on one thread, which needs a stack of [`THREAD_STACK_BYTES`].
+///
+/// After an error, the transaction may hold some of the call's writes: commit it with that error, or drop it.
+pub struct Interpreter {
+    host: Rc<dyn Host>,
+    /// The most recently loaded one is first.
+    applications: Vec<Application>,
+}
+
+impl Interpreter {
+    /// Creates an interpreter without a bundle.
+    pub fn new(host: impl Host + 'static) -> Self {
+        Self { host: Rc::new(host), applications: Vec::new() }
+    }
+
+    /// Runs the top level of a bundle under a call's limits, and returns its declarations.
+    ///
+    /// # Errors
+    /// `invalid_deploy`, with the TypeScript file and line in its message.
+    pub fn describe_bundle(&mut self, code: &str, source_map: &str) -> Result<Manifest, CallError> {
+        application::describe_bundle(&self.host, code, source_map, self.compute_deadline())
+    }
+
+    /// Loads the bundle of `version`, if it has one, so that its first call does not wait for that.
+    pub fn load_bundle(&mut self, version: &Version) -> Result<(), CallError> {
+        version.bundle().map_or(Ok(()), |bundle| self.find_application(bundle, version.catalog()).map(drop))
+    }
+
+    /// Runs the access function of `procedure` unless the caller is an admin, then its handler, and checks the
+    /// result against `returns`. The caller has checked any static access rule and validated `arguments`.
+    pub fn run_procedure(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        procedure: &Procedure,
+        arguments: &Payload,
+        context: &CallContext<'_>,
+    ) -> CallResult {
+        let entry = Entry::Handler {
+            returns: procedure.returns.as_ref(),
+            may_write: procedure.kind == ProcedureKind::Mutation,
+        };
+        let has_function = procedure.access == Access::Function && !context.auth.is_admin();
+        let entries = if has_function { &[Entry::Access, entry][..] } else { &[entry] };
+        self.run_entries(
+            transaction,
+            entries,
+            Invocation { name: &procedure.name, arguments, context, task: None },
+        )
+    }
+
+    /// Runs the handler of `task`, whose transaction is from `Overlay::begin_task`. The result is `null`.
+    pub fn run_task(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        task: &DueTask,
+        random_seed: [u8; 32],
+    ) -> CallResult {
+        let TaskOccurrence { name, .. } = &task.occurrence;
+        let context = &CallContext { auth: &Auth::ANONYMOUS, random_seed };
+        let invocation =
+            Invocation { name, arguments: &task.arguments, context, task: Some(&task.occurrence) };
+        self.run_entries(transaction, &[Entry::Task], invocation)
+    }
+
+    /// Runs the access function of `room`, if it has one and the caller is not an admin. `key` is from
+    /// `Catalog::parse_room_address`. The caller has checked any static access rule.
+    pub fn check_room_access(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        room: &Room,
+        key: &Payload,
+        context: &CallContext<'_>,
+    ) -> Result<(), CallError> {
+        if room.access != Access::Function || context.auth.is_admin() {
+            return Ok(());
+        }
+        let invocation = Invocation { name: &room.name, arguments: key, context, task: None };
+        self.run_entries(transaction, &[Entry::Access], invocation).map(drop)
+    }
+
+    /// Runs `entries` in order under one time limit, and returns the result of the last.
+    fn run_entries(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        entries: &[Entry<'_>],
+        invocation: Invocation<'_>,
+    ) -> CallResult {
+        let no_application = || CallError::system(SystemCode::UnknownProcedure, "no application is deployed");
+        let index =
+            self.find_application(transaction.bundle().ok_or_else(no_application)?, transaction.catalog())?;
+        let deadline = self.compute_deadline();
+        let application = &mut self.applications[index];
+        let result = entries.iter().try_fold(Payload::NULL, |_, &entry| {
+            application.run_entry(&*self.host, transaction, entry, invocation, deadline)
+        });
+        transaction.check_result(result)
+    }
+
+    fn compute_deadline(&self) -> Duration {
+        self.host.read_clock() + Duration::from_millis(MAX_CALL_DURATION_MS)
+    }
+
+    /// Returns the index of the loaded `bundle`. A redeployed bundle may have other ids, so `catalog` must match too.
+    fn find_application(&mut self, bundle: &Arc<Bundle>, catalog: &Arc<Catalog>) -> Result<usize, CallError> {
+        if let Some(index) =
+            self.applications.iter().position(|loaded| loaded.is_loaded_from(bundle, catalog))
+        {
+            return Ok(index);
+        }
+        self.applications.truncate(MAX_LOADED_BUNDLES - 1);
+        self.applications.insert(0, Application::load(&self.host, bundle, catalog)?);
+        Ok(0)
+    }
+}

@@ -1,0 +1,70 @@
+// Builds the `ctx` of every call, and the helpers that the Rust side calls.
+
+(function createPrelude(natives) {
+  const { get, scan, count, insert, upsert, update, emit, toLocalTime } = natives;
+  const { getNow, getSubject, getRoles, getClaims, getTaskInfo } = natives;
+
+  /** The code, public message and admin detail of each error that `ctx` has thrown. */
+  const systemErrors = new WeakMap();
+
+  // Restoring the snapshot clears these after each call.
+  let roles;
+  let claims;
+
+  // The getters make a call pay only for what it reads.
+  const ctx = {
+    db: { get, scan, count, insert, upsert, update, delete: natives.delete },
+    tasks: { schedule: natives.scheduleTask, cancel: natives.cancelTask, get: natives.getTask },
+    emit,
+    toLocalTime,
+    revoke() {
+      throw new TypeError("ctx.revoke is not supported by this version of Curlew");
+    },
+    auth: {
+      get subject() {
+        return getSubject();
+      },
+      get roles() {
+        roles ??= getRoles();
+        return roles;
+      },
+      get claims() {
+        claims ??= getClaims();
+        return claims;
+      },
+    },
+    get now() {
+      return getNow();
+    },
+    get task() {
+      return getTaskInfo();
+    },
+  };
+
+  const prelude = {
+    ctx,
+    application: undefined,
+
+    createError(code, message, detail) {
+      const error = Object.assign(new Error(detail), { code });
+      systemErrors.set(error, ["system", code, message, detail]);
+      return error;
+    },
+
+    /** Returns the source, code, public message and admin detail of a thrown value. */
+    classifyError(error) {
+      const AppError = prelude.application?.AppError;
+      if (AppError && error instanceof AppError && typeof error.code === "string") {
+        return ["app", error.code, String(error.message).toWellFormed(), ""];
+      }
+      const isText = error instanceof Error || Object(error) !== error;
+      return systemErrors.get(error) ?? ["other", "", "", String(isText ? error : JSON.stringify(error)).toWellFormed()];
+    },
+  };
+
+  globalThis.curlewRegisterApplication = (application) => {
+    delete globalThis.curlewRegisterApplication;
+    prelude.application = application;
+  };
+  return prelude;
+});
