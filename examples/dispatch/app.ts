@@ -3,9 +3,17 @@
 // A driver's token has the role `driver` and the driver's id as its subject. A dispatcher's token has
 // the role `dispatcher`. Every export of this file is part of the deployed application.
 
-export { drivers, jobs, zones } from "./tables";
-export { archive, driver, zone } from "./rooms";
-export { acceptJob, completeJob, createJob, expireJob, getJob, listDriverJobs, listOpenJobs } from "./jobs";
-export { getDriver, updateLocation } from "./drivers";
+export {
+  deleteOldJobs,
+  exportDrivers,
+  exportJobs,
+  seedDrivers,
+  seedJobs,
+  seedZones,
+  setRetention,
+} from "./admin";
 export { getBoard, listZones } from "./board";
-export { deleteOldJobs, exportDrivers, exportJobs, seedDrivers, seedJobs, seedZones, setRetention } from "./admin";
+export { getDriver, updateLocation } from "./drivers";
+export { acceptJob, completeJob, createJob, expireJob, getJob, listDriverJobs, listOpenJobs } from "./jobs";
+export { archive, driver, zone } from "./rooms";
+export { drivers, jobs, zones } from "./tables";

@@ -1,11 +1,14 @@
 // Drivers and their locations.
 
-import { AppError, mutation, query, t } from "@curlew/server";
 import type { MutationContext, Row, TaskContext } from "@curlew/server";
+import { AppError, mutation, query, t } from "@curlew/server";
 import { zone } from "./rooms";
 import { drivers } from "./tables";
 
-export function requireDriver(ctx: MutationContext | TaskContext, driverId: string | null): Row<typeof drivers> {
+export function requireDriver(
+  ctx: MutationContext | TaskContext,
+  driverId: string | null,
+): Row<typeof drivers> {
   const row = driverId === null ? null : ctx.db.get(drivers, driverId);
   if (row === null) throw new AppError("unknown_driver", `driver ${driverId} does not exist`);
   return row;
@@ -13,7 +16,10 @@ export function requireDriver(ctx: MutationContext | TaskContext, driverId: stri
 
 export function checkCoordinates(lat: number, lng: number): void {
   if (!(Math.abs(lat) <= 90 && Math.abs(lng) <= 180)) {
-    throw new AppError("invalid_coordinates", `lat is ${lat} and lng is ${lng}, expected within ±90 and ±180`);
+    throw new AppError(
+      "invalid_coordinates",
+      `lat is ${lat} and lng is ${lng}, expected within ±90 and ±180`,
+    );
   }
 }
 
@@ -26,8 +32,24 @@ export const updateLocation = mutation({
     const row = requireDriver(ctx, ctx.auth.subject);
     const revision = row.revision + 1;
     const atMs = ctx.now;
-    ctx.emit(zone, row.zone, "moved", { driverId: row.id, revision, lat, lng, headingDegrees, sampledAtMs, atMs });
-    return ctx.db.update(drivers, row.id, { lat, lng, headingDegrees, speedKph, sampledAtMs, revision, updatedAtMs: atMs });
+    ctx.emit(zone, row.zone, "moved", {
+      driverId: row.id,
+      revision,
+      lat,
+      lng,
+      headingDegrees,
+      sampledAtMs,
+      atMs,
+    });
+    return ctx.db.update(drivers, row.id, {
+      lat,
+      lng,
+      headingDegrees,
+      speedKph,
+      sampledAtMs,
+      revision,
+      updatedAtMs: atMs,
+    });
   },
 });
 

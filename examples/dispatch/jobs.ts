@@ -1,7 +1,7 @@
 // A job's life: open, then assigned, then completed, unless its timeout expires it first.
 
-import { AppError, mutation, query, t, task } from "@curlew/server";
 import type { MutationContext, Row, TaskContext } from "@curlew/server";
+import { AppError, mutation, query, t, task } from "@curlew/server";
 import { checkCoordinates, requireDriver } from "./drivers";
 import { driver, zone } from "./rooms";
 import { drivers, jobs, zones } from "./tables";
@@ -48,7 +48,13 @@ function changeState(
   deadlineMs: number,
 ): Job {
   const updatedAtMs = ctx.now;
-  const changed = ctx.db.update(jobs, job.id, { state, driverId, deadlineMs, revision: job.revision + 1, updatedAtMs });
+  const changed = ctx.db.update(jobs, job.id, {
+    state,
+    driverId,
+    deadlineMs,
+    revision: job.revision + 1,
+    updatedAtMs,
+  });
   const change = describeChange(changed);
   ctx.emit(zone, job.zone, state, change);
   if (driverId !== null) {
@@ -83,7 +89,8 @@ export const createJob = mutation({
     if (address.length > MAX_TEXT_LENGTH || note.length > MAX_TEXT_LENGTH) {
       throw new AppError("text_too_long", `address and note may have ${MAX_TEXT_LENGTH} characters each`);
     }
-    if (ctx.db.get(zones, zoneId) === null) throw new AppError("unknown_zone", `zone ${zoneId} does not exist`);
+    if (ctx.db.get(zones, zoneId) === null)
+      throw new AppError("unknown_zone", `zone ${zoneId} does not exist`);
     const job = ctx.db.insert(jobs, {
       id,
       zone: zoneId,
@@ -151,7 +158,8 @@ export const getJob = query({
 export const listOpenJobs = query({
   args: { zone: t.int() },
   access: ["driver", "dispatcher"],
-  handler: (ctx, { zone }) => ctx.db.scan(jobs, { index: "byZoneState", prefix: [zone, "open"], limit: PAGE_SIZE }),
+  handler: (ctx, { zone }) =>
+    ctx.db.scan(jobs, { index: "byZoneState", prefix: [zone, "open"], limit: PAGE_SIZE }),
 });
 
 /** The caller's newest jobs. */
