@@ -1,4 +1,13 @@
 //! One node's process: threads, the real disk and the peer transport around a replica.
 
+mod connector;
 pub mod disk;
+mod dispatcher;
+mod machine_thread;
+mod options;
+mod process;
 pub mod transport;
+mod watchdog;
+
+pub use options::{GatewayOptions, NodeOptions};
+pub use process::{NodeError, run_gateway, run_node};

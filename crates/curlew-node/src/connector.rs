@@ -1,0 +1,145 @@
+//! Carries gateway links: through channels to the embedding node, and over the peer port to any other.
+
+use std::sync::Arc;
+
+use curlew_gateway::{Connector, LinkSender, LinkSink, LinkTarget};
+use curlew_protocol::codec::{CodecError, encode_link_message, take_link_message};
+use curlew_protocol::link::{LinkRequest, LinkResponse};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::dispatcher::{Dispatcher, RouterLink};
+use crate::transport::{Connection, MessageSender, TransportConfig, dial_gateway_link};
+
+/// Link messages are packed into one transport message until it has this size.
+const TARGET_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Opens a gateway's links.
+pub(crate) struct NodeConnector {
+    /// The embedding node, if there is one.
+    pub local_node: Option<Arc<Dispatcher>>,
+    pub transport_config: TransportConfig,
+}
+
+impl Connector for NodeConnector {
+    fn connect(&self, target: LinkTarget, sink: Arc<dyn LinkSink>) -> Box<dyn LinkSender> {
+        let LinkTarget::Remote(address) = target else {
+            return Box::new(
+                self.local_node.as_ref().expect("only an embedded gateway has a local node").open_link(sink),
+            );
+        };
+        let state = Arc::new(Mutex::new(RemoteState::Dialing(Vec::new())));
+        let (config, thread_state, thread_sink) =
+            (self.transport_config.clone(), Arc::clone(&state), Arc::clone(&sink));
+        let run_link = move || {
+            match dial_gateway_link(&config, &address) {
+                Ok(connection) => receive_responses(connection, &thread_state, &*thread_sink),
+                Err(error) => tracing::debug!(%address, %error, "cannot open a link to a node"),
+            }
+            *thread_state.lock() = RemoteState::Closed;
+            thread_sink.close();
+        };
+        if let Err(error) = std::thread::Builder::new().name("gateway-link".to_owned()).spawn(run_link) {
+            tracing::warn!(%error, "cannot start the thread of a link");
+            sink.close();
+        }
+        Box::new(RemoteLink(state))
+    }
+}
+
+impl LinkSender for RouterLink {
+    fn send(&mut self, requests: Vec<LinkRequest>) {
+        self.send_requests(requests);
+    }
+}
+
+/// The gateway's end of a link to another process.
+struct RemoteLink(Arc<Mutex<RemoteState>>);
+
+enum RemoteState {
+    /// Holds the requests that were sent meanwhile. The gateway bounds them.
+    Dialing(Vec<LinkRequest>),
+    Open(MessageSender),
+    Closed,
+}
+
+impl LinkSender for RemoteLink {
+    fn send(&mut self, requests: Vec<LinkRequest>) {
+        match &mut *self.0.lock() {
+            RemoteState::Dialing(queued) => queued.extend(requests),
+            RemoteState::Open(sender) => send_messages(sender, &requests),
+            RemoteState::Closed => {}
+        }
+    }
+}
+
+impl Drop for RemoteLink {
+    fn drop(&mut self) {
+        if let RemoteState::Open(sender) = std::mem::replace(&mut *self.0.lock(), RemoteState::Closed) {
+            sender.close();
+        }
+    }
+}
+
+fn receive_responses(connection: Connection, state: &Mutex<RemoteState>, sink: &dyn LinkSink) {
+    {
+        let mut state = state.lock();
+        let RemoteState::Dialing(queued) = &*state else { return };
+        send_messages(&connection.get_sender(), queued);
+        *state = RemoteState::Open(connection.get_sender());
+    }
+    receive_messages(connection, |responses| sink.deliver(responses));
+}
+
+/// Serves a link that a gateway in another process has opened, until it closes.
+pub(crate) fn serve_remote_link(dispatcher: &Arc<Dispatcher>, connection: Connection) {
+    let link = dispatcher.open_link(Arc::new(RemoteSink(connection.get_sender())));
+    receive_messages(connection, |requests| link.send_requests(requests));
+}
+
+struct RemoteSink(MessageSender);
+
+impl LinkSink for RemoteSink {
+    fn deliver(&self, responses: Vec<LinkResponse>) {
+        send_messages(&self.0, &responses);
+    }
+
+    fn close(&self) {
+        self.0.close();
+    }
+}
+
+fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message]) {
+    let mut bytes = Vec::new();
+    for (index, message) in messages.iter().enumerate() {
+        encode_link_message(message, &mut bytes);
+        let is_last = index + 1 == messages.len();
+        // A failed send closes the connection, which its reader reports.
+        if (is_last || bytes.len() >= TARGET_MESSAGE_BYTES)
+            && sender.send(std::mem::take(&mut bytes)).is_err()
+        {
+            return;
+        }
+    }
+}
+
+fn receive_messages<Message: DeserializeOwned>(
+    connection: Connection,
+    mut handle_batch: impl FnMut(Vec<Message>),
+) {
+    let (remote, sender) = (connection.get_remote_name().clone(), connection.get_sender());
+    let reason = connection.receive_messages(|bytes| match decode_messages(&bytes) {
+        Ok(messages) if !sender.is_closed() => handle_batch(messages),
+        Ok(_) => {}
+        Err(error) => {
+            tracing::warn!(%remote, %error, "closing a gateway link after a malformed message");
+            sender.close();
+        }
+    });
+    tracing::debug!(%remote, %reason, "a gateway link has closed");
+}
+
+fn decode_messages<Message: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<Message>, CodecError> {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| take_link_message(&mut bytes))).collect()
+}

@@ -1,0 +1,201 @@
+//! Delivers the state machines' outputs: to other threads, to peers and to gateways.
+//!
+//! The channels are unbounded, because a machine must never wait for another. Each is bounded at its
+//! source instead: by the gateways' limits on requests, by the router's on calls and queries, by the
+//! executor's on pending records, and by consensus's on entries in flight.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Instant, SystemTime};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use curlew_gateway::LinkSink;
+use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_replica::{
+    ApplierInput, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LinkId, LogWriterInput, Now,
+    Outbox, Output, PeerMessage, QueryJob, RouterInput,
+};
+use curlew_storage::WalMaintenance;
+use curlew_types::NodeName;
+use parking_lot::RwLock;
+
+use crate::connector::serve_remote_link;
+use crate::transport::{Connection, Lane, PeerTransport, TransportHandler};
+
+/// What the main thread waits for.
+pub(crate) enum ProcessEvent {
+    /// SIGTERM or SIGINT.
+    Terminate,
+    /// Another node has taken over from this one.
+    ReadyToExit,
+    /// The node cannot go on.
+    Fatal(String),
+}
+
+/// Both ends of a machine's queue. A replacement for an abandoned worker takes a clone of the receiver.
+pub(crate) struct Mailbox<Input> {
+    sender: Sender<Input>,
+    pub receiver: Receiver<Input>,
+}
+
+impl<Input> Default for Mailbox<Input> {
+    fn default() -> Self {
+        let (sender, receiver) = unbounded();
+        Self { sender, receiver }
+    }
+}
+
+impl<Input> Mailbox<Input> {
+    pub fn send(&self, input: Input) {
+        self.sender.send(input).expect("a mailbox holds its own receiver");
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Mailboxes {
+    pub router: Mailbox<RouterInput>,
+    pub executor: Mailbox<ExecutorInput>,
+    pub driver: Mailbox<DriverInput>,
+    pub log_writer: Mailbox<LogWriterInput>,
+    pub log_maintainer: Mailbox<WalMaintenance>,
+    pub applier: Mailbox<ApplierInput>,
+    pub query_workers: Mailbox<QueryJob>,
+    pub checkpointer: Mailbox<CheckpointerInput>,
+    pub inspector: Mailbox<InspectorInput>,
+    pub process: Mailbox<ProcessEvent>,
+}
+
+pub(crate) struct Dispatcher {
+    name: NodeName,
+    started_at: Instant,
+    pub mailboxes: Mailboxes,
+    /// Set once the disk has been read. Until then the node exchanges nothing with its peers.
+    pub transport: OnceLock<PeerTransport>,
+    links: RwLock<HashMap<LinkId, Arc<dyn LinkSink>>>,
+    link_count: AtomicU64,
+}
+
+impl Dispatcher {
+    pub fn new(name: NodeName) -> Self {
+        Self {
+            name,
+            started_at: Instant::now(),
+            mailboxes: Mailboxes::default(),
+            transport: OnceLock::new(),
+            links: RwLock::default(),
+            link_count: AtomicU64::new(0),
+        }
+    }
+
+    pub fn read_clocks(&self) -> Now {
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
+        Now { monotonic: self.started_at.elapsed(), wall_ms }
+    }
+
+    pub fn create_outbox(&self) -> Outbox {
+        Outbox::new(self.name.clone())
+    }
+
+    /// Opens a link to the router, whose responses go to `sink`.
+    pub fn open_link(self: &Arc<Self>, sink: Arc<dyn LinkSink>) -> RouterLink {
+        let id = LinkId(self.link_count.fetch_add(1, Ordering::Relaxed));
+        self.links.write().insert(id, sink);
+        self.mailboxes.router.send(RouterInput::LinkOpened(id));
+        RouterLink { id, dispatcher: Arc::clone(self) }
+    }
+
+    /// Delivers the outputs. Each link gets its responses as one batch.
+    pub fn dispatch_outputs(&self, outbox: &mut Outbox) {
+        let mut batches: Vec<(LinkId, Vec<LinkResponse>)> = Vec::new();
+        for output in outbox.drain() {
+            let Some((link, response)) = self.dispatch_output(output) else { continue };
+            match batches.iter_mut().rfind(|(id, _)| *id == link) {
+                Some((_, responses)) => responses.push(response),
+                None => batches.push((link, vec![response])),
+            }
+        }
+        for (link, responses) in batches {
+            if let Some(sink) = self.links.read().get(&link) {
+                sink.deliver(responses);
+            }
+        }
+    }
+
+    /// Delivers `output`, or returns it if it is for a link.
+    fn dispatch_output(&self, output: Output) -> Option<(LinkId, LinkResponse)> {
+        let mailboxes = &self.mailboxes;
+        match output {
+            Output::Link(link, response) => return Some((link, response)),
+            Output::Router(input) => mailboxes.router.send(input),
+            Output::Executor(input) => mailboxes.executor.send(input),
+            Output::Driver(input) => mailboxes.driver.send(input),
+            Output::LogWriter(input) => mailboxes.log_writer.send(input),
+            Output::LogMaintainer(input) => mailboxes.log_maintainer.send(input),
+            Output::Applier(input) => mailboxes.applier.send(input),
+            Output::QueryWorker(input) => mailboxes.query_workers.send(input),
+            Output::Checkpointer(input) => mailboxes.checkpointer.send(input),
+            Output::Inspector(input) => mailboxes.inspector.send(input),
+            Output::Peer(peer, message) => {
+                let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
+                // Peer messages may be lost, and the transport logs why a peer is unreachable.
+                let _ = self.transport.get()?.send(&peer, lane, message.encode());
+            }
+            Output::SetPeers(peers) => {
+                if let Err(error) = self.transport.get()?.set_peers(peers) {
+                    mailboxes
+                        .process
+                        .send(ProcessEvent::Fatal(format!("cannot connect to the peers: {error}")));
+                }
+            }
+            Output::ReadyToExit => mailboxes.process.send(ProcessEvent::ReadyToExit),
+            Output::Fatal(reason) => {
+                mailboxes.process.send(ProcessEvent::Fatal(reason));
+                // The machine must take no further step, such as a second sync after a failed one.
+                loop {
+                    std::thread::park();
+                }
+            }
+        }
+        None
+    }
+}
+
+/// A gateway's open link to the router. Dropping it closes the link.
+pub(crate) struct RouterLink {
+    id: LinkId,
+    dispatcher: Arc<Dispatcher>,
+}
+
+impl RouterLink {
+    pub fn send_requests(&self, requests: Vec<LinkRequest>) {
+        self.dispatcher.mailboxes.router.send(RouterInput::LinkRequests(self.id, requests));
+    }
+}
+
+impl Drop for RouterLink {
+    fn drop(&mut self) {
+        self.dispatcher.links.write().remove(&self.id);
+        self.dispatcher.mailboxes.router.send(RouterInput::LinkClosed(self.id));
+    }
+}
+
+/// Passes what arrives at the peer port to the machines.
+pub(crate) struct PeerPortHandler(pub Arc<Dispatcher>);
+
+impl TransportHandler for PeerPortHandler {
+    fn handle_message(&self, peer: &NodeName, _lane: Lane, message: Vec<u8>) {
+        match PeerMessage::decode(&message) {
+            Ok(message) => drop(self.0.dispatch_output(message.route(peer.clone()))),
+            Err(error) => tracing::warn!(%peer, %error, "dropped a peer's message"),
+        }
+    }
+
+    fn handle_peer_disconnected(&self, peer: &NodeName) {
+        self.0.mailboxes.driver.send(DriverInput::PeerDisconnected(peer.clone()));
+    }
+
+    fn serve_gateway_link(&self, link: Connection) {
+        serve_remote_link(&self.0, link);
+    }
+}

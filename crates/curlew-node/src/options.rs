@@ -1,0 +1,156 @@
+//! The flags of `curlew node` and `curlew gateway`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use curlew_consensus::Timeouts;
+use curlew_replica::ReplicaConfig;
+use curlew_types::NodeName;
+use curlew_types::limits::MAX_NAME_BYTES;
+
+use crate::NodeError;
+
+/// The flags of `curlew node`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeOptions {
+    /// This node's name, which must be in --peers.
+    #[arg(long, env = "CURLEW_NAME", value_parser = parse_name)]
+    pub name: NodeName,
+    /// The directory for the log and checkpoints. It is created if necessary.
+    #[arg(long, env = "CURLEW_DATA_DIR", value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// The address for other nodes and for standalone gateways.
+    #[arg(long, env = "CURLEW_PEER_LISTEN", value_name = "HOST:PORT", value_parser = parse_address)]
+    pub peer_listen: String,
+    /// Every node of the cluster, this one included, with its --peer-listen address as the others reach it.
+    #[arg(long, env = "CURLEW_PEERS", value_name = "NAME=HOST:PORT,...", value_parser = parse_peers)]
+    pub peers: BTreeMap<NodeName, String>,
+    /// How much log is kept for `curlew log`, and for nodes that catch up without a checkpoint.
+    #[arg(long, env = "CURLEW_LOG_RETENTION", value_name = "SIZE", default_value = "256MiB")]
+    pub log_retention: ByteSize,
+    /// The silence of the leader after which an election starts. Use the same value on every node.
+    #[arg(long, env = "CURLEW_ELECTION_TIMEOUT_MS", value_name = "MS", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u64).range(30..=400))]
+    pub election_timeout_ms: u64,
+    /// The threads that run queries [default: half of the cores, from 2 to 16].
+    #[arg(long, env = "CURLEW_QUERY_THREADS", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub query_threads: Option<u16>,
+    /// The flags of the embedded gateway.
+    #[command(flatten)]
+    pub server: ServerOptions,
+}
+
+/// The flags of `curlew gateway`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct GatewayOptions {
+    /// The --peer-listen addresses of some or all of the nodes.
+    #[arg(long, env = "CURLEW_NODES", value_name = "HOST:PORT,...", required = true)]
+    #[arg(value_delimiter = ',', value_parser = parse_address)]
+    pub nodes: Vec<String>,
+    /// The name in this gateway's status and in the nodes' logs.
+    #[arg(long, env = "CURLEW_NAME", value_parser = parse_name, default_value = "gateway")]
+    pub name: NodeName,
+    /// The flags that it shares with an embedded gateway.
+    #[command(flatten)]
+    pub server: ServerOptions,
+}
+
+/// The flags of a gateway, embedded or standalone.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServerOptions {
+    /// The address for clients: HTTP, WebSocket and Server-Sent Events.
+    #[arg(long, env = "CURLEW_LISTEN", value_name = "HOST:PORT", value_parser = parse_address)]
+    pub listen: String,
+    /// The file that holds the output of `curlew secret`.
+    #[arg(long, env = "CURLEW_SECRET_FILE", value_name = "FILE")]
+    pub secret_file: PathBuf,
+}
+
+impl NodeOptions {
+    pub(crate) fn create_replica_config(&self) -> Result<ReplicaConfig, NodeError> {
+        if !self.peers.contains_key(&self.name) {
+            return Err(NodeError::NameNotInPeers(self.name.clone()));
+        }
+        Ok(ReplicaConfig {
+            timeouts: Timeouts::with_election_timeout(Duration::from_millis(self.election_timeout_ms)),
+            log_retention_bytes: self.log_retention.as_u64(),
+            ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
+        })
+    }
+
+    pub(crate) fn get_query_thread_count(&self) -> usize {
+        self.query_threads.map_or_else(|| (count_cores() / 2).clamp(2, 16), usize::from)
+    }
+}
+
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn parse_name(text: &str) -> Result<NodeName, String> {
+    let is_allowed = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+    if !(1..=MAX_NAME_BYTES).contains(&text.len()) || !text.chars().all(is_allowed) {
+        return Err(format!(
+            "the name {text:?} must be 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'"
+        ));
+    }
+    Ok(text.into())
+}
+
+fn parse_address(text: &str) -> Result<String, String> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.trim().to_owned())
+        }
+        _ => Err(format!("the address {text:?} must have the form HOST:PORT")),
+    }
+}
+
+fn parse_peers(text: &str) -> Result<BTreeMap<NodeName, String>, String> {
+    let mut peers = BTreeMap::new();
+    for peer in text.split(',').map(str::trim).filter(|peer| !peer.is_empty()) {
+        let (name, address) = peer
+            .split_once('=')
+            .ok_or_else(|| format!("the peer {peer:?} must have the form NAME=HOST:PORT"))?;
+        let (name, address) = (parse_name(name.trim())?, parse_address(address)?);
+        if peers.values().any(|other| *other == address) {
+            return Err(format!("two peers have the address {address}"));
+        }
+        if peers.insert(name.clone(), address).is_some() {
+            return Err(format!("two peers have the name {name}"));
+        }
+    }
+    Ok(peers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_list_may_have_spaces_and_a_trailing_comma() {
+        let peers = parse_peers("n1=db1:7001, n2 = [::1]:7002,").unwrap();
+        assert_eq!(
+            peers,
+            BTreeMap::from([("n1".into(), "db1:7001".into()), ("n2".into(), "[::1]:7002".into())])
+        );
+    }
+
+    #[test]
+    fn an_invalid_peer_list_is_refused_with_its_cause() {
+        for (text, expected) in [
+            ("db1:7001", "NAME=HOST:PORT"),
+            ("n1=db1", "HOST:PORT"),
+            ("n1=http://db1:7001", "HOST:PORT"),
+            ("n 1=db1:7001", "letters, digits"),
+            ("n1=db1:7001,n1=db2:7001", "two peers have the name n1"),
+            ("n1=db1:7001,n2=db1:7001", "two peers have the address db1:7001"),
+        ] {
+            let message = parse_peers(text).unwrap_err();
+            assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Starts and stops a node or a standalone gateway.
+
+use std::io::{self, IsTerminal};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use curlew_gateway::{Gateway, GatewayConfig, GatewayHandle, Topology};
+use curlew_replica::{
+    BootError, Inspector, LogMaintainer, ReplicaConfig, Router, RouterInput, boot_from_disk,
+};
+use curlew_types::{ClusterSecret, NodeName};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing_subscriber::EnvFilter;
+
+use crate::connector::NodeConnector;
+use crate::disk::{FileDisk, OpenDiskError};
+use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
+use crate::machine_thread::{spawn_machine, spawn_thread};
+use crate::options::{ServerOptions, count_cores};
+use crate::transport::{PeerTransport, TransportConfig};
+use crate::watchdog::spawn_workers;
+use crate::{GatewayOptions, NodeOptions};
+
+/// How long a killed predecessor may take to release the data directory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stopping leader waits for a successor.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why a node or gateway could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// `--peers` lacks `--name`.
+    #[error("--peers must include this node's name, {0}")]
+    NameNotInPeers(NodeName),
+    /// `--secret-file` is unreadable or does not hold a secret.
+    #[error("cannot read the secret from {path}: {reason}")]
+    Secret {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A socket cannot be opened.
+    #[error("cannot listen on {address}: {reason}")]
+    Listen {
+        /// The `HOST:PORT`.
+        address: String,
+        /// The operating system's error.
+        reason: io::Error,
+    },
+    /// The data directory cannot be opened.
+    #[error(transparent)]
+    OpenDisk(#[from] OpenDiskError),
+    /// The data directory cannot be loaded.
+    #[error(transparent)]
+    Boot(#[from] BootError),
+    /// A thread or a signal handler cannot be started.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The running node met a failure after which it must not go on.
+    #[error("the node has stopped: {0}")]
+    Fatal(String),
+}
+
+/// Runs a node until SIGTERM or SIGINT, then hands over and drains. The caller then exits the process.
+pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
+    let config = options.create_replica_config()?;
+    let secret = prepare_process(&options.server)?;
+    let disk = FileDisk::open(&options.data_dir, LOCK_TIMEOUT)?;
+    let peer_socket = bind_socket(&options.peer_listen)?;
+    let transport_config = TransportConfig {
+        advertised_address: config.peers.get(&config.name).cloned(),
+        ..TransportConfig::new(config.name.clone(), secret)
+    };
+
+    // The router and the gateway start first, so that `/v1/status` answers while the disk is read.
+    let dispatcher = Arc::new(Dispatcher::new(config.name.clone()));
+    let mailboxes = &dispatcher.mailboxes;
+    spawn_machine("router", Router::new(&config), mailboxes.router.receiver.clone(), &dispatcher);
+    spawn_machine("inspector", Inspector, mailboxes.inspector.receiver.clone(), &dispatcher);
+    spawn_workers(&dispatcher, options.get_query_thread_count());
+    let connector = NodeConnector {
+        local_node: Some(Arc::clone(&dispatcher)),
+        transport_config: transport_config.clone(),
+    };
+    let gateway = start_gateway(&options.server, Topology::Embedded, connector)?;
+    start_storage_machines(&config, disk, transport_config, peer_socket, &dispatcher)?;
+
+    let (mut signals, signal_dispatcher) = (Signals::new([SIGTERM, SIGINT])?, Arc::clone(&dispatcher));
+    spawn_thread("signals", move || {
+        signals.forever().for_each(|_| signal_dispatcher.mailboxes.process.send(ProcessEvent::Terminate));
+    });
+    let events = &mailboxes.process.receiver;
+    if let Ok(ProcessEvent::Fatal(reason)) = events.recv() {
+        return Err(NodeError::Fatal(reason));
+    }
+    tracing::info!("stopping: handing over and draining clients");
+    mailboxes.router.send(RouterInput::BeginShutdown);
+    match events.recv_timeout(HANDOVER_TIMEOUT) {
+        Ok(ProcessEvent::Fatal(reason)) => return Err(NodeError::Fatal(reason)),
+        // A second signal stops the node at once, which is as safe as a crash.
+        Ok(ProcessEvent::Terminate) => {}
+        Ok(ProcessEvent::ReadyToExit) | Err(_) => gateway.drain(),
+    }
+    Ok(())
+}
+
+/// Runs a standalone gateway until SIGTERM or SIGINT, then drains it.
+pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
+    let secret = prepare_process(&options.server)?;
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let connector =
+        NodeConnector { local_node: None, transport_config: TransportConfig::new(options.name, secret) };
+    let topology = Topology::Standalone(options.nodes.into_iter().map(Arc::from).collect());
+    let gateway = start_gateway(&options.server, topology, connector)?;
+    signals.forever().next();
+    gateway.drain();
+    Ok(())
+}
+
+/// Sets up what every server process needs, and reads the secret.
+fn prepare_process(options: &ServerOptions) -> Result<ClusterSecret, NodeError> {
+    let filter = EnvFilter::try_from_env("CURLEW_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let has_terminal = io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(has_terminal).init();
+    // A panic is a broken invariant. The other threads must not carry on and spread it.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        print_panic(info);
+        std::process::abort();
+    }));
+    // The usual soft limit of 1,024 descriptors suits `select`, which is not used. The hard limit stays.
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "cannot raise the soft limit on open files to the hard limit");
+    }
+    let path = &options.secret_file;
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+    text.and_then(|text| ClusterSecret::parse(&text).map_err(|error| error.to_string()))
+        .map_err(|reason| NodeError::Secret { path: path.clone(), reason })
+}
+
+fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {
+    TcpListener::bind(address).map_err(|reason| NodeError::Listen { address: address.to_owned(), reason })
+}
+
+fn start_gateway(
+    options: &ServerOptions,
+    topology: Topology,
+    connector: NodeConnector,
+) -> Result<GatewayHandle, NodeError> {
+    let TransportConfig { name, secret, .. } = connector.transport_config.clone();
+    let config = GatewayConfig::new(name, secret, topology);
+    let gateway = Gateway::start(config, bind_socket(&options.listen)?, Arc::new(connector))?;
+    tracing::info!(address = %gateway.get_local_address(), "listening for clients");
+    Ok(gateway)
+}
+
+fn start_storage_machines(
+    config: &ReplicaConfig,
+    disk: FileDisk,
+    transport_config: TransportConfig,
+    peer_socket: TcpListener,
+    dispatcher: &Arc<Dispatcher>,
+) -> Result<(), NodeError> {
+    let mut outbox = dispatcher.create_outbox();
+    let read_clock = || dispatcher.read_clocks().monotonic;
+    let machines = boot_from_disk(config, Arc::new(disk), run_parallel, read_clock, &mut outbox)?;
+    dispatcher.dispatch_outputs(&mut outbox);
+
+    let transport = PeerTransport::start(
+        transport_config,
+        peer_socket,
+        Arc::new(PeerPortHandler(Arc::clone(dispatcher))),
+    )?;
+    dispatcher.transport.get_or_init(|| transport);
+    let mailboxes = &dispatcher.mailboxes;
+    spawn_machine("log-writer", machines.log_writer, mailboxes.log_writer.receiver.clone(), dispatcher);
+    spawn_machine(
+        "log-maintainer",
+        LogMaintainer::default(),
+        mailboxes.log_maintainer.receiver.clone(),
+        dispatcher,
+    );
+    spawn_machine("applier", machines.applier, mailboxes.applier.receiver.clone(), dispatcher);
+    spawn_machine("checkpointer", machines.checkpointer, mailboxes.checkpointer.receiver.clone(), dispatcher);
+    spawn_machine("driver", machines.driver, mailboxes.driver.receiver.clone(), dispatcher);
+    Ok(())
+}
+
+fn run_parallel(count: usize, run: &(dyn Fn(usize) + Sync)) {
+    let next_index = AtomicUsize::new(0);
+    let take_index = || Some(next_index.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < count);
+    std::thread::scope(|scope| {
+        for _ in 0..count.min(count_cores()) {
+            scope.spawn(|| std::iter::from_fn(take_index).for_each(run));
+        }
+    });
+}

@@ -1,0 +1,121 @@
+//! Starts the threads that run application code, and replaces one that the interpreter cannot stop.
+//!
+//! It also keeps their clock, by counting its own ticks. That clock stands still while the process
+//! is paused, so a pause does not fail the calls that were running.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use curlew_replica::{Activity, Executor, ExecutorWork, QueryWork, QueryWorker, SharedInterpreter};
+use curlew_script::{Host, Interpreter, LogLevel};
+use curlew_types::limits::MAX_CALL_DURATION_MS;
+
+use crate::dispatcher::Dispatcher;
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_thread};
+
+const TICK_MS: u64 = 25;
+/// The interpreter stops a call at its limit, except inside some builtins. This leaves it time to.
+const ABANDON_AFTER_MS: u64 = MAX_CALL_DURATION_MS * 3 / 2;
+
+#[derive(Clone)]
+struct Watchdog {
+    dispatcher: Arc<Dispatcher>,
+    clock_ms: Arc<AtomicU64>,
+}
+
+/// A worker, and the work in which the watchdog last saw it.
+struct WatchedWorker<Work> {
+    activity: Activity<Work>,
+    /// The work's id, and when it was first seen.
+    running: Option<(u64, u64)>,
+}
+
+/// Starts the executor, the query workers and their watchdog.
+pub(crate) fn spawn_workers(dispatcher: &Arc<Dispatcher>, query_thread_count: usize) {
+    let watchdog = Watchdog { dispatcher: Arc::clone(dispatcher), clock_ms: Arc::default() };
+    let mut executor = watchdog.spawn_executor(None);
+    let mut query_workers: Vec<_> = (0..query_thread_count).map(|_| watchdog.spawn_query_worker()).collect();
+    spawn_thread("watchdog", move || {
+        let mut outbox = watchdog.dispatcher.create_outbox();
+        loop {
+            std::thread::sleep(Duration::from_millis(TICK_MS));
+            let now_ms = watchdog.clock_ms.fetch_add(TICK_MS, Ordering::Relaxed);
+            if let Some(work) = executor.abandon_if_stuck(now_ms) {
+                executor = watchdog.spawn_executor(Some(work));
+            }
+            for worker in &mut query_workers {
+                if let Some(work) = worker.abandon_if_stuck(now_ms) {
+                    work.fail_as_abandoned(&mut outbox);
+                    *worker = watchdog.spawn_query_worker();
+                }
+            }
+            watchdog.dispatcher.dispatch_outputs(&mut outbox);
+        }
+    });
+}
+
+impl<Work> WatchedWorker<Work> {
+    fn abandon_if_stuck(&mut self, now_ms: u64) -> Option<Work> {
+        let running_id = self.activity.get_running_id()?;
+        let since_ms =
+            self.running.filter(|(id, _)| *id == running_id).map_or(now_ms, |(_, since_ms)| since_ms);
+        self.running = Some((running_id, since_ms));
+        let work = (now_ms - since_ms >= ABANDON_AFTER_MS).then(|| self.activity.abandon(running_id))??;
+        tracing::warn!("replacing a thread that is stuck in application code");
+        Some(work)
+    }
+}
+
+impl Watchdog {
+    fn spawn_worker<Work: Send + 'static>(
+        &self,
+        name: &str,
+        run: impl FnOnce(SharedInterpreter, Activity<Work>, &Dispatcher) + Send + 'static,
+    ) -> WatchedWorker<Work> {
+        let activity = Activity::default();
+        let (watchdog, worker_activity) = (self.clone(), activity.clone());
+        spawn_thread(name, move || {
+            let interpreter = Interpreter::new(WorkerHost { clock_ms: watchdog.clock_ms });
+            run(Rc::new(RefCell::new(interpreter)), worker_activity, &watchdog.dispatcher);
+        });
+        WatchedWorker { activity, running: None }
+    }
+
+    fn spawn_executor(&self, abandoned_work: Option<ExecutorWork>) -> WatchedWorker<ExecutorWork> {
+        self.spawn_worker("executor", |interpreter, activity, dispatcher| {
+            let mut executor = Executor::new(interpreter, activity.clone(), rand::random());
+            let mut outbox = dispatcher.create_outbox();
+            if let Some(work) = abandoned_work {
+                executor.take_over(dispatcher.read_clocks(), work, &mut outbox);
+            }
+            let inbox = &dispatcher.mailboxes.executor.receiver;
+            run_machine(executor, inbox, MAX_INPUTS_PER_STEP, outbox, dispatcher, || activity.is_abandoned());
+        })
+    }
+
+    fn spawn_query_worker(&self) -> WatchedWorker<QueryWork> {
+        self.spawn_worker("query-worker", |interpreter, activity, dispatcher| {
+            let worker = QueryWorker::new(interpreter, activity.clone(), rand::random());
+            let inbox = &dispatcher.mailboxes.query_workers.receiver;
+            run_machine(worker, inbox, 1, dispatcher.create_outbox(), dispatcher, || activity.is_abandoned());
+        })
+    }
+}
+
+struct WorkerHost {
+    clock_ms: Arc<AtomicU64>,
+}
+
+impl Host for WorkerHost {
+    fn read_clock(&self) -> Duration {
+        Duration::from_millis(self.clock_ms.load(Ordering::Relaxed))
+    }
+
+    fn write_log(&self, level: LogLevel, source: &str, text: &str) {
+        // `Debug` escapes line breaks and control characters, so the text cannot forge a log line.
+        tracing::info!(target: "application", ?level, ?source, ?text);
+    }
+}

@@ -1,0 +1,162 @@
+//! Applies committed entries to the state, and publishes versions of it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
+use curlew_state::{AppliedRecord, State, StateConfig, Version};
+
+use crate::checkpointer::StoredCheckpoint;
+use crate::{DriverInput, ExecutorInput, Now, Outbox, Output, RouterInput, StateMachine};
+
+/// A version is published after at most about this many records, so that the first of them is not
+/// held up by a long backlog.
+const MAX_RECORDS_PER_VERSION: usize = 128;
+
+/// An input of the [`Applier`].
+pub enum ApplierInput {
+    /// The next committed entries.
+    Entries(Vec<CommittedEntry>),
+    /// Whether the executor needs versions. `true` also sends it the current one.
+    FeedExecutor(bool),
+    /// Asks for the current version, to write a checkpoint from.
+    PinVersion,
+    /// Replaces the state with this checkpoint's, or with the empty state.
+    ReplaceState(Option<StoredCheckpoint>),
+    /// The router has let go of the state that is to be replaced.
+    StateReleased,
+}
+
+/// The state machine that owns the committed state.
+pub struct Applier {
+    state: State,
+    state_config: StateConfig,
+    /// The last entry that `state` holds.
+    applied: AppliedState,
+    /// Always the version of `state`, between steps.
+    version: Version,
+    entries: VecDeque<CommittedEntry>,
+    is_feeding_executor: bool,
+    /// What replaces the state once the router has released it.
+    replacement: Option<StoredCheckpoint>,
+}
+
+impl Applier {
+    pub(crate) fn new(
+        mut state: State,
+        applied: AppliedState,
+        state_config: StateConfig,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let version = state.publish();
+        outbox.push(Output::Router(RouterInput::Applied {
+            version: version.clone(),
+            index: applied.index,
+            records: None,
+        }));
+        Self {
+            state,
+            state_config,
+            applied,
+            version,
+            entries: VecDeque::new(),
+            is_feeding_executor: false,
+            replacement: None,
+        }
+    }
+
+    /// Returns the newest version and the last entry that it holds.
+    pub fn get_published(&self) -> (&Version, &AppliedState) {
+        (&self.version, &self.applied)
+    }
+
+    /// Applies `entry`, and returns whether a version must be published before the next one.
+    fn apply_entry(&mut self, entry: &CommittedEntry, records: &mut Vec<AppliedRecord>) -> bool {
+        self.applied.advance(entry);
+        match &entry.payload {
+            EntryPayload::Empty => false,
+            EntryPayload::Epoch(epoch) => {
+                self.state.set_epoch(*epoch, self.state_config);
+                true
+            }
+            EntryPayload::Data(bytes) => {
+                let batch = (self.state.apply_batch(bytes)).unwrap_or_else(|error| {
+                    panic!("committed entry {} cannot be applied: {error}", entry.index)
+                });
+                if batch.is_skipped {
+                    tracing::warn!(
+                        index = entry.index.0,
+                        "skipped a batch that was executed on another state"
+                    );
+                }
+                let has_marker = batch.records.iter().any(|record| record.verify_marker.is_some());
+                records.extend(batch.records);
+                has_marker || records.len() >= MAX_RECORDS_PER_VERSION
+            }
+        }
+    }
+
+    fn feed_executor(&self, outbox: &mut Outbox) {
+        if self.is_feeding_executor {
+            outbox.push(Output::Executor(ExecutorInput::Published(self.version.clone(), self.applied.index)));
+        }
+    }
+
+    fn replace_state(&mut self, outbox: &mut Outbox) {
+        // The old state is freed first, so that the node never holds two.
+        self.state = State::new();
+        self.version = self.state.publish();
+        let loaded = self.replacement.take().map(|checkpoint| checkpoint.load()).transpose();
+        match loaded {
+            Ok(loaded) => {
+                let (state, applied) = loaded.unwrap_or_default();
+                *self = Self::new(state, applied.clone(), self.state_config, outbox);
+                outbox.push(Output::Driver(DriverInput::StateReplaced(applied)));
+            }
+            Err(error) => outbox.push(Output::Fatal(format!("cannot load the received checkpoint: {error}"))),
+        }
+    }
+}
+
+impl StateMachine for Applier {
+    type Input = ApplierInput;
+
+    fn handle_input(&mut self, _now: Now, input: ApplierInput, outbox: &mut Outbox) {
+        match input {
+            ApplierInput::Entries(entries) => self.entries.extend(entries),
+            ApplierInput::FeedExecutor(is_feeding) => {
+                self.is_feeding_executor = is_feeding;
+                self.feed_executor(outbox);
+            }
+            ApplierInput::PinVersion => {
+                outbox.push(Output::Driver(DriverInput::VersionPinned(
+                    self.version.clone(),
+                    self.applied.clone(),
+                )));
+            }
+            ApplierInput::ReplaceState(replacement) => {
+                self.entries.clear();
+                self.replacement = replacement;
+                outbox.push(Output::Router(RouterInput::ReleaseState));
+            }
+            ApplierInput::StateReleased => self.replace_state(outbox),
+        }
+    }
+
+    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        self.entries.front()?;
+        let mut records = Vec::new();
+        while let Some(entry) = self.entries.pop_front() {
+            if self.apply_entry(&entry, &mut records) {
+                break;
+            }
+        }
+        // The commit point for clients: only a published version's records are answered and emitted.
+        self.version = self.state.publish();
+        let (version, index) = (self.version.clone(), self.applied.index);
+        outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
+        self.feed_executor(outbox);
+        outbox.push(Output::Driver(DriverInput::Applied(index)));
+        self.entries.front().map(|_| now.monotonic)
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads the data directory, and creates the state machines that depend on what it holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_consensus::{AppliedState, Config, Consensus, LocalCheckpoint, StartError, StoredLog};
+use curlew_state::State;
+use curlew_storage::{CheckpointStore, Disk, StorageError, Wal};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checkpointer::{LoadCheckpointError, StoredCheckpoint, summarize_checkpoint};
+use crate::driver::CheckpointSummary;
+use crate::{Applier, Checkpointer, Driver, LogWriter, Outbox, ReplicaConfig, RunParallel};
+
+/// Why a node cannot start. Damage is not among the reasons: a damaged node starts, and repairs itself.
+#[derive(Debug, thiserror::Error)]
+pub enum BootError {
+    /// The directory cannot be read, or is not this release's.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The checkpoint is whole, but this release cannot read it.
+    #[error(transparent)]
+    Checkpoint(#[from] LoadCheckpointError),
+    /// The settings or the log do not suit consensus.
+    #[error(transparent)]
+    Consensus(#[from] StartError),
+}
+
+/// The state machines that start from the disk's contents.
+pub struct StorageMachines {
+    /// The driver, with the log in memory.
+    pub driver: Driver,
+    /// The log writer.
+    pub log_writer: LogWriter,
+    /// The applier, with the latest checkpoint's state. The driver replays the rest of the log to it.
+    pub applier: Applier,
+    /// The checkpointer.
+    pub checkpointer: Checkpointer,
+}
+
+/// Reads `disk`. That can take long, so `read_clock` gives the monotonic time after it.
+pub fn boot_from_disk(
+    config: &ReplicaConfig,
+    disk: Arc<dyn Disk>,
+    run_parallel: RunParallel,
+    read_clock: impl FnOnce() -> Duration,
+    outbox: &mut Outbox,
+) -> Result<StorageMachines, BootError> {
+    let (wal, log) = StoredLog::split(Wal::open(Arc::clone(&disk), config.wal)?);
+    let store = CheckpointStore::new(Arc::clone(&disk));
+    let (local_checkpoint, (state, applied, summary)) = match load_latest(&store, run_parallel) {
+        Ok(Some(loaded)) => (LocalCheckpoint::Intact(loaded.1.clone()), loaded),
+        Ok(None) => (LocalCheckpoint::Absent, Default::default()),
+        Err(LoadCheckpointError::Storage(StorageError::Damaged(damage))) => {
+            tracing::warn!(%damage, "the checkpoint is damaged");
+            (LocalCheckpoint::Damaged, Default::default())
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let mut random = ChaCha8Rng::from_seed(config.derive_seed("consensus"));
+    let (name, peers, timeouts) = (config.name.clone(), config.peers.clone(), config.timeouts);
+    let consensus_config = Config { name, peers, seed: random.random(), timeouts };
+    let consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
+    Ok(StorageMachines {
+        driver: Driver::new(consensus, summary, config.log_retention_bytes, random.random()),
+        log_writer: LogWriter::new(disk, config.wal, wal),
+        applier: Applier::new(state, applied, config.state, outbox),
+        checkpointer: Checkpointer::new(store, config, run_parallel),
+    })
+}
+
+fn load_latest(
+    store: &CheckpointStore,
+    run_parallel: RunParallel,
+) -> Result<Option<(State, AppliedState, CheckpointSummary)>, LoadCheckpointError> {
+    let Some(checkpoint) = store.recover()? else { return Ok(None) };
+    let summary = summarize_checkpoint(&checkpoint);
+    let (state, applied) = StoredCheckpoint { checkpoint, run_parallel }.load()?;
+    Ok(Some((state, applied, summary)))
+}

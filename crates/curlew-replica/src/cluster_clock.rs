@@ -1,0 +1,75 @@
+//! Estimates cluster time as the median of the reachable voters' wall clocks.
+
+use std::time::Duration;
+
+/// What to add to this process's monotonic time, in milliseconds, to get some wall clock's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClockOffset(i64);
+
+impl ClockOffset {
+    /// Returns the offset of a clock that showed `wall_ms` at the monotonic time `now`.
+    pub(crate) fn new(wall_ms: u64, now: Duration) -> Self {
+        Self(i64::try_from(wall_ms).unwrap_or(i64::MAX) - now.as_millis() as i64)
+    }
+
+    /// Returns what the clock shows at the monotonic time `now`.
+    pub(crate) fn to_time_ms(self, now: Duration) -> u64 {
+        self.0.saturating_add(now.as_millis() as i64).max(0) as u64
+    }
+
+    /// Returns the monotonic time at which the clock shows `time_ms`.
+    pub(crate) fn to_monotonic(self, time_ms: u64) -> Duration {
+        let time_ms = i64::try_from(time_ms).unwrap_or(i64::MAX);
+        Duration::from_millis(time_ms.saturating_sub(self.0).max(0) as u64)
+    }
+}
+
+/// Returns the median of `samples`, or `None` unless they come from a majority of `voter_count`.
+///
+/// An even count has two middle samples, and with two samples either may be the wrong clock. The
+/// one nearer to `previous` wins, so cluster time does not jump. Without `previous` the lower one
+/// wins: time that is behind can catch up, while time that was committed cannot be taken back.
+pub(crate) fn choose_median(
+    samples: &mut [ClockOffset],
+    voter_count: usize,
+    previous: Option<ClockOffset>,
+) -> Option<ClockOffset> {
+    if samples.len() <= voter_count / 2 {
+        return None;
+    }
+    samples.sort_unstable();
+    let (lower, upper) = (samples[(samples.len() - 1) / 2], samples[samples.len() / 2]);
+    let prefers_upper =
+        previous.is_some_and(|previous| upper.0.abs_diff(previous.0) < lower.0.abs_diff(previous.0));
+    Some(if prefers_upper { upper } else { lower })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(samples: &[i64], voter_count: usize, previous: Option<i64>, expected: Option<i64>) {
+        let mut samples: Vec<_> = samples.iter().copied().map(ClockOffset).collect();
+        let actual = choose_median(&mut samples, voter_count, previous.map(ClockOffset));
+        assert_eq!(actual, expected.map(ClockOffset));
+    }
+
+    #[test]
+    fn one_wrong_clock_is_outvoted() {
+        check(&[9_000_000, 100, 101], 5, None, Some(101));
+        check(&[-9_000_000, 100, 101, 102], 5, None, Some(100));
+    }
+
+    #[test]
+    fn of_two_clocks_the_one_that_continues_cluster_time_wins() {
+        check(&[-9_000_000, 100], 3, Some(98), Some(100));
+        check(&[9_000_000, 100], 3, Some(98), Some(100));
+        check(&[9_000_000, 100], 3, None, Some(100));
+    }
+
+    #[test]
+    fn a_minority_gives_no_estimate() {
+        check(&[100, 101], 5, Some(100), None);
+        check(&[100], 1, None, Some(100));
+    }
+}

@@ -1,0 +1,58 @@
+//! The settings of one replica.
+
+use std::collections::BTreeMap;
+
+use curlew_consensus::Timeouts;
+use curlew_state::StateConfig;
+use curlew_storage::{CheckpointConfig, WalConfig};
+use curlew_types::NodeName;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The settings of one replica.
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// The node's name.
+    pub name: NodeName,
+    /// The `--peers` list, with this node in it.
+    pub peers: BTreeMap<NodeName, String>,
+    /// Seeds everything that the replica draws. It must be secret, and differ at every start.
+    pub seed: [u8; 32],
+    /// The timers of consensus.
+    pub timeouts: Timeouts,
+    /// The size of the log that is kept although a checkpoint covers it.
+    pub log_retention_bytes: u64,
+    /// The rate at which a checkpoint reads the state.
+    pub checkpoint_bytes_per_s: u64,
+    /// The sizes of the log's files.
+    pub wal: WalConfig,
+    /// The sizes of a checkpoint's files.
+    pub checkpoint: CheckpointConfig,
+    /// The limits that a new epoch starts with. They must be the same on every node.
+    pub state: StateConfig,
+}
+
+impl ReplicaConfig {
+    /// Returns the default settings.
+    pub fn new(name: NodeName, peers: BTreeMap<NodeName, String>, seed: [u8; 32]) -> Self {
+        Self {
+            name,
+            peers,
+            seed,
+            timeouts: Timeouts::default(),
+            log_retention_bytes: 256 << 20,
+            checkpoint_bytes_per_s: 256 << 20,
+            wal: WalConfig::default(),
+            checkpoint: CheckpointConfig::default(),
+            state: StateConfig::default(),
+        }
+    }
+
+    /// Returns a seed for one machine, independent of the other machines' seeds.
+    pub(crate) fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+        let mut random = ChaCha8Rng::from_seed(self.seed);
+        random.set_stream(xxh3_64(purpose.as_bytes()));
+        random.random()
+    }
+}

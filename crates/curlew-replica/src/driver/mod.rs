@@ -1,0 +1,335 @@
+//! Connects consensus to the other machines. It runs no application code and touches no disk, so
+//! nothing slow can delay a heartbeat.
+
+mod checkpoints;
+mod log_reader;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_consensus::{
+    AdminError, AppliedState, Consensus, EntryPayload, Message, Output as ConsensusOutput, Status, Writable,
+    WriteId,
+};
+use curlew_protocol::link::{MemberStatus, Role};
+use curlew_state::{Batch, BatchId, Version};
+use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode};
+
+use self::checkpoints::CheckpointScheduler;
+pub(crate) use self::checkpoints::CheckpointSummary;
+use crate::executor::Permit;
+use crate::router::ConsensusView;
+use crate::{
+    ApplierInput, ExecutorInput, InspectorInput, LogWriterInput, Now, Outbox, Output, PeerMessage,
+    ReplyAddress, RouterInput, StateMachine,
+};
+
+/// How often the router hears of the leader's commit index. Other changes reach it at once.
+const VIEW_INTERVAL: Duration = Duration::from_millis(25);
+/// What an entry costs in the log besides its data.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+/// An input of the [`Driver`].
+pub enum DriverInput {
+    /// A peer's message.
+    Peer(NodeName, Message),
+    /// The connection to a peer has closed.
+    PeerDisconnected(NodeName),
+    /// The executor's next batch.
+    Propose {
+        /// The permit under which it was executed.
+        generation: u32,
+        /// The encoded batch.
+        batch: Bytes,
+    },
+    /// The executor has lost its overlay, and needs a new permit.
+    OverlayLost,
+    /// The log is durable through a write.
+    WriteCompleted {
+        /// The write.
+        id: WriteId,
+        /// The log's count of completed syncs.
+        sync_count: u64,
+    },
+    /// A write waits for disk space.
+    DiskFull,
+    /// The applier has applied this entry.
+    Applied(LogIndex),
+    /// The router asks for a read barrier with this id.
+    RequestBarrier(u64),
+    /// An admin asks for a page of the log from a record, up to a version.
+    ReadLog(ReplyAddress, Option<Seq>, Version),
+    /// An admin asks for a change to the cluster.
+    Admin(ReplyAddress, AdminOperation),
+    /// The process is about to exit.
+    BeginShutdown,
+    /// Answers [`ApplierInput::PinVersion`].
+    VersionPinned(Version, AppliedState),
+    /// A checkpoint is durable, or has failed.
+    CheckpointWritten(Option<CheckpointSummary>),
+    /// The latest checkpoint has turned out to be damaged.
+    CheckpointDamaged,
+    /// A transfer of this checkpoint has started.
+    CheckpointOffered(AppliedState),
+    /// All files of this checkpoint have arrived.
+    CheckpointReceived(AppliedState),
+    /// The received checkpoint could not be committed.
+    InstallFailed,
+    /// An install or a discard has ended, with the state at this entry.
+    StateReplaced(AppliedState),
+}
+
+/// An admin's request that consensus carries out.
+pub enum AdminOperation {
+    Initialize,
+    AddMember(NodeName, String),
+    RemoveMember(NodeName),
+    Recover,
+}
+
+/// The state machine that owns consensus.
+pub struct Driver {
+    consensus: Consensus,
+    checkpoints: CheckpointScheduler,
+    execution: Option<Execution>,
+    permit_count: u32,
+    admin_requests: HashMap<u64, ReplyAddress>,
+    admin_request_count: u64,
+    /// The status that the router last heard of, and when.
+    reported: Option<(Status, Duration)>,
+    is_shutting_down: bool,
+}
+
+/// The executor's current permit, and what it has proposed under it.
+struct Execution {
+    writable: Writable,
+    generation: u32,
+    last_index: LogIndex,
+    last_batch_id: Option<BatchId>,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        consensus: Consensus,
+        latest: CheckpointSummary,
+        retention_bytes: u64,
+        seed: u64,
+    ) -> Self {
+        Self {
+            consensus,
+            checkpoints: CheckpointScheduler::new(latest, retention_bytes, 75 + seed % 26),
+            execution: None,
+            permit_count: 0,
+            admin_requests: HashMap::new(),
+            admin_request_count: 0,
+            reported: None,
+            is_shutting_down: false,
+        }
+    }
+
+    /// Returns consensus's view of the cluster.
+    pub fn get_status(&self) -> Status {
+        self.consensus.get_status()
+    }
+
+    fn propose(&mut self, generation: u32, batch: Bytes) {
+        // A batch of an ended permit was executed on records that may never commit.
+        let Some(execution) = self.execution.as_mut().filter(|current| current.generation == generation)
+        else {
+            return;
+        };
+        let (id, predecessor) = Batch::decode_ids(&batch).expect("the executor's batch can be decoded");
+        let expected = execution.last_batch_id.replace(id).unwrap_or(predecessor);
+        assert_eq!(predecessor, expected, "batch {id:?} does not follow the last proposed batch");
+        // A refusal ends consensus's generation, and `update_permit` then ends the permit.
+        if let Ok(index) = self.consensus.propose(id.term, execution.writable.generation, batch) {
+            execution.last_index = index;
+        }
+    }
+
+    /// Issues a permit that starts once the log is applied through `start_index`, or ends the permit.
+    fn replace_permit(&mut self, next: Option<(Writable, LogIndex)>, outbox: &mut Outbox) {
+        self.permit_count += 1;
+        let generation = self.permit_count;
+        self.execution = next.map(|(writable, last_index)| Execution {
+            writable,
+            generation,
+            last_index,
+            last_batch_id: None,
+        });
+        let permit =
+            next.map(|(writable, start_index)| Permit { term: writable.term, generation, start_index });
+        outbox.push(Output::Executor(ExecutorInput::SetPermit(permit)));
+        outbox.push(Output::Applier(ApplierInput::FeedExecutor(permit.is_some())));
+    }
+
+    fn update_permit(&mut self, writable: Option<Writable>, outbox: &mut Outbox) {
+        if writable != self.execution.as_ref().map(|execution| execution.writable) {
+            self.replace_permit(writable.map(|writable| (writable, writable.last_index)), outbox);
+        }
+    }
+
+    fn start_admin_operation(&mut self, now: Duration, address: ReplyAddress, operation: AdminOperation) {
+        self.admin_request_count += 1;
+        let id = self.admin_request_count;
+        self.admin_requests.insert(id, address);
+        match operation {
+            AdminOperation::Initialize => self.consensus.initialize(now, id),
+            AdminOperation::AddMember(name, peer_address) => {
+                self.consensus.add_member(now, id, name, peer_address)
+            }
+            AdminOperation::RemoveMember(name) => self.consensus.remove_member(now, id, name),
+            AdminOperation::Recover => self.consensus.recover(now, id),
+        }
+    }
+
+    fn route_output(&mut self, output: ConsensusOutput, outbox: &mut Outbox) {
+        let output = match output {
+            ConsensusOutput::Send { to, message } => Output::Peer(to, PeerMessage::Consensus(message)),
+            ConsensusOutput::Write { id, batch } => Output::LogWriter(LogWriterInput::Write(id, batch)),
+            ConsensusOutput::CompactWal { through } => Output::LogWriter(LogWriterInput::Compact(through)),
+            ConsensusOutput::CreateWal => Output::LogWriter(LogWriterInput::Create),
+            ConsensusOutput::AdoptWalFiles => Output::LogWriter(LogWriterInput::AdoptFiles),
+            ConsensusOutput::Committed(entries) => {
+                for entry in &entries {
+                    let data_bytes =
+                        if let EntryPayload::Data(data) = &entry.payload { data.len() } else { 0 };
+                    self.checkpoints.add_log_bytes(data_bytes as u64 + ENTRY_OVERHEAD_BYTES);
+                }
+                Output::Applier(ApplierInput::Entries(entries))
+            }
+            ConsensusOutput::ReadBarrier { id, index } => {
+                Output::Router(RouterInput::BarrierReached(id, index))
+            }
+            ConsensusOutput::Peers(peers) => Output::SetPeers(peers),
+            ConsensusOutput::FetchCheckpoint { min_index, peers } => {
+                return self.checkpoints.fetch(min_index, peers, outbox);
+            }
+            ConsensusOutput::DiscardAppliedState => return self.checkpoints.discard(outbox),
+            ConsensusOutput::AdminResult { id, result } => {
+                let address = self.admin_requests.remove(&id).expect("an admin operation has one result");
+                return match result {
+                    Ok(()) => outbox.answer_admin(address, &serde_json::Map::new()),
+                    Err(error) => outbox.refuse_admin(address, convert_admin_error(&error)),
+                };
+            }
+        };
+        outbox.push(output);
+    }
+
+    fn report_status(&mut self, now: Duration, status: Status, outbox: &mut Outbox) {
+        if let Some((previous, reported_at)) = &self.reported {
+            let has_changed = (previous.role, previous.term, &previous.leader)
+                != (status.role, status.term, &status.leader);
+            if has_changed {
+                tracing::info!(role = ?status.role, term = status.term.0, leader = status.leader.as_deref(), "the role or leader changed");
+            } else if previous.has_majority == status.has_majority && now < *reported_at + VIEW_INTERVAL {
+                return;
+            }
+        }
+        let members = status.membership.get_members().map(|member| MemberStatus {
+            name: member.name.clone(),
+            peer_address: member.address.to_owned(),
+            voter: member.is_voter,
+            role: None,
+            applied_seq: None,
+            ready: false,
+        });
+        outbox.push(Output::Router(RouterInput::Consensus(Box::new(ConsensusView {
+            observed_at: now,
+            role: status.role,
+            leader: status.leader.clone(),
+            term: status.term,
+            members: members.collect(),
+            leader_commit_index: status.leader_commit_index,
+            has_majority: status.has_majority,
+            is_settled_voter: status.is_settled_voter,
+            is_removed: status.is_removed,
+            not_ready_reason: status.not_ready_reason.clone(),
+        }))));
+        self.reported = Some((status, now));
+    }
+
+    /// Returns whether exiting now stalls nobody: another node leads, or none could.
+    fn has_handed_over(status: &Status) -> bool {
+        let voter_count = status.membership.get_members().filter(|member| member.is_voter).count();
+        voter_count <= 1 || !status.has_majority || (status.role != Role::Leader && status.leader.is_some())
+    }
+}
+
+fn convert_admin_error(error: &AdminError) -> CallError {
+    let code = match error {
+        AdminError::Overloaded => SystemCode::Overloaded,
+        AdminError::TimedOut(_) => SystemCode::OutcomeUnknown,
+        _ => SystemCode::FailedPrecondition,
+    };
+    CallError::system(code, error.to_string())
+}
+
+impl StateMachine for Driver {
+    type Input = DriverInput;
+
+    fn handle_input(&mut self, now: Now, input: DriverInput, outbox: &mut Outbox) {
+        let (now, consensus) = (now.monotonic, &mut self.consensus);
+        match input {
+            DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
+            DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
+            DriverInput::Propose { generation, batch } => self.propose(generation, batch),
+            DriverInput::OverlayLost => {
+                let next =
+                    self.execution.as_ref().map(|execution| (execution.writable, execution.last_index));
+                self.replace_permit(next, outbox);
+            }
+            DriverInput::WriteCompleted { id, sync_count } => {
+                consensus.handle_write_completed(now, id, sync_count)
+            }
+            DriverInput::DiskFull => consensus.handle_disk_full(now),
+            DriverInput::Applied(_) if self.checkpoints.is_replacing_state() => {}
+            DriverInput::Applied(index) => consensus.handle_applied(index),
+            // The router asks again if too many barriers are pending.
+            DriverInput::RequestBarrier(id) => drop(consensus.request_read_barrier(now, id)),
+            DriverInput::ReadLog(address, from, version) => {
+                let batches = log_reader::find_batches(consensus, from);
+                outbox.push(Output::Inspector(InspectorInput::FormatLog { address, from, version, batches }));
+            }
+            DriverInput::Admin(address, operation) => self.start_admin_operation(now, address, operation),
+            DriverInput::BeginShutdown => {
+                self.is_shutting_down = true;
+                consensus.begin_shutdown(now);
+            }
+            DriverInput::VersionPinned(version, applied) => self.checkpoints.handle_pinned(version, applied),
+            DriverInput::CheckpointWritten(summary) => self.checkpoints.handle_written(now, summary),
+            DriverInput::CheckpointDamaged => self.checkpoints.request_rewrite(),
+            DriverInput::CheckpointOffered(applied) => {
+                self.checkpoints.handle_offered(consensus, &applied, outbox)
+            }
+            DriverInput::CheckpointReceived(applied) => {
+                self.checkpoints.handle_received(consensus, applied, outbox)
+            }
+            DriverInput::InstallFailed => self.checkpoints.handle_install_failed(consensus, outbox),
+            DriverInput::StateReplaced(applied) => {
+                self.checkpoints.handle_state_replaced(now, consensus, &applied, outbox)
+            }
+        }
+    }
+
+    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        let now = now.monotonic;
+        if now >= self.consensus.poll_timeout() {
+            self.consensus.handle_timeout(now);
+        }
+        while let Some(output) = self.consensus.poll_output() {
+            self.route_output(output, outbox);
+        }
+        let status = self.consensus.get_status();
+        self.update_permit(status.writable, outbox);
+        self.checkpoints.advance(now, &mut self.consensus, &status, outbox);
+        if self.is_shutting_down && Self::has_handed_over(&status) {
+            self.is_shutting_down = false;
+            outbox.push(Output::ReadyToExit);
+        }
+        self.report_status(now, status, outbox);
+        Some(self.consensus.poll_timeout())
+    }
+}

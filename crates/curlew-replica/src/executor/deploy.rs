@@ -1,0 +1,37 @@
+//! The built-in mutation that replaces the application's code and schema.
+
+use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
+use curlew_state::{CallOrigin, Overlay};
+use curlew_types::{Access, Arguments, Auth, CallError, Manifest, Payload, SystemCode};
+
+/// Checks that the caller is an admin, and decodes the arguments.
+pub(crate) fn check_deploy_call(auth: &Auth, arguments: &Arguments) -> Result<DeployArguments, CallError> {
+    let _ = Access::Admin.check(auth, DEPLOY_PROCEDURE)?;
+    arguments.payload.to_value().map_err(|error| {
+        CallError::system(
+            SystemCode::InvalidArguments,
+            format!("the deploy's arguments are invalid: {error}"),
+        )
+    })
+}
+
+/// Adds the record of a deploy to the drained `overlay`. `bundle` is the deploy's arguments with the
+/// manifest that their code declares, or why there is none.
+pub(super) fn commit_deploy(
+    overlay: &mut Overlay,
+    time_ms: u64,
+    origin: CallOrigin,
+    bundle: Result<(DeployArguments, Manifest), CallError>,
+) {
+    let prepared = bundle.and_then(|(arguments, manifest)| {
+        let deploy = overlay.prepare_deploy(manifest, &arguments.allow_drop)?;
+        let report = DeployReport { changes: deploy.plan.descriptions.clone() };
+        Ok((arguments, deploy, Payload::from_value(&report).expect("a report is a list of strings")))
+    });
+    match prepared {
+        Ok((arguments, deploy, report)) if !arguments.dry_run => {
+            overlay.commit_deploy(time_ms, origin, &deploy, &arguments.code, &arguments.source_map, report)
+        }
+        unchanged => overlay.begin(time_ms).commit_call(origin, unchanged.map(|(_, _, report)| report)),
+    };
+}

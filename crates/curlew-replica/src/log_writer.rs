@@ -1,0 +1,153 @@
+//! Makes the log durable. Everything that is waiting shares one sync.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_consensus::WriteId;
+use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance};
+use curlew_types::LogIndex;
+
+use crate::{DriverInput, Now, Outbox, Output, StateMachine};
+
+const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// An input of the [`LogWriter`]. They take effect in their order.
+pub enum LogWriterInput {
+    /// Appends a batch. The driver hears when it is durable.
+    Write(WriteId, WalBatch),
+    /// Deletes the segments that hold no entry after this one.
+    Compact(LogIndex),
+    /// Discards the log, and starts an empty one.
+    Create,
+    /// Declares copied files to be this node's own.
+    AdoptFiles,
+}
+
+/// The state machine that owns the write-ahead log.
+pub struct LogWriter {
+    disk: Arc<dyn Disk>,
+    config: WalConfig,
+    /// `None` until a log is created, which happens at the first write after [`LogWriterInput::Create`].
+    wal: Option<Wal>,
+    must_create: bool,
+    must_adopt_files: bool,
+    /// The batches that are not yet appended to `wal`.
+    batches: Vec<WalBatch>,
+    last_unsynced_id: Option<WriteId>,
+    /// Set while the disk is full.
+    retry_at: Option<Duration>,
+}
+
+impl LogWriter {
+    pub(crate) fn new(disk: Arc<dyn Disk>, config: WalConfig, wal: Option<Wal>) -> Self {
+        let (batches, last_unsynced_id) = (Vec::new(), None);
+        Self {
+            disk,
+            config,
+            wal,
+            must_create: false,
+            must_adopt_files: false,
+            batches,
+            last_unsynced_id,
+            retry_at: None,
+        }
+    }
+
+    fn write_pending(&mut self, outbox: &mut Outbox) -> Result<(), StorageError> {
+        if self.must_create {
+            self.wal = Some(Wal::create(Arc::clone(&self.disk), self.config)?);
+            self.must_create = false;
+        }
+        let Some(wal) = &mut self.wal else {
+            assert!(self.batches.is_empty(), "a log must be created before the first write");
+            return Ok(());
+        };
+        self.batches.drain(..).for_each(|batch| wal.append(&batch));
+        if let Some(id) = self.last_unsynced_id {
+            let sync_count = wal.sync()?;
+            self.last_unsynced_id = None;
+            outbox.push(Output::Driver(DriverInput::WriteCompleted { id, sync_count }));
+        }
+        if self.must_adopt_files {
+            wal.adopt_files()?;
+            self.must_adopt_files = false;
+        }
+        Ok(())
+    }
+}
+
+impl StateMachine for LogWriter {
+    type Input = LogWriterInput;
+
+    fn handle_input(&mut self, _now: Now, input: LogWriterInput, _outbox: &mut Outbox) {
+        match input {
+            LogWriterInput::Write(id, batch) => {
+                self.batches.push(batch);
+                self.last_unsynced_id = Some(id);
+            }
+            LogWriterInput::Compact(through) => {
+                if let Some(wal) = &mut self.wal {
+                    self.batches.drain(..).for_each(|batch| wal.append(&batch));
+                    wal.schedule_compaction(through);
+                }
+            }
+            LogWriterInput::Create => {
+                *self = Self { must_create: true, ..Self::new(Arc::clone(&self.disk), self.config, None) };
+            }
+            LogWriterInput::AdoptFiles => self.must_adopt_files = true,
+        }
+    }
+
+    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        if self.retry_at.is_some_and(|retry_at| now.monotonic < retry_at) {
+            return self.retry_at;
+        }
+        match (self.write_pending(outbox), self.retry_at.take()) {
+            (Ok(()), None) => {}
+            (Ok(()), Some(_)) => tracing::info!("the disk has space again"),
+            (Err(error), previous_retry) if error.is_disk_full() => {
+                if previous_retry.is_none() {
+                    tracing::error!(%error, "cannot write the log until space is freed");
+                }
+                self.retry_at = Some(now.monotonic + DISK_FULL_RETRY_DELAY);
+                outbox.push(Output::Driver(DriverInput::DiskFull));
+            }
+            (Err(error), _) => outbox.push(Output::Fatal(format!("cannot write the log: {error}"))),
+        }
+        if let Some(maintenance) =
+            self.wal.as_ref().map(Wal::get_maintenance).filter(WalMaintenance::has_work)
+        {
+            outbox.push(Output::LogMaintainer(maintenance));
+        }
+        self.retry_at
+    }
+}
+
+/// The state machine that prepares and deletes the log's segments, so that appends never wait for that.
+#[derive(Default)]
+pub struct LogMaintainer {
+    maintenance: Option<WalMaintenance>,
+    /// While the disk is full, zeroing a new segment is not attempted again before this time.
+    retry_at: Duration,
+}
+
+impl StateMachine for LogMaintainer {
+    type Input = WalMaintenance;
+
+    fn handle_input(&mut self, _now: Now, maintenance: WalMaintenance, _outbox: &mut Outbox) {
+        self.maintenance = Some(maintenance);
+    }
+
+    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        self.maintenance.as_ref()?;
+        if now.monotonic < self.retry_at {
+            return Some(self.retry_at);
+        }
+        match self.maintenance.take()?.run() {
+            Ok(()) => {}
+            Err(error) if error.is_disk_full() => self.retry_at = now.monotonic + 10 * DISK_FULL_RETRY_DELAY,
+            Err(error) => outbox.push(Output::Fatal(format!("cannot maintain the log: {error}"))),
+        }
+        None
+    }
+}

@@ -1,0 +1,142 @@
+//! The messages between nodes, their encoding, and the machine that receives each.
+
+use std::sync::Arc;
+
+use curlew_protocol::link::Role;
+use curlew_storage::{TransferRequest, TransferResponse};
+use curlew_types::{Cursor, NodeName, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output, RouterInput};
+
+/// The first byte of every message. It changes with any of the types that a message holds.
+const FORMAT_VERSION: u8 = 1;
+
+/// A message between nodes. Any of them may be lost, delayed or repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// For the peer's consensus.
+    Consensus(curlew_consensus::Message),
+    /// Mutations for the leader. The answer is their records.
+    Forward(Vec<Arc<ForwardedCall>>),
+    /// Asks the leader for a verify marker.
+    CommitMarker {
+        /// The id for the marker to carry.
+        marker_id: u128,
+    },
+    /// The sender's periodic report.
+    Report(MemberReport),
+    /// Asks for the state's hash at a marker.
+    GetHash {
+        /// The end of the marker's record.
+        cursor: Cursor,
+    },
+    /// Answers `GetHash`.
+    Hash {
+        /// The end of the marker's record.
+        cursor: Cursor,
+        /// The hash.
+        hash: StateHash,
+    },
+    /// Asks for a part of the peer's checkpoint.
+    TransferRequest(TransferRequest),
+    /// Answers `TransferRequest`.
+    TransferResponse(TransferResponse),
+}
+
+/// What a node tells the others about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberReport {
+    pub(crate) wall_ms: u64,
+    pub(crate) role: Role,
+    pub(crate) applied_seq: Seq,
+    pub(crate) is_ready: bool,
+}
+
+/// A node's hash of its state at a marker.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum StateHash {
+    Computing,
+    Computed(u128),
+}
+
+/// Why bytes are not a [`PeerMessage`].
+#[derive(Debug, thiserror::Error)]
+pub enum PeerMessageError {
+    /// Another release sent them.
+    #[error("the message has format version {0}, and this release reads only version {FORMAT_VERSION}")]
+    UnknownVersion(u8),
+    /// They cannot be decoded.
+    #[error("the message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+impl PeerMessage {
+    /// Returns the message's bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let entry_bytes = if let Self::Consensus(message) = self { message.get_entry_bytes() } else { 0 };
+        let mut bytes = Vec::with_capacity(entry_bytes + 512);
+        bytes.push(FORMAT_VERSION);
+        postcard::to_extend(self, bytes).expect("a peer message is serializable")
+    }
+
+    /// Decodes the result of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, PeerMessageError> {
+        match postcard::take_from_bytes(bytes)? {
+            (FORMAT_VERSION, body) => Ok(postcard::from_bytes(body)?),
+            (version, _) => Err(PeerMessageError::UnknownVersion(version)),
+        }
+    }
+
+    /// Returns whether the message belongs on a connection of its own, where it cannot delay Raft.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_))
+    }
+
+    /// Turns a message that the member `from` sent into the input of the machine that handles it.
+    pub fn route(self, from: NodeName) -> Output {
+        match self {
+            Self::Consensus(message) => Output::Driver(DriverInput::Peer(from, message)),
+            Self::Forward(calls) => Output::Executor(ExecutorInput::Calls(calls)),
+            Self::CommitMarker { marker_id } => Output::Executor(ExecutorInput::CommitMarker(marker_id)),
+            Self::Report(report) => Output::Router(RouterInput::MemberReported(from, report)),
+            Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),
+            Self::Hash { cursor, hash } => Output::Router(RouterInput::HashReported(from, cursor, hash)),
+            Self::TransferRequest(request) => Output::Checkpointer(CheckpointerInput::Request(from, request)),
+            Self::TransferResponse(response) => {
+                Output::Checkpointer(CheckpointerInput::Response(from, response))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn an_unknown_version_is_refused_by_name() {
+        let mut bytes = PeerMessage::CommitMarker { marker_id: 7 }.encode();
+        assert!(matches!(PeerMessage::decode(&bytes), Ok(PeerMessage::CommitMarker { marker_id: 7 })));
+        bytes[0] = 9;
+        assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("format version 9"));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            cases: 4096,
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn whatever_decodes_survives_a_round_trip(variant in 0u8..8, body in prop::collection::vec(0u8..6, 0..96)) {
+            if let Ok(message) = PeerMessage::decode(&[&[FORMAT_VERSION, variant], &body[..]].concat()) {
+                let bytes = message.encode();
+                prop_assert_eq!(PeerMessage::decode(&bytes).unwrap().encode(), bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! Serves the gateways' links: the node's front, between them and the other machines.
+//!
+//! This file holds the inputs and the node's availability. `requests` decides where a request goes.
+
+mod barriers;
+mod fingerprint;
+mod lag;
+mod members;
+mod mutations;
+mod requests;
+mod streams;
+mod verification;
+
+use std::time::Duration;
+
+use curlew_protocol::link::{
+    LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role, STATUS_INTERVAL_MS,
+    UnavailableReason,
+};
+use curlew_state::{AppliedRecord, State, Version};
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
+use curlew_types::{Cursor, Epoch, LogIndex, NodeName, Term};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::barriers::Barriers;
+use self::lag::LagMonitor;
+use self::members::Members;
+pub(crate) use self::mutations::{MAX_PENDING_MUTATION_BYTES, MAX_PENDING_MUTATIONS};
+use self::mutations::{PendingMutations, Resolution};
+use self::requests::Request;
+use self::streams::{HistoryRequest, Streams};
+use self::verification::Verifications;
+use crate::peer_message::{MemberReport, StateHash};
+use crate::query_worker::QueryQueue;
+use crate::{
+    ApplierInput, DriverInput, ExecutorInput, LinkId, Now, Outbox, Output, PeerMessage, ReplicaConfig,
+    StateMachine,
+};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
+
+/// An input of the [`Router`].
+pub enum RouterInput {
+    /// A gateway has connected.
+    LinkOpened(LinkId),
+    /// A gateway's next requests.
+    LinkRequests(LinkId, Vec<LinkRequest>),
+    /// A gateway has disconnected.
+    LinkClosed(LinkId),
+    /// The process is about to exit, so gateways should move to other nodes.
+    BeginShutdown,
+    /// The driver's periodic view of consensus.
+    Consensus(Box<ConsensusView>),
+    /// The read barrier with this id holds at this index.
+    BarrierReached(u64, LogIndex),
+    /// The applier has published a version.
+    Applied {
+        /// The version.
+        version: Version,
+        /// The last entry that it holds.
+        index: LogIndex,
+        /// The records since the previous version, or `None` if it was loaded from a checkpoint.
+        records: Option<Vec<AppliedRecord>>,
+    },
+    /// The applier is about to replace its state, and waits until the router has let go of it.
+    ReleaseState,
+    /// A member's periodic report.
+    MemberReported(NodeName, MemberReport),
+    /// A member asks for this node's hash at a marker.
+    HashRequested(NodeName, Cursor),
+    /// A member's hash at a marker.
+    HashReported(NodeName, Cursor, StateHash),
+    /// This node's hash at a marker.
+    HashComputed(Cursor, u128),
+}
+
+/// What the router needs to know of consensus.
+pub struct ConsensusView {
+    pub(crate) observed_at: Duration,
+    pub(crate) role: Role,
+    pub(crate) leader: Option<NodeName>,
+    pub(crate) term: Term,
+    pub(crate) members: Vec<MemberStatus>,
+    pub(crate) leader_commit_index: LogIndex,
+    pub(crate) has_majority: bool,
+    pub(crate) is_settled_voter: bool,
+    pub(crate) is_removed: bool,
+    pub(crate) not_ready_reason: Option<String>,
+}
+
+/// The state machine that serves the gateways' links. It starts before the disk is read.
+pub struct Router {
+    name: NodeName,
+    random: ChaCha8Rng,
+    consensus: Box<ConsensusView>,
+    version: Version,
+    applied_index: LogIndex,
+    unavailable: Option<UnavailableReason>,
+    is_shutting_down: bool,
+    next_tick_at: Duration,
+    lag: LagMonitor,
+    members: Members,
+    barriers: Barriers<Request>,
+    mutations: PendingMutations,
+    queries: QueryQueue,
+    streams: Streams,
+    /// History reads that wait until the node's state reaches their stream's frontier again.
+    deferred_history: Vec<HistoryRequest>,
+    verifications: Verifications,
+}
+
+impl Router {
+    /// Creates a router that refuses requests until it hears from the driver and the applier.
+    pub fn new(config: &ReplicaConfig) -> Self {
+        let describe_peer = |(name, address): (&NodeName, &String)| MemberStatus {
+            name: name.clone(),
+            peer_address: address.clone(),
+            voter: false,
+            role: None,
+            applied_seq: None,
+            ready: false,
+        };
+        let consensus = Box::new(ConsensusView {
+            observed_at: Duration::ZERO,
+            role: Role::Recovering,
+            leader: None,
+            term: Term(0),
+            members: config.peers.iter().map(describe_peer).collect(),
+            leader_commit_index: LogIndex(0),
+            has_majority: false,
+            is_settled_voter: false,
+            is_removed: false,
+            not_ready_reason: Some("reading the data directory".to_owned()),
+        });
+        Self {
+            name: config.name.clone(),
+            random: ChaCha8Rng::from_seed(config.derive_seed("router")),
+            consensus,
+            version: State::new().publish(),
+            applied_index: LogIndex(0),
+            unavailable: Some(UnavailableReason::NoMajority),
+            is_shutting_down: false,
+            next_tick_at: Duration::ZERO,
+            lag: LagMonitor::default(),
+            members: Members::default(),
+            barriers: Barriers::new(),
+            mutations: PendingMutations::default(),
+            queries: QueryQueue::default(),
+            streams: Streams::default(),
+            deferred_history: Vec::new(),
+            verifications: Verifications::default(),
+        }
+    }
+
+    fn handle_consensus(&mut self, now: Now, view: Box<ConsensusView>) {
+        if view.has_majority {
+            self.lag.record_commit(view.observed_at, view.leader_commit_index);
+        }
+        let previous = std::mem::replace(&mut self.consensus, view);
+        if (&previous.leader, previous.term) != (&self.consensus.leader, self.consensus.term) {
+            self.mutations.resend_all(now.monotonic);
+            // The other gateways and members learn of the change at once.
+            self.next_tick_at = now.monotonic;
+        }
+    }
+
+    /// Answers the calls and streams the events of `records`, which end with `self.version`.
+    fn handle_records(
+        &mut self,
+        now: Now,
+        previous: Cursor,
+        records: Vec<AppliedRecord>,
+        outbox: &mut Outbox,
+    ) {
+        let end = self.version.cursor();
+        if self.unavailable != Some(UnavailableReason::NoMajority) {
+            self.streams.dispatch(previous, end, records.iter().flat_map(|record| &record.events));
+        }
+        for record in records {
+            if let Some(marker_id) = record.verify_marker {
+                assert_eq!(record.seq, self.version.seq(), "the applier publishes right after a marker");
+                self.verifications.handle_marker(now.monotonic, marker_id, &self.version);
+            }
+            if let Some(call) = record.call.filter(|_| !self.mutations.is_empty()) {
+                let resolve = || Resolution::from_outcome(end.epoch, call.outcome);
+                self.mutations.resolve(&(call.subject, call.call_id), resolve, outbox);
+            }
+        }
+    }
+
+    fn release_state(&mut self, outbox: &mut Outbox) {
+        self.version = State::new().publish();
+        self.applied_index = LogIndex(0);
+        self.lag.reset();
+        self.barriers.reset();
+        self.verifications.release_versions();
+        outbox.push(Output::Applier(ApplierInput::StateReleased));
+    }
+
+    fn find_unavailable_reason(&self, now: Now) -> Option<UnavailableReason> {
+        let view_age = now.monotonic.saturating_sub(self.consensus.observed_at);
+        if self.is_shutting_down || self.consensus.is_removed {
+            Some(UnavailableReason::ShuttingDown)
+        } else if self.consensus.role == Role::Uninitialized {
+            Some(UnavailableReason::Uninitialized)
+        } else if !self.consensus.has_majority || view_age > Duration::from_millis(MAJORITY_TIMEOUT_MS) {
+            Some(UnavailableReason::NoMajority)
+        } else if !self.lag.is_caught_up()
+            || !self.members.has_clock()
+            || self.version.epoch() == Epoch::default()
+        {
+            Some(UnavailableReason::CatchingUp)
+        } else {
+            None
+        }
+    }
+
+    /// Tells the gateways of a change in availability, before any refusal that follows from it.
+    fn update_availability(&mut self, now: Now, outbox: &mut Outbox) {
+        self.lag.update(now.monotonic, self.applied_index);
+        let unavailable = self.find_unavailable_reason(now);
+        if unavailable == self.unavailable {
+            return;
+        }
+        match unavailable {
+            Some(reason) => tracing::info!(?reason, "the node is unavailable"),
+            None => tracing::info!(applied_seq = self.version.seq().0, "the node is available"),
+        }
+        self.unavailable = unavailable;
+        self.send_reports(now, outbox);
+        if unavailable == Some(UnavailableReason::NoMajority) {
+            self.abandon_requests(outbox);
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.unavailable.is_none() && self.consensus.is_settled_voter
+    }
+
+    fn create_status(&self, now: Now) -> Box<LinkStatus> {
+        let detail = self.consensus.not_ready_reason.clone();
+        let node = NodeStatus {
+            name: self.name.clone(),
+            role: self.consensus.role,
+            leader: self.consensus.leader.clone(),
+            term: self.consensus.term.0,
+            epoch: self.version.epoch(),
+            applied_seq: self.version.seq(),
+            ready: self.is_ready(),
+            detail: detail.or_else(|| self.unavailable.map(|reason| describe_reason(reason).to_owned())),
+            members: self.consensus.members.iter().map(|member| self.members.describe(member)).collect(),
+        };
+        Box::new(LinkStatus { unavailable: self.unavailable, time_ms: self.members.get_time_ms(now), node })
+    }
+
+    /// Reports to the other members and to the gateways.
+    fn send_reports(&mut self, now: Now, outbox: &mut Outbox) {
+        let report = MemberReport {
+            wall_ms: now.wall_ms,
+            role: self.consensus.role,
+            applied_seq: self.version.seq(),
+            is_ready: self.is_ready(),
+        };
+        for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
+            outbox.send(&member.name, PeerMessage::Report(report.clone()));
+        }
+        self.members.insert(now.monotonic, self.name.clone(), report);
+        if let Some(clock) = self.members.update_clock(now.monotonic, &self.consensus.members) {
+            outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
+        }
+        let status = self.create_status(now);
+        for link in self.streams.links().collect::<Vec<_>>() {
+            self.streams.send_frontier(link, outbox);
+            outbox.respond(link, LinkResponse::Status(status.clone()));
+        }
+    }
+
+    fn tick(&mut self, now: Now, outbox: &mut Outbox) {
+        self.next_tick_at = now.monotonic + TICK_INTERVAL;
+        self.send_reports(now, outbox);
+        self.expire_requests(now, outbox);
+        let leader = self.consensus.leader.as_ref();
+        self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
+    }
+}
+
+fn describe_reason(reason: UnavailableReason) -> &'static str {
+    match reason {
+        UnavailableReason::Uninitialized => "the cluster is not initialized; run `curlew init`",
+        UnavailableReason::NoMajority => "the node is not in touch with a majority",
+        UnavailableReason::CatchingUp => "the node is catching up",
+        UnavailableReason::ShuttingDown => "the node is shutting down or was removed from the cluster",
+    }
+}
+
+impl StateMachine for Router {
+    type Input = RouterInput;
+
+    fn handle_input(&mut self, now: Now, input: RouterInput, outbox: &mut Outbox) {
+        match input {
+            RouterInput::LinkOpened(link) => {
+                self.update_availability(now, outbox);
+                self.streams.open(link);
+                outbox.respond(link, LinkResponse::Status(self.create_status(now)));
+            }
+            RouterInput::LinkRequests(link, requests) => {
+                self.update_availability(now, outbox);
+                requests.into_iter().for_each(|request| self.handle_link_request(now, link, request, outbox));
+            }
+            RouterInput::LinkClosed(link) => {
+                self.streams.close(link);
+                self.deferred_history.retain(|request| request.link != link);
+            }
+            RouterInput::BeginShutdown => {
+                self.is_shutting_down = true;
+                outbox.push(Output::Driver(DriverInput::BeginShutdown));
+            }
+            RouterInput::Consensus(view) => self.handle_consensus(now, view),
+            RouterInput::BarrierReached(id, index) => self.barriers.record_barrier(id, index),
+            RouterInput::Applied { version, index, records } => {
+                let previous = std::mem::replace(&mut self.version, version).cursor();
+                self.applied_index = index;
+                match records.filter(|_| previous.epoch == self.version.epoch()) {
+                    Some(records) => self.handle_records(now, previous, records, outbox),
+                    None => self.resolve_mutations_from_state(now, outbox),
+                }
+            }
+            RouterInput::ReleaseState => self.release_state(outbox),
+            RouterInput::MemberReported(name, report) => self.members.insert(now.monotonic, name, report),
+            RouterInput::HashRequested(from, cursor) => {
+                if let Some(hash) = self.verifications.get_hash(cursor, outbox) {
+                    outbox.send(&from, PeerMessage::Hash { cursor, hash });
+                }
+            }
+            RouterInput::HashReported(from, cursor, hash) => {
+                self.verifications.handle_member_hash(now.monotonic, &from, cursor, hash);
+            }
+            RouterInput::HashComputed(cursor, hash) => self.verifications.handle_local_hash(cursor, hash),
+        }
+    }
+
+    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        self.update_availability(now, outbox);
+        if now.monotonic >= self.next_tick_at {
+            self.tick(now, outbox);
+        }
+        self.advance_requests(now, outbox);
+        let has_more_history = self.unavailable != Some(UnavailableReason::NoMajority)
+            && self.streams.advance(&self.version, self.unavailable.is_none(), outbox);
+        self.streams.send_events(outbox);
+        Some(if has_more_history { now.monotonic } else { self.next_tick_at })
+    }
+}

@@ -1,0 +1,359 @@
+//! Decides where each of a link's requests goes: to the leader, to a query worker, behind a read
+//! barrier, or straight back as a refusal.
+
+use std::sync::Arc;
+
+use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
+use curlew_protocol::link::{Call, CallMode, LinkRequest};
+use curlew_state::{Admission, Version};
+use curlew_types::limits::CALL_TIMEOUT_MS;
+use curlew_types::{
+    Arguments, Auth, CallError, CallId, Cursor, Epoch, ProcedureKind, RoomAddress, Seq, SessionCall,
+    SystemCode,
+};
+use rand::Rng;
+
+use super::barriers::Released;
+use super::fingerprint::compute_fingerprint;
+use super::mutations::Resolution;
+use super::streams::HistoryRequest;
+use super::{Router, describe_reason};
+use crate::call::check_call;
+use crate::driver::AdminOperation;
+use crate::executor::check_deploy_call;
+use crate::query_worker::{QueryRequest, QueryWork};
+use crate::{DriverInput, ForwardedCall, LinkId, Now, Outbox, Output, PeerMessage, ReplyAddress};
+
+/// The requests that may wait for a read barrier.
+const MAX_WAITING_REQUESTS: usize = 65_536;
+/// The arguments in one message to the leader, so that it delays Raft's messages little.
+const TARGET_FORWARD_BYTES: usize = 256 << 10;
+
+/// A request that may have to wait until the node has applied more.
+pub(super) struct Request {
+    address: ReplyAddress,
+    kind: RequestKind,
+}
+
+enum RequestKind {
+    Call(Call),
+    Authorize {
+        auth: Arc<Auth>,
+        rooms: Vec<RoomAddress>,
+        query: Option<(Arc<str>, Arguments)>,
+        after: Option<Cursor>,
+    },
+    ReadLog {
+        from: Option<Seq>,
+    },
+}
+
+impl Request {
+    fn refuse(self, error: CallError, outbox: &mut Outbox) {
+        match self.kind {
+            RequestKind::Call(_) => outbox.refuse(self.address, error),
+            RequestKind::Authorize { .. } => outbox.refuse_authorization(self.address, error),
+            RequestKind::ReadLog { .. } => outbox.refuse_admin(self.address, error),
+        }
+    }
+}
+
+/// What the router's version lets a request do.
+enum Route {
+    /// Answer it from the version.
+    Read,
+    /// Wait for a read barrier, or until the node has applied the cursor.
+    Wait(Option<Cursor>),
+    /// Forward it as a mutation, unless it has an outcome.
+    Mutate(MutationId),
+    Refuse(CallError),
+}
+
+struct MutationId {
+    call_id: CallId,
+    order: Option<SessionCall>,
+    epoch: Epoch,
+    first_sent_ms: u64,
+}
+
+impl Router {
+    pub(super) fn handle_link_request(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        request: LinkRequest,
+        outbox: &mut Outbox,
+    ) {
+        let (id, kind) = match request {
+            LinkRequest::Call { id, call } => (id, RequestKind::Call(call)),
+            LinkRequest::Authorize { id, auth, rooms, query, after } => {
+                (id, RequestKind::Authorize { auth, rooms, query, after })
+            }
+            LinkRequest::Admin { id, request } => {
+                return self.handle_admin_request(now, ReplyAddress { link, id }, request, outbox);
+            }
+            LinkRequest::StartStream { after } => return self.streams.request_start(link, after),
+            LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
+            LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
+            LinkRequest::Acknowledge { window_bytes } => return self.streams.acknowledge(link, window_bytes),
+            LinkRequest::ReadHistory { id, rooms, after, max_bytes } => {
+                return self.deferred_history.push(HistoryRequest { link, id, rooms, after, max_bytes });
+            }
+        };
+        self.accept_request(now, Request { address: ReplyAddress { link, id }, kind }, outbox);
+    }
+
+    fn handle_admin_request(
+        &mut self,
+        now: Now,
+        address: ReplyAddress,
+        request: AdminRequest,
+        outbox: &mut Outbox,
+    ) {
+        let operation = match request {
+            AdminRequest::Init {} => AdminOperation::Initialize,
+            AdminRequest::AddMember { name, peer_address } => AdminOperation::AddMember(name, peer_address),
+            AdminRequest::RemoveMember { name } => AdminOperation::RemoveMember(name),
+            AdminRequest::Recover {} => AdminOperation::Recover,
+            AdminRequest::ReadLog { from } => {
+                return self.accept_request(
+                    now,
+                    Request { address, kind: RequestKind::ReadLog { from } },
+                    outbox,
+                );
+            }
+            AdminRequest::Verify {} => {
+                return match self.check_available() {
+                    Ok(()) => self.verifications.start(now.monotonic, address, self.random.random(), outbox),
+                    Err(error) => outbox.refuse_admin(address, error),
+                };
+            }
+        };
+        outbox.push(Output::Driver(DriverInput::Admin(address, operation)));
+    }
+
+    fn check_available(&self) -> Result<(), CallError> {
+        self.unavailable
+            .map_or(Ok(()), |reason| Err(CallError::system(SystemCode::Unavailable, describe_reason(reason))))
+    }
+
+    fn accept_request(&mut self, now: Now, request: Request, outbox: &mut Outbox) {
+        match self.check_available() {
+            Ok(()) => self.route_request(now, request, false, outbox),
+            Err(error) => request.refuse(error, outbox),
+        }
+    }
+
+    fn route_request(&mut self, now: Now, request: Request, passed_barrier: bool, outbox: &mut Outbox) {
+        let route = match &request.kind {
+            RequestKind::Call(call) => self.choose_call_route(now, call, passed_barrier),
+            RequestKind::Authorize { after, .. } => self.choose_read_route(*after, passed_barrier),
+            RequestKind::ReadLog { .. } => self.choose_read_route(None, passed_barrier),
+        };
+        match (route, request) {
+            (Route::Refuse(error), request) => request.refuse(error, outbox),
+            (Route::Wait(_), request) if self.barriers.len() >= MAX_WAITING_REQUESTS => {
+                request.refuse(create_overloaded_error("too many reads are waiting on this node"), outbox);
+            }
+            (Route::Wait(after), request) => self.barriers.insert(now.monotonic, request, after),
+            (Route::Mutate(id), Request { address, kind: RequestKind::Call(call) }) => {
+                self.accept_mutation(now, address, call, id, outbox);
+            }
+            (Route::Mutate(_), _) => unreachable!("only a call is routed as a mutation"),
+            (Route::Read, request) => self.start_read(now, request, outbox),
+        }
+    }
+
+    fn choose_read_route(&self, after: Option<Cursor>, passed_barrier: bool) -> Route {
+        let end = self.version.cursor();
+        let after = after.filter(|after| after.epoch == end.epoch);
+        let has_applied = after.is_some_and(|after| after.position <= end.position);
+        if passed_barrier || has_applied { Route::Read } else { Route::Wait(after) }
+    }
+
+    fn choose_call_route(&self, now: Now, call: &Call, passed_barrier: bool) -> Route {
+        let catalog = self.version.catalog();
+        let is_query =
+            || catalog.get_procedure(&call.name).is_some_and(|found| found.kind == ProcedureKind::Query);
+        let (call_id, after) = match &call.mode {
+            // A procedure that this node does not know may come from a deploy that it has not applied.
+            CallMode::Query { after } => {
+                return self.choose_read_route(after.filter(|_| is_query()), passed_barrier);
+            }
+            &CallMode::Session { ref call_id, order, epoch, first_sent_ms } => {
+                return Route::Mutate(MutationId {
+                    call_id: call_id.clone(),
+                    order: Some(order),
+                    epoch,
+                    first_sent_ms,
+                });
+            }
+            CallMode::Any { call_id, after } => (call_id, *after),
+        };
+        let has_outcome = || self.version.get_outcome(call.auth.subject.as_deref(), call_id).is_some();
+        if is_query() && !(matches!(call_id, CallId::Key(_)) && has_outcome()) {
+            return self.choose_read_route(after, passed_barrier);
+        }
+        // An invalid call is refused here, so that it neither loads the log nor uses up its key. But
+        // a retry must get its stored outcome, and this node may lack that or the newest deploy.
+        let check = if &*call.name == DEPLOY_PROCEDURE {
+            check_deploy_call(&call.auth, &call.arguments).map(drop)
+        } else {
+            check_call(catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments).map(drop)
+        };
+        match check {
+            Err(error) if !has_outcome() => {
+                if passed_barrier {
+                    Route::Refuse(error)
+                } else {
+                    Route::Wait(None)
+                }
+            }
+            _ => Route::Mutate(MutationId {
+                call_id: call_id.clone(),
+                order: None,
+                epoch: self.version.epoch(),
+                first_sent_ms: self.members.get_time_ms(now).max(self.version.time_ms()),
+            }),
+        }
+    }
+
+    fn accept_mutation(
+        &mut self,
+        now: Now,
+        address: ReplyAddress,
+        call: Call,
+        id: MutationId,
+        outbox: &mut Outbox,
+    ) {
+        let (Call { auth, name, arguments, .. }, MutationId { call_id, order, epoch, first_sent_ms }) =
+            (call, id);
+        let fingerprint = compute_fingerprint(&call_id, &name, &arguments.payload);
+        let call = ForwardedCall { auth, name, arguments, call_id, order, epoch, first_sent_ms, fingerprint };
+        if let Some(resolution) = resolve_from_state(&self.version, &call, self.members.get_time_ms(now)) {
+            resolution.send(address, fingerprint, outbox);
+        } else if self.mutations.is_full() {
+            outbox.refuse(address, create_overloaded_error("too many mutations are pending on this node"));
+        } else if self.version.is_outcome_table_full(call.auth.subject.as_deref()) {
+            outbox.refuse(address, create_overloaded_error("the table of call outcomes is full"));
+        } else {
+            self.mutations.insert(now.monotonic, address, call);
+        }
+    }
+
+    fn start_read(&mut self, now: Now, Request { address, kind }: Request, outbox: &mut Outbox) {
+        let version = self.version.clone();
+        let (work, auth, rooms, query) = match kind {
+            RequestKind::Call(Call { auth, name, arguments, .. }) => {
+                (QueryWork::Call(address), auth, Vec::new(), Some((name, arguments)))
+            }
+            RequestKind::Authorize { auth, rooms, query, .. } => {
+                // The gateway sends `joined` only once its frontier has reached the version.
+                self.streams.send_frontier(address.link, outbox);
+                (QueryWork::Authorize(address), auth, rooms, query)
+            }
+            RequestKind::ReadLog { from } => {
+                return outbox.push(Output::Driver(DriverInput::ReadLog(address, from, version)));
+            }
+        };
+        let time_ms = self.members.get_time_ms(now);
+        self.queries.submit(
+            now.monotonic,
+            QueryRequest { work, version, time_ms, auth, rooms, query },
+            outbox,
+        );
+    }
+
+    /// Moves on the requests that the inputs since the last step have made ready.
+    pub(super) fn advance_requests(&mut self, now: Now, outbox: &mut Outbox) {
+        while let Some(Released { request, passed_barrier }) =
+            self.barriers.pop_released(self.applied_index, self.version.cursor())
+        {
+            self.route_request(now, request, passed_barrier, outbox);
+        }
+        if let Some(id) = self.barriers.take_barrier_request() {
+            outbox.push(Output::Driver(DriverInput::RequestBarrier(id)));
+        }
+        self.forward_mutations(outbox);
+        self.deferred_history.retain(|request| {
+            let is_readable = self.streams.can_read_history(request.link, &self.version);
+            if is_readable {
+                self.streams.read_history(request, &self.version, outbox);
+            }
+            !is_readable
+        });
+    }
+
+    fn forward_mutations(&mut self, outbox: &mut Outbox) {
+        // Without a leader they are dropped here, and all are sent again when there is one.
+        let unsent = self.mutations.take_unsent();
+        let Some(leader) = &self.consensus.leader else { return };
+        let mut calls = unsent.into_iter().peekable();
+        while calls.peek().is_some() {
+            let mut message_bytes = 0;
+            let take_call = || {
+                let call = calls.next_if(|_| message_bytes < TARGET_FORWARD_BYTES)?;
+                message_bytes += call.arguments.payload.0.len() + call.auth.claims.0.len();
+                Some(call)
+            };
+            outbox.send(leader, PeerMessage::Forward(std::iter::from_fn(take_call).collect()));
+        }
+    }
+
+    /// Answers the pending mutations whose records the router never saw, as after a checkpoint install.
+    pub(super) fn resolve_mutations_from_state(&mut self, now: Now, outbox: &mut Outbox) {
+        let time_ms = self.members.get_time_ms(now);
+        self.mutations.resolve_each(|call| resolve_from_state(&self.version, call, time_ms), outbox);
+    }
+
+    pub(super) fn expire_requests(&mut self, now: Now, outbox: &mut Outbox) {
+        while let Some(request) = self.barriers.pop_expired(now.monotonic) {
+            let message =
+                format!("the node could not confirm within {CALL_TIMEOUT_MS} ms that it is up to date");
+            request.refuse(CallError::system(SystemCode::Unavailable, message), outbox);
+        }
+        let time_ms = self.members.get_time_ms(now);
+        let timeout =
+            Resolution::unknown(SystemCode::OutcomeUnknown, "the call's outcome did not arrive in time");
+        let resolve = |call: &ForwardedCall| resolve_from_state(&self.version, call, time_ms);
+        self.mutations.handle_timeouts(now.monotonic, &timeout, resolve, outbox);
+        // The driver drops a barrier request when too many are pending.
+        self.barriers.request_again();
+    }
+
+    /// Answers everything that waits, because the majority is lost and callers should go elsewhere.
+    pub(super) fn abandon_requests(&mut self, outbox: &mut Outbox) {
+        while let Some(request) = self.barriers.pop_expired(std::time::Duration::MAX) {
+            request.refuse(self.check_available().expect_err("the node is unavailable"), outbox);
+        }
+        let message = "the node lost touch with the majority after it forwarded the call";
+        self.mutations
+            .resolve_each(|_| Some(Resolution::unknown(SystemCode::OutcomeUnknown, message)), outbox);
+    }
+}
+
+/// Returns the answer to `call` if `version` shows that the leader will not run it.
+fn resolve_from_state(version: &Version, call: &ForwardedCall, time_ms: u64) -> Option<Resolution> {
+    if version.epoch() == Epoch::default() {
+        return None;
+    }
+    if version.epoch() != call.epoch {
+        let message = "the call was first sent before the cluster was restored or recovered";
+        return Some(Resolution::unknown(SystemCode::CallExpired, message));
+    }
+    match version.admit_call(&call.to_origin(), time_ms) {
+        Admission::Run | Admission::WaitForPrevious => None,
+        Admission::AlreadyExecuted => {
+            let outcome = version.get_outcome(call.auth.subject.as_deref(), &call.call_id)?;
+            Some(Resolution::from_outcome(call.epoch, outcome))
+        }
+        Admission::Expired => {
+            let message = "the call is too old to run, and its outcome is no longer kept";
+            Some(Resolution::unknown(SystemCode::CallExpired, message))
+        }
+    }
+}
+
+fn create_overloaded_error(message: &str) -> CallError {
+    CallError::system(SystemCode::Overloaded, message)
+}

@@ -1,0 +1,258 @@
+//! The event stream of each gateway link: live from the applier, or replayed from the history.
+//!
+//! A stream is *live* when its frontier is the end of the router's version, and then the next
+//! applied events are appended to it directly. In any other case (a gateway that came from another
+//! node, a full window, a checkpoint install, a spell without a majority) it is behind, and reads
+//! the history until it is live again. So no state besides the frontier says which mode it is in.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use curlew_protocol::link::{LinkResponse, RequestId, STREAM_WINDOW_BYTES};
+use curlew_state::Version;
+use curlew_types::{Cursor, Event, Gap, Position, RoomAddress};
+
+use crate::message::{LinkId, Outbox};
+
+/// The most event data in one page of history.
+const MAX_PAGE_BYTES: usize = 256 << 10;
+/// The most events that one replay step examines, so that a replay delays other links little.
+const MAX_EXAMINED_EVENTS: usize = 2048;
+/// What an event counts against the window besides its data.
+const EVENT_OVERHEAD_BYTES: u64 = 64;
+
+#[derive(Default)]
+pub(super) struct Streams {
+    streams: BTreeMap<LinkId, Stream>,
+    subscribers: HashMap<RoomAddress, Vec<LinkId>>,
+}
+
+#[derive(Default)]
+struct Stream {
+    rooms: HashSet<RoomAddress>,
+    phase: Phase,
+    /// Notices and events up to the frontier that have not been sent yet.
+    gaps: Vec<Gap>,
+    events: Vec<Event>,
+    unacknowledged_bytes: u64,
+    /// Whether the events that are being dispatched continue this stream.
+    is_live: bool,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Requested {
+        after: Option<Cursor>,
+    },
+    Started {
+        frontier: Cursor,
+        /// The frontier that the gateway knows. It trails `frontier` while there are no events.
+        sent_frontier: Position,
+    },
+}
+
+impl Streams {
+    pub fn open(&mut self, link: LinkId) {
+        self.streams.insert(link, Stream::default());
+    }
+
+    pub fn close(&mut self, link: LinkId) {
+        for room in self.streams.remove(&link).into_iter().flat_map(|stream| stream.rooms) {
+            remove_subscriber(&mut self.subscribers, &room, link);
+        }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.streams.keys().copied()
+    }
+
+    pub fn request_start(&mut self, link: LinkId, after: Option<Cursor>) {
+        if let Some(stream) = self.streams.get_mut(&link)
+            && matches!(stream.phase, Phase::Idle)
+        {
+            stream.phase = Phase::Requested { after };
+        }
+    }
+
+    pub fn subscribe(&mut self, link: LinkId, id: RequestId, rooms: Vec<RoomAddress>, outbox: &mut Outbox) {
+        let Some(stream) = self.streams.get_mut(&link) else { return };
+        stream.send_frontier(link, outbox);
+        for room in rooms {
+            if stream.rooms.insert(room.clone()) {
+                self.subscribers.entry(room).or_default().push(link);
+            }
+        }
+        outbox.respond(link, LinkResponse::Subscribed { id });
+    }
+
+    pub fn unsubscribe(&mut self, link: LinkId, rooms: &[RoomAddress]) {
+        let Some(stream) = self.streams.get_mut(&link) else { return };
+        for room in rooms {
+            if stream.rooms.remove(room) {
+                remove_subscriber(&mut self.subscribers, room, link);
+            }
+        }
+    }
+
+    pub fn acknowledge(&mut self, link: LinkId, window_bytes: u64) {
+        if let Some(stream) = self.streams.get_mut(&link) {
+            stream.unacknowledged_bytes = stream.unacknowledged_bytes.saturating_sub(window_bytes);
+        }
+    }
+
+    /// Appends `events`, which are all the events between `previous` and `next`, to the live streams.
+    pub fn dispatch<'a>(&mut self, previous: Cursor, next: Cursor, events: impl Iterator<Item = &'a Event>) {
+        for stream in self.streams.values_mut() {
+            stream.is_live = false;
+            if let Phase::Started { frontier, .. } = &mut stream.phase
+                && *frontier == previous
+                && previous.epoch == next.epoch
+                && stream.unacknowledged_bytes < STREAM_WINDOW_BYTES
+            {
+                *frontier = next;
+                stream.is_live = true;
+            }
+        }
+        for event in events {
+            for link in self.subscribers.get(&event.room).into_iter().flatten() {
+                let stream = self.streams.get_mut(link).expect("a subscriber has a stream");
+                if stream.is_live {
+                    stream.events.push(event.clone());
+                }
+            }
+        }
+    }
+
+    /// Starts requested streams, and replays one page to each stream that is behind `version`.
+    /// Returns whether any of them can take another page at once.
+    pub fn advance(&mut self, version: &Version, is_caught_up: bool, outbox: &mut Outbox) -> bool {
+        let mut has_more = false;
+        for (&link, stream) in &mut self.streams {
+            // A node that is catching up may still be in an earlier epoch than the gateway.
+            if is_caught_up {
+                stream.start_if_needed(link, version.cursor(), outbox);
+            }
+            has_more |= stream.replay_page(version);
+        }
+        has_more
+    }
+
+    /// Sends what the streams hold.
+    pub fn send_events(&mut self, outbox: &mut Outbox) {
+        for (&link, stream) in &mut self.streams {
+            if !stream.events.is_empty() || !stream.gaps.is_empty() {
+                stream.send_frontier(link, outbox);
+            }
+        }
+    }
+
+    /// Brings the gateway's knowledge of its frontier up to date.
+    pub fn send_frontier(&mut self, link: LinkId, outbox: &mut Outbox) {
+        if let Some(stream) = self.streams.get_mut(&link) {
+            stream.send_frontier(link, outbox);
+        }
+    }
+
+    /// Returns whether `version` holds the history of the link's stream through its frontier.
+    pub fn can_read_history(&self, link: LinkId, version: &Version) -> bool {
+        let end = version.cursor();
+        self.streams.get(&link).is_none_or(|stream| match stream.phase {
+            Phase::Started { frontier, .. } => {
+                frontier.epoch == end.epoch && frontier.position <= end.position
+            }
+            Phase::Idle | Phase::Requested { .. } => false,
+        })
+    }
+
+    /// Answers a `ReadHistory`. Requires `can_read_history`.
+    pub fn read_history(&mut self, request: &HistoryRequest, version: &Version, outbox: &mut Outbox) {
+        let HistoryRequest { link, id, ref rooms, after, max_bytes } = *request;
+        let Some(stream) = self.streams.get_mut(&link) else { return };
+        let Phase::Started { frontier, .. } = stream.phase else { return };
+        stream.send_frontier(link, outbox);
+        let response = if after >= frontier.position {
+            LinkResponse::History { id, gaps: Vec::new(), events: Vec::new(), through: after }
+        } else {
+            let max_bytes = MAX_PAGE_BYTES.min(max_bytes as usize);
+            let page = version.read_room_history(rooms, after, frontier.position, max_bytes);
+            LinkResponse::History { id, gaps: page.gaps, events: page.events, through: page.through }
+        };
+        outbox.respond(link, response);
+    }
+}
+
+/// A link's `ReadHistory`.
+pub(super) struct HistoryRequest {
+    pub link: LinkId,
+    pub id: RequestId,
+    pub rooms: Vec<RoomAddress>,
+    pub after: Position,
+    pub max_bytes: u32,
+}
+
+fn remove_subscriber(subscribers: &mut HashMap<RoomAddress, Vec<LinkId>>, room: &RoomAddress, link: LinkId) {
+    let links = subscribers.get_mut(room).expect("a subscribed room has subscribers");
+    links.retain(|subscriber| *subscriber != link);
+    if links.is_empty() {
+        subscribers.remove(room);
+    }
+}
+
+impl Stream {
+    fn start_if_needed(&mut self, link: LinkId, end: Cursor, outbox: &mut Outbox) {
+        let frontier = match self.phase {
+            Phase::Requested { after: Some(after) } if after.epoch == end.epoch => {
+                if after.position > end.position {
+                    return;
+                }
+                after
+            }
+            Phase::Requested { .. } => end,
+            Phase::Started { frontier, .. } if frontier.epoch != end.epoch => end,
+            Phase::Idle | Phase::Started { .. } => return,
+        };
+        self.send_frontier(link, outbox);
+        self.phase = Phase::Started { frontier, sent_frontier: frontier.position };
+        outbox.respond(link, LinkResponse::StreamStarted { frontier });
+    }
+
+    fn replay_page(&mut self, version: &Version) -> bool {
+        let end = version.cursor();
+        let Phase::Started { frontier, .. } = &mut self.phase else { return false };
+        let is_behind = frontier.epoch == end.epoch && frontier.position < end.position;
+        // A notice precedes its whole message, so a page must not be appended to unsent events.
+        if !is_behind || self.unacknowledged_bytes >= STREAM_WINDOW_BYTES || !self.events.is_empty() {
+            return is_behind && !self.events.is_empty();
+        }
+        if self.rooms.is_empty() {
+            *frontier = end;
+            return false;
+        }
+        let is_subscribed = |room: &str| self.rooms.contains(room);
+        let page = version.read_history(
+            frontier.position,
+            end.position,
+            is_subscribed,
+            MAX_PAGE_BYTES,
+            MAX_EXAMINED_EVENTS,
+        );
+        frontier.position = page.through;
+        self.gaps.extend(page.gaps);
+        self.events = page.events;
+        page.through < end.position
+    }
+
+    fn send_frontier(&mut self, link: LinkId, outbox: &mut Outbox) {
+        let Phase::Started { frontier, sent_frontier } = &mut self.phase else { return };
+        if *sent_frontier == frontier.position && self.gaps.is_empty() {
+            return;
+        }
+        *sent_frontier = frontier.position;
+        let (gaps, events) = (std::mem::take(&mut self.gaps), std::mem::take(&mut self.events));
+        let window_bytes = events.iter().map(|event| event.data.0.len() as u64 + EVENT_OVERHEAD_BYTES).sum();
+        self.unacknowledged_bytes += window_bytes;
+        outbox
+            .respond(link, LinkResponse::Events { gaps, events, frontier: frontier.position, window_bytes });
+    }
+}

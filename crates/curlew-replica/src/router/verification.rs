@@ -1,0 +1,160 @@
+//! `curlew verify`: compares the members' state hashes at one committed marker record.
+//!
+//! Each node pins the version that ends at the newest marker for a short time, and hashes it only
+//! when asked. So replaying old markers from the log costs nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_protocol::admin::VerifyReport;
+use curlew_protocol::link::MemberStatus;
+use curlew_state::Version;
+use curlew_types::{CallError, Cursor, NodeName, SystemCode};
+
+use crate::inspector::InspectorInput;
+use crate::message::{Outbox, Output, ReplyAddress};
+use crate::peer_message::{PeerMessage, StateHash};
+
+/// How long a marker's version stays pinned, and how long a silent member is waited for.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a marker that has not committed is forwarded again.
+const MARKER_RESEND_DELAY: Duration = Duration::from_secs(1);
+/// The most markers whose version or hash a node keeps.
+const MAX_MARKERS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Verifications {
+    markers: Vec<Marker>,
+    requests: BTreeMap<u128, Request>,
+}
+
+struct Marker {
+    cursor: Cursor,
+    state: MarkerState,
+}
+
+enum MarkerState {
+    Pinned { version: Version, until: Duration },
+    Hashing,
+    Hashed(u128),
+}
+
+struct Request {
+    address: ReplyAddress,
+    /// Postponed whenever a member says that it is still hashing.
+    deadline: Duration,
+    phase: Phase,
+}
+
+enum Phase {
+    Committing { resend_at: Duration },
+    Collecting { cursor: Cursor, hashes: BTreeMap<NodeName, u128> },
+}
+
+impl Verifications {
+    pub fn start(&mut self, now: Duration, address: ReplyAddress, marker_id: u128, outbox: &mut Outbox) {
+        if self.requests.len() >= MAX_MARKERS {
+            let message = format!("this node is already running {MAX_MARKERS} verifications");
+            return outbox.refuse_admin(address, CallError::system(SystemCode::Overloaded, message));
+        }
+        let phase = Phase::Committing { resend_at: now };
+        self.requests.insert(marker_id, Request { address, deadline: now + TIMEOUT, phase });
+    }
+
+    pub fn handle_marker(&mut self, now: Duration, marker_id: u128, version: &Version) {
+        let cursor = version.cursor();
+        if self.markers.len() == MAX_MARKERS {
+            self.markers.remove(0);
+        }
+        let state = MarkerState::Pinned { version: version.clone(), until: now + TIMEOUT };
+        self.markers.push(Marker { cursor, state });
+        if let Some(request) = self.requests.get_mut(&marker_id)
+            && matches!(request.phase, Phase::Committing { .. })
+        {
+            request.phase = Phase::Collecting { cursor, hashes: BTreeMap::new() };
+            request.deadline = now + TIMEOUT;
+        }
+    }
+
+    /// Returns this node's hash at `cursor`, and starts computing it if necessary.
+    pub fn get_hash(&mut self, cursor: Cursor, outbox: &mut Outbox) -> Option<StateHash> {
+        let marker = self.markers.iter_mut().find(|marker| marker.cursor == cursor)?;
+        if let MarkerState::Hashed(hash) = marker.state {
+            return Some(StateHash::Computed(hash));
+        }
+        if let MarkerState::Pinned { version, .. } =
+            std::mem::replace(&mut marker.state, MarkerState::Hashing)
+        {
+            outbox.push(Output::Inspector(InspectorInput::ComputeHash(version)));
+        }
+        Some(StateHash::Computing)
+    }
+
+    pub fn handle_local_hash(&mut self, cursor: Cursor, hash: u128) {
+        if let Some(marker) = self.markers.iter_mut().find(|marker| marker.cursor == cursor) {
+            marker.state = MarkerState::Hashed(hash);
+        }
+    }
+
+    pub fn handle_member_hash(&mut self, now: Duration, member: &NodeName, at: Cursor, hash: StateHash) {
+        for request in self.requests.values_mut() {
+            match (&mut request.phase, hash) {
+                (Phase::Collecting { cursor, hashes }, StateHash::Computed(hash)) if *cursor == at => {
+                    hashes.insert(member.clone(), hash);
+                }
+                (Phase::Collecting { cursor, .. }, StateHash::Computing) if *cursor == at => {
+                    request.deadline = now + TIMEOUT;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Unpins the markers' versions, because the node is about to load another state.
+    pub fn release_versions(&mut self) {
+        self.markers.retain(|marker| !matches!(marker.state, MarkerState::Pinned { .. }));
+    }
+
+    /// Repeats unanswered messages, and answers the requests that are complete or out of time.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        leader: Option<&NodeName>,
+        members: &[MemberStatus],
+        outbox: &mut Outbox,
+    ) {
+        self.markers
+            .retain(|marker| !matches!(marker.state, MarkerState::Pinned { until, .. } if until <= now));
+        self.requests.retain(|&marker_id, request| {
+            let is_overdue = request.deadline <= now;
+            match &mut request.phase {
+                Phase::Committing { .. } if is_overdue => {
+                    let error =
+                        CallError::system(SystemCode::Unavailable, "the marker record did not commit");
+                    outbox.refuse_admin(request.address, error);
+                    false
+                }
+                Phase::Committing { resend_at } => {
+                    if let Some(leader) = leader.filter(|_| *resend_at <= now) {
+                        *resend_at = now + MARKER_RESEND_DELAY;
+                        outbox.send(leader, PeerMessage::CommitMarker { marker_id });
+                    }
+                    true
+                }
+                Phase::Collecting { cursor, hashes } => {
+                    let names = || members.iter().map(|member| &member.name);
+                    let mut missing = names().filter(|member| !hashes.contains_key(*member)).peekable();
+                    if !is_overdue && missing.peek().is_some() {
+                        missing
+                            .for_each(|member| outbox.send(member, PeerMessage::GetHash { cursor: *cursor }));
+                        return true;
+                    }
+                    let format_hash = |member| hashes.get(member).map(|hash| format!("{hash:032x}"));
+                    let hashes = names().map(|member| (member.clone(), format_hash(member))).collect();
+                    outbox.answer_admin(request.address, &VerifyReport { seq: cursor.position.seq, hashes });
+                    false
+                }
+            }
+        });
+    }
+}
