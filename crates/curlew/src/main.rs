@@ -22,6 +22,10 @@ enum Command {
     Dev(dev::Options),
     /// Print a new cluster secret
     Secret,
+    /// Run one node in the foreground
+    Node(curlew_node::NodeOptions),
+    /// Run a standalone gateway in the foreground
+    Gateway(curlew_node::GatewayOptions),
     /// Create the cluster from its empty nodes
     Init(init::Options),
     /// Bundle an application, and commit its code and schema
@@ -48,6 +52,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(options) => run_async(dev::run(options)),
         Command::Secret => secret::run(),
+        Command::Node(options) => Ok(curlew_node::run_node(options)?),
+        Command::Gateway(options) => Ok(curlew_node::run_gateway(options)?),
         Command::Init(options) => run_async(init::run(options)),
         Command::Deploy(options) => run_async(deploy::run(options)),
         Command::Token(options) => token::run(options),
