@@ -67,13 +67,13 @@ impl Consensus {
         if has_quorum_in(newest, views, Condition::has_valid_id) {
             return Err(AdminError::RecoveryNotNeeded);
         }
+        let is_in_lineage =
+            |history| history == newest.history || newest.forks.iter().any(|fork| fork.history == history);
         (views.iter())
             .map(|(name, view)| (name, view.report.log_end))
             .filter(|(name, (_, last))| last.index > 0 && newest.members.contains_key(*name))
-            .filter(|(_, (history, _))| {
-                *history == newest.history || newest.forks.iter().any(|fork| fork.history == *history)
-            })
-            .max_by_key(|(_, (history, last))| (history.recovery_count, *last))
+            .filter(|(_, (history, _))| history.cluster_id == newest.history.cluster_id)
+            .max_by_key(|(_, (history, last))| (is_in_lineage(*history), history.recovery_count, *last))
             .map(|(name, _)| name.clone())
             .ok_or(AdminError::NothingToRecover)
     }

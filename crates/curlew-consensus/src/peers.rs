@@ -193,6 +193,7 @@ impl Consensus {
         }
         if report.condition != Condition::Empty {
             if let Some(membership) = &report.membership {
+                self.forget_abandoned_history();
                 self.learn_membership(membership);
             }
             let (history, position) = report.membership_key;
@@ -207,6 +208,22 @@ impl Consensus {
         self.record_sync_count(from, sender);
         self.peers.views.insert(from.clone(), View { sender, report, received_at_us: self.get_now_us() });
         self.needs_maintenance = true;
+    }
+
+    /// An empty node forgets a history that no node with data reports any more. It could otherwise
+    /// wait forever to join one whose founder is lost, while another history waits for it.
+    fn forget_abandoned_history(&mut self) {
+        let history = self.newest_membership.history;
+        let is_reported = |view: &View| {
+            view.report.condition != Condition::Empty && view.report.membership_key.0 == history
+        };
+        if self.condition == Condition::Empty && !self.get_recent_views().any(|(_, view)| is_reported(view)) {
+            self.newest_membership = Arc::default();
+        }
+    }
+
+    fn get_recent_views(&self) -> impl Iterator<Item = (&NodeName, &View)> {
+        self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE))
     }
 
     /// Adopts a committed configuration as the newest one, if it is newer and of this node's cluster.
@@ -245,7 +262,7 @@ impl Consensus {
 
     /// Returns the peer that last reported to lead the newest history, in the highest term.
     pub(crate) fn find_reported_leader(&self) -> Option<NodeName> {
-        (self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE)))
+        self.get_recent_views()
             .filter(|(_, view)| view.report.is_leader)
             .filter(|(_, view)| view.report.membership_key.0 == self.newest_membership.history)
             .max_by_key(|(_, view)| view.report.term)

@@ -423,3 +423,24 @@ fn damaged_majority_does_not_recover_unaided() {
     assert_eq!(cluster.find_leader(), None);
     assert!(get_reason(&cluster, a).contains("a majority has lost data"));
 }
+
+#[test]
+fn history_whose_founder_is_lost_does_not_block_the_next_recovery() {
+    let (mut cluster, [founder, empty, survivor]) = start_cluster();
+    cluster.accepts_data_loss = true;
+    cluster.kill(survivor);
+    wipe(&mut cluster, empty);
+    // Only the empty node ever hears of the new history, which even gets as far as taking writes.
+    cluster.isolate(&[empty]);
+    assert_eq!(cluster.run_admin(founder, Consensus::recover), Ok(()));
+    cluster.commit(1);
+    cluster.nodes[founder].sync_latency = seconds(3600);
+    cluster.heal();
+    cluster.run_for(seconds(1));
+    cluster.nodes[founder].wipe();
+
+    cluster.restart(survivor);
+    assert_eq!(cluster.run_admin(survivor, Consensus::recover), Ok(()));
+    cluster.commit(1);
+    cluster.wait_until_converged();
+}
