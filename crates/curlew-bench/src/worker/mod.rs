@@ -303,6 +303,7 @@ impl Worker {
     }
 
     async fn drain_calls_and_timeouts(&mut self) -> Result<(), BenchError> {
+        self.returns.drain().for_each(|Reverse((_, client))| self.clients.return_client(client));
         self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.is_idle()).await?;
         // A timeout that is due now can fire only once a leader executes, which a mutation proves.
         let due_by_ms = self.clock.read_ms();
