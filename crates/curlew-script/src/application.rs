@@ -78,8 +78,15 @@ impl Application {
         })
     }
 
-    pub(crate) fn is_loaded_from(&self, bundle: &Bundle, catalog: &Arc<Catalog>) -> bool {
-        self.bundle.hash == bundle.hash && Arc::ptr_eq(&self.catalog, catalog)
+    /// Returns whether this was loaded from `bundle` and a catalog equal to `catalog`. If so it keeps that
+    /// catalog, so that the next comparison is one of pointers.
+    pub(crate) fn match_deployment(&mut self, bundle: &Bundle, catalog: &Arc<Catalog>) -> bool {
+        let is_same_catalog = Arc::ptr_eq(&self.catalog, catalog);
+        let is_match = self.bundle.hash == bundle.hash && (is_same_catalog || *self.catalog == **catalog);
+        if is_match && !is_same_catalog {
+            self.catalog = catalog.clone();
+        }
+        is_match
     }
 
     pub(crate) fn run_entry(

@@ -134,7 +134,7 @@ impl Interpreter {
     /// Returns the index of the loaded `bundle`. A redeployed bundle may have other ids, so `catalog` must match too.
     fn find_application(&mut self, bundle: &Arc<Bundle>, catalog: &Arc<Catalog>) -> Result<usize, CallError> {
         if let Some(index) =
-            self.applications.iter().position(|loaded| loaded.is_loaded_from(bundle, catalog))
+            self.applications.iter_mut().position(|loaded| loaded.match_deployment(bundle, catalog))
         {
             return Ok(index);
         }

@@ -25,11 +25,13 @@ type PrefixOption<Prefix> = Prefix extends readonly [] ? { prefix?: Prefix } : {
 
 type IndexName<T extends Table> = keyof T["indexes"] & string;
 
+type PrimaryKeyFields<T extends Table> = T["primaryKey"] extends readonly string[]
+  ? T["primaryKey"]
+  : readonly [T["primaryKey"]];
+
 type KeyFields<T extends Table, I> = I extends string
-  ? T["indexes"][I]["fields"]
-  : T["primaryKey"] extends string
-    ? readonly [T["primaryKey"]]
-    : T["primaryKey"];
+  ? readonly [...T["indexes"][I]["fields"], ...PrimaryKeyFields<T>]
+  : PrimaryKeyFields<T>;
 
 /**
  * The rows of index `I`, or of the primary key, that start with `prefix`. `from` (inclusive) and `to`

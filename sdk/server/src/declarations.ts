@@ -164,7 +164,7 @@ export function room<E extends Fields = Empty, K extends Type | null | undefined
 }
 
 /** Every rule but `"public"` requires a token, and so a subject. */
-type Subject<Rule> = Rule extends readonly string[] ? string : string | null;
+type Subject<Rule> = "public" extends Rule ? string | null : string;
 
 type Context<Kind, Rule> = Kind extends "query"
   ? QueryContext<Subject<Rule>>
@@ -181,11 +181,11 @@ type DeclareProcedure<Kind> = <
   A extends Fields = Empty,
   R extends Type | undefined = undefined,
   Result extends AllowedResult<R> = AllowedResult<R>,
-  Rule extends StaticAccess = readonly string[],
+  const Rule = readonly string[],
 >(options: {
   args?: A;
   returns?: R;
-  access?: Rule | AccessFunction<InferFields<NoInfer<A>>>;
+  access?: (Rule & StaticAccess) | AccessFunction<InferFields<NoInfer<A>>>;
   handler: (ctx: Context<Kind, NoInfer<Rule>>, args: InferFields<NoInfer<A>>) => Result;
 }) => Procedure<Kind, A, R extends Type ? Infer<R> : Result>;
 

@@ -14,6 +14,8 @@ use super::{Kind, Limit, Scope, Thrown, Value};
 const MAX_ARRAY_LENGTH: usize = MAX_CALL_MEMORY_BYTES / size_of::<qjs::JSValue>();
 /// The most character comparisons that one substring search may need in the worst case.
 const MAX_SEARCH_COMPARISONS: usize = 1 << 33;
+/// The size of the blocks from which QuickJS carves small objects.
+const ARENA_BYTES: usize = 4096;
 /// The frames in an error's `stack`.
 const STACK_TRACE_FRAMES: i32 = 16;
 
@@ -93,6 +95,10 @@ unsafe extern "C" fn reallocate(engine: *mut c_void, block: *mut c_void, length:
         let engine = &*engine.cast::<Engine>();
         // Most slow builtins allocate in proportion to their work, so this is where their time is checked.
         engine.charge_work(length as usize);
+        // Stopped code would otherwise repeat slow operations in recycled blocks until the next interrupt.
+        if length as usize > ARENA_BYTES && engine.budget.get_exceeded_limit().is_some() {
+            return ptr::null_mut();
+        }
         let may_use = |used_bytes| engine.may_use(used_bytes);
         if block.is_null() {
             engine.allocator.allocate(length as usize, may_use).cast()

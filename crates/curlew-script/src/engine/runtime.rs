@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int, c_void};
 use std::io;
+use std::mem::ManuallyDrop;
+use std::ops::Deref;
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
 use std::time::Duration;
@@ -284,9 +286,11 @@ impl<'s> Scope<'s> {
         Pinned(values.len() - 1)
     }
 
-    pub(crate) fn get_pinned(self, pinned: Pinned) -> Value<'s> {
-        // SAFETY: the list holds a reference to each of its values, all of this runtime.
-        unsafe { Value::from_borrowed(self, self.engine.pinned_values.borrow()[pinned.0]) }
+    /// Borrows a pinned value. Counting a reference would write to its page, which would then need restoring.
+    pub(crate) fn get_pinned(self, pinned: Pinned) -> impl Deref<Target = Value<'s>> {
+        // SAFETY: the list holds a reference to each of its values, all of this runtime. The result never
+        // releases it, and cannot be taken out of its opaque type.
+        ManuallyDrop::new(unsafe { Value::from_owned(self, self.engine.pinned_values.borrow()[pinned.0]) })
     }
 
     /// Interns `name` for later scopes. It panics after the snapshot.

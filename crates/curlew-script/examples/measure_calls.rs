@@ -1,0 +1,114 @@
+//! Prints the time per call of typical procedures, in a small application and in one of 300 procedures.
+//!
+//! Run it with `cargo run --release -p curlew-script --example measure_calls`. The times include the transaction
+//! on an in-memory store of 1,000 jobs, but no commit: each write is rolled back.
+
+#[expect(dead_code, reason = "the tests use the rest of the fixture")]
+#[path = "../tests/interpreter/fixture.rs"]
+mod fixture;
+
+use std::fmt::Write;
+use std::time::Instant;
+
+use curlew_script::CallContext;
+use curlew_types::{Payload, Procedure};
+use fixture::Fixture;
+
+const JOB_COUNT: usize = 1_000;
+const CALLS_PER_RUN: usize = 50_000;
+const RUN_COUNT: usize = 5;
+const WORKLOADS: [&str; 5] = ["empty", "read", "list", "write", "reject"];
+/// The name of the run that rotates through every procedure.
+const MIXED_WORKLOAD: &str = "mixed";
+
+const SCHEMA: &str = r#"
+export const jobs = table(
+  { id: t.int(), zone: t.int(), state: t.enum(["open", "assigned"]), driverId: t.nullable(t.string()),
+    lat: t.float(), lng: t.float(), address: t.string(), updatedMs: t.int() },
+  { primaryKey: "id", indexes: { byZoneState: { fields: ["zone", "state"] } } },
+);
+export const drivers = table({ id: t.string(), jobId: t.nullable(t.int()), count: t.int() }, { primaryKey: "id" });
+export const zone = room({ events: { assigned: t.object({ jobId: t.int(), driverId: t.string() }) } });
+export const expire = task({ args: { jobId: t.int() }, handler() {} });
+export const seed = mutation({
+  args: { count: t.int() },
+  handler(ctx, { count }) {
+    ctx.db.insert(drivers, { id: ctx.auth.subject, count: 0 });
+    for (let id = 0; id < count; id++) {
+      const position = { lat: 48.1 + id / 1e4, lng: 2.3 + id / 1e4, address: `${id} Rue de Rivoli` };
+      ctx.db.insert(jobs, { id, zone: id % 40, state: "open", updatedMs: ctx.now, ...position });
+    }
+  },
+});
+"#;
+
+/// One procedure for each workload. `_N` stands for the number of the copy.
+const PROCEDURES: &str = r#"
+export const empty_N = query({ args: { id: t.int() }, handler() {} });
+export const read_N = query({ args: { id: t.int() }, handler: (ctx, { id }) => ctx.db.get(jobs, id) });
+export const list_N = query({
+  args: { id: t.int() },
+  handler: (ctx, { id }) => ctx.db.scan(jobs, { index: "byZoneState", prefix: [id % 40, "open"], limit: 20 }),
+});
+function checkJob_N(job) {
+  if (job?.state !== "open") throw new AppError("not_open_N", "the job is not open");
+}
+export const write_N = mutation({
+  args: { id: t.int() },
+  handler(ctx, { id }) {
+    const job = ctx.db.get(jobs, id);
+    checkJob_N(job);
+    const driverId = ctx.auth.subject;
+    const driver = ctx.db.get(drivers, driverId);
+    ctx.db.update(jobs, id, { state: "assigned", driverId, updatedMs: ctx.now });
+    ctx.db.update(drivers, driverId, { jobId: id, count: driver.count + 1 });
+    ctx.tasks.schedule(expire, { jobId: id }, { key: `job_N:${id}`, delayMs: 30_000 });
+    ctx.emit(zone, job.zone, "assigned", { jobId: id, driverId });
+  },
+});
+export const reject_N = mutation({ args: { id: t.int() }, handler: () => checkJob_N(null) });
+"#;
+
+/// Returns the nanoseconds per call of each run, sorted. Calls rotate through `procedures`.
+fn measure_calls(fixture: &mut Fixture, procedures: &[&Procedure]) -> [u128; RUN_COUNT] {
+    let arguments: Vec<_> =
+        (0..JOB_COUNT).map(|id| Payload::from_json(format!(r#"{{"id":{id}}}"#)).unwrap()).collect();
+    let context = CallContext { auth: &fixture.auth, random_seed: [0; 32] };
+    let mut times_ns = [(); RUN_COUNT].map(|()| {
+        let start = Instant::now();
+        for (procedure, arguments) in
+            procedures.iter().cycle().zip(arguments.iter().cycle()).take(CALLS_PER_RUN)
+        {
+            let mut transaction = fixture.overlay.begin(fixture.time_ms);
+            let result = fixture.interpreter.run_procedure(&mut transaction, procedure, arguments, &context);
+            assert_eq!(result.is_err(), procedure.name.starts_with("reject"), "{result:?}");
+        }
+        start.elapsed().as_nanos() / CALLS_PER_RUN as u128
+    });
+    times_ns.sort_unstable();
+    times_ns
+}
+
+fn main() {
+    println!("procedures  workload  ns/call: median (best, worst)");
+    for copy_count in [1, 60] {
+        let mut source = SCHEMA.to_owned();
+        (0..copy_count)
+            .for_each(|copy| write!(source, "{}", PROCEDURES.replace("_N", &copy.to_string())).unwrap());
+        let mut fixture = Fixture::from_source(&source);
+        fixture.call("seed", &format!(r#"{{"count":{JOB_COUNT}}}"#)).unwrap();
+        let catalog = fixture.overlay.base().catalog().clone();
+
+        for workload in WORKLOADS.into_iter().chain([MIXED_WORKLOAD]) {
+            let procedures: Vec<_> = catalog
+                .procedures()
+                .filter(|procedure| {
+                    procedure.name.starts_with(workload)
+                        || (workload == MIXED_WORKLOAD && &*procedure.name != "seed")
+                })
+                .collect();
+            let [best, _, median, _, worst] = measure_calls(&mut fixture, &procedures);
+            println!("{:>10}  {workload:<8}  {median:>7} ({best}, {worst})", copy_count * WORKLOADS.len());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What callers and admins learn from a failed call or deploy.
+
+use std::time::Duration;
+
+use curlew_types::limits::MAX_ERROR_MESSAGE_BYTES;
+use curlew_types::{CallError, Payload, SystemCode};
+
+use crate::check_cases;
+use crate::fixture::Fixture;
+
+#[test]
+fn an_app_error_reaches_the_caller() {
+    let mut fixture = Fixture::from_source(
+        "class Taken extends AppError { constructor() { super('taken', 'é'.repeat(9000), { id: 7 }); this.name = 'Taken' } }
+         export const fail = query({ handler() { throw new Taken() } });",
+    );
+    let data = Payload::from_json(r#"{"id":7}"#).ok();
+    assert_eq!(
+        fixture.call("fail", "{}"),
+        Err(CallError::app("taken", "é".repeat(MAX_ERROR_MESSAGE_BYTES / 2), data))
+    );
+}
+
+#[test]
+fn only_admins_see_other_errors_and_their_line() {
+    let mut fixture = Fixture::from_source(
+        "
+        interface Erased { field: number }
+        function parse(text: string): Erased {
+          throw new RangeError(`secret ${text}`);
+        }
+        export const items = table({ id: t.int() }, { primaryKey: 'id' });
+        export const fail = query({ handler: () => [parse('value')] });
+        export const insert = mutation({ handler: (ctx) => [ctx.db.insert(items, { id: 'secret' })] });
+        export const spin = query({ handler() { for (;;); } });",
+    );
+    fixture.host.clock_step.set(Duration::from_millis(100));
+    let cases: [(_, &[_]); _] = [
+        ("fail", &["RangeError: secret value\n    at parse (app.ts:4:", "app.ts:7:"]),
+        ("insert", &["secret", "app.ts:8:"]),
+        ("spin", &["1000 ms"]),
+    ];
+    for (name, expected_parts) in cases {
+        let error = fixture.call(name, "{}").unwrap_err();
+        assert!(!error.message.contains("secret") && !error.message.contains("app.ts"), "{error:?}");
+        assert!(
+            expected_parts.iter().all(|part| error.admin_message.as_ref().unwrap().contains(part)),
+            "{error:?}"
+        );
+    }
+}
+
+#[test]
+fn any_thrown_value_fails_the_call() {
+    check_cases(
+        "",
+        &[
+            ("{ throw 'text' }", "!procedure_failed: text"),
+            ("{ throw null }", "!procedure_failed: null"),
+            ("{ throw { code: 'unavailable' } }", r#"!procedure_failed: {"code":"unavailable"}"#),
+            (
+                "{ throw { toJSON() { throw 1 } } }",
+                "!procedure_failed: a value was thrown that cannot be converted",
+            ),
+            ("{ throw new AppError('', 'empty') }", "!procedure_failed: the code of an AppError"),
+            ("{ throw new AppError(404, 'number') }", "!procedure_failed: AppError: number"),
+            ("{ throw new AppError('bad', 'data', new Map()) }", "!invalid_value: the data of AppError"),
+            ("Promise.resolve(1)", "!procedure_failed: case7 returned a promise"),
+        ],
+    );
+}
+
+#[test]
+fn a_bad_top_level_refuses_the_deploy() {
+    let cases = [
+        ("\n\nthrow new Error('broken');", "broken", "app.ts:3:"),
+        (
+            "\nexport const a = query({ handler() {}, acess: 'public' });",
+            r#"option "acess" of a query is unknown"#,
+            "app.ts:2:",
+        ),
+        (
+            "\nexport const a = query({ handler() {}, access: 'driver' });",
+            "the access of a query",
+            "app.ts:2:",
+        ),
+        (
+            "\nexport const a = query({ args: { id: t.int }, handler() {} });",
+            r#""id" in the args"#,
+            "app.ts:2:",
+        ),
+        ("\nexport const a = table({ id: t.int() }, { primaryKey: 'key' });", "not a field", "app.ts:2:"),
+        (
+            "\nexport const a = table({ id: t.int() }, { primaryKey: 'id', publish() {} });",
+            "not supported",
+            "app.ts:2:",
+        ),
+        ("\nexport const a = task({ cron: '* * * * *', handler() {} });", "not supported", "app.ts:2:"),
+        ("\nexport const a = t.ref({});", "t.ref is not supported", "app.ts:2:"),
+        ("\nexport const loadedAt = Date.now();", "only inside a call", "app.ts:2:"),
+        ("\nexport const secret = crypto.randomUUID();", "only inside a call", "app.ts:2:"),
+        ("export const a = query({ handler() {} }); export const b = a;", "exported as a and b", ""),
+        ("export const a = query({ args: { b: t.float().default(NaN) }, handler() {} });", "NaN", ""),
+        ("for (;;);", "limit of 1000 ms", ""),
+        ("(function recurse() { recurse() })();", "bytes of stack", "app.ts:1:"),
+    ];
+    let mut fixture = Fixture::create_empty();
+    fixture.host.clock_step.set(Duration::from_millis(10));
+    for (source, expected_message, expected_location) in cases {
+        let error = fixture.deploy_source(source).unwrap_err();
+        assert_eq!(error.system_code(), Some(SystemCode::InvalidDeploy), "{error}");
+        assert!(
+            error.message.contains(expected_message) && error.message.contains(expected_location),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn code_that_is_not_a_current_bundle_is_refused() {
+    let cases = [
+        ("", "not an application bundle"),
+        ("(", "SyntaxError"),
+        ("curlewRegisterApplication({ formatVersion: 2 })", "bundle format version 2 is not supported"),
+        (
+            "curlewRegisterApplication({ formatVersion: 1, describe: () => ({ tables: 1 }) })",
+            "expected a sequence",
+        ),
+    ];
+    let mut fixture = Fixture::create_empty();
+    for (code, expected_message) in cases {
+        let error = fixture.interpreter.describe_bundle(code, "not a source map").unwrap_err();
+        assert_eq!(error.system_code(), Some(SystemCode::InvalidDeploy), "{error}");
+        assert!(error.message.contains(expected_message), "{error}");
+    }
+}
