@@ -46,7 +46,7 @@ impl Encoding {
         let start = output.len();
         let result = match self {
             Self::Json => serde_json::to_writer(&mut *output, message).map_err(describe_error),
-            Self::MessagePack => rmp_serde::encode::write_named(output, message).map_err(describe_error),
+            Self::MessagePack => msgpack::append_value(message, output).map_err(describe_error),
         };
         result.inspect_err(|_| output.truncate(start)).map_err(CodecError::Unencodable)
     }

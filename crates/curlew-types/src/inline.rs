@@ -1,21 +1,20 @@
 //! A `#[serde(with)]` module that writes a [`Payload`] as a native value of the enclosing format.
 //!
 //! A human-readable format is taken to be JSON: a `bigint` is written as a decimal string and bytes as
-//! base64. Read JSON with [`crate::json::from_slice`] and MessagePack with [`crate::msgpack::from_slice`].
+//! base64. Read JSON with [`crate::json::from_slice`]. Any other format must be that of [`crate::msgpack`].
 
 use std::cell::Cell;
 use std::fmt;
 
 use base64::display::Base64Display;
 use base64::prelude::BASE64_STANDARD;
-use bytes::Bytes;
 use serde::de::{self, DeserializeSeed, Visitor};
 use serde::ser::{self, SerializeMap, SerializeSeq};
 use serde::{Deserializer, Serialize, Serializer};
 
 use crate::Payload;
 use crate::limits::MAX_NESTING_DEPTH;
-use crate::msgpack::{self, BIGINT_EXTENSION, PendingHeader, RAW_VALUE_NAME, Reader, Token, ValueError};
+use crate::msgpack::{self, PendingHeader, RAW_VALUE_NAME, Reader, Token, ValueError};
 use crate::number::{parse_exact_float, to_safe_integer};
 
 /// Serializes `payload` as the value that it holds.
@@ -56,6 +55,9 @@ pub struct Inline<'a>(pub &'a [u8]);
 
 impl Serialize for Inline<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return serializer.serialize_newtype_struct(RAW_VALUE_NAME, &RawValue(self.0));
+        }
         let reader = Cell::new(Reader::new(self.0));
         let result = NextValue { reader: &reader, depth: 0 }.serialize(serializer)?;
         reader.get().expect_end().map_err(ser::Error::custom)?;
@@ -63,7 +65,15 @@ impl Serialize for Inline<'_> {
     }
 }
 
-/// Consumes one value from `reader` when it is serialized.
+struct RawValue<'a>(&'a [u8]);
+
+impl Serialize for RawValue<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+/// Consumes one value from `reader` when it is serialized as JSON.
 struct NextValue<'b, 'a> {
     reader: &'b Cell<Reader<'a>>,
     depth: usize,
@@ -83,27 +93,19 @@ impl<'a> NextValue<'_, 'a> {
 
 impl Serialize for NextValue<'_, '_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let is_json = serializer.is_human_readable();
         let item = NextValue { reader: self.reader, depth: self.depth + 1 };
         match self.read_with(Reader::read_token)? {
             Token::Null => serializer.serialize_unit(),
             Token::Bool(value) => serializer.serialize_bool(value),
             Token::Int(value) => serializer.serialize_i64(value),
-            Token::BigInt(value) if is_json => serializer.collect_str(&value),
-            Token::BigInt(value) => serializer.serialize_newtype_struct(
-                rmp_serde::MSGPACK_EXT_STRUCT_NAME,
-                &(BIGINT_EXTENSION, Bytes::copy_from_slice(&value.to_be_bytes())),
-            ),
+            Token::BigInt(value) => serializer.collect_str(&value),
             // As in JavaScript, a float without a fraction is printed as an integer.
-            Token::Float(value) if is_json && let Some(integer) = to_safe_integer(value) => {
+            Token::Float(value) if let Some(integer) = to_safe_integer(value) => {
                 serializer.serialize_i64(integer)
             }
             Token::Float(value) => serializer.serialize_f64(value),
             Token::Str(value) => serializer.serialize_str(value),
-            Token::Bin(value) if is_json => {
-                serializer.collect_str(&Base64Display::new(value, &BASE64_STANDARD))
-            }
-            Token::Bin(value) => serializer.serialize_bytes(value),
+            Token::Bin(value) => serializer.collect_str(&Base64Display::new(value, &BASE64_STANDARD)),
             Token::Array(_) | Token::Map(_) if self.depth == MAX_NESTING_DEPTH => {
                 Err(ser::Error::custom(ValueError::TooDeep))
             }

@@ -40,7 +40,8 @@ impl Payload {
 
     /// Serializes `value`. A struct becomes an object.
     pub fn from_value<T: Serialize + ?Sized>(value: &T) -> Result<Self, ValueError> {
-        let bytes = rmp_serde::to_vec_named(value).map_err(ValueError::from_message)?;
+        let mut bytes = Vec::with_capacity(64);
+        msgpack::append_value(value, &mut bytes)?;
         msgpack::validate_value(&bytes)?;
         Ok(Self(bytes.into()))
     }

@@ -6,11 +6,8 @@
 use serde::de::{self, DeserializeSeed, IntoDeserializer, Visitor};
 use serde::{Deserialize, forward_to_deserialize_any};
 
-use super::{NULL_BYTE, Reader, Token, ValueError};
+use super::{NULL_BYTE, RAW_VALUE_NAME, Reader, Token, ValueError};
 use crate::limits::MAX_NESTING_DEPTH;
-
-/// A newtype struct of this name receives the next value's validated bytes.
-pub(crate) const RAW_VALUE_NAME: &str = "$curlew::RawValue";
 
 /// Deserializes `T` from exactly one value. A `bigint` is read as an `i64`.
 pub fn from_slice<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, ValueError> {

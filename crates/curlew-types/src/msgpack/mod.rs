@@ -3,11 +3,12 @@
 
 mod deserializer;
 mod reader;
+mod serializer;
 mod writer;
 
-pub(crate) use deserializer::RAW_VALUE_NAME;
 pub use deserializer::from_slice;
 pub use reader::{Reader, Token, validate_value};
+pub use serializer::append_value;
 pub use writer::{
     PendingHeader, write_array_len, write_bigint, write_bin, write_bool, write_float, write_int,
     write_map_len, write_null, write_str, write_token,
@@ -17,6 +18,10 @@ use crate::limits::MAX_NESTING_DEPTH;
 
 /// The extension type of a `bigint`: eight big-endian, two's complement bytes.
 pub const BIGINT_EXTENSION: i8 = 1;
+
+/// The name of a newtype struct whose contents are the bytes of an encoded value. This module's
+/// serializer and deserializer copy such bytes instead of interpreting them.
+pub(crate) const RAW_VALUE_NAME: &str = "$curlew::RawValue";
 
 /// The encoding of `null`.
 pub const NULL_BYTE: u8 = 0xc0;
@@ -59,6 +64,12 @@ pub enum ValueError {
 impl ValueError {
     pub(crate) fn from_message(message: impl ToString) -> Self {
         Self::Invalid(message.to_string().into())
+    }
+}
+
+impl serde::ser::Error for ValueError {
+    fn custom<T: std::fmt::Display>(message: T) -> Self {
+        Self::from_message(message)
     }
 }
 

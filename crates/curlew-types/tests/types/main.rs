@@ -2,6 +2,7 @@
 
 mod check;
 mod deploy;
+mod documentation;
 mod keys;
 mod rooms;
 mod rows;

@@ -15,6 +15,7 @@ proptest! {
     fn json_round_trips_and_agrees_with_rmp_serde(value in generate_json()) {
         let payload = encode_json(&value);
         prop_assert_eq!(&payload.0[..], rmp_serde::to_vec(&value).unwrap());
+        prop_assert_eq!(&Payload::from_value(&value).unwrap(), &payload);
         prop_assert_eq!(&decode_json(&payload), &value);
         prop_assert_eq!(&payload.to_value::<Value>().unwrap(), &value);
         prop_assert_eq!(Reader::new(&payload.0).skip_value().unwrap(), &payload.0[..]);
@@ -36,6 +37,26 @@ proptest! {
             prop_assert_eq!(msgpack::validate_value(&payload.0), Ok(()));
         }
     }
+}
+
+#[test]
+fn rust_types_agree_with_rmp_serde() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    enum Shape {
+        Unit,
+        Newtype(Option<char>),
+        Tuple(u8, (i32, bool)),
+        Struct { ratio: f64, empty: () },
+    }
+    let shapes = vec![
+        Shape::Unit,
+        Shape::Newtype(Some('é')),
+        Shape::Tuple(200, (-70_000, true)),
+        Shape::Struct { ratio: 0.5, empty: () },
+    ];
+    let payload = Payload::from_value(&shapes).unwrap();
+    assert_eq!(payload.0, rmp_serde::to_vec_named(&shapes).unwrap());
+    assert_eq!(payload.to_value(), Ok(shapes));
 }
 
 #[test]
