@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use crate::LaunchError;
 use crate::error::IoContext;
 
-/// Returns the path in `CURLEW_BINARY`, or else the `curlew` beside the running executable.
+/// Returns the path in `CURLEW_BIN`, or else the `curlew` beside the running executable.
 /// For a test or an example, that is in the parent of its `deps` or `examples` directory.
 pub fn find_curlew_binary() -> Result<PathBuf, LaunchError> {
-    let path = match env::var_os("CURLEW_BINARY") {
+    let path = match env::var_os("CURLEW_BIN") {
         Some(path) => PathBuf::from(path),
         None => {
             let mut directory =

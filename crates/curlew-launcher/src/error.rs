@@ -16,7 +16,7 @@ pub enum LaunchError {
         error: io::Error,
     },
     /// No `curlew` binary is next to the running executable.
-    #[error("{} does not exist; run `cargo build -p curlew` with the same profile, or set CURLEW_BINARY", .0.display())]
+    #[error("{} does not exist; run `cargo build -p curlew` with the same profile, or set CURLEW_BIN", .0.display())]
     BinaryNotFound(PathBuf),
     /// The configuration is invalid, or does not match the cluster's directory.
     #[error("{0}")]

@@ -50,19 +50,19 @@ impl ConnectionOptions {
         }
         let credential = match (token, secret_file) {
             (Some(token), _) => Credential::Token(token.trim().to_owned()),
-            (None, Some(path)) => Credential::Signer(Box::new(TokenSigner::create_admin(&path)?)),
+            (None, Some(path)) => {
+                Credential::Signer(Box::new(TokenSigner::new(&read_secret(&path)?, ADMIN_ROLE)))
+            }
             (None, None) => Credential::Anonymous,
         };
         Ok(Connection { endpoints: Endpoints::parse(urls)?, credential, timeout: self.timeout })
     }
 }
 
-/// Reads the token key of the cluster secret in `secret_file`.
-pub fn read_token_key(secret_file: &Path) -> anyhow::Result<TokenKey> {
-    let read_secret = || anyhow::Ok(ClusterSecret::parse(&std::fs::read_to_string(secret_file)?)?);
-    let secret =
-        read_secret().with_context(|| format!("cannot read the secret file {}", secret_file.display()))?;
-    Ok(TokenKey::new(&secret))
+/// Reads the cluster secret in `secret_file`.
+pub fn read_secret(secret_file: &Path) -> anyhow::Result<ClusterSecret> {
+    let read_and_parse = || anyhow::Ok(ClusterSecret::parse(&std::fs::read_to_string(secret_file)?)?);
+    read_and_parse().with_context(|| format!("cannot read the secret file {}", secret_file.display()))
 }
 
 /// Mints tokens with one role, whose name is also their subject.
@@ -73,12 +73,8 @@ pub struct TokenSigner {
 }
 
 impl TokenSigner {
-    pub fn new(secret_file: &Path, role: &'static str) -> anyhow::Result<Self> {
-        Ok(Self { key: read_token_key(secret_file)?, role })
-    }
-
-    fn create_admin(secret_file: &Path) -> anyhow::Result<Self> {
-        Self::new(secret_file, ADMIN_ROLE)
+    pub fn new(secret: &ClusterSecret, role: &'static str) -> Self {
+        Self { key: TokenKey::new(secret), role }
     }
 
     pub fn mint_token(&self) -> String {

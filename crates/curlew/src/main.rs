@@ -9,7 +9,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{call, deploy, dev, init, listen, log, member, recover, secret, status, token, verify};
+use crate::commands::{
+    call, demo, deploy, dev, init, listen, log, member, recover, secret, status, token, verify,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "curlew", version)]
 enum Command {
+    /// Run five nodes, the dispatch example with simulated couriers, and a live dashboard
+    Demo(demo::Options),
     /// Run a local cluster, and deploy an application on every save
     Dev(dev::Options),
     /// Print a new cluster secret
@@ -50,6 +54,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(options) => run_async(demo::run(options)),
         Command::Dev(options) => run_async(dev::run(options)),
         Command::Secret => secret::run(),
         Command::Node(options) => Ok(curlew_node::run_node(options)?),

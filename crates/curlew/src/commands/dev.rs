@@ -46,7 +46,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         first_client_port: options.port,
         ..ClusterConfig::new(std::env::current_exe()?, options.nodes.into())
     };
-    let supervisor = Supervisor::start(config, &app_directory)?;
+    let supervisor = Supervisor::start(config, Some(&app_directory))?;
     let urls = supervisor.cluster.urls().join(",");
     let connection = Connection::create_local(&supervisor.cluster)?;
     let mut watcher = Watcher { app_directory, connection, versions: BTreeMap::new(), last_build: None };

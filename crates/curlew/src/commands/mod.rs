@@ -1,6 +1,7 @@
 //! One module for each command. `node` and `gateway` are in `curlew-node`.
 
 pub mod call;
+pub mod demo;
 pub mod deploy;
 pub mod dev;
 pub mod init;

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use curlew_gateway::token::read_unix_time_ms;
+use curlew_gateway::token::{TokenKey, read_unix_time_ms};
 
-use crate::connection::read_token_key;
+use crate::connection::read_secret;
 use crate::local::registry;
 use crate::output::print_result;
 
@@ -31,6 +31,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         Some(path) => path,
         None => registry::find_local_cluster().context("no --secret-file is given")?.secret_file,
     };
-    let key = read_token_key(&secret_file)?;
+    let key = TokenKey::new(&read_secret(&secret_file)?);
     print_result(key.mint(&options.subject, &options.roles, read_unix_time_ms(), options.ttl)?)
 }

@@ -21,8 +21,8 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// Starts the cluster and registers it for `app_directory`, which is canonical.
-    pub fn start(config: ClusterConfig, app_directory: &Path) -> anyhow::Result<Self> {
+    /// Starts the cluster and registers it. Commands within the canonical `app_directory` prefer it.
+    pub fn start(config: ClusterConfig, app_directory: Option<&Path>) -> anyhow::Result<Self> {
         // From here on a signal ends `run_until_stopped` instead of the process, so destructors run.
         let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
         let stop_signals = kinds.into_iter().map(signal).collect::<Result<_, _>>()?;
@@ -32,7 +32,7 @@ impl Supervisor {
         let registration = Registration {
             urls: cluster.urls(),
             secret_file: cluster.secret_file().into(),
-            app_directory: app_directory.into(),
+            app_directory: app_directory.unwrap_or(cluster.directory()).into(),
         };
         let registration = register_cluster(&registration).inspect_err(|error| {
             print_notice(format_args!("other commands need --url and --secret-file: {error:#}"))

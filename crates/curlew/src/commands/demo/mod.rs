@@ -1,0 +1,47 @@
+//! `curlew demo`: five nodes, the dispatch example, simulated couriers and a live dashboard.
+
+mod dashboard;
+
+use std::time::Duration;
+
+use anyhow::Context;
+use curlew_launcher::ClusterConfig;
+
+use self::dashboard::Dashboard;
+use crate::connection::read_secret;
+use crate::local::Supervisor;
+use crate::output::{print_notice, print_result};
+
+const NODE_COUNT: usize = 5;
+/// Long enough to watch the cluster work without the node.
+const RESTART_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The dashboard's port [default: a free one]
+    #[arg(long, value_name = "P")]
+    port: Option<u16>,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let listener = dashboard::bind_listener(options.port.unwrap_or(0)).await?;
+    let dashboard_url = format!("http://{}/", listener.local_addr()?);
+    let supervisor = Supervisor::start(ClusterConfig::new(std::env::current_exe()?, NODE_COUNT), None)?;
+    let cluster = &supervisor.cluster;
+
+    let app_directory = cluster.directory().join("dispatch");
+    curlew_bench::app::write_sources(&app_directory).context("cannot write the example's source files")?;
+    cluster.deploy(&app_directory)?;
+    let (urls, secret) = (cluster.urls(), read_secret(cluster.secret_file())?);
+    let dashboard = Dashboard::build(&cluster.directory().join("dashboard"), urls.clone(), &secret)?;
+
+    print_notice("Open the dashboard. To see a failover, kill -9 the leader that `curlew status` names.");
+    print_result(dashboard_url)?;
+    let work = async {
+        tokio::select! {
+            result = curlew_bench::demo::run_couriers(&urls, &secret) => match result? {},
+            never = dashboard.serve(listener) => match never {},
+        }
+    };
+    supervisor.run_until_stopped(RESTART_DELAY, work).await
+}

@@ -1,0 +1,89 @@
+//! Schema and code changes on a cluster that holds data.
+
+use curlew_launcher::{LaunchError, LocalCluster};
+use serde_json::json;
+
+use crate::support::*;
+
+/// Declares the table `notes` with `fields` and `options`, and procedures to write and scan it.
+fn declare_notes(fields: &str, options: &str) -> String {
+    format!(
+        "export const notes = table({{ id: t.int(), {fields} }}, {{ primaryKey: 'id', {options} }});
+         export const insert = mutation({{ args: {{ row: t.json() }}, handler: (ctx, args) => ctx.db.insert(notes, args.row) }});
+         export const scan = query({{ args: {{ options: t.json().default({{}}) }}, handler: (ctx, args) => ctx.db.scan(notes, args.options) }});"
+    )
+}
+
+fn deploy_source(cluster: &LocalCluster, source: &str, flags: &[&str]) -> Result<String, LaunchError> {
+    let directory = create_application(source);
+    cluster.run_admin_command(["deploy", directory.path().to_str().unwrap()].iter().chain(flags))
+}
+
+/// Returns a cluster whose table `notes` has the texts "b", "a" and "a".
+fn start_cluster_with_notes() -> (LocalCluster, Caller) {
+    let cluster = start_empty_cluster(1);
+    deploy_source(&cluster, &declare_notes("text: t.string()", ""), &[]).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    for (id, text) in [(1, "b"), (2, "a"), (3, "a")] {
+        admin.call("insert", json!({ "row": { "id": id, "text": text } }));
+    }
+    (cluster, admin)
+}
+
+#[test]
+fn added_and_renamed_fields_and_indexes_cover_existing_rows() {
+    let (cluster, admin) = start_cluster_with_notes();
+    let fields = "body: t.string().renamedFrom('text'), rank: t.int().default(5)";
+    let source = declare_notes(fields, "indexes: { byRank: { fields: ['rank', 'body'] } }");
+    assert_contains(deploy_source(&cluster, &source, &["--dry-run"]).unwrap(), "add index notes.byRank");
+    assert_eq!(admin.call("scan", "{}")[0], json!({ "id": 1, "text": "b" }));
+    deploy_source(&cluster, &source, &[]).unwrap();
+    let options = json!({ "index": "byRank", "prefix": [5], "limit": 1 });
+    assert_eq!(
+        admin.call("scan", json!({ "options": options })),
+        json!([{ "id": 2, "body": "a", "rank": 5 }])
+    );
+}
+
+#[test]
+fn a_refused_deploy_changes_nothing() {
+    let (cluster, admin) = start_cluster_with_notes();
+    let rows = admin.call("scan", "{}");
+    for (source, expected) in [
+        (declare_notes("", ""), "--allow-drop notes.text"),
+        (String::new(), "--allow-drop notes"),
+        (
+            declare_notes("text: t.string()", "indexes: { byText: { fields: ['text'], unique: true } }"),
+            "byText",
+        ),
+        ("export const broken = ;".into(), "app.ts:2"),
+        ("throw new Error('at load');".into(), "at load"),
+    ] {
+        assert_contains(deploy_source(&cluster, &source, &[]).unwrap_err(), expected);
+        assert_eq!(admin.call("scan", "{}"), rows);
+    }
+    deploy_source(&cluster, &declare_notes("", ""), &["--allow-drop", "notes.text"]).unwrap();
+    assert_eq!(admin.call("scan", "{}")[0], json!({ "id": 1 }));
+}
+
+#[test]
+fn a_deploy_cannot_strand_a_pending_task() {
+    let declare_task = |name: &str, options: &str| {
+        format!(
+            "export const {name} = task({{ {options} handler() {{}} }});
+             export const schedule = mutation({{ handler: (ctx) => ctx.tasks.schedule({name}, {{}}, {{ key: 'k', delayMs: 3_600_000 }}) }});
+             export const getName = query({{ handler: (ctx) => ctx.tasks.get('k')?.name ?? null }});"
+        )
+    };
+    let cluster = start_empty_cluster(1);
+    let admin = create_caller(&cluster, "admin", "admin");
+    deploy_source(&cluster, &declare_task("remind", ""), &[]).unwrap();
+    admin.call("schedule", "{}");
+    for source in [declare_task("notify", ""), declare_task("remind", "args: { id: t.int() },")] {
+        assert_contains(deploy_source(&cluster, &source, &[]).unwrap_err(), "--allow-drop remind");
+    }
+    deploy_source(&cluster, &declare_task("notify", "renamedFrom: 'remind',"), &[]).unwrap();
+    assert_eq!(admin.call("getName", "{}"), "notify");
+    deploy_source(&cluster, &declare_task("other", ""), &["--allow-drop", "notify"]).unwrap();
+    assert_eq!(admin.call("getName", "{}"), json!(null));
+}

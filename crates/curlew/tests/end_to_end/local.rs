@@ -1,0 +1,114 @@
+//! `curlew dev` and `curlew demo`.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// Returns a command that runs in `directory`, and finds only the clusters that were started there.
+fn create_command(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments).current_dir(directory).env_clear().env("XDG_STATE_HOME", directory.join("state"));
+    command
+}
+
+/// Returns the pid and the address that the next announcement of node `name` gives.
+fn wait_for_node(command: &BackgroundCommand, name: &str) -> (Pid, String) {
+    let announcement = command.wait_for_notice(&format!("{name} pid="));
+    let (pid, address) = announcement.split_once(" url=http://").unwrap();
+    (Pid::from_raw(pid.parse().unwrap()).unwrap(), address.into())
+}
+
+fn declare_counter(step: u32) -> String {
+    format!(
+        "export const totals = table({{ id: t.int(), total: t.int() }}, {{ primaryKey: 'id' }});
+         export const add = mutation({{ handler: (ctx) => ctx.db.upsert(totals, {{ id: 1, total: (ctx.db.get(totals, 1)?.total ?? 0) + {step} }}).total }});"
+    )
+}
+
+#[test]
+fn dev_deploys_every_save_restarts_nodes_and_keeps_its_data() {
+    let application = create_application(&declare_counter(1));
+    let directory = application.path();
+    let call_add = || run_successful(&mut create_command(directory, &["call", "add"]));
+    let mut dev = BackgroundCommand::spawn(&mut create_command(directory, &["dev"]));
+    let urls = dev.read_result();
+    let (pid, _) = wait_for_node(&dev, "n1");
+    assert_eq!(call_add(), "1");
+    assert_contains(
+        run_failing(&mut create_command(directory, &["dev"])),
+        "another local cluster is running",
+    );
+    // A URL alone does not get the secret of the running cluster.
+    assert_contains(
+        run_failing(&mut create_command(directory, &["call", "add", "--url", &urls])),
+        "unauthenticated",
+    );
+
+    write_application(
+        directory,
+        &format!("import {{ step }} from './step';\n{}", declare_counter(1).replace("+ 1", "+ step")),
+    );
+    dev.wait_for_notice("deploy failed");
+    assert_eq!(call_add(), "2");
+    std::fs::write(directory.join("step.tmp"), "export const step = 10;").unwrap();
+    std::fs::rename(directory.join("step.tmp"), directory.join("step.ts")).unwrap();
+    dev.wait_for_notice("deployed");
+    assert_eq!(call_add(), "12");
+
+    kill_process(pid, Signal::KILL).unwrap();
+    assert_ne!(wait_for_node(&dev, "n1").0, pid);
+    assert!(dev.stop(Signal::INT).success());
+    assert_contains(run_failing(&mut create_command(directory, &["status"])), "no `curlew dev` is running");
+
+    let dev = BackgroundCommand::spawn(&mut create_command(directory, &["dev"]));
+    dev.read_result();
+    assert_eq!(call_add(), "22");
+}
+
+#[test]
+fn even_a_paused_node_does_not_outlive_a_killed_dev() {
+    let application = create_application("");
+    let mut dev = BackgroundCommand::spawn(&mut create_command(application.path(), &["dev", "--nodes", "2"]));
+    dev.read_result();
+    let nodes = ["n1", "n2"].map(|name| wait_for_node(&dev, name));
+    kill_process(nodes[0].0, Signal::STOP).unwrap();
+    dev.stop(Signal::KILL);
+    wait_until("the nodes' ports are free", || {
+        nodes.iter().all(|(_, address)| TcpListener::bind(address).is_ok())
+    });
+    assert_contains(
+        run_failing(&mut create_command(application.path(), &["status"])),
+        "no `curlew dev` is running",
+    );
+    assert_contains(
+        run_failing(&mut create_command(application.path(), &["dev"])),
+        "a cluster of 2 nodes, not 1",
+    );
+}
+
+#[test]
+fn demo_serves_a_dashboard_with_live_events_and_cleans_up() {
+    let directory = TempDir::new().unwrap();
+    let mut demo = BackgroundCommand::spawn(&mut create_command(directory.path(), &["demo"]));
+    let url = demo.read_result();
+    let cluster_directory = PathBuf::from(demo.wait_for_notice("data, logs and secret: "));
+    let request_file = |path: &str| create_http_client().get(format!("{url}{path}"));
+    for (path, expected) in [("", "Curlew Dispatch"), ("main.js", "/config.json"), ("style.css", "{")] {
+        assert_contains(request_file(path).send().unwrap().text().unwrap(), expected);
+    }
+    assert_eq!(request_file("config.json").header("Host", "other.invalid").send().unwrap().status(), 403);
+
+    let config: Value = serde_json::from_reader(request_file("config.json").send().unwrap()).unwrap();
+    let dispatcher = Caller::new(config["urls"][4].as_str().unwrap()).with_token(config["token"].as_str());
+    let mut events = dispatcher.open_events("room=zone:0&room=zone:1&room=zone:2", &[]).unwrap();
+    assert_contains(&events.read_event("message").data["room"], "zone:");
+
+    assert!(demo.stop(Signal::TERM).success());
+    assert!(!cluster_directory.exists());
+}
