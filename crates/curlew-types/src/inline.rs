@@ -13,9 +13,10 @@ use serde::ser::{self, SerializeMap, SerializeSeq};
 use serde::{Deserializer, Serialize, Serializer};
 
 use crate::Payload;
+use crate::json::{NUMBER_LITERAL_NAME, parse_number};
 use crate::limits::MAX_NESTING_DEPTH;
 use crate::msgpack::{self, PendingHeader, RAW_VALUE_NAME, Reader, Token, ValueError};
-use crate::number::{parse_exact_float, to_safe_integer};
+use crate::number::to_safe_integer;
 
 /// Serializes `payload` as the value that it holds.
 pub fn serialize<S: Serializer>(payload: &Payload, serializer: S) -> Result<S::Ok, S::Error> {
@@ -26,7 +27,8 @@ pub fn serialize<S: Serializer>(payload: &Payload, serializer: S) -> Result<S::O
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Payload, D::Error> {
     if deserializer.is_human_readable() {
         let mut output = Vec::with_capacity(64);
-        Transcoder { output: &mut output, depth: 0 }.deserialize(deserializer)?;
+        Transcoder { output: &mut output, depth: 0, may_be_number_literal: false }
+            .deserialize(deserializer)?;
         Ok(Payload(output.into()))
     } else {
         deserializer.deserialize_newtype_struct(RAW_VALUE_NAME, RawValueVisitor)
@@ -142,88 +144,107 @@ impl Visitor<'_> for RawValueVisitor {
 struct Transcoder<'a> {
     output: &'a mut Vec<u8>,
     depth: usize,
+    /// Whether the value is in an object whose first key is [`NUMBER_LITERAL_NAME`].
+    may_be_number_literal: bool,
 }
 
+/// The number that replaces the enclosing object, if the visited value was a number's literal.
+type EnclosingNumber = Option<Token<'static>>;
+
 impl Transcoder<'_> {
-    fn append_token<E>(self, token: Token<'_>) -> Result<(), E> {
+    fn append_token<E>(self, token: Token<'_>) -> Result<EnclosingNumber, E> {
         msgpack::write_token(self.output, token);
-        Ok(())
+        Ok(None)
     }
 
-    fn start_container<E: de::Error>(&mut self) -> Result<PendingHeader, E> {
-        if self.depth == MAX_NESTING_DEPTH {
-            return Err(E::custom(ValueError::TooDeep));
-        }
-        Ok(PendingHeader::reserve(self.output))
+    fn check_container_depth<E: de::Error>(&self) -> Result<(), E> {
+        if self.depth < MAX_NESTING_DEPTH { Ok(()) } else { Err(E::custom(ValueError::TooDeep)) }
     }
 
     fn borrow_for_item(&mut self) -> Transcoder<'_> {
-        Transcoder { output: self.output, depth: self.depth + 1 }
+        Transcoder { output: self.output, depth: self.depth + 1, may_be_number_literal: false }
     }
 }
 
 impl<'de> DeserializeSeed<'de> for Transcoder<'_> {
-    type Value = ();
+    type Value = EnclosingNumber;
 
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<EnclosingNumber, D::Error> {
         deserializer.deserialize_any(self)
     }
 }
 
 impl<'de> Visitor<'de> for Transcoder<'_> {
-    type Value = ();
+    type Value = EnclosingNumber;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a JSON value")
     }
 
-    fn visit_unit<E: de::Error>(self) -> Result<(), E> {
+    fn visit_unit<E: de::Error>(self) -> Result<EnclosingNumber, E> {
         self.append_token(Token::Null)
     }
 
-    fn visit_bool<E: de::Error>(self, value: bool) -> Result<(), E> {
+    fn visit_bool<E: de::Error>(self, value: bool) -> Result<EnclosingNumber, E> {
         self.append_token(Token::Bool(value))
     }
 
-    fn visit_i64<E: de::Error>(self, value: i64) -> Result<(), E> {
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<EnclosingNumber, E> {
         self.append_token(Token::Int(value))
     }
 
-    fn visit_u64<E: de::Error>(self, value: u64) -> Result<(), E> {
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<EnclosingNumber, E> {
         if let Ok(value) = i64::try_from(value) {
             return self.visit_i64(value);
         }
-        let digits = value.to_string();
-        let float = parse_exact_float(&digits);
-        self.visit_f64(float.ok_or_else(|| E::custom(ValueError::InexactInteger(digits.into())))?)
+        self.append_token(parse_number(&value.to_string()).map_err(E::custom)?)
     }
 
-    fn visit_f64<E: de::Error>(self, value: f64) -> Result<(), E> {
+    fn visit_f64<E: de::Error>(self, value: f64) -> Result<EnclosingNumber, E> {
         self.append_token(Token::Float(value))
     }
 
-    fn visit_str<E: de::Error>(self, value: &str) -> Result<(), E> {
+    fn visit_str<E: de::Error>(self, value: &str) -> Result<EnclosingNumber, E> {
         self.append_token(Token::Str(value))
     }
 
-    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut array: A) -> Result<(), A::Error> {
-        let header = self.start_container()?;
+    /// The parser passes only number literals as owned strings, so a caller's object that has the
+    /// same key stays an object.
+    fn visit_string<E: de::Error>(self, value: String) -> Result<EnclosingNumber, E> {
+        if self.may_be_number_literal {
+            parse_number(&value).map(Some).map_err(E::custom)
+        } else {
+            self.visit_str(&value)
+        }
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut array: A) -> Result<EnclosingNumber, A::Error> {
+        self.check_container_depth()?;
+        let header = PendingHeader::reserve(self.output);
         let mut length = 0;
         while array.next_element_seed(self.borrow_for_item())?.is_some() {
             length += 1;
         }
         header.finish_array(self.output, length);
-        Ok(())
+        Ok(None)
     }
 
-    fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<(), A::Error> {
-        let header = self.start_container()?;
+    fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<EnclosingNumber, A::Error> {
+        let start = self.output.len();
+        let header = PendingHeader::reserve(self.output);
         let mut length = 0;
         while map.next_key_seed(self.borrow_for_item())?.is_some() {
-            map.next_value_seed(self.borrow_for_item())?;
+            let is_number_key = Reader::new(&self.output[start + 1..]).skip_string(NUMBER_LITERAL_NAME);
+            let value = Transcoder { may_be_number_literal: is_number_key, ..self.borrow_for_item() };
+            if let Some(number) = map.next_value_seed(value)? {
+                self.output.truncate(start);
+                return self.append_token(number);
+            }
             length += 1;
         }
+        // Only now is it known not to be a number. The parser's own limit has bounded the recursion.
+        self.check_container_depth()?;
         header.finish_map(self.output, length);
-        Ok(())
+        Ok(None)
     }
 }

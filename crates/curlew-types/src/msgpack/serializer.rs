@@ -7,6 +7,8 @@ use serde::ser::{self, Serialize};
 
 use super::{PendingHeader, RAW_VALUE_NAME, Reader, Token, ValueError, write_str, write_token};
 
+use crate::json::{NUMBER_LITERAL_NAME, parse_number};
+
 type Outcome = Result<(), ValueError>;
 
 /// Appends `value` to `output`. On failure, `output` may end with a part of it.
@@ -65,7 +67,7 @@ impl<'a> ser::Serializer for Serializer<'a> {
     type SerializeTupleStruct = Items<'a>;
     type SerializeTupleVariant = Items<'a>;
     type SerializeMap = Items<'a>;
-    type SerializeStruct = Items<'a>;
+    type SerializeStruct = Struct<'a>;
     type SerializeStructVariant = Items<'a>;
 
     serialize_scalars! {
@@ -86,7 +88,14 @@ impl<'a> ser::Serializer for Serializer<'a> {
         serialize_tuple(usize);
         serialize_tuple_struct(&'static str, usize);
         serialize_map(Option<usize>);
-        serialize_struct(&'static str, usize);
+    }
+
+    fn serialize_struct(self, name: &'static str, _length: usize) -> Result<Struct<'a>, ValueError> {
+        if name == NUMBER_LITERAL_NAME {
+            Ok(Struct::Number(self.output))
+        } else {
+            self.start_items().map(Struct::Fields)
+        }
     }
 
     fn serialize_u64(self, value: u64) -> Outcome {
@@ -206,7 +215,6 @@ implement_container!(SerializeSeq::serialize_element(), finish_array);
 implement_container!(SerializeTuple::serialize_element(), finish_array);
 implement_container!(SerializeTupleStruct::serialize_field(), finish_array);
 implement_container!(SerializeTupleVariant::serialize_field(), finish_array);
-implement_container!(SerializeStruct::serialize_field(key), finish_map);
 implement_container!(SerializeStructVariant::serialize_field(key), finish_map);
 implement_container!(
     SerializeMap::serialize_value(),
@@ -215,3 +223,36 @@ implement_container!(
         append_value(key, self.output)
     }
 );
+
+/// An unfinished struct.
+enum Struct<'a> {
+    Fields(Items<'a>),
+    /// A `serde_json::Number`, whose only field is its literal.
+    Number(&'a mut Vec<u8>),
+}
+
+impl ser::SerializeStruct for Struct<'_> {
+    type Ok = ();
+    type Error = ValueError;
+
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, key: &'static str, value: &T) -> Outcome {
+        match self {
+            Self::Fields(items) => ser::SerializeStructVariant::serialize_field(items, key, value),
+            Self::Number(output) => {
+                let start = output.len();
+                append_value(value, output)?;
+                let number = parse_number(Reader::new(&output[start..]).read_key()?)?;
+                output.truncate(start);
+                write_token(output, number);
+                Ok(())
+            }
+        }
+    }
+
+    fn end(self) -> Outcome {
+        match self {
+            Self::Fields(items) => ser::SerializeStructVariant::end(items),
+            Self::Number(_) => Ok(()),
+        }
+    }
+}

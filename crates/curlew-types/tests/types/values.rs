@@ -8,13 +8,30 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
+/// Serializes numbers as numbers, where `Value` would serialize their literals.
+struct PlainNumbers<'a>(&'a Value);
+
+impl serde::Serialize for PlainNumbers<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Value::Array(items) => serializer.collect_seq(items.iter().map(PlainNumbers)),
+            Value::Object(map) => {
+                serializer.collect_map(map.iter().map(|(key, item)| (key, PlainNumbers(item))))
+            }
+            Value::Number(number) if number.is_i64() => number.as_i64().serialize(serializer),
+            Value::Number(number) => number.as_f64().serialize(serializer),
+            other => other.serialize(serializer),
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(create_config())]
 
     #[test]
     fn json_round_trips_and_agrees_with_rmp_serde(value in generate_json()) {
         let payload = encode_json(&value);
-        prop_assert_eq!(&payload.0[..], rmp_serde::to_vec(&value).unwrap());
+        prop_assert_eq!(&payload.0[..], rmp_serde::to_vec(&PlainNumbers(&value)).unwrap());
         prop_assert_eq!(&Payload::from_value(&value).unwrap(), &payload);
         prop_assert_eq!(&decode_json(&payload), &value);
         prop_assert_eq!(&payload.to_value::<Value>().unwrap(), &value);
@@ -63,7 +80,7 @@ fn rust_types_agree_with_rmp_serde() {
 fn long_arrays_get_wide_headers() {
     for length in [15, 16, 65_535, 65_536] {
         let value = json!({ "before": 1, "items": vec![7; length], "after": 2 });
-        assert_eq!(encode_json(&value).0, rmp_serde::to_vec(&value).unwrap());
+        assert_eq!(encode_json(&value).0, rmp_serde::to_vec(&PlainNumbers(&value)).unwrap());
     }
 }
 
@@ -90,6 +107,19 @@ fn integers_are_exact_or_refused() {
         assert!(message.contains("cannot be represented exactly"), "{text}: {message}");
     }
     assert!(matches!(Payload::from_value(&u64::MAX), Err(ValueError::InexactInteger(_))));
+}
+
+#[test]
+fn an_object_that_resembles_a_number_literal_stays_an_object() {
+    let deepest_float = "[".repeat(MAX_NESTING_DEPTH) + "0.5" + &"]".repeat(MAX_NESTING_DEPTH);
+    for text in [
+        r#"{"$serde_json::private::Number":"1"}"#,
+        r#"{"$serde_json::private::Number":0.5,"a":"2"}"#,
+        &deepest_float,
+    ] {
+        assert_eq!(Payload::from_json(text).unwrap().to_json().unwrap(), text);
+    }
+    assert!(Payload::from_json(r#"{"a":"#.repeat(65) + "1" + &"}".repeat(65)).is_err());
 }
 
 #[test]
