@@ -16,7 +16,7 @@ Prototype figures are from throwaway code on the same kind of machine.
 | Freeze the intrinsics and the module's objects | None, after 5 ms once (prototype) | Unsound: closures, `Map` contents and private fields stay mutable. It also breaks memoization, and `this.name =` in `Error` subclasses. |
 | Freeze, and run the top level again | 1.4 µs for a small module, 70 µs for 255 functions (prototype) | Needs a tree-shaken copy per procedure, and still rebuilds every lookup table and schema that the procedure uses. Not built. |
 | Prove at bundle time that a module is stateless | None when it succeeds | No npm package of any size would pass, so it needs one of the others too. Not built. |
-| Snapshot the heap and copy all of it back | Empty call: 31 µs at 168 pages, 52 µs at 548 | Sound, but grows with the bundle. |
+| Snapshot the heap and copy all of it back | Empty call, median: 31 µs at 168 pages, 52 µs at 548 | Sound, but grows with the bundle. |
 | **Snapshot the heap and copy back the pages that calls write** | Empty call: 0.5 to 1.5 µs. See below for a mixed workload. | Chosen. |
 
 With a custom allocator, all of a runtime's state is in one mapping, so restoring its bytes is sound whatever the code did.

@@ -15,8 +15,17 @@ macro_rules! embed_modules {
 }
 
 /// The name and source text of each module of `@curlew/server`.
-const SERVER_MODULES: &[(&str, &str)] =
-    embed_modules!("context", "declarations", "entry", "errors", "index", "link", "manifest", "options", "types");
+const SERVER_MODULES: &[(&str, &str)] = embed_modules!(
+    "context",
+    "declarations",
+    "entry",
+    "errors",
+    "index",
+    "link",
+    "manifest",
+    "options",
+    "types"
+);
 
 /// A rolldown plugin that maps import specifiers to module ids, and loads the embedded modules.
 #[derive(Debug)]

@@ -89,3 +89,13 @@ async fn browser_script_resolves_aliases_inside_an_asynchronous_runtime() {
         bundle_browser_script(&directory.path().join("page.ts"), &[("@curlew/client", &client)]).unwrap();
     assert!(bundle.code.contains("document.title = \"connected\""), "{}", bundle.code);
 }
+
+#[test]
+fn the_dashboard_bundles_without_npm_packages() {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let client = root.join("sdk/typescript/src/index.ts");
+    let entry = root.join("examples/dispatch/dashboard/main.ts");
+    let bundle = bundle_browser_script(&entry, &[("@curlew/client", &client)]).unwrap();
+    let is_package = |path: &std::path::PathBuf| path.iter().any(|part| part == "node_modules");
+    assert!(!bundle.input_files.iter().any(is_package), "{:?}", bundle.input_files);
+}

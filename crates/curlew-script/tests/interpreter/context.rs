@@ -260,3 +260,11 @@ fn each_version_runs_its_own_bundle_across_renames() {
     );
     check_result(result, r#"{"id":1,"a":"x"}"#, "old version");
 }
+
+#[test]
+fn the_dispatch_example_deploys() {
+    let mut fixture = Fixture::create_empty();
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/dispatch");
+    fixture.deploy_directory(&directory).unwrap();
+    check_result(fixture.call("listZones", "{}"), "[]", "listZones");
+}
