@@ -157,6 +157,9 @@ fn follower_whose_log_went_backwards_without_a_trace_is_repaired() {
     let (mut cluster, [_, victim, _]) = start_cluster();
     let (image, id) = (cluster.nodes[victim].capture_image(), cluster.get_raft_id(victim));
     cluster.commit(10);
+    // The checkpoint that it will need is older than what it has acknowledged.
+    compact_everywhere(&mut cluster);
+    cluster.commit(10);
     cluster.nodes[victim].restore_image(&image, true);
     for process in cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
         process.consensus.peers.sync_records.insert(id, Default::default());
@@ -443,4 +446,35 @@ fn history_whose_founder_is_lost_does_not_block_the_next_recovery() {
     assert_eq!(cluster.run_admin(survivor, Consensus::recover), Ok(()));
     cluster.commit(1);
     cluster.wait_until_converged();
+}
+
+#[test]
+fn majority_of_disks_known_to_be_old_does_not_recover_unaided() {
+    let (mut cluster, [leader, a, b]) = start_cluster();
+    let images = [a, b].map(|index| (index, cluster.nodes[index].capture_image()));
+    cluster.commit(3);
+    cluster.run_for(seconds(1));
+    for (index, image) in images {
+        cluster.nodes[index].restore_image(&image, false);
+        cluster.restart(index);
+    }
+    cluster.run_for(seconds(30));
+    assert!(get_reason(&cluster, leader).contains("a majority has lost data"));
+}
+
+#[test]
+fn confirmed_node_does_not_vote_before_it_has_caught_up() {
+    let (mut cluster, [leader, restarted, other]) = start_cluster();
+    cluster.filter = Box::new(move |_, to, message| match message {
+        Some(GroupMessage::Append { .. }) if to == restarted => Route::Drop,
+        _ => Route::Deliver,
+    });
+    cluster.restart(restarted);
+    cluster
+        .wait_until("it is confirmed", |cluster| cluster.get_condition(restarted) == Condition::CatchingUp);
+    cluster.nodes[leader].crash();
+    assert!(
+        cluster.wait_until("the fallback elects", |cluster| cluster.find_leader() == Some(other))
+            > seconds(1)
+    );
 }

@@ -7,7 +7,7 @@ use curlew_protocol::link::Role;
 use curlew_types::LogIndex;
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
-use crate::message::GroupMessage;
+use crate::message::{GroupMessage, WireEntry};
 use crate::{Consensus, EntryPayload, Refused, Writable};
 
 fn propose_in(
@@ -344,4 +344,41 @@ fn elections_converge_on_slow_links_and_disks() {
         cluster.run_for(seconds(30));
         assert_eq!(cluster.get_status(leader).term, term, "link {link_ms} ms, sync {sync_ms} ms");
     }
+}
+
+#[test]
+fn paused_leader_answers_no_barrier_from_its_last_confirmed_round() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    cluster.wait_until("no round is in flight", |cluster| {
+        let leadership = cluster.get_process(leader).consensus.leadership.as_ref().unwrap();
+        leadership.confirmed_round == leadership.round
+    });
+    cluster.nodes[leader].paused_until = cluster.now + seconds(1);
+    cluster.wait_until("another node leads", |cluster| cluster.find_leader() != Some(leader));
+    cluster.commit(1);
+    cluster.nodes[leader].paused_until = cluster.now;
+    let barrier_id = cluster.request_barrier(leader);
+    assert!(!cluster.barrier_results.contains_key(&barrier_id));
+}
+
+#[test]
+fn entry_that_is_replaced_and_restored_is_not_durable_through_its_first_write() {
+    let mut cluster = Cluster::start(3, 1);
+    let (leader_id, follower) = (cluster.get_raft_id(cluster.get_leader()), (cluster.get_leader() + 1) % 3);
+    cluster.run_for(seconds(1));
+    let consensus = &mut cluster.nodes[follower].process.as_mut().unwrap().consensus;
+    let (previous, first_write) = (consensus.get_log().get_last(), consensus.writes.get_next_id());
+    for (leader_term, entry_term) in [(10, 10), (11, 11), (12, 10)] {
+        let entries = vec![WireEntry { term: entry_term, is_membership: false, data: Bytes::new() }];
+        consensus.step_raft(
+            leader_id,
+            leader_term,
+            GroupMessage::Append { previous, commit_index: 0, entries },
+        );
+        consensus.flush_write();
+    }
+    // A crash after the second write would leave the entry of term 11.
+    consensus.handle_write_completed(consensus.now, first_write, 1000);
+    assert_eq!(consensus.raft.raft_log.persisted, previous.index);
 }
