@@ -137,7 +137,10 @@ impl Planner<'_> {
                     self.plan.descriptions.append(&mut descriptions);
                     return Ok(self.plan_indexes(table, &old.indexes, definition));
                 }
-                Err(DeployError::DropNotAllowed { .. }) if self.is_drop_allowed(&definition.name) => {
+                // The rows are dropped only if dropping a field would not do.
+                Err(DeployError::DropNotAllowed { name, .. })
+                    if *name == *definition.name && self.is_drop_allowed(&name) =>
+                {
                     self.drop_table(old)
                 }
                 Err(error) => return Err(error),

@@ -57,7 +57,7 @@ fn validate_names<'a>(
     let mut seen_names = BTreeSet::new();
     for name in names {
         require((1..=MAX_NAME_BYTES).contains(&name.len()), path, || {
-            format!("a {kind} name has {} bytes, expected 1 to {MAX_NAME_BYTES}", name.len())
+            format!("one {kind} name has {} bytes, expected 1 to {MAX_NAME_BYTES}", name.len())
         })?;
         // Assigning `__proto__` changes a JavaScript object's prototype instead of adding a property.
         require(&**name != "__proto__" && !name.contains(char::is_control), path, || {

@@ -131,6 +131,14 @@ fn a_change_that_loses_data_needs_allow_drop() {
 }
 
 #[test]
+fn allowing_a_table_drop_does_not_turn_a_field_drop_into_one() {
+    let catalog = deploy_fields(&Catalog::default(), json!({ "id": "int", "note": "string" }), &[]);
+    let manifest = json!({ "tables": [declare_table(json!({ "id": "int" }))] });
+    let error = plan_manifest(&catalog, manifest, &["jobs"]).unwrap_err();
+    assert!(error.to_string().ends_with("--allow-drop jobs.note"), "{error}");
+}
+
+#[test]
 fn a_dropped_field_stays_dropped_when_its_name_is_reused() {
     let fields = json!({ "note": { "nullable": "string" }, "id": "int" });
     let (catalog, row) = create_catalog_and_row(fields.clone(), json!({ "id": 1, "note": "old" }));
