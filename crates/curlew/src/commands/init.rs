@@ -13,8 +13,6 @@ use crate::connection::ConnectionOptions;
 use crate::output::{print_notice, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The HTTP client retries silently, so this bounds the time until the user learns why.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -24,8 +22,9 @@ pub struct Options {
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let connection = options.connection.resolve()?;
-    let client = connection.create_http_client()?.with_timeout(ATTEMPT_TIMEOUT);
-    let mut progress = Progress { reason: "no node has answered".into() };
+    let client = connection.create_http_client()?;
+    let mut progress =
+        Progress { reason: "the node has not answered, and may be waiting for its peers".into() };
     let initialize = async {
         request_init(&client, &mut progress).await?;
         wait_until_ready(&client, &mut progress).await;
@@ -52,6 +51,8 @@ impl Progress {
     }
 }
 
+/// A node that waits for a peer ends the request after some seconds with an unknown outcome, and names
+/// that peer.
 async fn request_init(client: &HttpClient, progress: &mut Progress) -> Result<(), HttpError> {
     let mut may_have_succeeded = false;
     loop {
@@ -62,7 +63,10 @@ async fn request_init(client: &HttpClient, progress: &mut Progress) -> Result<()
             HttpError::Refused(refusal) => match refusal.system_code() {
                 _ if refusal.outcome == ErrorOutcome::Unknown => may_have_succeeded = true,
                 Some(SystemCode::Unavailable | SystemCode::Overloaded) => {}
-                Some(SystemCode::FailedPrecondition) if may_have_succeeded => return Ok(()),
+                Some(SystemCode::FailedPrecondition) if may_have_succeeded => {
+                    print_notice(format_args!("an earlier attempt may have succeeded: {error}"));
+                    return Ok(());
+                }
                 _ => return Err(error),
             },
             HttpError::InvalidRequest(_) => return Err(error),
