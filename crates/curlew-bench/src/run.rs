@@ -167,6 +167,7 @@ impl<'a> Run<'a> {
             burst_us: spec.has_timer_burst.then_some(spec.live_origin_ms * 1_000),
             observations: Default::default(),
         };
+        timeline.observations.borrow_mut().generator.process_ids = self.workers.list_process_ids();
         let load = async { Ok(self.workers.run_phase("load", Command::RunLoad(self.plan.clone())).await?) };
         tokio::select! {
             result = futures_util::future::try_join(load, inject_faults(&timeline)) => drop(result?),

@@ -65,6 +65,7 @@ pub struct Summary {
     pub gap_count: usize,
     pub server_cores: Option<f64>,
     pub max_rss_bytes: Option<u64>,
+    pub generator_cores: Option<f64>,
     pub generator_saturated: bool,
     pub steps: Vec<StepSummary>,
     #[serde(skip)]
@@ -166,10 +167,9 @@ impl Summary {
             mass_resume_ms: measurer.measure_mass_resume_us().map(convert_to_ms),
             election_count: observations.leader_terms.len().saturating_sub(1),
             gap_count: results.history.listeners.iter().map(|listener| listener.gaps.len()).sum(),
-            server_cores: observations
-                .compute_core_count(&interval_us)
-                .map(|cores| (cores * 100.0).round() / 100.0),
-            max_rss_bytes: observations.max_rss_bytes,
+            server_cores: observations.servers.compute_core_count(&interval_us),
+            max_rss_bytes: observations.servers.max_rss_bytes,
+            generator_cores: observations.generator.compute_core_count(&interval_us),
             generator_saturated: writes.send_lags.get_quantile_ms(0.99) > Some(MAX_SEND_LAG_P99_MS),
             steps,
             violations: verdict.violations.clone(),

@@ -22,20 +22,38 @@ pub(crate) struct Observations {
     pub isolations: Vec<Isolation>,
     /// The terms in which some node knew a leader.
     pub leader_terms: BTreeSet<u64>,
+    pub servers: ProcessUsage,
+    pub generator: ProcessUsage,
+}
+
+/// Samples of the CPU time and memory of some processes.
+#[derive(Default)]
+pub(crate) struct ProcessUsage {
+    pub process_ids: Vec<u32>,
+    /// The most that one of them held, or `None` if none could be sampled.
     pub max_rss_bytes: Option<u64>,
-    process_ids: Vec<u32>,
-    /// Each watched process's CPU time when it was last sampled.
+    /// Each process's CPU time when it was last sampled.
     cpu_times_s: HashMap<u32, f64>,
     /// The sum of those times at each sample.
     cpu_samples: Vec<(u64, f64)>,
 }
 
-impl Observations {
-    /// Returns the cores that the watched processes used during `interval_us`.
+impl ProcessUsage {
+    fn record_sample(&mut self, now_us: u64) {
+        for &process_id in &self.process_ids {
+            let Some((cpu_time_s, rss_bytes)) = read_process_usage(process_id) else { continue };
+            self.cpu_times_s.insert(process_id, cpu_time_s);
+            self.max_rss_bytes = self.max_rss_bytes.max(Some(rss_bytes));
+        }
+        self.cpu_samples.push((now_us, self.cpu_times_s.values().sum()));
+    }
+
+    /// Returns the cores that the processes used during `interval_us`, to two decimals.
     pub fn compute_core_count(&self, interval_us: &Range<u64>) -> Option<f64> {
         let mut samples = self.cpu_samples.iter().filter(|(time_us, _)| interval_us.contains(time_us));
         let ((first_us, first_s), (last_us, last_s)) = (samples.next()?, samples.next_back()?);
-        self.max_rss_bytes.map(|_| (last_s - first_s) * 1e6 / (last_us - first_us) as f64)
+        let core_count = (last_s - first_s) * 1e6 / (last_us - first_us) as f64;
+        self.max_rss_bytes.map(|_| (core_count * 100.0).round() / 100.0)
     }
 }
 
@@ -89,7 +107,7 @@ impl Timeline {
     /// after starting one.
     pub fn watch_processes(&self, cluster: &LocalCluster) {
         let servers = cluster.nodes().iter().chain(cluster.gateways());
-        self.observations.borrow_mut().process_ids = servers.filter_map(ServerProcess::pid).collect();
+        self.observations.borrow_mut().servers.process_ids = servers.filter_map(ServerProcess::pid).collect();
     }
 
     /// Samples the statuses and the watched processes. Never returns.
@@ -105,13 +123,8 @@ impl Timeline {
         let mut observations = self.observations.borrow_mut();
         let with_leader = statuses.iter().flatten().filter(|status| status.leader.is_some());
         observations.leader_terms.extend(with_leader.map(|status| status.term));
-        for process_id in observations.process_ids.clone() {
-            let Some((cpu_time_s, rss_bytes)) = read_process_usage(process_id) else { continue };
-            observations.cpu_times_s.insert(process_id, cpu_time_s);
-            observations.max_rss_bytes = observations.max_rss_bytes.max(Some(rss_bytes));
-        }
-        let sample = (self.clock.read_us(), observations.cpu_times_s.values().sum());
-        observations.cpu_samples.push(sample);
+        observations.servers.record_sample(self.clock.read_us());
+        observations.generator.record_sample(self.clock.read_us());
     }
 }
 

@@ -317,7 +317,10 @@ impl Dataset {
         };
         // The remainder of a uniform duration, seen at a random instant, has a triangular distribution.
         let plan = phase.is_live().then(|| {
-            self.build_phase_plan(1.0 - time_fraction.sqrt(), self.plan_phase(id, phase).ends_at_timeout())
+            // About half of the races against a timeout are lost, and those jobs are never assigned.
+            let can_time_out = phase == JobPhase::Open || rng.random_ratio(3, 4);
+            let ends_at_timeout = can_time_out && self.plan_phase(id, phase).ends_at_timeout();
+            self.build_phase_plan(1.0 - time_fraction.sqrt(), ends_at_timeout)
         });
         let lifetime_ms = u64::from(self.spec.lifetime_ms);
         let elapsed_ms = (time_fraction * lifetime_ms as f64) as u64 * u64::from(revision - 1);

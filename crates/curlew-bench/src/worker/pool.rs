@@ -174,6 +174,11 @@ impl WorkerPool {
         Ok(maximum)
     }
 
+    /// Returns the ids of this process and of the workers' processes.
+    pub fn list_process_ids(&self) -> Vec<u32> {
+        self.processes.iter().map(Child::id).chain([std::process::id()]).collect()
+    }
+
     fn sum_counters(&self) -> Counters {
         let sum = |get_field: fn(&Counters) -> u64| self.counters.iter().map(get_field).sum();
         Counters {
