@@ -38,12 +38,6 @@ pub(crate) fn encode_arguments(arguments: &impl Serialize) -> Payload {
     Payload::from_value(arguments).expect("arguments are plain structs")
 }
 
-/// Encodes arguments through their text. The bundler turns on serde_json's `arbitrary_precision` in any
-/// build that includes it, and a `Value` then serializes its numbers as objects.
-pub(crate) fn encode_json(arguments: &serde_json::Value) -> Payload {
-    Payload::from_json(arguments.to_string()).expect("arguments are small JSON objects")
-}
-
 /// A job's primary key.
 pub type JobId = u32;
 /// A zone's primary key.

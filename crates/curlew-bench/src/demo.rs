@@ -14,9 +14,7 @@ use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::app::{
-    Degrees, DriverId, DriverRow, JobRow, Location, Rows, ZoneId, encode_arguments, encode_json,
-};
+use crate::app::{Degrees, DriverId, DriverRow, JobRow, Location, Rows, ZoneId, encode_arguments};
 use crate::cluster::require_success;
 use crate::{BenchError, ClusterAccess, Dataset, DatasetSpec};
 
@@ -71,7 +69,7 @@ async fn seed_city(access: &ClusterAccess, dataset: &Dataset) -> Result<Vec<Driv
     for (name, arguments) in [
         ("seedZones", encode_arguments(&Rows { rows: zones })),
         ("seedDrivers", encode_arguments(&Rows { rows: drivers.clone() })),
-        ("setRetention", encode_json(&json!({"retentionMs": RETENTION_MS, "batchSize": 10}))),
+        ("setRetention", encode_arguments(&json!({"retentionMs": RETENTION_MS, "batchSize": 10}))),
     ] {
         let reply = admin.mutate(name, arguments).await;
         if !reply.result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::DuplicateKey)) {
@@ -135,7 +133,7 @@ impl<'a> Courier<'a> {
                 self.drive_one_step().await;
             } else if let Some(job) = self.job.take() {
                 // The call is rejected if the job has expired meanwhile, and the courier moves on.
-                self.client.mutate("completeJob", encode_json(&json!({"jobId": job.id}))).await;
+                self.client.mutate("completeJob", encode_arguments(&json!({"jobId": job.id}))).await;
             } else {
                 self.destination = self.dataset.sample_point(&mut self.rng, self.zone);
             }
@@ -143,11 +141,11 @@ impl<'a> Courier<'a> {
     }
 
     async fn race_for_job(&mut self) {
-        let reply = self.client.query("listOpenJobs", encode_json(&json!({"zone": self.zone}))).await;
+        let reply = self.client.query("listOpenJobs", encode_arguments(&json!({"zone": self.zone}))).await;
         let open_jobs: Vec<JobRow> = decode_result(reply.result).unwrap_or_default();
         // Half of the searches pass, so that jobs stay open long enough to be seen.
         let Some(job) = open_jobs.choose(&mut self.rng).filter(|_| self.rng.random()) else { return };
-        let arguments = encode_json(&json!({"jobId": job.id, "timeoutMs": DELIVERY_TIMEOUT_MS}));
+        let arguments = encode_arguments(&json!({"jobId": job.id, "timeoutMs": DELIVERY_TIMEOUT_MS}));
         self.job = decode_result(self.client.mutate("acceptJob", arguments).await.result);
         if let Some(job) = &self.job {
             self.destination = (job.lat, job.lng);

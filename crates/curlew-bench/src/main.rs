@@ -59,7 +59,7 @@ struct Arguments {
     /// The secret of the cluster at --url.
     #[arg(long, value_name = "FILE", requires = "url")]
     secret_file: Option<PathBuf>,
-    /// The curlew binary [default: $CURLEW_BINARY, or the one beside this program].
+    /// The curlew binary [default: $CURLEW_BIN, or the one beside this program].
     #[arg(long, value_name = "FILE")]
     curlew_binary: Option<PathBuf>,
     /// The load generator's workers [default: as many as the rate and the connections need].

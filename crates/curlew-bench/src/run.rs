@@ -6,7 +6,7 @@ use curlew_launcher::{LocalCluster, ServerProcess};
 use curlew_types::{ADMIN_ROLE, ClusterSecret};
 use serde_json::json;
 
-use crate::app::encode_json;
+use crate::app::encode_arguments;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::timeline::{Observations, Timeline};
@@ -105,7 +105,7 @@ impl<'a> Run<'a> {
         access.deploy_app(curlew_binary).await?;
         let admin = access.connect_client("bench", ADMIN_ROLE);
         let (zones, _) =
-            require_success("listZones", admin.query("listZones", encode_json(&json!({}))).await)?;
+            require_success("listZones", admin.query("listZones", encode_arguments(&json!({}))).await)?;
         if zones.to_json().is_ok_and(|text| text != "[]") {
             return Err(BenchError::InvalidOptions(
                 "the cluster already holds dispatch rows, expected none".into(),
@@ -141,7 +141,7 @@ impl<'a> Run<'a> {
             "retentionMs": dataset.compute_history_span_ms() + clock.read_ms() - spec.seeded_at_ms,
             "batchSize": (workload.get_creation_rate() * DELETION_BATCH_S).ceil().min(MAX_DELETION_BATCH_SIZE) as u32,
         });
-        require_success("setRetention", admin.mutate("setRetention", encode_json(&retention)).await)?;
+        require_success("setRetention", admin.mutate("setRetention", encode_arguments(&retention)).await)?;
 
         let earliest_us = clock.read_us() + START_DELAY_US;
         let plan = workload.plan_load(if spec.has_timer_burst {

@@ -17,7 +17,7 @@ const WRITE_SHARE: f64 = 0.2;
 /// A process may hold 20,000 descriptors, and needs some for files and peers.
 pub(crate) const MAX_SOCKETS_PER_PROCESS: u32 = 18_000;
 /// Keeps a worker's thread mostly idle, so that it adds little to the latencies that it measures.
-const CALLS_PER_S_PER_WORKER: f64 = 6_250.0;
+const CALLS_PER_S_PER_WORKER: f64 = 3_125.0;
 const MAX_WORKERS_FOR_RATE: u32 = 12;
 const MIN_CONNECTION_COUNT: u32 = 20;
 /// Driver ids have seven digits.

@@ -40,6 +40,8 @@ const PROGRESS_INTERVAL_US: u64 = 1_000_000;
 const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
 /// A ramp stops when this much of its load is unanswered, because no later step can do better.
 const MAX_RAMP_BACKLOG_S: f64 = 2.0;
+/// Leaves room for bursts when the history's size is estimated from the rates.
+const HISTORY_RESERVE_FACTOR: f64 = 1.5;
 /// One in this many clients loses its connection in a mass disconnection.
 const DROPPED_CLIENT_STRIDE: usize = 5;
 
@@ -286,6 +288,7 @@ impl Worker {
     }
 
     async fn run_load(&mut self, plan: LoadPlan) -> Result<(), BenchError> {
+        self.reserve_history(&plan.steps);
         self.clients.measured_us = plan.measured_us;
         self.mass_disconnect_us = plan.mass_disconnect_us;
         self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.steps);
@@ -300,6 +303,22 @@ impl Worker {
         self.wait_until(Duration::MAX, has_ended).await?;
         self.traffic.iter_mut().for_each(Traffic::stop_load);
         Ok(())
+    }
+
+    /// Growing a vector of hundreds of megabytes would stall the worker in the middle of the load.
+    fn reserve_history(&mut self, steps: &[LoadStep]) {
+        let estimate_count = |get_rate: fn(&LoadStep) -> f64| {
+            let counts = steps.iter().map(|step| get_rate(step) * (step.end_us - step.start_us) as f64 / 1e6);
+            (counts.sum::<f64>() * HISTORY_RESERVE_FACTOR) as usize
+        };
+        let (write_count, read_count) =
+            (estimate_count(|step| step.writes_per_s), estimate_count(|step| step.reads_per_s));
+        let (history, worker_count) = (&mut self.clients.results.history, self.partition.count as usize);
+        // A reservation that the system refuses only brings the stalls back.
+        let _ = history.writes.try_reserve(write_count / worker_count);
+        let _ = history.reads.try_reserve(read_count / worker_count);
+        // A worker's dashboards may see the events of every worker's writes.
+        let _ = history.events.try_reserve(write_count);
     }
 
     async fn drain_calls_and_timeouts(&mut self) -> Result<(), BenchError> {

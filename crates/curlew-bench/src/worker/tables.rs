@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::Partition;
-use crate::app::{DriverId, DriverRow, JobId, JobRow, Rows, encode_arguments, encode_json};
+use crate::app::{DriverId, DriverRow, JobId, JobRow, Rows, encode_arguments};
 use crate::cluster::{ClusterAccess, require_success};
 use crate::dataset::Dataset;
 use crate::history::{Digest, FinalPage, Table};
@@ -74,7 +74,7 @@ impl Tables {
 
     /// Commits a record that changes no row.
     pub async fn commit_empty_record(&self) -> Result<Seq, BenchError> {
-        let reply = self.client.mutate("seedZones", encode_json(&json!({"rows": []}))).await;
+        let reply = self.client.mutate("seedZones", encode_arguments(&json!({"rows": []}))).await;
         require_success("seedZones", reply).map(|(_, seq)| seq)
     }
 
@@ -101,7 +101,8 @@ impl Tables {
             }
             Table::Jobs => ("exportJobs", json!({"fromId": ids.start, "toId": ids.end})),
         };
-        let (payload, seq) = require_success(name, self.client.query(name, encode_json(&arguments)).await)?;
+        let (payload, seq) =
+            require_success(name, self.client.query(name, encode_arguments(&arguments)).await)?;
         let describe_error = |error| BenchError::Worker(format!("{name} with {arguments} returned {error}"));
         let mut rows = vec![Digest::MISSING; ids.len()];
         for (id, digest) in decode_rows(table, &payload).map_err(|error| describe_error(error.to_string()))? {

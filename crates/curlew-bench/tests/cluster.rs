@@ -1,0 +1,85 @@
+//! Short runs on real clusters. They assert that the load ran and broke no promise, and nothing about speed.
+//!
+//! They need the `curlew` binary, which `cargo test --workspace` builds.
+
+use std::process::Command;
+use std::time::Duration;
+
+use curlew_bench::{LocalOptions, Profile, Workload, run_on_cluster};
+use curlew_launcher::{ClusterConfig, LocalCluster, find_curlew_binary};
+use serde_json::Value;
+
+/// Jobs live 3 s, so that a few seconds see every step of their lives, and their deletion.
+fn shrink_workload(workload: Workload) -> Workload {
+    Workload {
+        row_count: 1_000,
+        task_count: 120,
+        connection_count: 150,
+        calls_per_s: 1_000.0,
+        duration: Duration::from_secs(5),
+        worker_count: Some(2),
+        ..workload
+    }
+}
+
+fn start_cluster(node_count: usize) -> LocalCluster {
+    LocalCluster::start(ClusterConfig::new(find_curlew_binary().unwrap(), node_count)).unwrap()
+}
+
+#[tokio::test]
+async fn failover_breaks_no_promise() {
+    let workload = shrink_workload(Profile::Failover.build_workload(1.0));
+    let binary = find_curlew_binary().unwrap();
+    let summary = Profile::Failover.run_locally(&workload, &binary, &LocalOptions::default()).await.unwrap();
+    assert_eq!((summary.violation_count, summary.unchecked_count), (0, 0), "{}", summary.violations);
+    assert_eq!(summary.crash_count, 1);
+    assert!(summary.mass_resume_ms.is_some(), "{summary}");
+    assert!(
+        summary.commits_per_s > 0.0 && summary.reads_per_s > 0.0 && summary.timeout_count > 0,
+        "{summary}"
+    );
+}
+
+#[tokio::test]
+async fn a_run_outlasts_a_paused_leader_and_the_loss_of_all_nodes() {
+    let workload = shrink_workload(Profile::Peak.build_workload(1.0));
+    let summary = run_on_cluster(&workload, &mut start_cluster(3), async |cluster, timeline| {
+        let (index, _) = timeline.access.wait_for_leader().await?;
+        cluster.nodes_mut()[index].pause()?;
+        let start_us = timeline.clock.read_us();
+        timeline.sleep_until_fraction(0.1).await;
+        timeline.record_isolation(index, start_us);
+        cluster.nodes_mut()[index].resume()?;
+        timeline.sleep_until_fraction(0.5).await;
+        cluster.nodes_mut().iter_mut().try_for_each(|node| node.kill())?;
+        timeline.sleep_until_fraction(0.7).await;
+        anyhow::Ok(cluster.start_all()?)
+    })
+    .await
+    .unwrap();
+    assert_eq!(summary.violation_count, 0, "{}", summary.violations);
+    assert!(summary.commits_per_s > 0.0, "{summary}");
+}
+
+#[test]
+fn worker_processes_run_against_a_url_and_refuse_a_used_cluster() {
+    let cluster = start_cluster(1);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_curlew-bench"));
+    command.args("peak --scale 0.001 --rows 2000 --calls-per-s 500 --duration-s 1 --json".split(' '));
+    command.args(["--workers", "2", "--worker-processes", "--url", &cluster.urls().join(",")]);
+    command.arg("--secret-file").arg(cluster.secret_file());
+
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&summary["profile"], &summary["violation_count"]), (&"peak".into(), &0.into()));
+    let names = "late_share writes_per_s reads_per_s deliveries_per_s write_p99_ms read_p99_ms delivery_p99_ms \
+        max_write_stall_ms election_count gap_count";
+    for name in names.split_whitespace() {
+        assert!(summary[name].is_number(), "{name} is missing from {summary}");
+    }
+
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("already holds dispatch rows"));
+}
