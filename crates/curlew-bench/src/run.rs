@@ -173,6 +173,9 @@ impl<'a> Run<'a> {
             result = futures_util::future::try_join(load, inject_faults(&timeline)) => drop(result?),
             never = timeline.monitor_cluster() => match never {},
         }
+        if self.plan.ends_with_faults {
+            self.plan.measured_us.end = self.clock.read_us().max(self.plan.measured_us.start);
+        }
         Ok(timeline.observations.into_inner())
     }
 

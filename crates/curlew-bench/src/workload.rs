@@ -43,6 +43,8 @@ pub enum LoadShape {
     TimerBurst,
     /// Only the writes, at a rate that grows by a quarter in each of twenty steps.
     WriteRamp,
+    /// There is no warm-up, and the load ends when the fault injector returns, or else after the duration.
+    UntilFaultsEnd,
 }
 
 /// The parameters of one run of the dispatch workload.
@@ -184,7 +186,9 @@ impl Workload {
 
     /// Returns the schedule of a load whose warm-up starts at `warm_up_start_us`.
     pub(crate) fn plan_load(&self, warm_up_start_us: u64) -> LoadPlan {
-        let (start_us, duration_us) = (warm_up_start_us + WARM_UP_US, self.duration.as_micros() as u64);
+        let ends_with_faults = self.shape == LoadShape::UntilFaultsEnd;
+        let start_us = warm_up_start_us + if ends_with_faults { 0 } else { WARM_UP_US };
+        let duration_us = self.duration.as_micros() as u64;
         let step_count = self.list_rates().count() as u64;
         let build_step = |(index, (writes_per_s, reads_per_s)): (u64, (f64, f64))| {
             let [start_us, end_us] =
@@ -198,6 +202,7 @@ impl Workload {
             steps,
             measured_us: start_us..start_us + duration_us,
             is_ramp: self.shape == LoadShape::WriteRamp,
+            ends_with_faults,
             mass_disconnect_us: (self.shape == LoadShape::MassDisconnect).then_some(disconnect_us),
         }
     }

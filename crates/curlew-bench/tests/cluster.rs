@@ -46,6 +46,8 @@ async fn a_run_outlasts_a_paused_leader_and_the_loss_of_all_nodes() {
     let summary = run_on_cluster(&workload, &mut start_cluster(3), async |cluster, timeline| {
         let (index, _) = timeline.access.wait_for_leader().await?;
         cluster.nodes_mut()[index].pause()?;
+        // SIGSTOP reaches a busy process's threads some time after it was sent.
+        tokio::time::sleep(Duration::from_secs(1)).await;
         let start_us = timeline.clock.read_us();
         timeline.sleep_until_fraction(0.1).await;
         timeline.record_isolation(index, start_us);

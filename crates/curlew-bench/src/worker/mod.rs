@@ -83,6 +83,8 @@ pub(crate) struct LoadPlan {
     pub steps: Vec<LoadStep>,
     pub measured_us: Range<u64>,
     pub is_ramp: bool,
+    /// Whether [`Command::RunLoad`] is answered at once, and the load goes on until [`Command::Drain`].
+    pub ends_with_faults: bool,
     /// When a fifth of the clients lose their connections.
     pub mass_disconnect_us: Option<u64>,
 }
@@ -292,6 +294,9 @@ impl Worker {
         self.clients.measured_us = plan.measured_us;
         self.mass_disconnect_us = plan.mass_disconnect_us;
         self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.steps);
+        if plan.ends_with_faults {
+            return Ok(());
+        }
         let has_ended = |worker: &mut Self| {
             let Some(step) = worker.traffic.as_ref().and_then(Traffic::get_step) else { return true };
             let writes_per_s = step.writes_per_s / f64::from(worker.partition.count);
@@ -322,6 +327,7 @@ impl Worker {
     }
 
     async fn drain_calls_and_timeouts(&mut self) -> Result<(), BenchError> {
+        self.traffic.iter_mut().for_each(Traffic::stop_load);
         self.returns.drain().for_each(|Reverse((_, client))| self.clients.return_client(client));
         self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.is_idle()).await?;
         // A timeout that is due now can fire only once a leader executes, which a mutation proves.
