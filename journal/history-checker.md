@@ -40,3 +40,16 @@ nothing. But a record whose call was sent after the partition began cannot have 
 If every listener of a zone gets a gap notice, a timeout there may go unseen. Differences that such a change could explain
 are then counted in `unchecked_count` instead of as violations. A revision below the model's, two drivers for one job and an
 early timeout stay violations.
+
+## Evidence
+
+The unit tests plant each kind of violation in a history that is written out without the model. They do not cover the
+recording, so four bugs were also planted in the deployed application, one at a time, and run on five nodes
+(`peak --rows 1000 --tasks 120 --connections 150 --calls-per-s 1000 --duration-s 12`):
+
+| Planted bug | Found |
+|---|---|
+| `acceptJob` does not check that the job is open | 558 `TwoDrivers`, 17 `WrongResult` |
+| `completeJob` does not cancel the timeout | 339 `StaleTimeout` |
+| `acceptJob` does not replace the timeout | 27 `StaleTimeout`, 9 `MissedTimeout` |
+| Nothing is emitted to the driver's room | 1,177 `MissingEvent` |

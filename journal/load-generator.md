@@ -33,3 +33,13 @@ time and the send.
 **A timerfd for the schedule.** Tokio's timers round up to a millisecond, and latency counts from the scheduled time.
 
 **Failures count as 30 s.** If refused calls were left out of the percentiles, shedding load would improve them.
+
+## What was wrong at first
+
+- One worker per 6,250 calls a second was guessed to be mostly idle. At 25,000 calls a second and 15,000 connections, four
+  workers used 2.37 cores (on a 32-core machine that was busy with other work), mostly in the kernel. At 60% use, a worker's own
+  queue shows in a p99, so there is now one per 3,125.
+- The first run at the full rate on an overloaded machine reported a late share of 99%. The send lag's p99 was 4.8 s, so the
+  generator was the late party. A result with `generator_saturated` says nothing about the cluster's latency.
+- Seeding a tenth of the assigned jobs as abandoned made too many expire, because the jobs that lose their race against the
+  timeout are never assigned. The share is now 7.5%.
