@@ -198,7 +198,7 @@ impl Membership {
         next
     }
 
-    /// Returns whether a committed prefix of `history` that ends at `last` is a prefix of this history.
+    /// Returns whether a prefix of `history` that ends at `last` can be a prefix of this history.
     pub(crate) fn extends(&self, history: History, last: LogPosition) -> bool {
         history == self.history
             || self.forks.iter().any(|fork| {

@@ -118,8 +118,8 @@ impl Consensus {
         let newest = Arc::clone(&self.newest_membership);
         if let Some(identity) = self.identity
             && self.condition.has_valid_id()
-            && newest.get_version() >= identity.admitted_version
             && !newest.contains_id(identity.id)
+            && (newest.get_version() >= identity.admitted_version || self.is_stranded(identity))
         {
             let is_same_history = newest.history == identity.history;
             let cause =
@@ -131,6 +131,14 @@ impl Consensus {
             Condition::Quarantined | Condition::CatchingUp => self.maintain_quarantine(),
             Condition::Empty | Condition::Damaged | Condition::Copied => self.join(&newest),
         }
+    }
+
+    /// Returns whether this node holds no entry of the history that admitted it, knows of nobody who
+    /// does, and sees a leader of another. Its id has then promised nothing, and can be given up.
+    fn is_stranded(&self, identity: Identity) -> bool {
+        self.get_log_end_membership().history != identity.history
+            && self.newest_membership.history != identity.history
+            && self.find_reported_leader().is_some()
     }
 
     fn maintain_quarantine(&mut self) {
@@ -192,10 +200,11 @@ impl Consensus {
     /// the rest is either part of that history or of no consequence to it.
     fn is_log_compatible(&self, membership: &Membership) -> bool {
         let (history, last) = (self.get_log_end_membership().history, self.get_log().get_last());
+        let own_history = self.identity.map_or(history, |identity| identity.history);
+        // A log can end in an ancestor of its own history, with entries that only a recovery committed.
+        // So a shared ancestor proves nothing. Entries of one term, which had one leader, do.
         last.index == 0
-            || history == membership.history
-            || self.identity.is_some_and(|identity| identity.history == membership.history)
-            || (last.index == self.get_commit_index() && membership.extends(history, last))
+            || own_history == membership.history
             || (membership.forks.iter()).any(|fork| {
                 fork.history == history && fork.last.term == last.term && last.index <= fork.last.index
             })

@@ -478,3 +478,27 @@ fn confirmed_node_does_not_vote_before_it_has_caught_up() {
             > seconds(1)
     );
 }
+
+#[test]
+fn learner_of_a_lost_history_returns_to_the_live_one() {
+    let (mut cluster, [_, _, _, a, b]) = start_cluster();
+    cluster.accepts_data_loss = true;
+    let epoch = cluster.get_epoch(a);
+    cluster.isolate(&[a, b]);
+    // The learner is admitted, but gets no entry of the new history before its founder is wiped.
+    cluster.filter = Box::new(move |_, to, message| match message {
+        Some(GroupMessage::Append { .. }) if to == a || to == b => Route::Drop,
+        _ => Route::Deliver,
+    });
+    assert_eq!(cluster.run_admin(a, Consensus::recover), Ok(()));
+    cluster.run_for(seconds(1));
+    let (founder, learner) =
+        if cluster.get_process(a).consensus.leadership.is_some() { (a, b) } else { (b, a) };
+    wipe(&mut cluster, founder);
+    cluster.restart(learner);
+    cluster.heal();
+    cluster.commit(1);
+    cluster.wait_until_converged();
+    // Its state could have held entries that only the lost history committed.
+    assert_eq!((cluster.get_epoch(learner), cluster.get_count("state discarded")), (epoch, 1));
+}
