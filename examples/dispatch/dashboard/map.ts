@@ -2,7 +2,7 @@
 
 import type { Board, Driver, Job, JobState, Location } from "./board.ts";
 
-const MARGIN_PX = 36;
+const MARGIN_PX = 52;
 const STREET_SPACING_PX = 34;
 const RIPPLE_DURATION_MS = 1_100;
 const MAX_RIPPLE_COUNT = 200;

@@ -1,0 +1,21 @@
+// The built package, as Node resolves it through `exports`.
+
+import { execFileSync } from "node:child_process";
+import { fileURLToPath } from "node:url";
+import { expect, test } from "vitest";
+
+const PACKAGE_DIRECTORY = fileURLToPath(new URL("../..", import.meta.url));
+
+test("both entries load in Node, and a closed client lets the process exit", { timeout: 120_000 }, () => {
+  const script = `
+    import { CurlewClient } from "@curlew/client";
+    import { msgpackCodec } from "@curlew/client/msgpack";
+    delete globalThis.WebSocket;
+    const client = new CurlewClient({ urls: ["http://127.0.0.1:1"], codec: msgpackCodec });
+    client.close();
+    console.log(client.state.status);
+  `;
+  const options = { cwd: PACKAGE_DIRECTORY, encoding: "utf8", timeout: 100_000 } as const;
+  execFileSync("npm", ["run", "build"], options);
+  expect(execFileSync(process.execPath, ["--input-type=module", "--eval", script], options)).toBe("closed\n");
+});
