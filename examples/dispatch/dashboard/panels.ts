@@ -28,7 +28,7 @@ export function showConnection(state: ConnectionState): void {
   element.dataset.status = state.status;
   if (state.status === "connected") element.textContent = `Live on ${state.node}`;
   else element.textContent = state.status === "closed" ? "Disconnected" : "Connecting";
-  if (state.status === "reconnecting") showNotice(`Reconnect: ${state.reason}`);
+  if (state.status === "reconnecting") showNotice(`Connection lost: ${state.reason}`);
   if (state.status === "closed") showNotice(state.error.message);
 }
 

@@ -1,0 +1,102 @@
+// The demo's dashboard in real Chromium. `CHROMIUM_BIN` overrides the browser on PATH, and
+// `DASHBOARD_SCREENSHOT` names a file to save the page's last state to.
+
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { chromium, type Page } from "playwright-core";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
+
+vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
+
+function findChromium(): string {
+  const candidates = (process.env.PATH ?? "")
+    .split(delimiter)
+    .flatMap((directory) =>
+      ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)),
+    );
+  const path = process.env.CHROMIUM_BIN ?? candidates.find(existsSync);
+  if (path === undefined) throw new Error("no chromium is on PATH: install it, or set CHROMIUM_BIN");
+  return path;
+}
+
+/** Waits until the feed shows `count` assignments that it does not show now. */
+async function waitForAssignments(page: Page, count: number): Promise<void> {
+  const listJobIds = () =>
+    page.locator("#feed li").evaluateAll((items) => items.map((item) => item.dataset.jobId));
+  const oldJobIds = new Set(await listJobIds());
+  const countNewJobs = async () => (await listJobIds()).filter((jobId) => !oldJobIds.has(jobId)).length;
+  await expect.poll(countNewJobs, WAIT_OPTIONS).toBeGreaterThanOrEqual(count);
+  const jobIds = await listJobIds();
+  expect(new Set(jobIds).size).toBe(jobIds.length);
+}
+
+async function getConnectedNode(page: Page): Promise<string> {
+  const text = await page.locator('#connection[data-status="connected"]').innerText();
+  return text.replace("Live on ", "");
+}
+
+/** Starts the demo and a browser, lets `preparePage` intercept traffic, and waits for an assignment. */
+async function openDashboard(preparePage?: (page: Page) => Promise<unknown>) {
+  const demo = new LocalCluster("demo");
+  onTestFinished(() => demo.stop());
+  const url = await demo.firstLine;
+  const browser = await chromium.launch({
+    executablePath: findChromium(),
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+  onTestFinished(() => browser.close());
+  const page = await browser.newPage({ viewport: { width: 1280, height: 760 } });
+  page.setDefaultTimeout(WAIT_OPTIONS.timeout);
+  const pageErrors: Error[] = [];
+  page.on("pageerror", (error) => pageErrors.push(error));
+  await preparePage?.(page);
+  await page.goto(url);
+  await waitForAssignments(page, 1);
+  return { demo, page, pageErrors };
+}
+
+test("assignments keep appearing after the leader and the page's node are killed", async () => {
+  const { demo, page, pageErrors } = await openDashboard();
+  demo.killNode((await demo.waitForLeader()).name);
+  await waitForAssignments(page, 5);
+
+  await demo.waitForLeader();
+  const killedNode = await getConnectedNode(page);
+  demo.killNode(killedNode);
+  await expect.poll(() => getConnectedNode(page), WAIT_OPTIONS).not.toBe(killedNode);
+  await waitForAssignments(page, 5);
+
+  expect(pageErrors).toEqual([]);
+  if (process.env.DASHBOARD_SCREENSHOT) await page.screenshot({ path: process.env.DASHBOARD_SCREENSHOT });
+});
+
+test("a gap notice reloads the board, and stored markup is shown as text", async () => {
+  const markup = "<img src=x>";
+  let injectGap: (() => void) | undefined;
+  let hasGap = false;
+  const { page, pageErrors } = await openDashboard((page) =>
+    page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+      socket.connectToServer().onMessage((message) => {
+        const frame = JSON.parse(message as string);
+        const board = frame.joined?.result;
+        if (board) {
+          for (const driver of hasGap ? board.drivers : []) driver.name = markup;
+          const gap = {
+            rooms: [`zone:${board.zones[0].id}`],
+            reason: "history_expired",
+            seq: frame.joined.seq,
+          };
+          injectGap = () => socket.send(JSON.stringify({ gap }));
+        }
+        socket.send(JSON.stringify(frame));
+      });
+    }),
+  );
+  hasGap = true;
+  injectGap?.();
+  await expect.poll(() => page.locator("#feed li strong").first().innerText(), WAIT_OPTIONS).toBe(markup);
+  await waitForAssignments(page, 2);
+  expect(await page.locator("img").count()).toBe(0);
+  expect(pageErrors).toEqual([]);
+});
