@@ -88,6 +88,9 @@ pub enum StartError {
     /// Another release wrote the log.
     #[error("the consensus state in the write-ahead log has the unknown version {0}")]
     UnknownStateVersion(u8),
+    /// Another release wrote an entry of the log.
+    #[error("the write-ahead log holds an entry of the unknown kind {0}")]
+    UnknownEntryKind(u8),
 }
 
 /// Names one [`Output::Write`]. Ids increase.

@@ -14,7 +14,7 @@ use crate::log::{Log, is_valid_entry};
 use crate::membership::{AppliedState, LogPosition, Membership};
 use crate::message::{Condition, WireEntry};
 use crate::rejoin::draw_raft_id;
-use crate::writes::{MEMBERSHIP_KIND, StoredState};
+use crate::writes::{DATA_KIND, MEMBERSHIP_KIND, StoredState};
 
 /// What `Wal::open` found, without the open file.
 #[derive(Clone, Debug)]
@@ -84,11 +84,15 @@ impl Consensus {
             }
             StoredLog::Empty => Some("its log is missing".to_owned()),
             StoredLog::Damaged { reason, state } => {
-                node.identity =
-                    state.and_then(|bytes| StoredState::decode(&bytes).ok()?).map(|state| state.identity);
+                node.identity = StoredState::decode(&state.unwrap_or_default())?.map(|state| state.identity);
                 Some(format!("its log is damaged: {reason}"))
             }
             StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
+                if let Some(entry) =
+                    contents.entries.iter().find(|entry| ![DATA_KIND, MEMBERSHIP_KIND].contains(&entry.kind))
+                {
+                    return Err(StartError::UnknownEntryKind(entry.kind));
+                }
                 match StoredState::decode(contents.state.as_deref().unwrap_or_default())? {
                     Some(state) => node.resume(state, contents, &applied, is_copied).err().map(str::to_owned),
                     None => Some("its log has no readable state".to_owned()),

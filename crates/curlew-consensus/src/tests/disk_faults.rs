@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use curlew_storage::{Wal, WalBatch};
+use bytes::Bytes;
+use curlew_storage::{LogEntry, Wal, WalBatch, WalContents};
+use curlew_types::{LogIndex, Term};
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::node::{Checkpoint, State, WAL_CONFIG};
@@ -292,10 +294,11 @@ fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
     cluster.kill(0);
     let node = &cluster.nodes[0];
     let open_log = || StoredLog::split(Wal::open(node.disk.to_shared(), WAL_CONFIG).unwrap());
-    let start = |name, timeouts| {
+    let start_from = |name, timeouts, log| {
         let config = Config { name: get_name(name), peers: node.peers.clone(), seed: 1, timeouts };
-        Consensus::new(config, open_log().1, LocalCheckpoint::Absent, Duration::ZERO).err()
+        Consensus::new(config, log, LocalCheckpoint::Absent, Duration::ZERO).err()
     };
+    let start = |name, timeouts| start_from(name, timeouts, open_log().1);
     let (timeouts, bad_timeouts) = (Timeouts::default(), Timeouts::with_election_timeout(Duration::ZERO));
     assert_eq!(start(1, timeouts), Some(StartError::WrongName(get_name(0))));
     assert_eq!(start(9, timeouts), Some(StartError::NameNotInPeers(get_name(9))));
@@ -305,6 +308,12 @@ fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
     wal.sync().unwrap();
     drop(wal);
     assert_eq!(start(0, timeouts), Some(StartError::UnknownStateVersion(99)));
+
+    let damaged = StoredLog::Damaged { reason: "a checksum is wrong".into(), state: Some(vec![99].into()) };
+    assert_eq!(start_from(0, timeouts, damaged), Some(StartError::UnknownStateVersion(99)));
+    let entries = vec![LogEntry { index: LogIndex(1), term: Term(1), kind: 7, data: Bytes::new() }];
+    let log = StoredLog::Intact(WalContents { entries, ..WalContents::default() });
+    assert_eq!(start_from(0, timeouts, log), Some(StartError::UnknownEntryKind(7)));
 }
 
 #[test]
