@@ -1,0 +1,99 @@
+// The application that the simulator runs. `src/check/model.rs` predicts each of its results and events.
+import { AppError, type MutationContext, mutation, query, room, t, table, task } from "@curlew/server";
+import { VERSION } from "./version";
+
+const access = ["user"];
+
+export const zones = table({ id: t.int(), count: t.int() }, { primaryKey: "id" });
+
+export const jobs = table(
+  { id: t.int(), driver: t.int(), ...(VERSION >= 2 ? { priority: t.int().default(-1) } : {}) },
+  { primaryKey: "id", indexes: VERSION >= 3 ? { byDriver: { fields: ["driver"], unique: true } } : {} },
+);
+
+export const zone = room({
+  key: t.int(),
+  events: { changed: t.object({ count: t.int(), padding: t.string() }) },
+  access,
+});
+
+// Each change depends on the previous one in its zone, so a lost or repeated one shows in all that follow.
+function changeZone(ctx: Pick<MutationContext, "db" | "emit">, id: number, paddingBytes = 0): number {
+  const count = (ctx.db.get(zones, id)?.count ?? 0) + 1;
+  ctx.db.upsert(zones, { id, count });
+  ctx.emit(zone, id, "changed", { count, padding: "x".repeat(paddingBytes) });
+  return count;
+}
+
+export const expireJob = task({
+  args: { job: t.int() },
+  retry: { maxAttempts: 3, backoffMs: 50 },
+  handler(ctx, { job }) {
+    ctx.db.delete(jobs, job);
+    changeZone(ctx, job % 3);
+  },
+});
+
+export const tick = task({
+  args: { zone: t.int(), failureCount: t.int() },
+  retry: { maxAttempts: 3, backoffMs: 50 },
+  handler(ctx, { zone, failureCount }) {
+    changeZone(ctx, zone);
+    if (ctx.task.attempt <= failureCount) throw new AppError("failed", "this attempt fails");
+  },
+});
+
+// It writes and emits before it can throw, so that a rejection has effects to undo.
+export const acceptJob = mutation({
+  args: { job: t.int(), driver: t.int(), delayMs: t.int() },
+  access,
+  handler(ctx, { job, driver, delayMs }) {
+    const count = changeZone(ctx, job % 3);
+    ctx.tasks.schedule(expireJob, { job }, { key: `job:${job}`, delayMs });
+    if (ctx.db.get(jobs, job)) throw new AppError("taken", `job ${job} has a driver`);
+    ctx.db.insert(jobs, { id: job, driver, ...(VERSION >= 2 ? { priority: job } : {}) });
+    return count;
+  },
+});
+
+export const completeJob = mutation({
+  args: { job: t.int() },
+  access,
+  handler(ctx, { job }) {
+    if (!ctx.db.delete(jobs, job)) throw new AppError("open", `job ${job} has no driver`);
+    ctx.tasks.cancel(`job:${job}`);
+    return changeZone(ctx, job % 3);
+  },
+});
+
+// A mutation that writes nothing.
+export const getDriver = mutation({
+  args: { job: t.int() },
+  access,
+  handler: (ctx, { job }) => ctx.db.get(jobs, job)?.driver ?? null,
+});
+
+export const post = mutation({
+  args: { zones: t.array(t.int()), paddingBytes: t.int() },
+  access,
+  handler: (ctx, { zones, paddingBytes }) => zones.map((id) => changeZone(ctx, id, paddingBytes)),
+});
+
+export const scheduleTick = mutation({
+  args: { zone: t.int(), everyMs: t.int(), failureCount: t.int() },
+  access,
+  handler(ctx, { zone, everyMs, failureCount }) {
+    ctx.tasks.schedule(tick, { zone, failureCount }, { key: `tick:${zone}`, everyMs });
+    return null;
+  },
+});
+
+export const readState = query({
+  args: {},
+  access,
+  handler: (ctx) => ({
+    version: VERSION,
+    counts: [0, 1, 2].map((id) => ctx.db.get(zones, id)?.count ?? 0),
+    jobs: ctx.db.scan(jobs, {}).map((row) => [row.id, row.driver, row.priority ?? -1]),
+  }),
+});

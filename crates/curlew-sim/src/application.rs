@@ -1,0 +1,153 @@
+//! The simulated application: its bundles, its mutations, and each thread's interpreter.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
+use curlew_replica::{Activity, SharedInterpreter};
+use curlew_script::{Host, Interpreter, LogLevel};
+use curlew_types::{Payload, RoomAddress};
+use rand::Rng;
+use serde_json::json;
+
+use crate::random::Random;
+
+pub(crate) const ZONE_COUNT: usize = 3;
+pub(crate) const JOB_COUNT: usize = 6;
+pub(crate) const QUERY_NAME: &str = "readState";
+pub(crate) const USER_ROLE: &str = "user";
+/// The version that adds a field to `jobs`, and the one that adds a unique index on its driver.
+pub(crate) const FIELD_VERSION: usize = 2;
+pub(crate) const INDEX_VERSION: usize = 3;
+
+/// The arguments that deploy each version, from version 1.
+static DEPLOYS: LazyLock<Vec<Payload>> = LazyLock::new(|| {
+    (1..=INDEX_VERSION).map(|version| bundle_version(version).expect("the application bundles")).collect()
+});
+
+fn bundle_version(version: usize) -> anyhow::Result<Payload> {
+    let directory = tempfile::tempdir()?;
+    let version_source = include_str!("../app/version.ts").replace("= 1;", &format!("= {version};"));
+    std::fs::write(directory.path().join("app.ts"), include_str!("../app/app.ts"))?;
+    std::fs::write(directory.path().join("version.ts"), version_source)?;
+    let curlew_bundler::Bundle { code, source_map, .. } =
+        curlew_bundler::bundle_application(directory.path())?;
+    let allow_drop = vec!["jobs.priority".to_owned()];
+    Ok(Payload::from_value(&DeployArguments { code, source_map, allow_drop, dry_run: false })?)
+}
+
+pub(crate) fn format_room(zone: usize) -> RoomAddress {
+    format!("zone:{zone}").into()
+}
+
+/// Draws a sorted set of rooms that is not empty.
+pub(crate) fn draw_rooms(random: &mut Random) -> Vec<RoomAddress> {
+    let mask = random.random_range(1..1 << ZONE_COUNT);
+    (0..ZONE_COUNT).filter(|zone| mask & (1 << zone) != 0).map(format_room).collect()
+}
+
+/// A call of one of the application's mutations, or a deploy.
+#[derive(Clone, Debug)]
+pub(crate) enum Mutation {
+    AcceptJob { job: usize, driver: u64, delay_ms: u64 },
+    CompleteJob { job: usize },
+    GetDriver { job: usize },
+    Post { zones: Vec<usize>, padding_bytes: usize },
+    ScheduleTick { zone: usize, every_ms: u64, failure_count: u32 },
+    Deploy { version: usize },
+}
+
+impl Mutation {
+    pub fn draw(random: &mut Random) -> Self {
+        let (job, zone) = (random.random_range(0..JOB_COUNT), random.random_range(0..ZONE_COUNT));
+        match random.random_range(0..40) {
+            0..14 => Self::AcceptJob {
+                job,
+                driver: random.random_range(0..12),
+                delay_ms: random.random_range(0..900),
+            },
+            14..19 => Self::CompleteJob { job },
+            19..22 => Self::GetDriver { job },
+            22 => Self::ScheduleTick {
+                zone,
+                every_ms: random.random_range(200..900),
+                failure_count: random.random_range(0..8u32).saturating_sub(4),
+            },
+            _ => Self::Post {
+                zones: (0..random.random_range(1..4)).map(|_| random.random_range(0..ZONE_COUNT)).collect(),
+                padding_bytes: if random.random_bool(0.1) { random.random_range(0..600) } else { 0 },
+            },
+        }
+    }
+
+    /// Returns the procedure's name and its arguments.
+    pub fn encode(&self) -> (&'static str, Payload) {
+        let (name, arguments) = match self {
+            Self::AcceptJob { job, driver, delay_ms } => {
+                ("acceptJob", json!({ "job": job, "driver": driver, "delayMs": delay_ms }))
+            }
+            Self::CompleteJob { job } => ("completeJob", json!({ "job": job })),
+            Self::GetDriver { job } => ("getDriver", json!({ "job": job })),
+            Self::Post { zones, padding_bytes } => {
+                ("post", json!({ "zones": zones, "paddingBytes": padding_bytes }))
+            }
+            Self::ScheduleTick { zone, every_ms, failure_count } => {
+                ("scheduleTick", json!({ "zone": zone, "everyMs": every_ms, "failureCount": failure_count }))
+            }
+            Self::Deploy { version } => return (DEPLOY_PROCEDURE, DEPLOYS[version - 1].clone()),
+        };
+        (name, Payload::from_value(&arguments).expect("JSON is a value"))
+    }
+}
+
+type Interruption = Box<dyn FnOnce()>;
+
+thread_local! {
+    static INTERPRETER: RefCell<Option<SharedInterpreter>> = const { RefCell::new(None) };
+    /// Runs inside the next call into the interpreter, as a watchdog on another thread would.
+    static INTERRUPTION: Cell<Option<Interruption>> = const { Cell::new(None) };
+}
+
+struct SimulatedHost;
+
+impl Host for SimulatedHost {
+    fn read_clock(&self) -> Duration {
+        if let Some(interrupt) = INTERRUPTION.take() {
+            interrupt();
+        }
+        Duration::ZERO
+    }
+
+    fn write_log(&self, level: LogLevel, source: &str, message: &str) {
+        tracing::info!(?level, source, message);
+    }
+}
+
+/// Returns this thread's interpreter.
+pub(crate) fn get_interpreter() -> SharedInterpreter {
+    let create_interpreter = || Rc::new(RefCell::new(Interpreter::new(SimulatedHost)));
+    INTERPRETER.with_borrow_mut(|interpreter| Rc::clone(interpreter.get_or_insert_with(create_interpreter)))
+}
+
+/// Drops this thread's interpreter, which a panic may have left in the middle of a call.
+pub(crate) fn discard_interpreter() {
+    INTERRUPTION.take();
+    INTERPRETER.take();
+}
+
+/// Runs `run_step`, and abandons the first application code that it runs under `activity`.
+pub(crate) fn abandon_during<Work: 'static>(
+    activity: &Activity<Work>,
+    run_step: impl FnOnce(),
+) -> Option<Work> {
+    let abandoned = Rc::new(Cell::new(None));
+    let (activity, result) = (activity.clone(), Rc::clone(&abandoned));
+    INTERRUPTION.set(Some(Box::new(move || {
+        result.set(activity.get_running_id().and_then(|running_id| activity.abandon(running_id)));
+    })));
+    run_step();
+    INTERRUPTION.take();
+    abandoned.take()
+}

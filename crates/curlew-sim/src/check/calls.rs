@@ -1,0 +1,158 @@
+//! Every mutation that a client made, and the checks of what clients were told about calls.
+
+use std::collections::BTreeMap;
+
+use curlew_state::CallOrigin;
+use curlew_types::{CallId, CallResult, Cursor, ErrorOutcome, Seq, SystemCode};
+
+use super::Checker;
+use super::history::decode_value;
+use crate::application::Mutation;
+use crate::coverage::Path;
+
+/// Names one mutation, however often it is sent.
+pub(crate) type CallIndex = usize;
+
+struct Call {
+    mutation: Mutation,
+    id: Option<CallId>,
+    /// The attempts that were not refused as `not_executed`. It may commit only while there is one.
+    live_attempt_count: u32,
+    /// Whether its client has reported a final result.
+    is_finished: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct CallTable {
+    calls: Vec<Call>,
+    by_id: BTreeMap<CallId, CallIndex>,
+}
+
+impl CallTable {
+    pub fn add_call(&mut self, mutation: Mutation) -> CallIndex {
+        self.calls.push(Call { mutation, id: None, live_attempt_count: 0, is_finished: false });
+        self.calls.len() - 1
+    }
+
+    /// Notes the id under which `call` is sent.
+    pub fn set_id(&mut self, call: CallIndex, id: CallId) {
+        let previous = self.calls[call].id.replace(id.clone());
+        assert!(
+            previous.is_none_or(|previous| previous == id),
+            "call {call} was resent under the new id {id:?}"
+        );
+        self.by_id.insert(id, call);
+    }
+
+    pub fn begin_attempt(&mut self, call: CallIndex) {
+        self.calls[call].live_attempt_count += 1;
+    }
+
+    pub fn get_mutation(&self, call: CallIndex) -> &Mutation {
+        &self.calls[call].mutation
+    }
+
+    pub(super) fn find_call(&self, origin: &CallOrigin) -> CallIndex {
+        *self.by_id.get(&origin.call_id).unwrap_or_else(|| panic!("no client sent {origin:?}"))
+    }
+
+    /// Checks that `call` may commit after the calls in `committed`.
+    pub(super) fn check_commit(&self, call: CallIndex, committed: &BTreeMap<CallIndex, Seq>) {
+        assert!(
+            !committed.contains_key(&call),
+            "call {call} committed twice, first as record {}",
+            committed[&call]
+        );
+        assert!(
+            self.calls[call].live_attempt_count > 0,
+            "call {call} committed after it was reported as not executed"
+        );
+        let Some(CallId::Session { session, number }) = self.calls[call].id else { return };
+        let create_id = |number| CallId::Session { session, number };
+        for (id, other) in self.by_id.range(create_id(0)..=create_id(u64::MAX)) {
+            let is_committed = committed.contains_key(other);
+            let is_in_order = match id.cmp(&create_id(number)) {
+                std::cmp::Ordering::Less => is_committed || self.calls[*other].is_finished,
+                _ => !is_committed,
+            };
+            assert!(is_in_order, "call {call} committed out of its session's order with call {other}");
+        }
+    }
+}
+
+/// What a read must include.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadFloor(pub Option<Cursor>);
+
+impl Checker {
+    /// Checks the answer to one attempt of `call`.
+    pub fn check_mutation_reply(&mut self, call: CallIndex, result: &CallResult, cursor: Option<Cursor>) {
+        self.calls.calls[call].is_finished = true;
+        if let Some(cursor) = cursor {
+            let (history, seq) = (self.get_history(cursor.epoch), cursor.position.seq);
+            let committed_seq = history.call_seqs.get(&call);
+            assert_eq!(committed_seq, Some(&seq), "P1: call {call} was acknowledged with another record");
+            let normalize =
+                |result: &CallResult| result.as_ref().map(decode_value).map_err(|error| error.code.clone());
+            let expected = normalize(&history.get_record(seq).result);
+            return assert_eq!(normalize(result), expected, "call {call} was answered with another result");
+        }
+        let error = result.as_ref().expect_err("P1: a mutation's result has its record's cursor");
+        let code = error.system_code();
+        self.coverage.record_if(code == Some(SystemCode::CallExpired), Path::ExpiredCall);
+        self.coverage.record_if(error.message.contains("outcomes is full"), Path::OutcomeTableFull);
+        if error.outcome == ErrorOutcome::Unknown {
+            return self.coverage.record(Path::UnknownOutcome);
+        }
+        let is_justified = match code {
+            Some(SystemCode::Unavailable | SystemCode::Overloaded | SystemCode::TokenExpired) => true,
+            Some(SystemCode::UnknownProcedure) => self.is_loss_accepted,
+            _ => false,
+        };
+        assert!(is_justified, "call {call} was refused without a record: {error}");
+        self.coverage.record(Path::RefusedCall);
+        self.calls.calls[call].live_attempt_count -= 1;
+        let is_consistent = self.calls.calls[call].live_attempt_count > 0 || !self.has_committed(call);
+        assert!(is_consistent, "call {call} has committed, but was reported as not executed: {error}");
+    }
+
+    pub fn has_committed(&self, call: CallIndex) -> bool {
+        self.histories.iter().any(|history| history.call_seqs.contains_key(&call))
+    }
+
+    /// Checks the answer to the query, or to a join.
+    pub fn check_read(&self, floor: ReadFloor, result: Option<&CallResult>, cursor: Option<Cursor>) {
+        let value = match result {
+            Some(Err(error)) => {
+                let is_justified = match error.system_code() {
+                    Some(SystemCode::UnknownProcedure | SystemCode::UnknownRoom) => self.is_loss_accepted,
+                    Some(SystemCode::TimeLimitExceeded | SystemCode::TokenExpired) => true,
+                    _ => error.http_status() == 429 || error.http_status() >= 500,
+                };
+                return assert!(is_justified, "a read failed: {error}");
+            }
+            Some(Ok(payload)) => Some(decode_value(payload)),
+            None => None,
+        };
+        let cursor = cursor.expect("a read has a cursor");
+        if let ReadFloor(Some(floor)) = floor {
+            assert!(
+                self.rank_cursor(cursor) >= self.rank_cursor(floor),
+                "P2: a read at {cursor} misses {floor}"
+            );
+        }
+        let expected = self.get_history(cursor.epoch).get_record(cursor.position.seq).rows.read_state();
+        assert!(
+            value.as_ref().is_none_or(|value| *value == expected),
+            "P2: a read at {cursor} gave {value:?}, not {expected}"
+        );
+    }
+}
+
+impl Checker {
+    /// Returns whether the record that `cursor` ends is that of `call`, and its procedure finished.
+    pub fn is_successful_at(&self, call: CallIndex, cursor: Cursor) -> bool {
+        let (history, seq) = (self.get_history(cursor.epoch), cursor.position.seq);
+        history.call_seqs.get(&call) == Some(&seq) && history.get_record(seq).result.is_ok()
+    }
+}

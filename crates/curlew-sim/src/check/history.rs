@@ -1,0 +1,139 @@
+//! One linear committed order, replayed through a reference state and through the model.
+
+use std::collections::BTreeMap;
+
+use curlew_consensus::{CommittedEntry, EntryPayload};
+use curlew_state::{Batch, Origin, Record, State, StateConfig, Version};
+use curlew_types::{CallResult, Event, Payload, Position, Seq, SystemCode};
+use serde_json::Value;
+
+use super::calls::{CallIndex, CallTable};
+use super::model::{Expected, Model, Rows};
+use crate::application::format_room;
+use crate::coverage::{Coverage, Path};
+
+pub(super) struct CommittedRecord {
+    pub origin: Origin,
+    pub time_ms: u64,
+    pub result: CallResult,
+    /// The model's rows after it.
+    pub rows: Rows,
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    /// Each entry from index 1, with the reference state after it.
+    pub entries: Vec<(CommittedEntry, Version)>,
+    /// Each record from seq 1.
+    pub records: Vec<CommittedRecord>,
+    pub events: Vec<Event>,
+    pub call_seqs: BTreeMap<CallIndex, Seq>,
+    pub model: Model,
+    state: State,
+}
+
+pub(super) fn decode_value(payload: &Payload) -> Value {
+    payload.to_value().expect("the application's values are JSON")
+}
+
+impl History {
+    pub fn get_last_seq(&self) -> Seq {
+        Seq(self.records.len() as u64)
+    }
+
+    pub fn get_record(&self, seq: Seq) -> &CommittedRecord {
+        let record = seq.0.checked_sub(1).and_then(|index| self.records.get(index as usize));
+        record.unwrap_or_else(|| panic!("P2: a client saw record {seq}, which has not committed"))
+    }
+
+    /// Returns the events after `after`, up to and including `through`.
+    pub fn get_events(&self, after: Position, through: Position) -> &[Event] {
+        let find_end = |position| self.events.partition_point(|event| event.position <= position);
+        &self.events[find_end(after)..find_end(through.max(after))]
+    }
+
+    pub fn append_entry(
+        &mut self,
+        entry: &CommittedEntry,
+        config: StateConfig,
+        calls: &CallTable,
+        coverage: &mut Coverage,
+    ) {
+        match &entry.payload {
+            EntryPayload::Empty => {}
+            EntryPayload::Epoch(epoch) => self.state.set_epoch(*epoch, config),
+            EntryPayload::Data(bytes) => {
+                let applied = self.state.apply_batch(bytes).expect("a committed batch can be decoded");
+                assert!(!applied.is_skipped, "F3: entry {} holds a batch of another state", entry.index);
+                let records = Batch::decode(bytes).expect("a committed batch can be decoded").records;
+                for (record, applied) in records.into_iter().zip(applied.records) {
+                    self.append_record(record, applied.events, calls, coverage);
+                }
+            }
+        }
+        self.entries.push((entry.clone(), self.state.publish()));
+    }
+
+    fn append_record(
+        &mut self,
+        record: Record<'_>,
+        events: Vec<Event>,
+        calls: &CallTable,
+        coverage: &mut Coverage,
+    ) {
+        let Record { seq, time_ms, origin, result, effects } = record;
+        let code = result.as_ref().err().and_then(|error| error.system_code());
+        let is_abandoned = code == Some(SystemCode::TimeLimitExceeded);
+        let expected: Expected = match &origin {
+            Origin::Call(origin) => {
+                let call = calls.find_call(origin);
+                calls.check_commit(call, &self.call_seqs);
+                self.call_seqs.insert(call, seq);
+                assert!(
+                    result.is_ok() || effects.is_empty(),
+                    "the rejected call of record {seq} has effects"
+                );
+                coverage.record_if(result.is_err(), Path::RejectedCall);
+                if is_abandoned {
+                    Err(SystemCode::TimeLimitExceeded.as_str())
+                } else {
+                    self.model.run_mutation(calls.get_mutation(call), time_ms)
+                }
+            }
+            Origin::Task(occurrence) => {
+                let (expected, is_coalesced) = self.model.run_task(occurrence, time_ms, is_abandoned);
+                coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
+                coverage.record_if(is_coalesced, Path::IntervalsCoalesced);
+                expected
+            }
+            Origin::Time | Origin::VerifyMarker { .. } => Ok(None),
+        };
+        let is_expected = match (&expected, &result) {
+            (Ok(expected), Ok(actual)) => {
+                expected.as_ref().is_none_or(|value| *value == decode_value(actual))
+            }
+            (Err(expected), Err(actual)) => **expected == *actual.code,
+            _ => false,
+        };
+        assert!(
+            is_expected,
+            "record {seq} of {origin:?} has {result:?}, but serial execution gives {expected:?}"
+        );
+
+        let describe_event =
+            |event: &Event| (event.room.clone(), decode_value(&event.data)["count"].as_u64());
+        let expected_events =
+            self.model.events.drain(..).map(|(zone, count)| (format_room(zone), Some(count)));
+        assert!(
+            events.iter().map(describe_event).eq(expected_events),
+            "record {seq} has wrong events: {events:?}"
+        );
+
+        coverage.record(Path::CommittedRecord);
+        coverage.record_if(is_abandoned, Path::AbandonedWorkFailed);
+        coverage.record_if(code == Some(SystemCode::DuplicateKey), Path::UniqueIndexViolation);
+        coverage.record_if(code == Some(SystemCode::InvalidDeploy), Path::DeployRefused);
+        self.events.extend(events);
+        self.records.push(CommittedRecord { origin, time_ms, result, rows: self.model.rows });
+    }
+}

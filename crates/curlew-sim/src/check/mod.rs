@@ -1,0 +1,206 @@
+//! Checks the promises while a run goes on, against the one committed order.
+//!
+//! An entry counts as committed once any node's driver hands it to its applier. That precedes
+//! whatever a client can see of it, so each reply and event is checked when it arrives. A committed
+//! entry that is lost shows when another takes its index.
+
+mod calls;
+mod history;
+mod model;
+mod monitor;
+mod streams;
+
+use std::collections::BTreeMap;
+
+use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
+use curlew_state::{StateConfig, Version};
+use curlew_types::{Cursor, Epoch, LogIndex, Position, Seq, Term};
+
+use self::calls::CallTable;
+pub(crate) use self::calls::{CallIndex, ReadFloor};
+use self::history::History;
+pub(crate) use self::streams::StreamCheck;
+use crate::config::Config;
+use crate::coverage::{Coverage, Path};
+use crate::host::MAX_CLOCK_ERROR_MS;
+use crate::world::HostId;
+
+/// Names a log entry, and with it the whole prefix that it ends. The default is the empty prefix.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct EntryId {
+    pub epoch: Epoch,
+    pub index: LogIndex,
+    pub term: Term,
+}
+
+impl From<&AppliedState> for EntryId {
+    fn from(applied: &AppliedState) -> Self {
+        Self { epoch: applied.get_epoch(), index: applied.index, term: applied.term }
+    }
+}
+
+pub(crate) struct Checker {
+    pub calls: CallTable,
+    pub coverage: Coverage,
+    /// Whether a fault has happened that the cluster survives by starting a new epoch.
+    pub may_change_epoch: bool,
+    /// Whether a majority of the disks was destroyed, so that committed records may be lost.
+    pub is_loss_accepted: bool,
+    /// The end of the record that committed last.
+    pub newest_cursor: Option<Cursor>,
+    /// The empty history, then one for each epoch and for each branch that a forced recovery made.
+    histories: Vec<History>,
+    epochs: BTreeMap<Epoch, usize>,
+    /// The history that each entry first committed in, and the entry before it.
+    entries: BTreeMap<EntryId, (usize, EntryId)>,
+    state_config: StateConfig,
+    keeps_all_history: bool,
+}
+
+impl Checker {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            calls: CallTable::default(),
+            coverage: Coverage::default(),
+            may_change_epoch: false,
+            is_loss_accepted: false,
+            newest_cursor: None,
+            histories: vec![History::default()],
+            epochs: BTreeMap::new(),
+            entries: BTreeMap::from([(EntryId::default(), (0, EntryId::default()))]),
+            state_config: config.state,
+            keeps_all_history: config.keeps_all_history(),
+        }
+    }
+
+    fn get_history(&self, epoch: Epoch) -> &History {
+        let index =
+            self.epochs.get(&epoch).unwrap_or_else(|| panic!("a client saw the unknown epoch {epoch}"));
+        &self.histories[*index]
+    }
+
+    /// Orders cursors across epochs.
+    fn rank_cursor(&self, cursor: Cursor) -> (Option<&usize>, Position) {
+        (self.epochs.get(&cursor.epoch), cursor.position)
+    }
+
+    /// Raises `floor` to `cursor`.
+    pub fn raise_floor(&self, floor: &mut ReadFloor, cursor: Option<Cursor>) {
+        floor.0 = floor.0.into_iter().chain(cursor).max_by_key(|cursor| self.rank_cursor(*cursor));
+    }
+
+    fn get_entry(&self, id: EntryId) -> &(CommittedEntry, Version) {
+        let (history_index, _) =
+            self.entries.get(&id).unwrap_or_else(|| panic!("P2: {id:?} has not committed"));
+        &self.histories[*history_index].entries[id.index.0 as usize - 1]
+    }
+
+    pub fn describe_entry(&self, id: EntryId) -> String {
+        let (entry, version) = self.get_entry(id);
+        let members =
+            entry.membership.as_ref().map_or(String::new(), |membership| format!(": {membership:?}"));
+        format!("entry {} of term {}, through {}{members}", id.index, id.term, version.cursor())
+    }
+
+    /// Notes that `host` commits `entry` after `last`, and advances `last`. Returns whether it is the first to.
+    pub fn record_entry(
+        &mut self,
+        host: HostId,
+        last: &mut EntryId,
+        entry: &CommittedEntry,
+        time_ms: u64,
+    ) -> bool {
+        assert_eq!(entry.index, last.index.next(), "P2: n{host} commits an entry out of order");
+        let epoch = if let EntryPayload::Epoch(epoch) = entry.payload { epoch } else { last.epoch };
+        let id = EntryId { epoch, index: entry.index, term: entry.term };
+        let parent = std::mem::replace(last, id);
+        if let Some((_, expected_parent)) = self.entries.get(&id) {
+            let is_same = parent == *expected_parent && *entry == self.get_entry(id).0;
+            assert!(is_same, "P2: n{host} commits {id:?} with other contents, or after another entry");
+            return false;
+        }
+        let (mut history_index, _) = self.entries[&parent];
+        let is_conflict = self.histories[history_index].entries.len() as u64 > parent.index.0;
+        if epoch != parent.epoch {
+            assert!(
+                self.may_change_epoch || self.epochs.is_empty(),
+                "n{host} starts the epoch {epoch} without cause"
+            );
+            self.coverage.record_if(!self.epochs.is_empty(), Path::EpochChanged);
+            history_index = self.branch_history(history_index, parent.index);
+            self.epochs.insert(epoch, history_index);
+        } else if is_conflict {
+            assert!(self.is_loss_accepted, "P1: n{host} commits {id:?} in place of another committed entry");
+            history_index = self.branch_history(history_index, parent.index);
+        }
+        let history = &mut self.histories[history_index];
+        let previous_seq = history.get_last_seq();
+        history.append_entry(entry, self.state_config, &self.calls, &mut self.coverage);
+        self.entries.insert(id, (history_index, parent));
+        if let Some(record) = history.records.last().filter(|_| history.get_last_seq() > previous_seq) {
+            // Each node rounds its clock's offset to a millisecond.
+            let lead_ms = record.time_ms as i64 - time_ms as i64;
+            assert!(
+                lead_ms <= MAX_CLOCK_ERROR_MS + 2,
+                "P4: cluster time is {lead_ms} ms ahead of the true time"
+            );
+            if self.epochs[&epoch] == history_index {
+                self.newest_cursor = Some(Cursor::end_of(epoch, history.get_last_seq()));
+            }
+        }
+        true
+    }
+
+    /// Adds a history that holds the entries of another through `last_index`.
+    fn branch_history(&mut self, parent_index: usize, last_index: LogIndex) -> usize {
+        let mut history = History::default();
+        for (entry, _) in &self.histories[parent_index].entries[..last_index.0 as usize] {
+            history.append_entry(entry, self.state_config, &self.calls, &mut Coverage::default());
+        }
+        self.histories.push(history);
+        self.histories.len() - 1
+    }
+
+    /// Checks that `version` is the state after the entry `id`.
+    pub fn check_state(&self, host: HostId, id: EntryId, version: &Version) {
+        if id != EntryId::default() {
+            let is_equal = version.compute_hash() == self.get_entry(id).1.compute_hash();
+            assert!(
+                is_equal,
+                "P2: the state of n{host} at {} differs from a replay of the log",
+                version.cursor()
+            );
+        }
+    }
+
+    /// Checks that the final `epoch` holds every record that ever committed.
+    pub fn check_nothing_is_lost(&mut self, epoch: Epoch) {
+        let last = self.get_history(epoch);
+        let is_prefix = |history: &History| {
+            let mut kept = last.records.iter();
+            history.records.iter().all(|record| {
+                kept.next()
+                    .is_some_and(|kept| (&kept.origin, kept.time_ms) == (&record.origin, record.time_ms))
+            })
+        };
+        let is_complete = self.histories.iter().all(is_prefix);
+        assert!(
+            is_complete || self.is_loss_accepted,
+            "P1: the epoch {epoch} lacks records of an earlier one"
+        );
+        self.coverage.record_if(!is_complete, Path::RecordsLostInRecovery);
+    }
+
+    /// Returns when the earliest pending task of `epoch` is to run.
+    pub fn get_next_task_time_ms(&self, epoch: Epoch) -> Option<u64> {
+        self.get_history(epoch).model.get_next_task_time_ms()
+    }
+
+    /// Returns whether `hash` is that of the state that ends with record `seq` in some epoch.
+    pub fn is_state_hash(&self, seq: Seq, hash: &str) -> bool {
+        let versions = self.histories.iter().flat_map(|history| &history.entries).map(|(_, version)| version);
+        versions
+            .filter(|version| version.seq() == seq)
+            .any(|version| format!("{:032x}", version.compute_hash()) == hash)
+    }
+}

@@ -1,0 +1,119 @@
+//! The operator, who initializes the cluster, deploys, changes members and inspects nodes.
+
+use std::time::Duration;
+
+use curlew_gateway::core::{Core, Output};
+use curlew_protocol::admin::{AdminRequest, LogPage, VerifyReport};
+use curlew_types::{ADMIN_ROLE, CallError, Seq};
+use rand::Rng;
+
+use crate::application::Mutation;
+use crate::check::CallIndex;
+use crate::coverage::Path;
+use crate::random::Draw;
+use crate::world::{HostId, World, trace};
+
+/// The operator's index among the HTTP clients.
+const OPERATOR: usize = 0;
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(12);
+
+type AdminResult = Option<Result<String, CallError>>;
+
+impl World {
+    /// Starts the servers, creates the cluster and deploys the first version.
+    pub fn set_up_cluster(&mut self) {
+        assert_eq!(self.add_http_client(ADMIN_ROLE), OPERATOR);
+        self.list_endpoints().into_iter().for_each(|host| self.start_process(host));
+        self.run_monitor();
+        self.repeat_admin_request(AdminRequest::Init {}, |_| {});
+        self.wait_until("the cluster is initialized", |world| {
+            world.clients.is_idle() && world.are_members_ready()
+        });
+        self.wait_for_outcome(OPERATOR, 0, Mutation::Deploy { version: 1 });
+    }
+
+    /// Makes `mutation` on `gateway`, again under new keys if necessary, until the client has an outcome.
+    pub fn wait_for_outcome(&mut self, client: usize, gateway: HostId, mutation: Mutation) {
+        let mut call = None;
+        self.wait_until("a new mutation is acknowledged", |world| {
+            let is_answered = world.clients.http[client]
+                .floor
+                .0
+                .is_some_and(|cursor| call.is_some_and(|call| world.checker.is_successful_at(call, cursor)));
+            if !is_answered && world.clients.pending_request_count == 0 {
+                call = Some(world.mutate_over_http(client, gateway, mutation.clone(), true));
+            }
+            is_answered
+        });
+    }
+
+    pub fn deploy_version(&mut self, gateway: HostId, version: usize) -> CallIndex {
+        self.mutate_over_http(OPERATOR, gateway, Mutation::Deploy { version }, true)
+    }
+
+    fn send_admin_request(
+        &mut self,
+        request: AdminRequest,
+        finish: impl FnOnce(&mut Self, AdminResult) + 'static,
+    ) {
+        let gateway = self.random.draw_item(&self.faults.members);
+        trace!(self, "the operator asks n{gateway}: {request:?}");
+        let start = move |core: &mut Core, now| core.start_admin_request(now, request);
+        let check = move |world: &mut Self, response| {
+            let Output::AdminReply { result, .. } = response else {
+                unreachable!("it answers an admin request")
+            };
+            trace!(world, "the operator <- n{gateway}: {:.300}", format!("{result:?}"));
+            result
+        };
+        self.send_with_timeout(
+            (self.clients.http[OPERATOR].host, gateway),
+            ADMIN_TIMEOUT,
+            start,
+            check,
+            finish,
+        );
+    }
+
+    /// Repeats `request` until it has taken effect, and then calls `finish`.
+    pub fn repeat_admin_request(&mut self, request: AdminRequest, finish: impl FnOnce(&mut Self) + 'static) {
+        self.send_admin_request(request.clone(), move |world, result| {
+            let has_effect = result.is_some_and(|result| match (result, &request) {
+                (Ok(_), _) => true,
+                (Err(error), AdminRequest::Init {}) => error.message.contains("already belongs to a cluster"),
+                (Err(_), AdminRequest::Recover {}) => world.are_members_ready(),
+                (Err(_), _) => false,
+            });
+            if has_effect {
+                finish(world);
+            } else {
+                world.retry_later(move |world| world.repeat_admin_request(request, finish));
+            }
+        });
+    }
+
+    /// Runs `curlew verify` or `curlew log`, and checks what it prints.
+    pub fn inspect_cluster(&mut self) {
+        if self.random.random() {
+            return self.send_admin_request(AdminRequest::Verify {}, |world, result| {
+                let Some(Ok(body)) = result else { return };
+                let report: VerifyReport = serde_json::from_str(&body).expect("the response is a report");
+                let mut hashes = report.hashes.iter().filter_map(|(_, hash)| hash.as_deref());
+                assert!(
+                    hashes.all(|hash| world.checker.is_state_hash(report.seq, hash)),
+                    "P2: wrong hashes in {report:?}"
+                );
+                world.checker.coverage.record(Path::StateVerified);
+            });
+        }
+        let last_seq = self.checker.newest_cursor.map_or(0, |cursor| cursor.position.seq.0);
+        let from = Seq(last_seq.saturating_sub(self.random.draw_scaled(1, 64)).max(1));
+        self.send_admin_request(AdminRequest::ReadLog { from: Some(from) }, move |_, result| {
+            let Some(Ok(body)) = result else { return };
+            let page: LogPage = serde_json::from_str(&body).expect("the response is a page");
+            let is_consecutive =
+                (from.0..).zip(&page.lines).all(|(seq, line)| line.starts_with(&format!("{{\"seq\":{seq},")));
+            assert!(is_consecutive, "a page of the log from {from} has other records: {:?}", page.lines);
+        });
+    }
+}

@@ -1,0 +1,291 @@
+//! A WebSocket client: the production [`ClientCore`] on a simulated socket.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use curlew_client::{
+    ClientCore, Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId,
+    SubscriptionItem,
+};
+use curlew_gateway::FrameDecoder;
+use curlew_gateway::token::TokenKey;
+use curlew_protocol::Encoding;
+use curlew_protocol::frame::{ClientFrame, JoinQuery, ServerFrame};
+use curlew_types::{CallId, Payload, RoomAddress, SystemCode};
+use rand::Rng;
+
+use crate::application::{Mutation, QUERY_NAME, USER_ROLE};
+use crate::check::{CallIndex, ReadFloor, StreamCheck};
+use crate::coverage::Path;
+use crate::host::{SECRET, SocketAddress, SocketOwner};
+use crate::random::Draw;
+use crate::world::{HostId, World, trace};
+
+/// Stands for the HTTP response that accepts a WebSocket.
+const HANDSHAKE_RESPONSE: &[u8] = b"H";
+
+static TOKEN_KEY: LazyLock<TokenKey> = LazyLock::new(|| TokenKey::new(&SECRET));
+
+enum Request {
+    Mutation(CallIndex),
+    Query(ReadFloor),
+    Join(ReadFloor, Vec<RoomAddress>),
+}
+
+pub(crate) struct Session {
+    pub core: ClientCore,
+    pub host: HostId,
+    pub socket: Option<SocketAddress>,
+    pub subscriptions: BTreeMap<RequestId, StreamCheck>,
+    /// The final reply to each mutation.
+    pub replies: BTreeMap<CallIndex, Reply>,
+    endpoints: Vec<HostId>,
+    encoding: Encoding,
+    /// `None` until the handshake's response has arrived.
+    decoder: Option<FrameDecoder>,
+    requests: BTreeMap<RequestId, Request>,
+    /// The newest cursor that the application has seen.
+    floor: ReadFloor,
+    timer_at: Option<Duration>,
+}
+
+impl Session {
+    /// Counts the subscriptions and the pending joins.
+    pub fn count_subscriptions(&self) -> usize {
+        self.subscriptions.len()
+            + self.requests.values().filter(|request| matches!(request, Request::Join(..))).count()
+    }
+}
+
+impl World {
+    pub fn add_session(&mut self, endpoints: Vec<HostId>) -> usize {
+        let config = CoreConfig { call_timeout: self.config.call_timeout, ..CoreConfig::default() };
+        self.clients.sessions.push(Session {
+            core: ClientCore::with_token_provider(config, endpoints.len(), self.random.random()),
+            host: self.network.add_host(),
+            socket: None,
+            subscriptions: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            endpoints,
+            encoding: self.random.draw_item(&[Encoding::Json, Encoding::MessagePack]),
+            decoder: None,
+            requests: BTreeMap::new(),
+            floor: ReadFloor(None),
+            timer_at: None,
+        });
+        let index = self.clients.sessions.len() - 1;
+        self.drive_session(index);
+        index
+    }
+
+    pub fn mutate_in_session(&mut self, index: usize, mutation: Mutation) -> CallIndex {
+        let (name, arguments) = mutation.encode();
+        let call = self.checker.calls.add_call(mutation);
+        self.checker.calls.begin_attempt(call);
+        let result = self.clients.sessions[index].core.mutate(self.now, name.into(), arguments);
+        trace!(
+            self,
+            "session {index} makes call {call} as {result:?}: {:?}",
+            self.checker.calls.get_mutation(call)
+        );
+        self.track_request(index, result, Request::Mutation(call));
+        call
+    }
+
+    pub fn query_in_session(&mut self, index: usize) {
+        let session = &mut self.clients.sessions[index];
+        let result = session.core.query(self.now, QUERY_NAME.into(), Payload::EMPTY_OBJECT);
+        let request = Request::Query(session.floor);
+        self.track_request(index, result, request);
+    }
+
+    pub fn join_rooms(&mut self, index: usize, rooms: Vec<RoomAddress>, has_query: bool) {
+        let session = &mut self.clients.sessions[index];
+        let query = has_query.then(|| JoinQuery { name: QUERY_NAME.into(), args: Payload::EMPTY_OBJECT });
+        let result = session.core.join(self.now, rooms.clone(), query);
+        let request = Request::Join(session.floor, rooms);
+        self.track_request(index, result, request);
+    }
+
+    pub fn leave_subscription(&mut self, index: usize) {
+        let session = &mut self.clients.sessions[index];
+        if let Some((id, _)) = session.subscriptions.pop_first() {
+            session.core.leave(id);
+            self.drive_session(index);
+        }
+    }
+
+    fn track_request(
+        &mut self,
+        index: usize,
+        id: Result<RequestId, curlew_types::CallError>,
+        request: Request,
+    ) {
+        self.clients.sessions[index].requests.insert(id.expect("the client takes the request"), request);
+        self.drive_session(index);
+    }
+
+    pub(super) fn disconnect_session(&mut self, index: usize) {
+        self.clients.sessions[index].core.handle_disconnected(self.now, "the socket has closed");
+        self.drive_session(index);
+    }
+
+    pub(super) fn receive_frames(&mut self, index: usize, mut bytes: &[u8]) {
+        let session = &mut self.clients.sessions[index];
+        let socket = session.socket.expect("the socket is open");
+        if session.decoder.is_none() {
+            let Some(rest) = bytes.strip_prefix(HANDSHAKE_RESPONSE) else { return };
+            bytes = rest;
+            session.core.handle_connected();
+        }
+        let frames =
+            session.decoder.get_or_insert_default().decode(bytes).expect("a gateway's frames can be decoded");
+        self.drive_session(index);
+        for frame in frames {
+            if !self.is_socket_open(socket) {
+                return;
+            }
+            trace!(
+                self,
+                "session {index} <- {}: {:.300}",
+                self.servers[socket.gateway].name,
+                format!("{frame:?}")
+            );
+            let is_expiry = matches!(&frame, ServerFrame::Closed { error } if *error.code == *SystemCode::TokenExpired.as_str());
+            self.checker.coverage.record_if(is_expiry, Path::TokenExpired);
+            self.clients.sessions[index].core.handle_frame(self.now, frame);
+            self.drive_session(index);
+        }
+    }
+
+    /// Carries out the core's commands, checks its notifications and sets its timer.
+    fn drive_session(&mut self, index: usize) {
+        while let Some(command) = self.clients.sessions[index].core.poll_command() {
+            self.run_command(index, command);
+        }
+        while let Some(notification) = self.clients.sessions[index].core.poll_notification() {
+            self.check_notification(index, notification);
+        }
+        let session = &mut self.clients.sessions[index];
+        if let Some(cursor) = session.core.stream_cursor() {
+            session.subscriptions.values_mut().for_each(|stream| stream.check_cursor(&self.checker, cursor));
+        }
+        let time = session.core.next_timeout().expect("the client is not closed");
+        if session.timer_at.is_none_or(|timer_at| time < timer_at) {
+            session.timer_at = Some(time);
+            self.schedule_after(time.saturating_sub(self.now), move |world| {
+                let session = &mut world.clients.sessions[index];
+                if session.timer_at.take_if(|timer_at| *timer_at == time).is_some() {
+                    session.core.handle_timeout(world.now);
+                    world.drive_session(index);
+                }
+            });
+        }
+    }
+
+    fn run_command(&mut self, index: usize, command: Command) {
+        let session = &mut self.clients.sessions[index];
+        match command {
+            Command::Connect { endpoint_index } => {
+                let (client, gateway) = (session.host, session.endpoints[endpoint_index]);
+                session.decoder = None;
+                let socket = self.create_socket(SocketOwner::Session(index), client, gateway);
+                self.clients.sessions[index].socket = Some(socket);
+                self.open_socket(socket, |core, now| core.open_websocket(now, HANDSHAKE_RESPONSE));
+            }
+            Command::Send(frame) => {
+                if let ClientFrame::Mutate { id: number, session: session_id, .. } = frame
+                    && let Some(&Request::Mutation(call)) = session.requests.get(&number)
+                {
+                    self.checker.calls.set_id(call, CallId::Session { session: session_id, number });
+                    self.checker
+                        .coverage
+                        .record_if(self.checker.has_committed(call), Path::StoredOutcomeRetry);
+                }
+                self.checker.coverage.record_if(matches!(frame, ClientFrame::Resume { .. }), Path::Resume);
+                let (socket, encoding) =
+                    (session.socket.expect("the core sends on an open socket"), session.encoding);
+                trace!(
+                    self,
+                    "session {index} -> {}: {:.300}",
+                    self.servers[socket.gateway].name,
+                    format!("{frame:?}")
+                );
+                self.send_on_socket(socket, move |gateway, now, id| {
+                    gateway.core.handle_frame(now, id, encoding, frame)
+                });
+            }
+            Command::Close => {
+                if let Some(socket) = session.socket.take() {
+                    self.close_socket_at_gateway(socket);
+                }
+            }
+            Command::FetchToken => {
+                // The provider is sometimes so slow that the previous token expires first.
+                let max_delay_ms = if self.random.random_bool(0.2) { 1000 } else { 10 };
+                let delay = self.random.draw_millis(1, max_delay_ms);
+                self.schedule_after(delay, move |world| {
+                    let (subject, roles) = (format!("session-{index}"), [USER_ROLE.to_owned()]);
+                    let token =
+                        TOKEN_KEY.mint(&subject, &roles, world.get_time_ms(), world.config.token_lifetime);
+                    world.clients.sessions[index]
+                        .core
+                        .handle_token(world.now, Ok(token.expect("the subject is valid")));
+                    world.drive_session(index);
+                });
+            }
+        }
+    }
+
+    fn check_notification(&mut self, index: usize, notification: Notification) {
+        let (session, checker) = (&mut self.clients.sessions[index], &mut self.checker);
+        match notification {
+            Notification::Reply { id, reply } => {
+                checker.raise_floor(&mut session.floor, reply.cursor);
+                match session.requests.remove(&id) {
+                    Some(Request::Mutation(call)) => {
+                        checker.check_mutation_reply(call, &reply.result, reply.cursor);
+                        session.replies.insert(call, reply);
+                    }
+                    Some(Request::Query(floor)) => {
+                        checker.check_read(floor, Some(&reply.result), reply.cursor)
+                    }
+                    _ => panic!("session {index} got a reply to {id}, which is not a pending call"),
+                }
+            }
+            Notification::Joined { id, result } => {
+                let Some(Request::Join(floor, rooms)) = session.requests.remove(&id) else {
+                    panic!("session {index} joined {id}, which is not a pending join");
+                };
+                match result {
+                    Ok(Joined { result, cursor }) => {
+                        checker.check_read(floor, result.map(Ok).as_ref(), Some(cursor));
+                        checker.raise_floor(&mut session.floor, Some(cursor));
+                        session.subscriptions.insert(id, StreamCheck::new(rooms, cursor));
+                    }
+                    Err(error) => checker.check_read(floor, Some(&Err(error)), None),
+                }
+            }
+            Notification::Item { id, item } => match (item, session.subscriptions.get_mut(&id)) {
+                (SubscriptionItem::Removed { error, .. }, _) => {
+                    assert!(checker.is_loss_accepted, "session {index} lost a room: {error}");
+                    session.subscriptions.remove(&id);
+                    session.core.leave(id);
+                }
+                (SubscriptionItem::Event(event), Some(stream)) => {
+                    stream.check_event(checker, &event.room, &event.data, event.cursor);
+                    checker.raise_floor(&mut session.floor, Some(event.cursor));
+                }
+                (SubscriptionItem::Gap { rooms, reason, seq }, Some(stream)) => {
+                    stream.check_gap(checker, rooms, reason, seq)
+                }
+                (item, None) => panic!("session {index} got {item:?} for {id}, which is not a subscription"),
+            },
+            Notification::State(ConnectionState::Closed { error }) => {
+                panic!("session {index} was closed: {error}")
+            }
+            Notification::State(_) => {}
+        }
+    }
+}

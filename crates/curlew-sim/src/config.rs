@@ -1,0 +1,114 @@
+//! What a seed decides before its run starts: the cluster, its limits, the load and the enabled faults.
+
+use std::time::Duration;
+
+use curlew_consensus::Timeouts;
+use curlew_state::StateConfig;
+use curlew_storage::{CheckpointConfig, WalConfig};
+use rand::Rng;
+
+use crate::coverage::Fault;
+use crate::random::{Draw, Random};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Config {
+    /// The first members. One more node exists, for membership changes.
+    pub member_count: usize,
+    pub standalone_gateway_count: usize,
+    pub session_count: usize,
+    pub http_client_count: usize,
+    pub listener_count: usize,
+
+    pub timeouts: Timeouts,
+    pub log_retention_bytes: u64,
+    pub checkpoint_bytes_per_s: u64,
+    pub wal: WalConfig,
+    pub checkpoint: CheckpointConfig,
+    pub state: StateConfig,
+    pub heartbeat_interval: Duration,
+    pub stall_timeout: Duration,
+    pub room_buffer_bytes: usize,
+    pub history_bytes_per_s: u64,
+    pub token_lifetime: Duration,
+    pub call_timeout: Duration,
+
+    pub max_network_delay_us: u64,
+    pub max_sync_delay_us: u64,
+    /// The chance that a thread loses its core for milliseconds, at a wake-up or between two outputs.
+    pub preemption_probability: f64,
+    pub max_think_time_ms: u64,
+    pub faults: Vec<Fault>,
+    pub has_faults_during_init: bool,
+    pub max_fault_gap_ms: u64,
+    pub load_duration: Duration,
+}
+
+impl Config {
+    /// Draws every setting. Each is often extreme and each fault is often off, because a run in
+    /// which everything happens a little reaches fewer states than many lopsided runs do.
+    pub fn draw(random: &mut Random) -> Self {
+        let segment_bytes = random.draw_scaled(512, 16 << 10);
+        let fault_probability = random.draw_item(&[0.1, 0.2, 0.4, 0.8]);
+        Self {
+            member_count: random.draw_item(&[1, 3, 3, 3, 3, 3, 5, 5]),
+            standalone_gateway_count: random.random_range(0..=2),
+            session_count: random.random_range(1..=3),
+            http_client_count: random.random_range(1..=2),
+            listener_count: random.random_range(0..=2),
+            timeouts: Timeouts::with_election_timeout(Duration::from_millis(
+                random.draw_item(&[100, 100, 200, 400]),
+            )),
+            log_retention_bytes: random.draw_item(&[1 << 10, 2 << 10, 4 << 10, 8 << 10, 32 << 10, 256 << 20]),
+            checkpoint_bytes_per_s: random.draw_scaled(128 << 10, 256 << 20),
+            wal: WalConfig {
+                initial_segment_bytes: segment_bytes,
+                max_segment_bytes: segment_bytes << random.random_range(0..3),
+            },
+            checkpoint: CheckpointConfig {
+                target_range_bytes: random.draw_scaled(1 << 10, 64 << 10) as usize,
+            },
+            state: draw_state_config(random),
+            heartbeat_interval: random.draw_millis(400, 3000),
+            stall_timeout: random.draw_item(&[Duration::from_millis(500), Duration::from_secs(30)]),
+            room_buffer_bytes: random.draw_item(&[256, 4 << 10, 256 << 20]),
+            history_bytes_per_s: random.draw_item(&[64 << 10, 128 << 20]),
+            token_lifetime: Duration::from_secs(random.draw_item(&[1, 3, 3600, 3600])),
+            call_timeout: Duration::from_secs(random.draw_item(&[1, 300, 300])),
+            max_network_delay_us: random.draw_scaled(200, 10_000),
+            max_sync_delay_us: random.draw_scaled(200, 20_000),
+            preemption_probability: random.draw_item(&[0.0, 0.002, 0.02, 0.1]),
+            max_think_time_ms: random.draw_scaled(150, 800),
+            faults: Fault::ALL.iter().copied().filter(|_| random.random_bool(fault_probability)).collect(),
+            has_faults_during_init: random.random_bool(0.1),
+            max_fault_gap_ms: random.draw_scaled(300, 1500),
+            load_duration: random.draw_millis(2000, 7000),
+        }
+    }
+
+    /// Returns whether no event can leave the history during a run, so that no gap notice is justified.
+    pub fn keeps_all_history(&self) -> bool {
+        let (actual, default) = (&self.state, StateConfig::default());
+        (actual.history_retention_ms, actual.max_history_bytes)
+            == (default.history_retention_ms, default.max_history_bytes)
+    }
+}
+
+fn draw_state_config(random: &mut Random) -> StateConfig {
+    let mut state = StateConfig::default();
+    match random.random_range(0..4) {
+        0 => state.history_retention_ms = random.draw_scaled(100, 2000),
+        1 => state.max_history_bytes = random.draw_scaled(512, 8 << 10),
+        _ => {}
+    }
+    if random.random_bool(0.3) {
+        state.session_retention_ms = random.draw_scaled(500, 3000);
+        state.max_forwarded_call_age_ms = random.draw_scaled(500, 3000);
+        state.idempotency_window_ms = crate::clients::RETRY_WINDOW.as_millis() as u64;
+        match random.random_range(0..20) {
+            0 => state.max_outcome_table_bytes = random.draw_scaled(4 << 10, 16 << 10),
+            1..5 => state.max_outcome_bytes_per_subject = random.draw_scaled(2 << 10, 8 << 10),
+            _ => {}
+        }
+    }
+    state
+}

@@ -1,0 +1,181 @@
+//! The faults that destroy data or change the voters, kept within the fault model of `docs/recovery.md`.
+//!
+//! Fewer than half of the members are damaged at once. A node counts as damaged until a process
+//! that started after the damage is a settled voter.
+
+use std::time::Duration;
+
+use curlew_protocol::admin::AdminRequest;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::coverage::{Fault, Path};
+use crate::host::Exit;
+use crate::world::{HostId, World, trace};
+
+impl World {
+    /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
+    pub fn update_fault_budget(&mut self) {
+        let servers = &self.servers;
+        self.faults.damaged_since.retain(|&host, damaged_at| {
+            let is_restarted =
+                servers[host].process.as_ref().is_some_and(|process| process.started_at > *damaged_at);
+            let is_settled =
+                servers[host].get_status().is_some_and(|status| status.not_ready_reason.is_none());
+            !(is_restarted && is_settled && servers[host].is_ready())
+        });
+        self.faults.is_exclusive &= !self.faults.damaged_since.is_empty();
+        let has_rollbacks = [Fault::RollbackToCopy, Fault::RollbackWithIdentity]
+            .iter()
+            .any(|fault| self.config.faults.contains(fault));
+        if has_rollbacks && self.random.random_bool(0.5) {
+            let host = self.random.random_range(self.get_nodes());
+            self.faults.images.insert(host, self.servers[host].disk.capture_image());
+        }
+    }
+
+    fn is_cluster_intact(&self) -> bool {
+        self.clients.is_load_running
+            && !self.faults.is_changing_members
+            && self.faults.damaged_since.is_empty()
+    }
+
+    fn is_cluster_undisturbed(&self) -> bool {
+        let is_healthy = |server: &crate::host::Server| !server.expects_disk_error;
+        self.is_cluster_intact()
+            && self.faults.active_count == 0
+            && self.are_members_ready()
+            && self.servers.iter().all(is_healthy)
+    }
+
+    fn may_damage(&self, host: HostId) -> bool {
+        let faults = &self.faults;
+        let damaged_count = faults.damaged_since.len() + usize::from(!faults.is_damaged(host));
+        self.clients.is_load_running
+            && !faults.is_changing_members
+            && faults.members.contains(&host)
+            && 2 * damaged_count < faults.members.len()
+    }
+
+    pub(super) fn damage_disk(&mut self, fault: Fault, host: HostId, downtime: Duration) -> bool {
+        let disk = self.servers[host].disk.clone();
+        let mut files = disk.get_file_sizes();
+        files.retain(|(name, _)| fault != Fault::CorruptedLiveCheckpoint || name.starts_with("checkpoint-"));
+        let is_possible = match fault {
+            Fault::RollbackToCopy => self.faults.images.contains_key(&host),
+            // It leaves no trace on the node, so the other members must stay reachable.
+            Fault::RollbackWithIdentity => {
+                self.faults.images.contains_key(&host) && self.is_cluster_undisturbed()
+            }
+            _ => !files.is_empty(),
+        };
+        if !is_possible || !self.may_damage(host) {
+            return false;
+        }
+        self.faults.damaged_since.insert(host, self.now);
+        if fault != Fault::CorruptedLiveCheckpoint {
+            self.restart_process(host, Exit::PowerLoss, downtime);
+        }
+        files.shuffle(&mut self.random);
+        files.truncate(self.random.random_range(1..=3));
+        match fault {
+            Fault::Wipe => disk.wipe(),
+            Fault::RollbackToCopy => disk.restore_image(&self.faults.images[&host], false),
+            Fault::RollbackWithIdentity => {
+                disk.restore_image(&self.faults.images[&host], true);
+                self.faults.is_exclusive = true;
+            }
+            _ => {
+                for (name, size_bytes) in files {
+                    let offset = self.random.random_range(0..size_bytes.max(1));
+                    trace!(self, "damaging {name} of n{host} at byte {offset} of {size_bytes}");
+                    match fault {
+                        Fault::DeletedFile => disk.delete_file(&name),
+                        Fault::TruncatedFile => disk.truncate_file(&name, offset),
+                        _ => disk.flip_bit(&name, offset * 8 + self.random.random_range(0..8)),
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    /// Copies every member's directory to a new disk. The cluster must start a new epoch and lose nothing.
+    pub(super) fn move_directories(&mut self) -> bool {
+        if !self.is_cluster_intact() {
+            return false;
+        }
+        self.checker.may_change_epoch = true;
+        for host in self.faults.members.clone() {
+            let downtime = Duration::from_millis(self.random.random_range(1..300));
+            self.restart_process(host, Exit::PowerLoss, downtime);
+            let disk = &self.servers[host].disk;
+            disk.restore_image(&disk.capture_image(), false);
+            self.faults.damaged_since.insert(host, self.now);
+        }
+        true
+    }
+
+    /// Wipes a majority, after which the operator runs `curlew recover --accept-data-loss`.
+    pub(super) fn destroy_majority(&mut self) -> bool {
+        let mut members = self.faults.members.clone();
+        if members.len() < 3 || !self.is_cluster_intact() {
+            return false;
+        }
+        (self.checker.may_change_epoch, self.checker.is_loss_accepted) = (true, true);
+        self.faults.is_exclusive = true;
+        members.shuffle(&mut self.random);
+        for &host in &members[..members.len() / 2 + 1] {
+            trace!(self, "wiping n{host}");
+            self.restart_process(host, Exit::PowerLoss, Duration::from_millis(50));
+            self.servers[host].disk.wipe();
+            self.faults.damaged_since.insert(host, self.now);
+        }
+        self.recover_when_all_answer();
+        true
+    }
+
+    /// A recovery on each side of a partition would split the cluster, so the operator waits for it to end.
+    fn recover_when_all_answer(&mut self) {
+        self.retry_later(|world| {
+            if world.faults.active_count > 0 {
+                return world.recover_when_all_answer();
+            }
+            world.repeat_admin_request(AdminRequest::Recover {}, |_| {});
+        });
+    }
+
+    /// Adds the one node that is not a member, or else removes `member`, which keeps running.
+    pub(super) fn change_members(&mut self, member: HostId) -> bool {
+        if !self.is_cluster_intact() {
+            return false;
+        }
+        self.faults.is_changing_members = true;
+        let added = self.get_nodes().find(|host| !self.faults.members.contains(host));
+        let name = self.servers[added.unwrap_or(member)].name.clone();
+        if let Some(host) = added {
+            self.start_process(host);
+            self.repeat_admin_request(
+                AdminRequest::AddMember { peer_address: name.to_string(), name },
+                move |world| {
+                    world.faults.members.push(host);
+                    world.finish_member_change(Path::MemberAdded);
+                },
+            );
+        } else {
+            self.faults.members.retain(|host| *host != member);
+            let request = AdminRequest::RemoveMember { name };
+            self.repeat_admin_request(request, |world| world.finish_member_change(Path::MemberRemoved));
+        }
+        true
+    }
+
+    fn finish_member_change(&mut self, path: Path) {
+        if self.are_members_ready() {
+            self.checker.coverage.record(path);
+            self.faults.is_changing_members = false;
+        } else {
+            self.retry_later(move |world| world.finish_member_change(path));
+        }
+    }
+}

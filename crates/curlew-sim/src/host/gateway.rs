@@ -1,0 +1,308 @@
+//! Hosts a gateway's core: its links to nodes, its clients' sockets and their HTTP requests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use curlew_gateway::core::{self, ConnectionId, Core};
+use curlew_gateway::{GatewayConfig, LinkTarget, Topology};
+use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
+use curlew_replica::{LinkId, Output, RouterInput};
+use curlew_types::ClusterSecret;
+use rand::Rng;
+
+use super::{ThreadKind, parse_host};
+use crate::coverage::Path;
+use crate::world::{HostId, World};
+
+pub(crate) static SECRET: LazyLock<ClusterSecret> = LazyLock::new(|| ClusterSecret::generate([7; 32]));
+
+type Input = Box<dyn FnOnce(&mut Gateway, Duration)>;
+/// Takes the core's `CallReply` or `AdminReply` at the client, or `None` if the connection failed.
+type Responder = Box<dyn FnOnce(&mut World, Option<core::Output>)>;
+
+/// The gateway's end of a link.
+#[derive(Clone, Copy)]
+pub(super) struct LinkAddress {
+    host: HostId,
+    process_id: u64,
+    link: core::LinkId,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum SocketOwner {
+    Session(usize),
+    Listener(usize),
+}
+
+/// Both ends of a client's socket.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SocketAddress {
+    pub id: u64,
+    pub owner: SocketOwner,
+    pub client: HostId,
+    pub gateway: HostId,
+}
+
+pub(crate) struct Socket {
+    pub address: SocketAddress,
+    pub opened_at: Duration,
+    /// The bytes that it still accepts, while its client does not read.
+    pub capacity_bytes: Option<usize>,
+    /// When a write last fell short.
+    pub blocked_at: Option<Duration>,
+}
+
+pub(crate) struct Gateway {
+    pub core: Core,
+    pub sockets: BTreeMap<ConnectionId, Socket>,
+    inbox: VecDeque<Input>,
+    /// The node of each link, and the link's id there.
+    links: BTreeMap<core::LinkId, (HostId, LinkId)>,
+    requests: BTreeMap<RequestId, (HostId, Responder)>,
+}
+
+impl Gateway {
+    pub fn find_connection(&self, socket_id: u64) -> Option<ConnectionId> {
+        self.sockets.iter().find(|(_, socket)| socket.address.id == socket_id).map(|(&id, _)| id)
+    }
+}
+
+impl World {
+    pub(super) fn create_gateway(&mut self, host: HostId, is_embedded: bool) -> Gateway {
+        let addresses = self.get_nodes().map(|node| self.servers[node].name.clone());
+        let topology =
+            if is_embedded { Topology::Embedded } else { Topology::Standalone(addresses.collect()) };
+        let config = GatewayConfig {
+            shard_count: 1,
+            heartbeat_interval: self.config.heartbeat_interval,
+            stall_timeout: self.config.stall_timeout,
+            drain_spread: Duration::from_millis(100),
+            history_bytes_per_s: self.config.history_bytes_per_s,
+            room_buffer_bytes: self.config.room_buffer_bytes,
+            ..GatewayConfig::new(self.servers[host].name.clone(), SECRET.clone(), topology)
+        };
+        let core = Core::new(Duration::ZERO, self.read_clocks(host).wall_ms, config, self.random.random());
+        let (sockets, inbox, links, requests) = Default::default();
+        Gateway { core, sockets, inbox, links, requests }
+    }
+
+    /// Queues `input` for the gateway's thread, if the process is running.
+    pub fn push_gateway_input(&mut self, host: HostId, input: impl FnOnce(&mut Gateway, Duration) + 'static) {
+        if let Some(process) = &mut self.servers[host].process {
+            process.gateway.inbox.push_back(Box::new(input));
+            self.wake_thread(host, ThreadKind::Gateway);
+        }
+    }
+
+    pub(super) fn step_gateway(&mut self, host: HostId) {
+        let (clocks, world_now) = (self.read_clocks(host), self.now);
+        let now = clocks.monotonic;
+        let process = self.servers[host].process.as_mut().expect("the process is running");
+        let (process_id, gateway) = (process.id, &mut process.gateway);
+        gateway.core.set_unix_time(now, clocks.wall_ms);
+        while let Some(input) = gateway.inbox.pop_front() {
+            input(gateway, now);
+        }
+        gateway.core.handle_timeout(now);
+        let mut writes = Vec::new();
+        gateway.core.flush(now, |id, bytes| {
+            let socket = gateway.sockets.get_mut(&id).expect("the core writes to open sockets only");
+            let written_bytes = bytes.len().min(socket.capacity_bytes.unwrap_or(usize::MAX));
+            socket.capacity_bytes =
+                socket.capacity_bytes.map(|capacity_bytes| capacity_bytes - written_bytes);
+            socket.blocked_at = (written_bytes < bytes.len()).then_some(world_now).or(socket.blocked_at);
+            writes.push((socket.address, bytes[..written_bytes].to_vec()));
+            written_bytes
+        });
+        let outputs: Vec<_> = std::iter::from_fn(|| gateway.core.poll_output()).collect();
+        let wake_at = gateway.core.poll_timeout();
+        for (socket, bytes) in writes {
+            self.hash_bytes(&bytes);
+            self.send_on_stream(host, socket.client, move |world| world.receive_bytes(socket, &bytes));
+        }
+        outputs.into_iter().for_each(|output| self.handle_gateway_output(host, process_id, output));
+        self.set_timer(host, ThreadKind::Gateway, wake_at);
+    }
+
+    fn handle_gateway_output(&mut self, host: HostId, process_id: u64, output: core::Output) {
+        let link_id = LinkId(self.allocate_id());
+        let gateway = &mut self.servers[host].process.as_mut().expect("the process is running").gateway;
+        match output {
+            core::Output::Connect { link, target } => {
+                let node = if let LinkTarget::Remote(address) = &target { parse_host(address) } else { host };
+                gateway.links.insert(link, (node, link_id));
+                let address = LinkAddress { host, process_id, link };
+                self.send_on_stream(host, node, move |world| world.accept_link(node, link_id, address));
+            }
+            core::Output::Send { link, requests } => {
+                let (node, link_id) = gateway.links[&link];
+                for request in &requests {
+                    let is_switch = matches!(request, LinkRequest::StartStream { after: Some(_) });
+                    self.checker.coverage.record_if(is_switch, Path::GatewaySwitch);
+                    let is_history_read = matches!(request, LinkRequest::ReadHistory { .. });
+                    self.checker.coverage.record_if(is_history_read, Path::HistoryRead);
+                }
+                if self.is_tracing {
+                    tracing::debug!(
+                        "{:?} gateway {host} -> n{node}: {:.600}",
+                        self.now,
+                        format!("{requests:?}")
+                    );
+                }
+                self.send_on_stream(host, node, move |world| match world.servers[node].get_replica() {
+                    Some(replica) if replica.links.contains_key(&link_id) => {
+                        world.deliver_output(
+                            node,
+                            Output::Router(RouterInput::LinkRequests(link_id, requests)),
+                        );
+                    }
+                    Some(_) => world.close_link_at_gateway(node, LinkAddress { host, process_id, link }),
+                    None => {}
+                });
+            }
+            core::Output::Disconnect { link } => {
+                let (node, link_id) = gateway.links.remove(&link).expect("the core closes open links only");
+                self.close_link_at_node(host, node, link_id);
+            }
+            core::Output::Close { connection, .. } => {
+                let socket = gateway.sockets.remove(&connection).expect("the core closes open sockets only");
+                self.close_socket_at_client(socket.address);
+            }
+            core::Output::CallReply { request, .. } | core::Output::AdminReply { request, .. } => {
+                let (client, respond) = gateway.requests.remove(&request).expect("a request has one reply");
+                self.send_on_stream(host, client, move |world| respond(world, Some(output)));
+            }
+        }
+    }
+
+    fn accept_link(&mut self, node: HostId, link_id: LinkId, address: LinkAddress) {
+        match self.servers[node]
+            .get_replica_mut()
+            .filter(|replica| replica.is_booted() || address.host == node)
+        {
+            Some(replica) => {
+                replica.links.insert(link_id, address);
+                self.deliver_output(node, Output::Router(RouterInput::LinkOpened(link_id)));
+            }
+            None => self.close_link_at_gateway(node, address),
+        }
+    }
+
+    pub(super) fn send_link_response(
+        &mut self,
+        node: HostId,
+        link_id: LinkId,
+        address: LinkAddress,
+        response: LinkResponse,
+    ) {
+        let LinkAddress { host, process_id, link } = address;
+        if self.is_tracing && !matches!(response, LinkResponse::Status(_)) {
+            tracing::debug!("{:?} n{node} -> gateway {host}: {:.600}", self.now, format!("{response:?}"));
+        }
+        self.send_on_stream(node, host, move |world| {
+            if world.find_process(host, process_id).is_none() {
+                return world.close_link_at_node(host, node, link_id);
+            }
+            world.push_gateway_input(host, move |gateway, now| {
+                gateway.core.handle_link_response(now, link, response)
+            });
+        });
+    }
+
+    pub(super) fn close_link_at_gateway(
+        &mut self,
+        node: HostId,
+        LinkAddress { host, process_id, link }: LinkAddress,
+    ) {
+        self.send_on_stream(node, host, move |world| {
+            if world.find_process(host, process_id).is_some() {
+                world
+                    .push_gateway_input(host, move |gateway, now| gateway.core.handle_link_closed(now, link));
+            }
+        });
+    }
+
+    fn close_link_at_node(&mut self, host: HostId, node: HostId, link_id: LinkId) {
+        self.send_on_stream(host, node, move |world| {
+            if world.servers[node]
+                .get_replica_mut()
+                .is_some_and(|replica| replica.links.remove(&link_id).is_some())
+            {
+                world.deliver_output(node, Output::Router(RouterInput::LinkClosed(link_id)));
+            }
+        });
+    }
+
+    /// Tells the other end of each socket of a killed gateway.
+    pub(super) fn close_gateway_sockets(&mut self, host: HostId, gateway: Gateway) {
+        gateway.links.into_values().for_each(|(node, link_id)| self.close_link_at_node(host, node, link_id));
+        gateway.sockets.into_values().for_each(|socket| self.close_socket_at_client(socket.address));
+        for (client, respond) in gateway.requests.into_values() {
+            self.send_on_stream(host, client, move |world| respond(world, None));
+        }
+    }
+
+    /// Connects a client. `open` adds the connection to the core.
+    pub fn open_socket(
+        &mut self,
+        address: SocketAddress,
+        open: impl FnOnce(&mut Core, Duration) -> ConnectionId + 'static,
+    ) {
+        self.send_on_stream(address.client, address.gateway, move |world| {
+            if world.servers[address.gateway].process.is_none() {
+                return world.close_socket_at_client(address);
+            }
+            let socket = Socket { address, opened_at: world.now, capacity_bytes: None, blocked_at: None };
+            world.push_gateway_input(address.gateway, move |gateway, now| {
+                gateway.sockets.insert(open(&mut gateway.core, now), socket);
+            });
+        });
+    }
+
+    /// Runs `input` at the gateway's end of a socket, unless that has closed.
+    pub fn send_on_socket(
+        &mut self,
+        address: SocketAddress,
+        input: impl FnOnce(&mut Gateway, Duration, ConnectionId) + 'static,
+    ) {
+        self.send_on_stream(address.client, address.gateway, move |world| {
+            world.push_gateway_input(address.gateway, move |gateway, now| {
+                if let Some(connection) = gateway.find_connection(address.id) {
+                    input(gateway, now, connection);
+                }
+            });
+        });
+    }
+
+    pub fn close_socket_at_gateway(&mut self, address: SocketAddress) {
+        self.send_on_socket(address, |gateway, _, connection| {
+            gateway.core.remove_connection(connection);
+            gateway.sockets.remove(&connection);
+        });
+    }
+
+    pub fn close_socket_at_client(&mut self, address: SocketAddress) {
+        self.send_on_stream(address.gateway, address.client, move |world| {
+            world.handle_socket_closed(address)
+        });
+    }
+
+    /// Sends an HTTP request, which `start` passes to the core. `respond` may never be called.
+    pub fn send_request(
+        &mut self,
+        client: HostId,
+        gateway: HostId,
+        start: impl FnOnce(&mut Core, Duration) -> RequestId + 'static,
+        respond: impl FnOnce(&mut Self, Option<core::Output>) + 'static,
+    ) {
+        self.send_on_stream(client, gateway, move |world| {
+            if world.servers[gateway].process.is_none() {
+                return world.send_on_stream(gateway, client, move |world| respond(world, None));
+            }
+            world.push_gateway_input(gateway, move |gateway, now| {
+                gateway.requests.insert(start(&mut gateway.core, now), (client, Box::new(respond)));
+            });
+        });
+    }
+}

@@ -1,0 +1,155 @@
+//! Watches the messages between a node's machines, to feed the checker and to count recovery paths.
+
+use curlew_consensus::{AppliedState, Status};
+use curlew_protocol::link::{LinkResponse, Role};
+use curlew_replica::{
+    ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, LogWriterInput, Output, RouterInput,
+};
+use curlew_types::Term;
+use rand::Rng;
+
+use crate::check::EntryId;
+use crate::coverage::{Fault, Path};
+use crate::world::{HostId, World, trace};
+
+/// The parts of a node's `not_ready_reason` that show a recovery path.
+const REASONS: [(&str, Path); 4] = [
+    ("after a restart", Path::Quarantine),
+    ("its log is damaged", Path::DamageDetected),
+    ("its disk is old", Path::OldDiskDetected),
+    ("its files are copies", Path::CopiedFilesDetected),
+];
+
+/// What has been seen of one process of a node.
+#[derive(Default)]
+pub(crate) struct Observations {
+    pub status: Option<Status>,
+    pub is_ready: bool,
+    pub is_serving: bool,
+    pub is_ready_to_exit: bool,
+    /// The last entry that the driver has passed to the applier.
+    pub last_committed: EntryId,
+    /// The mutations that have reached the executor, and the batches that it has proposed.
+    pub received_call_count: usize,
+    pub proposal_count: usize,
+    last_permit_term: Option<Term>,
+}
+
+impl World {
+    pub(super) fn observe_boot(&mut self, host: HostId, applied: &AppliedState) {
+        self.checker.coverage.record_if(applied.index.0 > 0, Path::BootFromCheckpoint);
+        self.observe_loaded_state(host, applied);
+        self.observe_status(host);
+    }
+
+    fn observe_loaded_state(&mut self, host: HostId, applied: &AppliedState) {
+        let replica = self.servers[host].get_replica_mut().expect("the node is running");
+        replica.observations.last_committed = EntryId::from(applied);
+        self.check_state(host);
+    }
+
+    /// Checks that the node's state is the one that its last applied entry must give.
+    pub fn check_state(&mut self, host: HostId) {
+        if let Some(applier) =
+            self.servers[host].get_replica().and_then(|replica| replica.applier.machine.as_ref())
+        {
+            let (version, applied) = applier.get_published();
+            self.checker.check_state(host, EntryId::from(applied), version);
+        }
+    }
+
+    pub(super) fn observe_output(&mut self, host: HostId, output: &Output) {
+        let time_ms = self.get_time_ms();
+        let observations =
+            &mut self.servers[host].get_replica_mut().expect("the node is running").observations;
+        let coverage = &mut self.checker.coverage;
+        match output {
+            Output::Applier(ApplierInput::Entries(entries)) => {
+                for entry in entries {
+                    let is_new =
+                        self.checker.record_entry(host, &mut observations.last_committed, entry, time_ms);
+                    if is_new {
+                        trace!(
+                            self,
+                            "n{host} commits {}",
+                            self.checker.describe_entry(observations.last_committed)
+                        );
+                    }
+                }
+            }
+            Output::Driver(DriverInput::StateReplaced(applied)) => {
+                trace!(self, "n{host} replaces its state with that at entry {}", applied.index);
+                coverage.record(if applied.index.0 > 0 {
+                    Path::CheckpointInstalled
+                } else {
+                    Path::StateDiscarded
+                });
+                self.observe_loaded_state(host, applied);
+            }
+            Output::Driver(DriverInput::Applied(_)) if self.random.random_ratio(1, 64) => {
+                self.check_state(host)
+            }
+            Output::Router(RouterInput::Consensus(_)) => self.observe_status(host),
+            Output::Link(_, LinkResponse::Status(status)) => {
+                (observations.is_ready, observations.is_serving) =
+                    (status.node.ready, status.unavailable.is_none());
+            }
+            Output::Executor(ExecutorInput::SetPermit(Some(_))) => {
+                let term = observations.status.as_ref().map(|status| status.term);
+                let previous_term = std::mem::replace(&mut observations.last_permit_term, term);
+                coverage.record_if(previous_term == term, Path::PermitRenewedInTerm);
+            }
+            Output::Executor(ExecutorInput::Calls(calls)) => observations.received_call_count += calls.len(),
+            Output::Driver(DriverInput::Propose { .. }) => observations.proposal_count += 1,
+            Output::Driver(DriverInput::DiskFull) => coverage.record(Path::DiskFullReported),
+            Output::Driver(DriverInput::CheckpointWritten(Some(_))) => {
+                coverage.record(Path::CheckpointWritten)
+            }
+            Output::Driver(DriverInput::CheckpointDamaged) => {
+                coverage.record(Path::DamagedCheckpointRewritten)
+            }
+            Output::LogWriter(LogWriterInput::Compact(_)) => coverage.record(Path::LogCompacted),
+            Output::Checkpointer(CheckpointerInput::Write(..)) => {
+                self.fire_crash_trigger(host, Fault::CrashInCheckpoint)
+            }
+            Output::Checkpointer(CheckpointerInput::Install(_)) => {
+                self.fire_crash_trigger(host, Fault::CrashInInstall)
+            }
+            _ => {}
+        }
+    }
+
+    fn observe_status(&mut self, host: HostId) {
+        let has_bad_disk = self.is_disk_stalled(host) || self.servers[host].full_disk_count > 0;
+        let replica = self.servers[host].get_replica_mut().expect("the node is running");
+        let status = replica.driver.machine.as_ref().map(Driver::get_status).expect("the node has booted");
+        let previous = replica.observations.status.take();
+        let previous = previous.as_ref();
+        let (previous_role, coverage) = (previous.map(|status| status.role), &mut self.checker.coverage);
+        let previous_reason = previous.and_then(|status| status.not_ready_reason.as_deref());
+        let reason = status.not_ready_reason.as_deref();
+        if (previous_role, previous_reason) != (Some(status.role), reason) {
+            trace!(
+                self,
+                "n{host} is {:?} in term {}: {}",
+                status.role,
+                status.term,
+                reason.unwrap_or("settled")
+            );
+            for (text, path) in REASONS {
+                let has_text = |reason: Option<&str>| reason.is_some_and(|reason| reason.contains(text));
+                coverage.record_if(has_text(reason) && !has_text(previous_reason), path);
+            }
+        }
+        if previous_role != Some(status.role) {
+            coverage.record_if(status.role == Role::Leader, Path::LeaderElected);
+            coverage
+                .record_if(previous_role == Some(Role::Leader) && has_bad_disk, Path::HandoverFromBadDisk);
+            coverage.record_if(
+                status.role == Role::Learner && self.faults.is_damaged(host),
+                Path::RejoinUnderNewId,
+            );
+        }
+        replica.observations.status = Some(status);
+    }
+}

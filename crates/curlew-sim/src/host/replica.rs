@@ -1,0 +1,299 @@
+//! Hosts a node's state machines: one inbox each, and the routing of their outputs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use curlew_replica::{
+    Activity, Applier, Checkpointer, Driver, Executor, ExecutorWork, Inspector, LinkId, LogMaintainer,
+    LogWriter, Now, Outbox, Output, PeerMessage, QueryWork, QueryWorker, ReplicaConfig, Router, StateMachine,
+    boot_from_disk,
+};
+use rand::Rng;
+
+use super::gateway::LinkAddress;
+use super::{Exit, Observations, ThreadKind, parse_host};
+use crate::application::{abandon_during, get_interpreter};
+use crate::coverage::Fault;
+use crate::random::{Draw, Random};
+use crate::world::{HostId, World, trace};
+
+/// A state machine and its queue. Inputs wait while there is no machine yet.
+pub(crate) struct Slot<Machine: StateMachine> {
+    pub machine: Option<Machine>,
+    inbox: VecDeque<Machine::Input>,
+}
+
+impl<Machine: StateMachine> Slot<Machine> {
+    fn new(machine: Option<Machine>) -> Self {
+        Self { machine, inbox: VecDeque::new() }
+    }
+
+    /// Passes up to `input_limit` inputs, runs one step, and returns when the next is due.
+    fn run_step(&mut self, now: Now, input_limit: usize, outbox: &mut Outbox) -> Option<Duration> {
+        let machine = self.machine.as_mut()?;
+        for input in self.inbox.drain(..input_limit.min(self.inbox.len())) {
+            machine.handle_input(now, input, outbox);
+        }
+        let wake_at = machine.run_step(now, outbox);
+        if self.inbox.is_empty() { wake_at } else { Some(now.monotonic) }
+    }
+}
+
+/// A machine that runs application code, under a watchdog.
+pub(crate) struct Worker<Machine: StateMachine, Work> {
+    slot: Slot<Machine>,
+    activity: Activity<Work>,
+    /// Whether the next application code that it runs hangs.
+    pub should_hang: bool,
+}
+
+type CreateMachine<Machine, Work> =
+    fn(curlew_replica::SharedInterpreter, Activity<Work>, [u8; 32]) -> Machine;
+
+impl<Machine: StateMachine, Work: 'static> Worker<Machine, Work> {
+    fn new(create_machine: CreateMachine<Machine, Work>, random: &mut Random) -> Self {
+        let activity = Activity::default();
+        let slot = Slot::new(Some(create_machine(get_interpreter(), activity.clone(), random.random())));
+        Self { slot, activity, should_hang: false }
+    }
+
+    /// Runs one step, or returns the work in which the machine was abandoned.
+    fn run_step(
+        &mut self,
+        now: Now,
+        input_limit: usize,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Duration>, Work> {
+        if !self.should_hang {
+            return Ok(self.slot.run_step(now, input_limit, outbox));
+        }
+        let mut wake_at = None;
+        let work = abandon_during(&self.activity, || wake_at = self.slot.run_step(now, input_limit, outbox));
+        work.map_or(Ok(wake_at), Err)
+    }
+
+    /// Replaces the abandoned machine, whose outputs are never sent.
+    fn replace(
+        &mut self,
+        create_machine: CreateMachine<Machine, Work>,
+        random: &mut Random,
+        outbox: &mut Outbox,
+    ) -> &mut Machine {
+        outbox.drain().for_each(drop);
+        let inbox = std::mem::take(&mut self.slot.inbox);
+        *self = Self::new(create_machine, random);
+        self.slot.inbox = inbox;
+        self.slot.machine.as_mut().expect("a worker has a machine")
+    }
+}
+
+pub(crate) struct Replica {
+    pub executor: Worker<Executor, ExecutorWork>,
+    pub query_workers: [Worker<QueryWorker, QueryWork>; 2],
+    pub driver: Slot<Driver>,
+    pub applier: Slot<Applier>,
+    router: Slot<Router>,
+    log_writer: Slot<LogWriter>,
+    log_maintainer: Slot<LogMaintainer>,
+    checkpointer: Slot<Checkpointer>,
+    inspector: Slot<Inspector>,
+    config: ReplicaConfig,
+    outbox: Outbox,
+    /// The nodes that the transport has connections to.
+    peers: BTreeSet<HostId>,
+    pub(super) links: BTreeMap<LinkId, LinkAddress>,
+    pub observations: Observations,
+}
+
+impl Replica {
+    /// Returns whether it has read its disk, after which its peer port is open.
+    pub fn is_booted(&self) -> bool {
+        self.driver.machine.is_some()
+    }
+}
+
+impl World {
+    pub(super) fn create_replica(&mut self, host: HostId) -> Replica {
+        let peer_count = self.config.member_count.max(host + 1);
+        let peers =
+            self.servers[..peer_count].iter().map(|server| (server.name.clone(), server.name.to_string()));
+        let config = ReplicaConfig {
+            timeouts: self.config.timeouts,
+            log_retention_bytes: self.config.log_retention_bytes,
+            checkpoint_bytes_per_s: self.config.checkpoint_bytes_per_s,
+            wal: self.config.wal,
+            checkpoint: self.config.checkpoint,
+            state: self.config.state,
+            ..ReplicaConfig::new(self.servers[host].name.clone(), peers.collect(), self.random.random())
+        };
+        Replica {
+            executor: Worker::new(Executor::new, &mut self.random),
+            query_workers: std::array::from_fn(|_| Worker::new(QueryWorker::new, &mut self.random)),
+            driver: Slot::new(None),
+            applier: Slot::new(None),
+            router: Slot::new(Some(Router::new(&config))),
+            log_writer: Slot::new(None),
+            log_maintainer: Slot::new(Some(LogMaintainer::default())),
+            checkpointer: Slot::new(None),
+            inspector: Slot::new(Some(Inspector)),
+            outbox: Outbox::new(config.name.clone()),
+            peers: BTreeSet::new(),
+            links: BTreeMap::new(),
+            observations: Observations::default(),
+            config,
+        }
+    }
+
+    /// Reads the disk, and starts the machines that depend on it.
+    pub(super) fn boot_replica(&mut self, host: HostId) {
+        self.fire_crash_trigger(host, Fault::CrashInBoot);
+        let now = self.read_clocks(host).monotonic;
+        let disk = self.servers[host].disk.to_shared();
+        let replica = self.servers[host].get_replica_mut().expect("a node's process has a replica");
+        let run_serially = |count, run: &(dyn Fn(usize) + Sync)| (0..count).for_each(run);
+        let machines = match boot_from_disk(&replica.config, disk, run_serially, || now, &mut replica.outbox)
+        {
+            Ok(machines) => machines,
+            Err(error) => return self.handle_fatal_error(host, &format!("cannot boot: {error}")),
+        };
+        let applied = machines.applier.get_published().1.clone();
+        replica.driver.machine = Some(machines.driver);
+        replica.log_writer.machine = Some(machines.log_writer);
+        replica.applier.machine = Some(machines.applier);
+        replica.checkpointer.machine = Some(machines.checkpointer);
+        let outputs: Vec<_> = replica.outbox.drain().collect();
+        self.observe_boot(host, &applied);
+        outputs.into_iter().for_each(|output| self.deliver_output(host, output));
+        for kind in [ThreadKind::Driver, ThreadKind::LogWriter, ThreadKind::Applier, ThreadKind::Checkpointer]
+        {
+            self.wake_thread(host, kind);
+        }
+    }
+
+    pub(super) fn step_machine(&mut self, host: HostId, kind: ThreadKind) {
+        let now = self.read_clocks(host);
+        let input_limit = if self.random.random_ratio(1, 8) { 1 } else { 256 };
+        let replica = self.servers[host].get_replica_mut().expect("only a node has machines");
+        let (outbox, mut is_abandoned) = (&mut replica.outbox, false);
+        let wake_at = match kind {
+            ThreadKind::Router => replica.router.run_step(now, input_limit, outbox),
+            ThreadKind::Driver => replica.driver.run_step(now, input_limit, outbox),
+            ThreadKind::LogWriter => replica.log_writer.run_step(now, input_limit, outbox),
+            ThreadKind::LogMaintainer => replica.log_maintainer.run_step(now, input_limit, outbox),
+            ThreadKind::Applier => replica.applier.run_step(now, input_limit, outbox),
+            ThreadKind::Checkpointer => replica.checkpointer.run_step(now, input_limit, outbox),
+            ThreadKind::Inspector => replica.inspector.run_step(now, input_limit, outbox),
+            ThreadKind::Executor => {
+                replica.executor.run_step(now, input_limit, outbox).unwrap_or_else(|work| {
+                    replica
+                        .executor
+                        .replace(Executor::new, &mut self.random, outbox)
+                        .take_over(now, work, outbox);
+                    is_abandoned = true;
+                    Some(now.monotonic)
+                })
+            }
+            ThreadKind::FirstQueryWorker | ThreadKind::SecondQueryWorker => {
+                let worker = &mut replica.query_workers[usize::from(kind == ThreadKind::SecondQueryWorker)];
+                worker.run_step(now, 1, outbox).unwrap_or_else(|work| {
+                    worker.replace(QueryWorker::new, &mut self.random, outbox);
+                    work.fail_as_abandoned(outbox);
+                    is_abandoned = true;
+                    Some(now.monotonic)
+                })
+            }
+            ThreadKind::Gateway => unreachable!("the gateway is not one of the replica's machines"),
+        };
+        let process = self.servers[host].process.as_mut().expect("the process is running");
+        let outbox = &mut process.replica.as_mut().expect("only a node has machines").outbox;
+        process.threads[kind as usize].outputs.extend(outbox.drain());
+
+        if ThreadKind::DISK.contains(&kind) && self.servers[host].disk.has_failed() {
+            return self.restart_soon(host, Exit::PowerLoss);
+        }
+        if is_abandoned {
+            trace!(self, "n{host} abandons its {kind:?}");
+            let hang_duration = self.random.draw_millis(10, 1500);
+            self.stall_threads(host, &[kind], hang_duration);
+        } else {
+            self.dispatch_outputs(host, kind);
+        }
+        if let Some(wake_at) = wake_at {
+            self.set_timer(host, kind, wake_at);
+        }
+    }
+
+    /// Does what `output` asks for, if the node is running.
+    pub(super) fn deliver_output(&mut self, host: HostId, output: Output) {
+        if self.servers[host].get_replica().is_none() {
+            return;
+        }
+        self.observe_output(host, &output);
+        let replica = self.servers[host].get_replica_mut().expect("the node is running");
+        macro_rules! enqueue {
+            ($slot:expr, $input:expr, $kind:expr) => {{
+                $slot.inbox.push_back($input);
+                self.wake_thread(host, $kind)
+            }};
+        }
+        match output {
+            Output::Router(input) => enqueue!(replica.router, input, ThreadKind::Router),
+            Output::Executor(input) => enqueue!(replica.executor.slot, input, ThreadKind::Executor),
+            Output::Driver(input) => enqueue!(replica.driver, input, ThreadKind::Driver),
+            Output::LogWriter(input) => enqueue!(replica.log_writer, input, ThreadKind::LogWriter),
+            Output::LogMaintainer(input) => {
+                enqueue!(replica.log_maintainer, input, ThreadKind::LogMaintainer)
+            }
+            Output::Applier(input) => enqueue!(replica.applier, input, ThreadKind::Applier),
+            Output::Checkpointer(input) => enqueue!(replica.checkpointer, input, ThreadKind::Checkpointer),
+            Output::Inspector(input) => enqueue!(replica.inspector, input, ThreadKind::Inspector),
+            Output::QueryWorker(job) => {
+                let index = self.random.random_range(0..2);
+                let kind = [ThreadKind::FirstQueryWorker, ThreadKind::SecondQueryWorker][index];
+                enqueue!(replica.query_workers[index].slot, job, kind);
+            }
+            Output::Peer(peer, message) => {
+                if let Some(&peer) = replica.peers.get(&parse_host(&peer)) {
+                    self.send_peer_message(host, peer, &message);
+                }
+            }
+            Output::Link(link, response) => {
+                if let Some(&address) = replica.links.get(&link) {
+                    self.send_link_response(host, link, address, response);
+                }
+            }
+            Output::SetPeers(peers) => replica.peers = peers.keys().map(|name| parse_host(name)).collect(),
+            Output::ReadyToExit => replica.observations.is_ready_to_exit = true,
+            Output::Fatal(reason) => self.handle_fatal_error(host, &reason),
+        }
+    }
+
+    fn send_peer_message(&mut self, from: HostId, to: HostId, message: &PeerMessage) {
+        if self.is_tracing {
+            tracing::debug!("{:?} n{from} -> n{to}: {:.400}", self.now, format!("{message:?}"));
+        }
+        let bytes = Rc::new(message.encode());
+        self.hash_bytes(&bytes);
+        self.send_datagram(from, to, move |world| {
+            let message = PeerMessage::decode(&bytes).expect("a peer's message can be decoded");
+            world.deliver_from_peer(to, message.route(world.servers[from].name.clone()));
+        });
+    }
+
+    pub(super) fn deliver_from_peer(&mut self, host: HostId, output: Output) {
+        if self.servers[host].get_replica().is_some_and(Replica::is_booted) {
+            self.deliver_output(host, output);
+        }
+    }
+
+    fn handle_fatal_error(&mut self, host: HostId, reason: &str) {
+        trace!(self, "n{host} fails: {reason}");
+        let server = &self.servers[host];
+        if server.disk.has_failed() {
+            return self.restart_soon(host, Exit::PowerLoss);
+        }
+        assert!(server.expects_disk_error, "n{host} stopped without a disk error: {reason}");
+        self.restart_soon(host, Exit::Kill);
+    }
+}

@@ -1,0 +1,147 @@
+//! One seed's run: set up, load and faults, and then the proof that a healed cluster makes progress.
+
+use std::cell::Cell;
+use std::fmt;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use rand::SeedableRng;
+
+use crate::application::{self, Mutation, USER_ROLE};
+use crate::check::StreamCheck;
+use crate::config::Config;
+use crate::coverage::Coverage;
+use crate::random::{Draw, Random};
+use crate::world::{World, trace};
+
+/// The stack size of a thread that runs seeds.
+pub const THREAD_STACK_BYTES: usize = 2 * curlew_script::THREAD_STACK_BYTES;
+
+/// What a run that kept every promise did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// A hash of every event's time and of every byte between nodes and to clients.
+    pub trace_hash: u64,
+    /// The number of events.
+    pub event_count: u64,
+    /// The simulated time.
+    pub duration: Duration,
+    /// The faults and recovery paths.
+    pub coverage: Coverage,
+}
+
+/// A broken promise, or a panic in the production code.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// The seed that replays it.
+    pub seed: u64,
+    /// The simulated time at which it was found.
+    pub time: Duration,
+    /// What is wrong, and the source line that found it.
+    pub message: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, time, message } = self;
+        writeln!(formatter, "seed {seed} failed at {time:?}: {message}")?;
+        write!(formatter, "  replay: cargo run --release -p curlew-sim -- replay {seed}")
+    }
+}
+
+thread_local! {
+    /// `Some` while this thread runs a seed, and then holds the message of its panic.
+    static PANIC_MESSAGE: Cell<Option<String>> = const { Cell::new(None) };
+}
+
+/// Makes a panic inside a run record its message instead of printing it.
+fn install_panic_hook() {
+    static INSTALL: Once = Once::new();
+    INSTALL.call_once(|| {
+        let print_panic = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            if PANIC_MESSAGE.take().is_none() {
+                return print_panic(info);
+            }
+            let location = info.location().map_or(String::new(), ToString::to_string);
+            PANIC_MESSAGE.set(Some(format!("{} ({location})", info.payload_as_str().unwrap_or("a panic"))));
+        }));
+    });
+}
+
+/// Runs `seed` on this thread, which needs a stack of [`THREAD_STACK_BYTES`]. With `is_tracing` it
+/// prints what happens.
+pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Report, Failure> {
+    install_panic_hook();
+    let mut world = World::new(Config::draw(&mut Random::seed_from_u64(seed)), seed, is_tracing);
+    PANIC_MESSAGE.set(Some(String::new()));
+    let result = panic::catch_unwind(AssertUnwindSafe(|| world.run_random_schedule()));
+    let message = PANIC_MESSAGE.take().unwrap_or_default();
+    if result.is_err() {
+        application::discard_interpreter();
+        return Err(Failure { seed, time: world.now, message });
+    }
+    let World { trace_hash, event_count, now: duration, checker, .. } = world;
+    Ok(Report { trace_hash, event_count, duration, coverage: checker.coverage })
+}
+
+impl World {
+    fn run_random_schedule(&mut self) {
+        trace!(self, "{:#?}", self.config);
+        if self.config.has_faults_during_init {
+            self.inject_faults_until(Duration::from_millis(400));
+        }
+        self.set_up_cluster();
+        self.start_load();
+        self.inject_faults_until(self.now + self.config.load_duration);
+        self.run_for(self.config.load_duration);
+        self.clients.is_load_running = false;
+        self.check_progress();
+    }
+
+    /// Waits for the faults to end, and checks that all work finishes and that nothing was lost.
+    pub fn check_progress(&mut self) {
+        self.wait_until("every fault has ended", |world| world.faults.active_count == 0);
+        let healed_at_ms = self.get_time_ms();
+        self.wait_until("every pending request has ended", |world| world.clients.is_idle());
+        self.wait_until("every member is ready", |world| world.are_members_ready());
+
+        // A forced recovery may have lost every deploy.
+        if self.checker.is_loss_accepted {
+            self.wait_for_outcome(0, self.faults.members[0], Mutation::Deploy { version: 2 });
+        }
+        let (client, gateway) =
+            (self.add_http_client(USER_ROLE), self.random.draw_item(&self.faults.members));
+        self.wait_for_outcome(client, gateway, Mutation::Post { zones: vec![0, 1, 2], padding_bytes: 0 });
+        let target = self.clients.http[client].floor.0.expect("the mutation was acknowledged");
+        self.checker.check_nothing_is_lost(target.epoch);
+
+        self.wait_until("every task that was due has run", |world| {
+            world.checker.get_next_task_time_ms(target.epoch).is_none_or(|time_ms| time_ms > healed_at_ms)
+        });
+        self.wait_until("every listener has every event, or a gap notice", |world| {
+            let is_complete = |stream: &StreamCheck| stream.is_complete(&world.checker, target);
+            world.clients.sessions.iter().flat_map(|session| session.subscriptions.values()).all(is_complete)
+                && world
+                    .clients
+                    .listeners
+                    .iter()
+                    .all(|listener| listener.stream.as_ref().is_some_and(is_complete))
+        });
+        for host in self.faults.members.clone() {
+            self.wait_until("every member has applied the last mutation", |world| {
+                let applier =
+                    world.servers[host].get_replica().and_then(|replica| replica.applier.machine.as_ref());
+                let cursor = applier.map(|applier| applier.get_published().0.cursor());
+                cursor
+                    .is_some_and(|cursor| cursor.epoch == target.epoch && cursor.position >= target.position)
+            });
+            self.check_state(host);
+        }
+        let peak_sizes = self.checker.measure_peak_sizes();
+        self.wait_until("every member's log and checkpoints are within their bounds", |world| {
+            world.faults.members.iter().all(|&host| world.is_disk_bounded(host, peak_sizes))
+        });
+    }
+}
