@@ -43,3 +43,6 @@ time and the send.
   generator was the late party. A result with `generator_saturated` says nothing about the cluster's latency.
 - Seeding a tenth of the assigned jobs as abandoned made too many expire, because the jobs that lose their race against the
   timeout are never assigned. The share is now 7.5%.
+- The write stall was first the longest time without any acknowledgement. In an overloaded run it came out as 23 and 27 ms
+  after leader kills, which suggested that delayed answers to older writes were filling the gap. Only answers that raise the
+  highest sequence number count now.

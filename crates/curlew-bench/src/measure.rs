@@ -187,12 +187,15 @@ impl<'a> Measurer<'a> {
         latencies
     }
 
-    /// Returns the longest time without a committed write's answer in `interval_us`, and after each crash.
+    /// Returns the longest time without an answer from a newer record in `interval_us`, and after each crash.
     pub fn measure_stalls_us(&self, interval_us: &Range<u64>, crashes_us: &[u64]) -> (u64, Vec<u64>) {
-        let committed =
-            self.history.writes.iter().filter(|write| matches!(write.outcome, Outcome::Committed { .. }));
-        let mut times_us: Vec<u64> = committed.map(|write| write.received_us).collect();
-        times_us.sort_unstable();
+        let writes = self.history.writes.iter();
+        let mut answers: Vec<_> =
+            writes.filter_map(|write| Some((write.received_us, write.outcome.get_seq()?))).collect();
+        answers.sort_unstable();
+        // A lagging node's answers to older writes must not hide that nothing new commits.
+        answers.dedup_by(|later, newest| later.1 <= newest.1);
+        let mut times_us: Vec<u64> = answers.into_iter().map(|(received_us, _)| received_us).collect();
         if times_us.first().is_none_or(|first_us| *first_us > interval_us.start) {
             times_us.insert(0, interval_us.start);
         }
@@ -279,12 +282,13 @@ mod tests {
     }
 
     #[test]
-    fn a_stall_is_the_longest_time_without_a_committed_write() {
-        // Writes commit at 2, 3, 5, 6, 7 and 9 s, and none in the last 3 s.
+    fn a_stall_is_the_longest_time_without_an_answer_from_a_newer_record() {
+        // Writes are answered at 2, 3, 4, 5, 6, 7 and 9 s, and the one of 4 s is delayed to 10 s.
+        let delay_answer = |scenario: &mut Scenario| scenario.history.writes[2].received_us = get_time_us(10);
         let interval_us = get_time_us(2)..get_time_us(12) + 2_000;
         let crashes_us = [get_time_us(3) + 500_000, get_time_us(5) + 500_000, get_time_us(7)];
         let stalls_us =
-            measure_scenario(|_| {}, |measurer| measurer.measure_stalls_us(&interval_us, &crashes_us));
+            measure_scenario(delay_answer, |measurer| measurer.measure_stalls_us(&interval_us, &crashes_us));
         assert_eq!(stalls_us, (3_000_000, vec![2_000_000, 1_000_000, 3_000_000]));
     }
 }
