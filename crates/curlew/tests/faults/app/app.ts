@@ -1,0 +1,90 @@
+// The dispatch example, which takes the checked load, and procedures that let a test probe the cluster.
+
+import { AppError, type MutationContext, mutation, query, room, t, table, task } from "@curlew/server";
+
+export * from "../../../../../examples/dispatch/app";
+
+export const counters = table({ name: t.string(), count: t.int() }, { primaryKey: "name" });
+export const claims = table({ id: t.int(), owner: t.string() }, { primaryKey: "id" });
+export const fillers = table({ id: t.int(), text: t.string() }, { primaryKey: "id" });
+export const firings = table({ id: t.serial(), label: t.string(), dueMs: t.int() }, { primaryKey: "id" });
+
+export const counter = room({ key: null, events: { incremented: t.int() } });
+export const claim = room({ key: null, events: { claimed: t.string() } });
+
+export const increment = mutation({
+  handler(ctx) {
+    const count = (ctx.db.get(counters, "main")?.count ?? 0) + 1;
+    ctx.db.upsert(counters, { name: "main", count });
+    ctx.emit(counter, null, "incremented", count);
+    return count;
+  },
+});
+
+export const getCount = query({ handler: (ctx) => ctx.db.get(counters, "main")?.count ?? 0 });
+
+export const takeClaim = mutation({
+  args: { owner: t.string() },
+  handler(ctx, { owner }) {
+    const existing = ctx.db.get(claims, 1);
+    if (existing) throw new AppError("taken", `${existing.owner} has the claim`);
+    ctx.db.insert(claims, { id: 1, owner });
+    ctx.emit(claim, null, "claimed", owner);
+  },
+});
+
+export const getClaimOwner = query({ handler: (ctx) => ctx.db.get(claims, 1)?.owner ?? null });
+
+/** Overwrites one row, so that the log grows and the state does not. */
+export const writeFiller = mutation({
+  args: { sizeBytes: t.int() },
+  handler(ctx, { sizeBytes }) {
+    ctx.db.upsert(fillers, { id: 1, text: "".padEnd(sizeBytes, crypto.randomUUID()) });
+  },
+});
+
+export const recordFiring = task({
+  args: { label: t.string() },
+  handler(ctx, { label }) {
+    ctx.db.insert(firings, { label, dueMs: ctx.task.dueMs });
+  },
+});
+
+export const scheduleFiring = mutation({
+  args: { label: t.string(), schedule: t.json() },
+  handler(ctx, { label, schedule }) {
+    ctx.tasks.schedule(recordFiring, { label }, schedule as never);
+    return ctx.now;
+  },
+});
+
+export const listFirings = query({ handler: (ctx) => ctx.db.scan(firings, {}) });
+export const getTask = query({ args: { key: t.string() }, handler: (ctx, { key }) => ctx.tasks.get(key) });
+export const getTime = mutation({ handler: (ctx) => ctx.now });
+
+const hangKind = t.enum(["loop", "builtin"]);
+
+/** The builtin compares 100 GB in one call, which the interpreter cannot interrupt. It does end eventually. */
+function hang(kind: "loop" | "builtin") {
+  while (kind === "loop") {}
+  const [stored, sought] = ["b", "c"].map((last) => last.padStart(10_000_000, "a"));
+  Array(10_000).fill(stored).includes(sought);
+}
+
+function claimAndHang(ctx: MutationContext, { kind }: { kind: "loop" | "builtin" }) {
+  ctx.db.upsert(claims, { id: 1, owner: kind });
+  hang(kind);
+}
+
+export const hangInQuery = query({ args: { kind: hangKind }, handler: (_ctx, { kind }) => hang(kind) });
+export const hangInMutation = mutation({ args: { kind: hangKind }, handler: claimAndHang });
+export const hangInTask = task({
+  args: { kind: hangKind },
+  retry: { maxAttempts: 2, backoffMs: 10 },
+  handler: claimAndHang,
+});
+
+export const scheduleHang = mutation({
+  args: { kind: hangKind },
+  handler: (ctx, { kind }) => ctx.tasks.schedule(hangInTask, { kind }, { key: kind, delayMs: 0 }),
+});

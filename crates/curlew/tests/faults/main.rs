@@ -1,0 +1,16 @@
+//! Fault tests of real five-node clusters, through signals, sockets, files and the public interfaces.
+//!
+//! `docs/guarantees.md` maps each promise and failure case to its tests.
+
+mod calls;
+mod crashes;
+mod disk_space;
+mod disks;
+mod documentation;
+mod membership;
+mod partitions;
+mod pauses;
+mod procedures;
+mod recovery;
+mod support;
+mod tasks;

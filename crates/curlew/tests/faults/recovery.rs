@@ -1,0 +1,58 @@
+//! Clusters without a trusted majority, which start a new epoch.
+
+use std::fs;
+
+use crate::support::*;
+
+#[test]
+fn a_cluster_moved_to_new_disks_recovers_unaided_and_loses_nothing() {
+    Setup::default().run_under_load(async |cluster, _| {
+        cluster.write_past_retention(&ALL_NODES).await;
+        let old_epoch = cluster.wait_for_status(0, "to answer", |_| true)?.epoch;
+        cluster.kill_nodes(&ALL_NODES)?;
+        for index in ALL_NODES {
+            let directory = cluster.data_directory(index);
+            let old_directory = directory.with_extension("old");
+            fs::rename(&directory, &old_directory)?;
+            copy_directory(&old_directory, &directory)?;
+        }
+        cluster.start_all()?;
+        assert_ne!(cluster.wait_for_status(0, "to answer", |_| true)?.epoch, old_epoch);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lost_majority_needs_recover_and_old_cursors_get_a_gap_notice() {
+    Setup::default().run_idle(async |cluster| {
+        let (survivors, lost) = ALL_NODES.split_at(2);
+        cluster.commit_increments().await;
+        let surviving_count = cluster.count;
+        for &index in survivors {
+            Listener::join(&cluster.connect_to(&[index])).await.expect_events_through(surviving_count).await;
+        }
+        // A clean stop has synced all that the node has applied.
+        survivors.iter().try_for_each(|&index| cluster.nodes_mut()[index].terminate(TIMEOUT).map(drop))?;
+
+        // This listener's cursor points into records that will be lost, and it resumes only at the end.
+        let mut listener = Listener::join(&cluster.connect_to(&lost[..1])).await;
+        cluster.commit_increments().await;
+        listener.expect_events_through(cluster.count).await;
+        lost.iter().try_for_each(|&index| cluster.wipe_node(index))?;
+        cluster.start_nodes(survivors)?;
+        cluster.start_nodes(&lost[1..])?;
+        cluster.check_stays_unavailable(&list_other_nodes(&lost[..1])).await?;
+
+        assert!(cluster.run_admin_command(["recover"]).is_err());
+        cluster.run_admin_command(["recover", "--accept-data-loss"])?;
+        cluster.wait_until_ready()?;
+        // The new epoch's sequence numbers pass the listener's.
+        cluster.count = surviving_count;
+        for _ in 0..2 {
+            cluster.commit_increments().await;
+        }
+        cluster.start_all()?;
+        listener.expect_epoch_gap().await;
+        Ok(())
+    });
+}
