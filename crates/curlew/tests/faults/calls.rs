@@ -1,11 +1,18 @@
 //! What one caller can rely on across faults: one execution, its own order, fresh reads and exact joins.
 
+use std::future::ready;
 use std::time::Duration;
 
-use curlew_client::CallOptions;
+use curlew_client::{CallOptions, Client, ClientOptions, Endpoints, HttpClient, TokenSource};
+use curlew_gateway::token::{TokenKey, read_unix_time_ms};
+use curlew_types::{ADMIN_ROLE, ClusterSecret};
 use futures_util::future::join_all;
+use tokio::sync::watch;
 
 use crate::support::*;
+
+/// Long enough for a client to connect and join.
+const SHORT_TOKEN_TTL: Duration = Duration::from_secs(4);
 
 #[test]
 fn a_retry_gets_the_same_outcome_after_a_failover_a_compaction_a_wipe_and_a_full_restart() {
@@ -131,6 +138,58 @@ fn the_result_of_a_join_and_its_events_meet_exactly_under_constant_writes() {
             _ = write_forever() => {}
             _ = join_all(ALL_NODES.map(join_repeatedly)) => {}
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_whose_token_expired_during_an_outage_refreshes_resumes_and_commits_once() {
+    Setup::default().run_idle(async |cluster| {
+        let secret = ClusterSecret::parse(&std::fs::read_to_string(cluster.secret_file())?)?;
+        let key = TokenKey::new(&secret);
+        let mint_token = |ttl| key.mint("ann", &[ADMIN_ROLE.to_owned()], read_unix_time_ms(), ttl);
+        // Like an application that is suspended, the provider has only the old token until it is replaced.
+        let (token_sender, token) = watch::channel(mint_token(SHORT_TOKEN_TTL)?);
+        let token_source = TokenSource::from_provider(move || ready(anyhow::Ok(token.borrow().clone())));
+        let options = ClientOptions { token: token_source, ..ClientOptions::default() };
+        let client = Client::new(Endpoints::parse(cluster.urls())?, options);
+        let mut listener = Listener::join(&client).await;
+
+        ALL_NODES.iter().try_for_each(|&index| cluster.nodes_mut()[index].pause())?;
+        let pending = client.mutate("increment", encode_arguments(&json!({})));
+        tokio::time::sleep(SHORT_TOKEN_TTL).await;
+        ALL_NODES.iter().try_for_each(|&index| cluster.nodes_mut()[index].resume())?;
+        let stale_caller = HttpClient::new(Endpoints::parse(cluster.urls())?, Some(&token_sender.borrow()))?;
+        wait_until("the old token is refused", async || {
+            let reply =
+                stale_caller.call("getCount", &encode_arguments(&json!({})), &Default::default()).await;
+            reply.is_ok_and(|reply| reply.result.is_err_and(|error| &*error.code == "token_expired"))
+        })
+        .await;
+        call_mutation(&cluster.client, "increment", json!({})).await;
+
+        token_sender.send_replace(mint_token(10 * TIMEOUT)?);
+        pending.await.result?;
+        cluster.count = 2;
+        cluster.commit_increment().await;
+        listener.expect_events_through(cluster.count).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_session_that_left_a_silent_socket_survives_the_end_of_that_socket() {
+    Setup::default().run_idle(async |cluster| {
+        let nodes = cluster.list_leader_first()?;
+        cluster.client = cluster.connect_to(&nodes[1..]);
+        let mut listener = Listener::join(&cluster.client).await;
+        // This node holds the session's next call unread, and gets to it after the client has moved on.
+        cluster.nodes_mut()[nodes[1]].pause()?;
+        cluster.commit_increments().await;
+        cluster.nodes_mut()[nodes[1]].resume()?;
+        cluster.wait_until_ready()?;
+        cluster.commit_increments().await;
+        listener.expect_events_through(cluster.count).await;
         Ok(())
     });
 }

@@ -76,8 +76,17 @@ fn truncate_file(path: &Path) -> std::io::Result<()> {
 fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
     let summary = Setup::default().run_under_load(async |cluster, _| {
         for prefixes in [["wal-0", "checkpoint-"], ["", ""]] {
-            cluster.write_past_retention(&ALL_NODES).await;
             let victims = cluster.list_leader_first()?[..2].to_vec();
+            // A node that still has its whole log needs no checkpoint, and keeps its id.
+            let find_first_segment = |cluster: &Cluster<'_>| {
+                list_files(&cluster.data_directory(victims[1]), "wal-0").unwrap().into_iter().min()
+            };
+            let first_segment = find_first_segment(cluster);
+            wait_until("the follower's first segment is deleted", async || {
+                cluster.write_filler().await;
+                find_first_segment(cluster) != first_segment
+            })
+            .await;
             cluster.kill_nodes(&victims)?;
             for (&index, prefix) in victims.iter().zip(prefixes) {
                 let paths = list_files(&cluster.data_directory(index), prefix)?;

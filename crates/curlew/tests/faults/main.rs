@@ -8,6 +8,7 @@ mod disk_space;
 mod disks;
 mod documentation;
 mod membership;
+mod mixed;
 mod partitions;
 mod pauses;
 mod procedures;

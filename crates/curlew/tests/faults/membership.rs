@@ -53,3 +53,21 @@ fn removing_and_adding_members_under_load_breaks_no_promise() {
     });
     assert_eq!(summary.gap_count, 0);
 }
+
+#[test]
+fn a_gateway_switches_through_the_new_addresses_in_peers() {
+    Setup::with_proxies().run_idle(async |cluster| {
+        // The addresses that the cluster was created with stop working.
+        cluster.kill_nodes(&ALL_NODES)?;
+        ALL_NODES.iter().for_each(|&index| cluster.network().isolate_nodes(&[index]));
+        let network = Network::install(cluster).await?;
+        cluster.start_all()?;
+
+        let nodes = cluster.list_leader_first()?;
+        cluster.client = cluster.connect_to(&nodes[1..2]);
+        network.block_both_ways(&nodes[1..2], &list_other_nodes(&nodes[1..2]));
+        cluster.commit_increments().await;
+        network.heal_partitions();
+        Ok(())
+    });
+}
