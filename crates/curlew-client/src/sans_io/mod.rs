@@ -293,6 +293,12 @@ impl ClientCore {
         self.session
     }
 
+    /// Returns the endpoint that is in use or being tried. Its replies may precede
+    /// [`ConnectionState::Connected`], which also waits for the rooms to resume.
+    pub fn endpoint_index(&self) -> usize {
+        self.endpoint_index
+    }
+
     /// Returns the cursor through which every subscription's items have been queued.
     pub fn stream_cursor(&self) -> Option<Cursor> {
         self.stream_cursor
