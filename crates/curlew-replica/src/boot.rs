@@ -63,7 +63,7 @@ pub fn boot_from_disk(
     let consensus_config = Config { name, peers, seed: random.random(), timeouts };
     let consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
     Ok(StorageMachines {
-        driver: Driver::new(consensus, summary, config.log_retention_bytes, random.random()),
+        driver: Driver::new(consensus, summary, config, random.random()),
         log_writer: LogWriter::new(disk, config.wal, wal),
         applier: Applier::new(state, applied, config.state, outbox),
         checkpointer: Checkpointer::new(store, config, run_parallel),

@@ -4,7 +4,7 @@
 mod checkpoints;
 mod log_reader;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use crate::executor::Permit;
 use crate::router::ConsensusView;
 use crate::{
     ApplierInput, ExecutorInput, InspectorInput, LogWriterInput, Now, Outbox, Output, PeerMessage,
-    ReplyAddress, RouterInput, StateMachine,
+    ReplicaConfig, ReplyAddress, RouterInput, StateMachine,
 };
 
 /// How often the router hears of the leader's commit index. Other changes reach it at once.
@@ -92,6 +92,8 @@ pub enum AdminOperation {
 pub struct Driver {
     consensus: Consensus,
     checkpoints: CheckpointScheduler,
+    /// `--peers`, which overrides the membership's addresses for gateways as it does for peer connections.
+    configured_addresses: BTreeMap<NodeName, String>,
     execution: Option<Execution>,
     permit_count: u32,
     admin_requests: HashMap<u64, ReplyAddress>,
@@ -113,12 +115,13 @@ impl Driver {
     pub(crate) fn new(
         consensus: Consensus,
         latest: CheckpointSummary,
-        retention_bytes: u64,
+        config: &ReplicaConfig,
         seed: u64,
     ) -> Self {
         Self {
             consensus,
-            checkpoints: CheckpointScheduler::new(latest, retention_bytes, 75 + seed % 26),
+            checkpoints: CheckpointScheduler::new(latest, config.log_retention_bytes, 75 + seed % 26),
+            configured_addresses: config.peers.clone(),
             execution: None,
             permit_count: 0,
             admin_requests: HashMap::new(),
@@ -230,7 +233,11 @@ impl Driver {
         }
         let members = status.membership.get_members().map(|member| MemberStatus {
             name: member.name.clone(),
-            peer_address: member.address.to_owned(),
+            peer_address: self
+                .configured_addresses
+                .get(member.name)
+                .map_or(member.address, String::as_str)
+                .to_owned(),
             voter: member.is_voter,
             role: None,
             applied_seq: None,
