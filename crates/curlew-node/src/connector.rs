@@ -14,6 +14,9 @@ use crate::transport::{Connection, MessageSender, TransportConfig, dial_gateway_
 
 /// Link messages are packed into one transport message until it has this size.
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
+/// The first byte of every transport message of a link. It changes with any of the types that a
+/// [`LinkRequest`] or a [`LinkResponse`] holds.
+const LINK_VERSION: u8 = 1;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -111,13 +114,13 @@ impl LinkSink for RemoteSink {
 }
 
 fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message]) {
-    let mut bytes = Vec::new();
+    let mut bytes = vec![LINK_VERSION];
     for (index, message) in messages.iter().enumerate() {
         encode_link_message(message, &mut bytes);
         let is_last = index + 1 == messages.len();
         // A failed send closes the connection, which its reader reports.
         if (is_last || bytes.len() >= TARGET_MESSAGE_BYTES)
-            && sender.send(std::mem::take(&mut bytes)).is_err()
+            && sender.send(std::mem::replace(&mut bytes, vec![LINK_VERSION])).is_err()
         {
             return;
         }
@@ -133,13 +136,47 @@ fn receive_messages<Message: DeserializeOwned>(
         Ok(messages) if !sender.is_closed() => handle_batch(messages),
         Ok(_) => {}
         Err(error) => {
-            tracing::warn!(%remote, %error, "closing a gateway link after a malformed message");
+            tracing::warn!(%remote, %error, "closing a gateway link after an unreadable message");
             sender.close();
         }
     });
     tracing::debug!(%remote, %reason, "a gateway link has closed");
 }
 
-fn decode_messages<Message: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<Message>, CodecError> {
-    std::iter::from_fn(|| (!bytes.is_empty()).then(|| take_link_message(&mut bytes))).collect()
+fn decode_messages<Message: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<Message>, LinkError> {
+    let (&version, mut bytes) = bytes.split_first().ok_or(LinkError::Empty)?;
+    if version != LINK_VERSION {
+        return Err(LinkError::UnknownVersion(version));
+    }
+    let messages = std::iter::from_fn(|| (!bytes.is_empty()).then(|| take_link_message(&mut bytes)));
+    Ok(messages.collect::<Result<_, _>>()?)
+}
+
+/// Why a transport message is not a list of link messages.
+#[derive(Debug, thiserror::Error)]
+enum LinkError {
+    /// It has no bytes.
+    #[error("the message has no link version")]
+    Empty,
+    /// Another release sent it.
+    #[error("the message has link version {0}, and this release reads only version {LINK_VERSION}")]
+    UnknownVersion(u8),
+    /// One of the link messages cannot be decoded.
+    #[error(transparent)]
+    Malformed(#[from] CodecError),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unknown_link_version_is_refused_by_name() {
+        let request = LinkRequest::Acknowledge { window_bytes: 7 };
+        let mut bytes = vec![LINK_VERSION];
+        encode_link_message(&request, &mut bytes);
+        assert_eq!(decode_messages::<LinkRequest>(&bytes).unwrap(), [request]);
+        bytes[0] = 9;
+        assert!(decode_messages::<LinkRequest>(&bytes).unwrap_err().to_string().contains("link version 9"));
+    }
 }

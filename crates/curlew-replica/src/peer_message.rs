@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use curlew_consensus::MESSAGE_VERSION;
 use curlew_protocol::link::Role;
 use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{Cursor, NodeName, Seq};
@@ -9,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output, RouterInput};
 
-/// The first byte of every message. It changes with any of the types that a message holds.
+/// The first byte of every message. It changes with any of the types that a message holds, except
+/// those of consensus, whose `MESSAGE_VERSION` follows it.
 const FORMAT_VERSION: u8 = 1;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
@@ -66,6 +68,9 @@ pub enum PeerMessageError {
     /// Another release sent them.
     #[error("the message has format version {0}, and this release reads only version {FORMAT_VERSION}")]
     UnknownVersion(u8),
+    /// A release with other consensus messages sent them.
+    #[error("the message has consensus version {0}, and this release reads only version {MESSAGE_VERSION}")]
+    UnknownConsensusVersion(u32),
     /// They cannot be decoded.
     #[error("the message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
@@ -77,13 +82,16 @@ impl PeerMessage {
         let entry_bytes = if let Self::Consensus(message) = self { message.get_entry_bytes() } else { 0 };
         let mut bytes = Vec::with_capacity(entry_bytes + 512);
         bytes.push(FORMAT_VERSION);
-        postcard::to_extend(self, bytes).expect("a peer message is serializable")
+        postcard::to_extend(&(MESSAGE_VERSION, self), bytes).expect("a peer message is serializable")
     }
 
     /// Decodes the result of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, PeerMessageError> {
         match postcard::take_from_bytes(bytes)? {
-            (FORMAT_VERSION, body) => Ok(postcard::from_bytes(body)?),
+            (FORMAT_VERSION, rest) => match postcard::take_from_bytes(rest)? {
+                (MESSAGE_VERSION, body) => Ok(postcard::from_bytes(body)?),
+                (version, _) => Err(PeerMessageError::UnknownConsensusVersion(version)),
+            },
             (version, _) => Err(PeerMessageError::UnknownVersion(version)),
         }
     }
@@ -120,6 +128,8 @@ mod tests {
     fn an_unknown_version_is_refused_by_name() {
         let mut bytes = PeerMessage::CommitMarker { marker_id: 7 }.encode();
         assert!(matches!(PeerMessage::decode(&bytes), Ok(PeerMessage::CommitMarker { marker_id: 7 })));
+        bytes[1] = 9;
+        assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("consensus version 9"));
         bytes[0] = 9;
         assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("format version 9"));
     }
@@ -133,7 +143,7 @@ mod tests {
 
         #[test]
         fn whatever_decodes_survives_a_round_trip(variant in 0u8..8, body in prop::collection::vec(0u8..6, 0..96)) {
-            if let Ok(message) = PeerMessage::decode(&[&[FORMAT_VERSION, variant], &body[..]].concat()) {
+            if let Ok(message) = PeerMessage::decode(&[&[FORMAT_VERSION, MESSAGE_VERSION as u8, variant], &body[..]].concat()) {
                 let bytes = message.encode();
                 prop_assert_eq!(PeerMessage::decode(&bytes).unwrap().encode(), bytes);
             }

@@ -32,7 +32,7 @@ pub use loader::{LoadError, StateLoader};
 pub use log_formatter::LogFormatter;
 pub use outcomes::{Admission, Outcome};
 pub use overlay::{EncodedBatch, Overlay};
-pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence, compute_fingerprint};
+pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence};
 pub use state::{Applied, AppliedCall, AppliedRecord, State};
 pub use store::TreeId;
 pub use tasks::{DueTask, Recurrence, Task, TaskKey};

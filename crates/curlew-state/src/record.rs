@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use curlew_types::{Arguments, CallId, CallResult, Seq, SessionCall, TableId};
+use curlew_types::{CallId, CallResult, Seq, SessionCall, TableId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::tasks::{Task, TaskKey};
 
@@ -53,13 +52,8 @@ pub struct CallOrigin {
     pub first_sent_ms: u64,
     /// The procedure's name.
     pub procedure: Arc<str>,
-    /// The result of [`compute_fingerprint`], which tells a retry from a reuse of `call_id`.
+    /// A hash of the procedure and its arguments, which tells a retry from a reuse of `call_id`.
     pub fingerprint: u128,
-}
-
-/// Hashes a procedure's name and its arguments as they were sent.
-pub fn compute_fingerprint(procedure: &str, arguments: &Arguments) -> u128 {
-    xxh3_128_with_seed(&arguments.payload.0, xxh3_64(procedure.as_bytes()))
 }
 
 /// One attempt at one occurrence of a task.
