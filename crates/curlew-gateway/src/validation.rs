@@ -26,7 +26,11 @@ pub(crate) fn validate_room_count(room_count: usize) -> Result<(), CallError> {
 }
 
 pub(crate) fn validate_rooms(rooms: &[RoomAddress]) -> Result<(), CallError> {
-    validate_room_count(rooms.len())?;
+    // Decoding cuts a longer list short, so its length is not reported.
+    if rooms.len() > MAX_ROOMS_PER_CONNECTION {
+        let message = format!("the request names more than {MAX_ROOMS_PER_CONNECTION} rooms");
+        return Err(CallError::system(SystemCode::RequestTooLarge, message));
+    }
     rooms.iter().try_for_each(|room| {
         check_limit("a room address's length in bytes", room.len(), MAX_IDENTIFIER_BYTES)
     })

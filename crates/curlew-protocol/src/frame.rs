@@ -11,6 +11,8 @@ use curlew_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::room_list::deserialize_rooms;
+
 /// The version that `hello` must carry.
 pub const PROTOCOL_VERSION: u32 = 1;
 
@@ -73,6 +75,7 @@ pub enum ClientFrame {
         /// Echoed in the answer.
         id: u64,
         /// The rooms. Joining one that the connection is already in changes nothing for it.
+        #[serde(deserialize_with = "deserialize_rooms")]
         rooms: Vec<RoomAddress>,
         /// A query whose result is taken exactly where the rooms' events start.
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -87,6 +90,7 @@ pub enum ClientFrame {
         /// Echoed in the answer.
         id: u64,
         /// The rooms whose `joined` arrived on earlier connections.
+        #[serde(deserialize_with = "deserialize_rooms")]
         rooms: Vec<RoomAddress>,
         /// The cursor of the last `joined`, `event` or `heartbeat`.
         cursor: Cursor,
@@ -94,6 +98,7 @@ pub enum ClientFrame {
     /// Leaves rooms. Events that were already sent still arrive. Not answered.
     Leave {
         /// The rooms.
+        #[serde(deserialize_with = "deserialize_rooms")]
         rooms: Vec<RoomAddress>,
     },
     /// Proves that the client is alive. Answered by `heartbeat`.

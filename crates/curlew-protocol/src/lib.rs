@@ -6,5 +6,6 @@ pub mod codec;
 pub mod frame;
 pub mod http;
 pub mod link;
+mod room_list;
 
 pub use codec::{CodecError, Encoding};

@@ -154,6 +154,7 @@ impl Core {
                 self.request_rooms(id, frame_id, OperationKind::Resume { id: frame_id, cursor }, rooms);
             }
             ClientFrame::Leave { rooms } => {
+                validate_rooms(&rooms)?;
                 self.enqueue_operation(id, Operation { kind: OperationKind::Leave, rooms })
             }
             ClientFrame::Ping {} => self.send_heartbeat(id),
