@@ -352,6 +352,22 @@ fn stalled_listener_reads_no_history_and_is_disconnected() {
 }
 
 #[test]
+fn client_that_reads_no_replies_is_cut_off_at_64_mib() {
+    let mut simulation = start_default_simulation();
+    let connection = simulation.clients[0].connection.unwrap();
+    // Each ping is answered by a pong of 127 bytes.
+    let ping = [&[0x89, 0x80 | 125][..], &[0; 4 + 125]].concat();
+    for (unread_mib, expected) in [(63, &[][..]), (65, &["unavailable slow_consumer"])] {
+        simulation.set_capacity(0, 0);
+        simulation.core.handle_bytes(simulation.now, connection, &mut ping.repeat((unread_mib << 20) / 127));
+        check_transcript(&mut simulation, 10, &[]);
+        simulation.set_capacity(0, usize::MAX);
+        check_transcript(&mut simulation, 1_000, expected);
+    }
+    assert!(simulation.core.is_idle());
+}
+
+#[test]
 fn history_is_read_at_the_configured_rate() {
     let config = GatewayConfig { history_bytes_per_s: 1_000_000, ..create_config(Topology::Embedded) };
     let mut simulation = start_simulation(config, None);

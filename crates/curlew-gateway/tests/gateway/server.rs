@@ -238,6 +238,17 @@ fn malformed_frames_get_closed() {
 }
 
 #[test]
+fn oversized_room_list_refuses_a_join_and_closes_on_a_leave() {
+    let gateway = TestGateway::start(|_| {});
+    let (mut socket, rooms) = (gateway.open_listener("a"), vec!["b"; 10_000]);
+    socket.send_json(json!({ "join": { "rooms": rooms, "id": 2 } }));
+    let reply = socket.read_json("reply");
+    assert_eq!((&reply["id"], &reply["error"]["code"]), (&json!(2), &json!("request_too_large")));
+    socket.send_json(json!({ "leave": { "rooms": rooms } }));
+    assert_eq!(socket.read_json("closed")["error"]["code"], "request_too_large");
+}
+
+#[test]
 fn slow_clients_time_out() {
     let gateway = TestGateway::start(|config| {
         (config.hello_timeout, config.request_read_timeout) =
@@ -279,6 +290,23 @@ fn full_gateway_refuses_new_streams_and_recovers() {
     assert_eq!(gateway.send_request("GET /v1/status", &[], b"").status, 200);
     drop(sockets);
     wait_until(|| try_connect().is_some());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn half_open_event_stream_is_closed() {
+    /// The BPF program `ret #0`, which drops every packet as a vanished host would.
+    const DROP_ALL_PACKETS: [socket2::SockFilter; 1] = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+    let gateway = TestGateway::start(|config| {
+        (config.max_connection_count, config.heartbeat_interval) = (1, Duration::from_millis(250));
+    });
+    let mut stream = gateway.connect();
+    stream.write_all(b"GET /v1/events?room=a HTTP/1.1\r\nHost: test\r\n\r\n").unwrap();
+    let mut response = HttpResponse::read(stream.try_clone().unwrap());
+    assert_eq!(response.read_event()[1], "event: joined");
+    socket2::SockRef::from(&stream).attach_filter(&DROP_ALL_PACKETS).unwrap();
+    // The gateway accepts this connection only once it has closed the first.
+    assert_eq!(gateway.send_request("GET /healthz", &[], b"").status, 200);
 }
 
 #[test]
