@@ -5,14 +5,18 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
 
 use super::types::join_names;
-use super::{Field, Type, TypeError};
+use super::{Field, Name, Type, TypeError};
 use crate::limits::{MAX_CHECKED_VALUE_BYTES, MAX_NESTING_DEPTH};
 use crate::msgpack::{self, Reader, Token, ValueError};
 use crate::number::{is_safe_integer, parse_exact_float, to_safe_integer};
 use crate::{Dialect, Payload};
+
+/// The comparisons that linear searches of enums may take in one value, before hash sets replace them.
+const MAX_ENUM_COMPARISONS: usize = 1 << 14;
 
 /// Checks the one value in `bytes`, which may be untrusted, and appends its normalized form in the
 /// native dialect to `output`. On failure `output` is unchanged.
@@ -63,11 +67,33 @@ pub(crate) struct Checker<'a> {
     pub(crate) output: &'a mut Vec<u8>,
     /// Defaults can make the output far larger than the input, so it needs a bound of its own.
     max_output_length: usize,
+    /// An upper bound of the comparisons so far.
+    enum_comparison_count: usize,
+    /// The values of each enum, by the address of its list.
+    enum_sets: FxHashMap<*const Name, FxHashSet<Name>>,
 }
 
 impl<'a> Checker<'a> {
     pub(crate) fn new(dialect: Dialect, output: &'a mut Vec<u8>) -> Self {
-        Self { dialect, max_output_length: output.len() + MAX_CHECKED_VALUE_BYTES, output }
+        Self {
+            dialect,
+            max_output_length: output.len() + MAX_CHECKED_VALUE_BYTES,
+            output,
+            enum_comparison_count: 0,
+            enum_sets: FxHashMap::default(),
+        }
+    }
+
+    /// Searches an enum's `values` in amortized constant time, because an array can hold millions.
+    fn is_enum_value(&mut self, values: &[Name], text: &str) -> bool {
+        if self.enum_comparison_count < MAX_ENUM_COMPARISONS {
+            self.enum_comparison_count += values.len();
+            return values.iter().any(|value| **value == *text);
+        }
+        self.enum_sets
+            .entry(values.as_ptr())
+            .or_insert_with(|| values.iter().cloned().collect())
+            .contains(text)
     }
 
     /// Checks the next value of `reader`, which is nested in `depth` arrays and objects.
@@ -90,6 +116,10 @@ impl<'a> Checker<'a> {
             (Type::Json, Token::Array(length)) => self.check_array(&Type::Json, length, reader, depth),
             (Type::Object(fields), Token::Map(length)) => self.check_object(fields, length, reader, depth),
             (Type::Json, Token::Map(length)) => self.check_json_object(length, reader, depth),
+            (Type::Enum(values), Token::Str(text)) if self.is_enum_value(values, text) => {
+                msgpack::write_str(self.output, text);
+                Ok(())
+            }
             (Type::Bytes, Token::Str(text)) if dialect == Dialect::Json => {
                 let bytes = BASE64_STANDARD.decode(text).map_err(|_| create_mismatch())?;
                 msgpack::write_bin(self.output, &bytes);

@@ -142,3 +142,18 @@ proptest! {
         }
     }
 }
+
+/// A linear search for each element would take four billion comparisons.
+#[test]
+fn a_long_array_of_a_large_enum_is_checked_against_that_enum() {
+    let create_enum =
+        |prefix| Type::Enum((1000..5096).map(|number| format!("{prefix}{number}").into()).collect());
+    let fields =
+        ["a", "b"].map(|name| curlew_types::Field::new(name, Type::Array(Box::new(create_enum(name)))));
+    let value_type = Type::Object(fields.into());
+    let create_text = |last| format!(r#"{{"a":[{}"a1000"],"b":["{last}"]}}"#, r#""a5095","#.repeat(1 << 20));
+    assert!(check_json(&value_type, &create_text("b5095")) == Ok(create_text("b5095")));
+    assert!(
+        check_json(&value_type, &create_text("a5095")).unwrap_err().starts_with("args.b[0]: expected enum")
+    );
+}
