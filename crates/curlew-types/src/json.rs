@@ -15,8 +15,9 @@ pub(crate) const NUMBER_LITERAL_NAME: &str = "$serde_json::private::Number";
 /// The characters of a refused literal that an error repeats.
 const MAX_REPORTED_LITERAL_BYTES: usize = 64;
 
-/// Deserializes `T` from JSON `text`.
+/// Deserializes `T` from JSON `text`. A byte-order mark, which Windows editors write, is ignored.
 pub fn from_slice<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, ValueError> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     serde_json::from_slice(text).map_err(ValueError::from_message)
 }
 

@@ -27,9 +27,9 @@ impl ClusterSecret {
         Self(BASE64_URL_SAFE_NO_PAD.encode(random_bytes).into())
     }
 
-    /// Parses the contents of a secret file. Surrounding whitespace is ignored.
+    /// Parses the contents of a secret file. A byte-order mark and surrounding whitespace are ignored.
     pub fn parse(text: &str) -> Result<Self, SecretError> {
-        let text = text.trim();
+        let text = text.trim_start_matches('\u{feff}').trim();
         if text.len() < MIN_SECRET_BYTES { Err(SecretError(text.len())) } else { Ok(Self(text.into())) }
     }
 

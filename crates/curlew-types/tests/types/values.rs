@@ -150,3 +150,8 @@ fn a_length_that_the_input_cannot_hold_is_refused() {
         );
     }
 }
+
+#[test]
+fn a_byte_order_mark_before_json_is_ignored() {
+    assert_eq!(Payload::from_json("\u{feff}{}\r\n"), Ok(Payload::EMPTY_OBJECT));
+}
