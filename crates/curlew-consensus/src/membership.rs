@@ -104,7 +104,18 @@ impl Membership {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        postcard::from_bytes(bytes).ok().filter(Self::has_valid_ids)
+    }
+
+    /// Returns whether Raft can be started with these ids. It panics on others.
+    fn has_valid_ids(&self) -> bool {
+        let state = self.to_conf_state();
+        let mut seen_ids = BTreeSet::from([raft::INVALID_ID]);
+        let mut current_ids = state.voters.iter().chain(&state.learners).chain(&state.learners_next);
+        let is_outgoing = |id| self.outgoing_voters.contains_key(id);
+        !state.voters.is_empty()
+            && current_ids.all(|&id| seen_ids.insert(id))
+            && !state.learners.iter().chain([&raft::INVALID_ID]).any(is_outgoing)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

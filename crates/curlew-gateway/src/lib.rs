@@ -6,6 +6,9 @@
 mod config;
 mod connector;
 pub mod core;
+#[cfg(feature = "oracles")]
+pub mod oracles;
+mod query_string;
 mod response;
 mod server;
 mod sse;

@@ -165,7 +165,8 @@ pub(crate) fn find_catalog(store: &impl ReadStore, seq: Seq) -> Option<(Seq, &[u
 
 impl Deployment {
     pub(crate) fn load(trees: &Forest<Tree>) -> Result<Self, LoadError> {
-        let Some((_, catalog)) = find_catalog(trees, Seq(u64::MAX)) else { return Ok(Self::default()) };
+        let cursor = trees.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
+        let Some((_, catalog)) = cursor.get_entry() else { return Ok(Self::default()) };
         let catalog = postcard::from_bytes(catalog).map_err(|_| LoadError::Malformed("catalog"))?;
         let read_text = |key| {
             trees

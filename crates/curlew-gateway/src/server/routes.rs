@@ -8,7 +8,7 @@ use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_IDENTIFIER_BYTES, MAX_REQUEST_BYTES};
-use curlew_types::{Arguments, CallError, CallId, Cursor, Dialect, Payload, RoomAddress, SystemCode};
+use curlew_types::{Arguments, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
 use hyper::body::Incoming;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 
@@ -16,6 +16,7 @@ use super::accept::Client;
 use super::body::BodyReader;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use crate::core::EventStreamRequest;
+use crate::query_string::EventStreamQuery;
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
 use crate::token::{Identity, TokenCache, TokenKey, create_invalid_token_error, read_unix_time_ms};
 use crate::validation::{check_limit, create_malformed_error, validate_procedure_name, validate_rooms};
@@ -165,16 +166,9 @@ impl Router {
     }
 
     fn accept_event_stream(&self, request: &Request<Incoming>, client: Client) -> Result<Routed, CallError> {
-        let (mut rooms, mut after, mut query_token) = (Vec::<RoomAddress>::new(), None, None);
-        for (name, value) in form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes()) {
-            match &*name {
-                "room" => rooms.push(value.into()),
-                "after" => after = Some(value),
-                "access_token" => query_token = Some(value),
-                _ => {}
-            }
-        }
-        let identity = self.authenticate(request.headers(), query_token.as_deref())?;
+        let EventStreamQuery { rooms, after, access_token } =
+            EventStreamQuery::parse(request.uri().query().unwrap_or_default());
+        let identity = self.authenticate(request.headers(), access_token.as_deref())?;
         if rooms.is_empty() {
             return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
         }

@@ -20,7 +20,7 @@ const MAGIC: [u8; 8] = *b"CURLEWPP";
 const VERSION: u16 = 1;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// An ephemeral key and a tag.
-const NOISE_OVERHEAD_BYTES: usize = 32 + 16;
+pub(super) const NOISE_OVERHEAD_BYTES: usize = 32 + 16;
 
 /// The last byte of the acceptor's preamble.
 const STATUS_ACCEPTED: u8 = 0;
@@ -33,10 +33,10 @@ pub(super) enum Purpose {
 }
 
 impl Purpose {
-    const ALL: [Self; 3] = [Self::Peer(Lane::Control), Self::Peer(Lane::Bulk), Self::GatewayLink];
+    pub(super) const ALL: [Self; 3] = [Self::Peer(Lane::Control), Self::Peer(Lane::Bulk), Self::GatewayLink];
 
     /// Returns the last byte of the dialer's preamble.
-    fn get_code(self) -> u8 {
+    pub(super) fn get_code(self) -> u8 {
         match self {
             Self::Peer(Lane::Control) => 1,
             Self::Peer(Lane::Bulk) => 2,
@@ -44,7 +44,11 @@ impl Purpose {
         }
     }
 
-    fn build_noise(self, config: &TransportConfig, is_dialer: bool) -> Result<HandshakeState, snow::Error> {
+    pub(super) fn build_noise(
+        self,
+        config: &TransportConfig,
+        is_dialer: bool,
+    ) -> Result<HandshakeState, snow::Error> {
         let key = config.secret.derive_key(match self {
             Self::Peer(_) => "peer connection",
             Self::GatewayLink => "gateway link",
@@ -82,10 +86,10 @@ pub(super) fn dial(
     let mut handshake = Handshake::new(config, Arc::new(connect_socket(config, address)?))?;
     let mut noise = purpose.build_noise(config, true)?;
     handshake.write_hello(&mut noise, purpose.get_code(), expected_name.clone())?;
-    if handshake.read_preamble()? != STATUS_ACCEPTED {
+    if read_preamble(&mut handshake)? != STATUS_ACCEPTED {
         return Err(TransportError::AuthenticationFailed);
     }
-    let remote = handshake.read_hello(&mut noise)?;
+    let remote = read_hello(&mut handshake, &mut noise)?;
     check_name(expected_name, &remote.name)?;
     let mut session = handshake.create_session(noise, purpose, remote)?;
     session.encoder.seal_record();
@@ -95,7 +99,7 @@ pub(super) fn dial(
 
 pub(super) fn accept(config: &TransportConfig, socket: Arc<TcpStream>) -> Result<Session, TransportError> {
     let mut handshake = Handshake::new(config, socket)?;
-    let (mut noise, purpose, remote) = handshake.read_request().inspect_err(|error| {
+    let (mut noise, purpose, remote) = read_request(&mut handshake, config).inspect_err(|error| {
         if matches!(error, TransportError::UnknownVersion { .. } | TransportError::AuthenticationFailed) {
             handshake.write_refusal();
         }
@@ -135,8 +139,41 @@ fn check_name(expected: Option<NodeName>, actual: &NodeName) -> Result<(), Trans
     }
 }
 
-fn encode_preamble(code: u8) -> Vec<u8> {
+pub(super) fn encode_preamble(code: u8) -> Vec<u8> {
     [&MAGIC[..], &VERSION.to_le_bytes(), &[code]].concat()
+}
+
+/// Reads a dialer's preamble and its first Noise message.
+pub(super) fn read_request(
+    input: &mut impl Read,
+    config: &TransportConfig,
+) -> Result<(HandshakeState, Purpose, Hello), TransportError> {
+    let code = read_preamble(input)?;
+    let purpose = Purpose::ALL.into_iter().find(|purpose| purpose.get_code() == code);
+    let purpose = purpose.ok_or(TransportError::UnknownProtocol)?;
+    let mut noise = purpose.build_noise(config, false)?;
+    let remote = read_hello(input, &mut noise)?;
+    Ok((noise, purpose, remote))
+}
+
+/// Checks the magic and the version, and returns the purpose or the status.
+fn read_preamble(input: &mut impl Read) -> Result<u8, TransportError> {
+    let mut preamble = [0; MAGIC.len() + 3];
+    input.read_exact(&mut preamble)?;
+    let [magic @ .., version_low, version_high, code] = preamble;
+    match (magic, u16::from_le_bytes([version_low, version_high])) {
+        (MAGIC, VERSION) => Ok(code),
+        (MAGIC, version) => Err(TransportError::UnknownVersion { version, supported_version: VERSION }),
+        _ => Err(TransportError::UnknownProtocol),
+    }
+}
+
+fn read_hello(input: &mut impl Read, noise: &mut HandshakeState) -> Result<Hello, TransportError> {
+    let mut record = Vec::new();
+    read_record(input, &mut record)?;
+    let mut payload = vec![0; record.len()];
+    let length = noise.read_message(&record, &mut payload)?;
+    postcard::from_bytes(&payload[..length]).map_err(|_| TransportError::UnknownProtocol)
 }
 
 /// A socket during its handshake. Reads share one deadline, so a trickle of bytes cannot prolong it.
@@ -152,35 +189,6 @@ impl<'a> Handshake<'a> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
         Ok(Self { config, socket, deadline: Instant::now() + config.handshake_timeout })
-    }
-
-    fn read_request(&mut self) -> Result<(HandshakeState, Purpose, Hello), TransportError> {
-        let code = self.read_preamble()?;
-        let purpose = Purpose::ALL.into_iter().find(|purpose| purpose.get_code() == code);
-        let purpose = purpose.ok_or(TransportError::UnknownProtocol)?;
-        let mut noise = purpose.build_noise(self.config, false)?;
-        let remote = self.read_hello(&mut noise)?;
-        Ok((noise, purpose, remote))
-    }
-
-    /// Checks the magic and the version, and returns the purpose or the status.
-    fn read_preamble(&mut self) -> Result<u8, TransportError> {
-        let mut preamble = [0; MAGIC.len() + 3];
-        self.read_exact(&mut preamble)?;
-        let [magic @ .., version_low, version_high, code] = preamble;
-        match (magic, u16::from_le_bytes([version_low, version_high])) {
-            (MAGIC, VERSION) => Ok(code),
-            (MAGIC, version) => Err(TransportError::UnknownVersion { version, supported_version: VERSION }),
-            _ => Err(TransportError::UnknownProtocol),
-        }
-    }
-
-    fn read_hello(&mut self, noise: &mut HandshakeState) -> Result<Hello, TransportError> {
-        let mut record = Vec::new();
-        read_record(self, &mut record)?;
-        let mut payload = vec![0; record.len()];
-        let length = noise.read_message(&record, &mut payload)?;
-        postcard::from_bytes(&payload[..length]).map_err(|_| TransportError::UnknownProtocol)
     }
 
     fn write_hello(

@@ -7,6 +7,8 @@ mod connection;
 mod error;
 mod handshake;
 mod listener;
+#[cfg(feature = "oracles")]
+pub mod oracles;
 mod peers;
 mod record;
 mod sender;

@@ -1,0 +1,29 @@
+//! The query string of `GET /v1/events`.
+
+use std::borrow::Cow;
+
+use curlew_types::RoomAddress;
+
+/// The known parameters. Of a repeated `after` or `access_token`, the last counts.
+#[derive(Default)]
+pub(crate) struct EventStreamQuery<'a> {
+    pub rooms: Vec<RoomAddress>,
+    pub after: Option<Cow<'a, str>>,
+    pub access_token: Option<Cow<'a, str>>,
+}
+
+impl<'a> EventStreamQuery<'a> {
+    /// Parses `text`, which the limit on a request's head bounds.
+    pub fn parse(text: &'a str) -> Self {
+        let mut query = Self::default();
+        for (name, value) in form_urlencoded::parse(text.as_bytes()) {
+            match &*name {
+                "room" => query.rooms.push(value.into()),
+                "after" => query.after = Some(value),
+                "access_token" => query.access_token = Some(value),
+                _ => {}
+            }
+        }
+        query
+    }
+}
