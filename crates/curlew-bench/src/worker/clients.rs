@@ -175,7 +175,7 @@ impl Clients {
         self.connections.len()
     }
 
-    /// Returns the node that `client` last connected to, or `None` from when it vanishes until it is back.
+    /// Returns the node that `client` uses or is trying, or `None` from when it vanishes until it is back.
     pub fn locate_client(&self, client: ClientId) -> Option<NodeIndex> {
         let connection = &self.connections[self.partition.get_offset(client)];
         let is_vanished =
@@ -327,13 +327,14 @@ impl Clients {
                     through: seq,
                 });
             }
-            Notification::State(ConnectionState::Connected { endpoint_index, .. }) => {
-                connection.node = endpoint_index as NodeIndex;
+            Notification::State(ConnectionState::Connected { .. }) => {
                 if let Some(outage) = connection.get_current_outage() {
                     outage.end_us = now_us;
                 }
             }
             Notification::State(ConnectionState::Reconnecting { .. }) => {
+                // Resent calls may be answered before `Connected`, which waits for the rooms to resume.
+                connection.node = connection.driver.core_mut().endpoint_index() as NodeIndex;
                 connection.start_outage(OutageCause::Server, now_us);
             }
             Notification::State(ConnectionState::Connecting) => {}

@@ -102,7 +102,7 @@ struct City {
     recent_jobs: Vec<JobId>,
 }
 
-/// Returns the node that a driver last connected to, or `None` while the phone is away.
+/// Returns the node that a driver uses, or `None` while the phone is away.
 pub type LocateDriver<'a> = &'a dyn Fn(DriverId) -> Option<NodeIndex>;
 
 pub struct Traffic {
