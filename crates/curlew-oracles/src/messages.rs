@@ -116,7 +116,7 @@ pub(crate) fn check_link_message(bytes: &[u8]) -> bool {
 
 pub(crate) fn create_link_message_seeds() -> Vec<Vec<u8>> {
     let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
-    let mode = CallMode::Any { call_id: CallId::Key("key".into()), after: Some(CURSOR) };
+    let mode = CallMode::Any { call_id: CallId::Key("key".into()), after: Some(CURSOR), sent_ms: 1 };
     let call = Call { auth: Arc::new(Auth::ANONYMOUS), name: "f".into(), arguments, mode };
     let event = Event { position: CURSOR.position, room: "a".into(), name: "b".into(), data: Payload::NULL };
     let result = Err(CallError::app("code", "message", Some(Payload::NULL)));

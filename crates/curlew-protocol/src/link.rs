@@ -132,6 +132,9 @@ pub enum CallMode {
         call_id: CallId,
         /// The cursor for a query.
         after: Option<Cursor>,
+        /// The cluster time of this attempt, which the gateway sets whenever it sends the call. An
+        /// attempt that the network delays must not run after its duplicate's outcome has expired.
+        sent_ms: u64,
     },
 }
 
@@ -216,7 +219,7 @@ pub struct Authorization {
 pub struct LinkStatus {
     /// Why the node refuses calls and pauses its event stream, or `None` if it serves.
     pub unavailable: Option<UnavailableReason>,
-    /// The node's estimate of cluster time.
+    /// The node's estimate of cluster time, which is not before its last record's.
     pub time_ms: u64,
     /// The body of `GET /v1/status`.
     pub node: NodeStatus,

@@ -49,6 +49,7 @@ fn create_link_request() -> LinkRequest {
     let mode = CallMode::Any {
         call_id: CallId::Generated(u128::MAX),
         after: Some(Cursor::end_of(Epoch(1), Seq(2))),
+        sent_ms: 3,
     };
     LinkRequest::Call {
         id: 9,

@@ -27,6 +27,8 @@ mod message;
 mod peer_message;
 mod query_worker;
 mod router;
+#[cfg(test)]
+mod tests;
 
 pub use activity::Activity;
 pub use applier::{Applier, ApplierInput};

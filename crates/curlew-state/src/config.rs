@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct StateConfig {
     /// How long a gateway may resend a call without a session.
     pub call_timeout_ms: u64,
-    /// How long after a node accepts a call without a session the leader may still run it.
+    /// How long after a gateway sends a call without a session the leader may still run it.
     pub max_forwarded_call_age_ms: u64,
     /// How long after its commit a retry with the same idempotency key gets the stored outcome.
     pub idempotency_window_ms: u64,

@@ -94,7 +94,7 @@ fn compute_expiry_ms(config: &StateConfig, call_id: &CallId, time_ms: u64) -> u6
     // A call that is admissible now is stamped at most one maximum age ahead, and stays admissible
     // for one more. That also covers the calls below a session's mark, whose stamps are unknown.
     let duplicate_window_ms = get_max_age_ms(config, call_id).saturating_mul(2).saturating_add(1);
-    // A gateway's resend gets a new stamp from the node that accepts it.
+    // A gateway's resend gets a new stamp.
     let resend_window_ms = duplicate_window_ms.saturating_add(config.call_timeout_ms);
     time_ms.saturating_add(match call_id {
         CallId::Session { .. } => duplicate_window_ms,

@@ -48,7 +48,7 @@ pub struct CallOrigin {
     pub call_id: CallId,
     /// A session call's relation to the session's other calls.
     pub order: Option<SessionCall>,
-    /// The cluster time at which the client first sent a session's call, or a node accepted another.
+    /// The cluster time at which the client first sent a session's call, or a gateway sent another.
     pub first_sent_ms: u64,
     /// The procedure's name.
     pub procedure: Arc<str>,

@@ -54,7 +54,7 @@ pub const MAX_CALL_STACK_BYTES: usize = MIB;
 
 /// How long a node holds a call before it answers `outcome_unknown` or `unavailable`.
 pub const CALL_TIMEOUT_MS: u64 = 10_000;
-/// How long after a node accepts a call without a session the leader may still run it.
+/// How long after a gateway sends a call without a session the leader may still run it.
 pub const MAX_FORWARDED_CALL_AGE_MS: u64 = 30_000;
 /// How long after its commit a retry with the same idempotency key gets the stored outcome.
 pub const IDEMPOTENCY_WINDOW_MS: u64 = 10 * 60_000;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkRequest, LinkStatus, UnavailableReason};
+use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkStatus, UnavailableReason};
 use curlew_types::Seq;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -179,7 +179,12 @@ impl Upstream {
     }
 
     /// Queues `request` on the active link. Without one it is dropped: activation resends the state.
-    pub fn send(&mut self, request: LinkRequest) {
+    pub fn send(&mut self, mut request: LinkRequest) {
+        if let LinkRequest::Call { call: Call { mode: CallMode::Any { sent_ms, .. }, .. }, .. } = &mut request
+            && let Some(status) = self.get_active_status()
+        {
+            *sent_ms = status.time_ms;
+        }
         if self.active.is_some() {
             self.outgoing.push(request);
         }

@@ -140,7 +140,8 @@ impl Router {
         };
         drop(body);
         let arguments = Arguments { payload, dialect: Dialect::Json };
-        let call = Call { auth, name: name.into(), arguments, mode: CallMode::Any { call_id, after } };
+        let mode = CallMode::Any { call_id, after, sent_ms: 0 };
+        let call = Call { auth, name: name.into(), arguments, mode };
         let (result, cursor) = mailbox.request(|responder| ShardMessage::Call(call, responder)).await;
         Ok(create_call_response(result, cursor, is_admin))
     }

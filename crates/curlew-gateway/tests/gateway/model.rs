@@ -240,6 +240,7 @@ impl NodeLink {
                 CallMode::Session { call_id, .. } | CallMode::Any { call_id, .. }
                     if &*call.name != "readSeq" =>
                 {
+                    assert!(!matches!(call.mode, CallMode::Any { sent_ms: ..1_000, .. }), "no cluster time");
                     let node = &cluster.nodes[self.node];
                     let refusal = node.unavailable.map(|_| SystemCode::Unavailable);
                     if let Some(code) = refusal.or(node.is_overloaded.then_some(SystemCode::Overloaded)) {

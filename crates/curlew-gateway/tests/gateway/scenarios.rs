@@ -230,7 +230,7 @@ fn forwarded_mutation_is_unknown_and_a_held_one_is_not_executed() {
     let mut simulation = start_default_simulation();
     let start_http_call = |simulation: &mut Simulation, number| {
         let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
-        let mode = CallMode::Any { call_id: CallId::Generated(number), after: None };
+        let mode = CallMode::Any { call_id: CallId::Generated(number), after: None, sent_ms: 0 };
         let call = Call { auth: Arc::new(Auth::ANONYMOUS), name: "emit".into(), arguments, mode };
         simulation.core.start_call(simulation.now, call);
         simulation.run_for_ms(10);

@@ -251,7 +251,8 @@ impl Router {
             detail: detail.or_else(|| self.unavailable.map(|reason| describe_reason(reason).to_owned())),
             members: self.consensus.members.iter().map(|member| self.members.describe(member)).collect(),
         };
-        Box::new(LinkStatus { unavailable: self.unavailable, time_ms: self.members.get_time_ms(now), node })
+        let time_ms = self.members.get_time_ms(now).max(self.version.time_ms());
+        Box::new(LinkStatus { unavailable: self.unavailable, time_ms, node })
     }
 
     /// Reports to the other members and to the gateways.

@@ -146,7 +146,7 @@ impl Router {
 
     fn route_request(&mut self, now: Now, request: Request, passed_barrier: bool, outbox: &mut Outbox) {
         let route = match &request.kind {
-            RequestKind::Call(call) => self.choose_call_route(now, call, passed_barrier),
+            RequestKind::Call(call) => self.choose_call_route(call, passed_barrier),
             RequestKind::Authorize { after, .. } => self.choose_read_route(*after, passed_barrier),
             RequestKind::ReadLog { .. } => self.choose_read_route(None, passed_barrier),
         };
@@ -171,11 +171,11 @@ impl Router {
         if passed_barrier || has_applied { Route::Read } else { Route::Wait(after) }
     }
 
-    fn choose_call_route(&self, now: Now, call: &Call, passed_barrier: bool) -> Route {
+    fn choose_call_route(&self, call: &Call, passed_barrier: bool) -> Route {
         let catalog = self.version.catalog();
         let is_query =
             || catalog.get_procedure(&call.name).is_some_and(|found| found.kind == ProcedureKind::Query);
-        let (call_id, after) = match &call.mode {
+        let (call_id, after, sent_ms) = match &call.mode {
             // A procedure that this node does not know may come from a deploy that it has not applied.
             CallMode::Query { after } => {
                 return self.choose_read_route(after.filter(|_| is_query()), passed_barrier);
@@ -188,7 +188,7 @@ impl Router {
                     first_sent_ms,
                 });
             }
-            CallMode::Any { call_id, after } => (call_id, *after),
+            CallMode::Any { call_id, after, sent_ms } => (call_id, *after, *sent_ms),
         };
         let has_outcome = || self.version.get_outcome(call.auth.subject.as_deref(), call_id).is_some();
         if is_query() && !(matches!(call_id, CallId::Key(_)) && has_outcome()) {
@@ -213,7 +213,7 @@ impl Router {
                 call_id: call_id.clone(),
                 order: None,
                 epoch: self.version.epoch(),
-                first_sent_ms: self.members.get_time_ms(now).max(self.version.time_ms()),
+                first_sent_ms: sent_ms,
             }),
         }
     }

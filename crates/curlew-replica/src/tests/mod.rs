@@ -1,0 +1,76 @@
+//! Tests that drive one state machine by hand, over a state with a small application.
+
+mod router;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_script::{Host, Interpreter, LogLevel};
+use curlew_state::{BatchId, Overlay, State, StateConfig};
+use curlew_types::{Arguments, Auth, CallId, Dialect, Epoch, Payload};
+
+use crate::{ForwardedCall, Now};
+
+const EPOCH: Epoch = Epoch(7);
+/// The wall clock's time when the monotonic time is 0.
+const START_MS: u64 = 1_700_000_000_000;
+
+const APPLICATION: &str = r#"
+    import { mutation, task } from "@curlew/server";
+    console.log("loaded");
+    export const work = task({ handler: (ctx) => console.log(ctx.task.key) });
+    export const noop = mutation({ access: "public", handler() {} });
+    export const schedule = mutation({
+      access: "public",
+      handler: (ctx) => ["a", "b"].forEach((key) => ctx.tasks.schedule(work, {}, { key, everyMs: 1 })),
+    });
+"#;
+
+/// A host whose clock stands still, and which passes each logged line to its function.
+struct TestHost<F>(F);
+
+impl<F: Fn(&str)> Host for TestHost<F> {
+    fn read_clock(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn write_log(&self, _level: LogLevel, _source: &str, message: &str) {
+        self.0(message);
+    }
+}
+
+fn create_now(monotonic: Duration) -> Now {
+    Now { monotonic, wall_ms: START_MS + monotonic.as_millis() as u64 }
+}
+
+fn create_call(name: &str, id: u128) -> ForwardedCall {
+    ForwardedCall {
+        auth: Arc::new(Auth::ANONYMOUS),
+        name: name.into(),
+        arguments: Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json },
+        call_id: CallId::Generated(id),
+        order: None,
+        epoch: EPOCH,
+        first_sent_ms: START_MS,
+        fingerprint: 0,
+    }
+}
+
+/// Returns a state in which `APPLICATION` is deployed.
+fn create_state() -> State {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("app.ts"), APPLICATION).unwrap();
+    let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
+    let mut interpreter = Interpreter::new(TestHost(|_: &str| {}));
+    let manifest = interpreter.describe_bundle(&bundle.code, &bundle.source_map).unwrap();
+
+    let mut state = State::new();
+    state.set_epoch(EPOCH, StateConfig::default());
+    let mut overlay = Overlay::new(state.publish());
+    let deploy = overlay.prepare_deploy(manifest, &[]).unwrap();
+    let origin = create_call("$deploy", 0).to_origin();
+    overlay.commit_deploy(START_MS, origin, &deploy, &bundle.code, &bundle.source_map, Payload::NULL);
+    let batch = overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap();
+    state.apply_batch(&batch.bytes).unwrap();
+    state
+}
