@@ -97,7 +97,7 @@ impl Task {
         let RetryPolicy { max_attempts, backoff_ms } = retry;
         let last_error = Some(Box::new(error.clone()));
         if self.attempt < max_attempts {
-            let delay_ms = backoff_ms.saturating_mul(2u64.saturating_pow(self.attempt - 1));
+            let delay_ms = backoff_ms.saturating_mul(2u64.saturating_pow(self.attempt - 1)).max(1);
             let run_at_ms = Some(time_ms.saturating_add(delay_ms.min(MAX_RETRY_DELAY_MS.max(backoff_ms))));
             return Self { run_at_ms, attempt: self.attempt + 1, last_error, ..self };
         }

@@ -107,8 +107,9 @@ impl Transaction<'_> {
         self.usage
             .charge_output(Resource::TaskChanges, options.key.map_or(0, str::len) + arguments.0.len())?;
         // A time in the past queues behind the tasks that are already due, or a task that keeps
-        // rescheduling itself there would starve them.
-        let run_at_ms = Some(due_ms.max(self.time_ms));
+        // rescheduling itself there would starve them. A task's successor also waits for the next
+        // millisecond, or a chain of them would fill the log as fast as the executor runs.
+        let run_at_ms = Some(due_ms.max(self.time_ms + u64::from(self.occurrence.is_some())));
         let task = Task { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error: None };
         record_task_write(overlay, key, Some(task));
         Ok(())

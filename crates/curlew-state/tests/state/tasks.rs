@@ -76,6 +76,16 @@ fn task_may_reschedule_or_cancel_its_own_key() {
 }
 
 #[test]
+fn task_that_reschedules_itself_for_now_runs_once_in_a_millisecond() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+    let reschedule =
+        |transaction: &mut Transaction<'_>| schedule_task(transaction, KEYED).map(|()| Payload::NULL);
+    let has_fired = [0, 0, 1, 1].map(|offset_ms| fixture.fire_task(offset_ms, reschedule).is_some());
+    assert_eq!(has_fired, [true, false, true, false]);
+}
+
+#[test]
 fn failure_discards_effects_backs_off_and_stays_visible() {
     let mut fixture = Fixture::new();
     fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
@@ -128,7 +138,7 @@ fn rescheduling_into_the_past_does_not_starve_other_tasks() {
     let in_the_past = ScheduleOptions { at_ms: Some(START_MS), ..KEYED };
     fixture.fire_task(10, |transaction| schedule_task(transaction, in_the_past).map(|()| Payload::NULL));
     assert_eq!(
-        [10, 10].map(|offset_ms| fixture.fire_task(offset_ms, return_null)),
+        [11, 11].map(|offset_ms| fixture.fire_task(offset_ms, return_null)),
         [Some((5, 1)), Some((0, 1))]
     );
 }
