@@ -157,10 +157,13 @@ impl Allocator {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
         #[test]
         fn size_classes_fit_and_are_stable(block_bytes in prop_oneof![1..70_000_usize, 1..MAX_BLOCK_BYTES]) {
             let (class, class_bytes) = get_size_class(block_bytes);

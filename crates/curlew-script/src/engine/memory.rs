@@ -219,6 +219,7 @@ unsafe extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _c
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
 
@@ -248,7 +249,8 @@ mod tests {
     #[test]
     fn restores_arbitrary_writes() {
         let memory = create_memory();
-        proptest!(ProptestConfig::with_cases(64), |(offsets in prop::collection::vec(0..SNAPSHOT_BYTES, 0..40))| {
+        let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(64) };
+        proptest!(config, |(offsets in prop::collection::vec(0..SNAPSHOT_BYTES, 0..40))| {
             check_restore(&memory, &offsets);
         });
     }

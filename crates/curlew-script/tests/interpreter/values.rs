@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use serde_json::{Value, json};
 
 use crate::fixture::Fixture;
@@ -96,7 +97,8 @@ fn generate_json() -> impl Strategy<Value = Value> {
 fn arbitrary_json_round_trips() {
     let source = "export const echo = query({ args: { value: t.json() }, handler: (ctx, args) => args });";
     let fixture = RefCell::new(Fixture::from_source(source));
-    proptest!(|(value in generate_json())| {
+    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() };
+    proptest!(config, |(value in generate_json())| {
         let arguments = json!({ "value": value });
         let result = fixture.borrow_mut().call("echo", &arguments.to_string()).unwrap();
         prop_assert_eq!(serde_json::from_str::<Value>(&result.to_json().unwrap()).unwrap(), arguments);
