@@ -120,6 +120,7 @@ impl Application {
                 let arguments = decode_value(scope, &arguments.0)?;
                 let result =
                     scope.get_pinned(function).call([&scope.get_pinned(self.prelude.ctx), &arguments])?;
+                check_synchronous(scope, &result, name)?;
                 convert_result(&result, entry, name, &database)
             };
             call.finish(scope, run_function(), |stack| {
@@ -132,17 +133,22 @@ impl Application {
     }
 }
 
+/// Committing would drop the rest of an `async` function, or the error that it threw, without a trace.
+fn check_synchronous(scope: Scope<'_>, result: &Value<'_>, name: &str) -> Result<(), Failure> {
+    let problem = match (result.is_promise(), scope.has_unfinished_promise()) {
+        (true, _) => "returned a promise",
+        (false, true) => "left a promise callback waiting or a promise rejected",
+        (false, false) => return Ok(()),
+    };
+    Err(Failure::from_bug(format!("{name} {problem}; handlers and access functions must be synchronous")))
+}
+
 fn convert_result(
     result: &Value<'_>,
     entry: Entry<'_>,
     name: &str,
     database: &Database<'_, '_>,
 ) -> Result<Payload, Failure> {
-    if result.is_promise() {
-        return Err(Failure::from_bug(format!(
-            "{name} returned a promise; handlers and access functions must be synchronous"
-        )));
-    }
     match entry {
         Entry::Access if result.get_kind() != Kind::Bool(true) => Err(Access::create_denial(name).into()),
         Entry::Access | Entry::Task => Ok(Payload::NULL),
@@ -196,6 +202,8 @@ fn evaluate_bundle<T>(
             let (prelude, prelude_object) = Prelude::install(scope)?;
             call.set_prelude(prelude);
             scope.evaluate(code, BUNDLE_FILE_NAME)?;
+            // A callback that waited in the snapshot would fail every call.
+            scope.run_promise_callbacks()?;
             let application = prelude_object.get_property("application")?;
             check_format_version(&application)?;
             Ok((prelude, inspect(scope, &application)?))

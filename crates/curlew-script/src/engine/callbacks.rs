@@ -143,6 +143,17 @@ pub(super) unsafe extern "C" fn handle_interrupt(_: *mut qjs::JSContext, engine:
     is_stopped.into()
 }
 
+pub(super) unsafe extern "C" fn record_rejection(
+    _: *mut qjs::JSContext,
+    _promise: qjs::JSValue,
+    _reason: qjs::JSValue,
+    _is_handled: bool,
+    engine: *mut c_void,
+) {
+    // SAFETY: the opaque pointer is the engine.
+    unsafe { &*engine.cast::<Engine>() }.has_rejected_promise.set(true);
+}
+
 /// The `valueOf` of the engine's `Error.stackTraceLimit`, which the engine calls whenever it creates an error.
 ///
 /// A stack overflow is an ordinary `RangeError`, and this is the only place where it can be seen before a

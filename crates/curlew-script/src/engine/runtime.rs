@@ -24,6 +24,8 @@ const STACK_MARGIN_BYTES: usize = 128 << 10;
 const COLLECTION_THRESHOLD_BYTES: usize = 16 << 20;
 /// The memory past the snapshot that stays resident between calls.
 const RESIDENT_BYTES: usize = 16 << 20;
+/// What one promise callback counts as against the time limit.
+const WORK_PER_PROMISE_CALLBACK: usize = 1024;
 /// The largest request that QuickJS serves from its own arenas.
 const MAX_ARENA_REQUEST_BYTES: usize = 504;
 
@@ -38,6 +40,8 @@ pub(super) struct Engine {
     pub(super) plain_class: Cell<qjs::JSClassID>,
     /// The addresses of `Object.prototype` and `Array.prototype`.
     pub(super) plain_prototypes: Cell<[usize; 2]>,
+    /// Whether a promise without a handler was rejected since the runtime was entered.
+    pub(super) has_rejected_promise: Cell<bool>,
     has_snapshot: Cell<bool>,
     pinned_values: RefCell<Vec<qjs::JSValue>>,
     pinned_atoms: RefCell<Vec<qjs::JSAtom>>,
@@ -103,6 +107,7 @@ impl Runtime {
             stack_start: Cell::new(0),
             plain_class: Cell::new(0),
             plain_prototypes: Cell::new([0; 2]),
+            has_rejected_promise: Cell::new(false),
             has_snapshot: Cell::new(false),
             pinned_values: RefCell::default(),
             pinned_atoms: RefCell::default(),
@@ -125,6 +130,7 @@ impl Runtime {
             assert!(!context.is_null(), "a new context fits in the memory limit");
             qjs::JS_SetContextOpaque(context, opaque);
             qjs::JS_SetInterruptHandler(runtime, Some(callbacks::handle_interrupt), opaque);
+            qjs::JS_SetHostPromiseRejectionTracker(runtime, Some(callbacks::record_rejection), opaque);
             engine.runtime.set(runtime);
             engine.context.set(context);
         }
@@ -144,6 +150,7 @@ impl Runtime {
         let engine = &*self.engine;
         assert!(engine.natives.get().is_none(), "a runtime is not used after a panic inside it");
         engine.budget.reset(deadline);
+        engine.has_rejected_promise.set(false);
         engine.stack_start.set(get_stack_address());
         // SAFETY: only the lifetime changes. The pointer is cleared below, or else never read again.
         let natives =
@@ -259,6 +266,24 @@ impl<'s> Scope<'s> {
         self.engine.allow_calls();
         // SAFETY: the context is live and returns an owned value.
         unsafe { Value::from_owned(self, qjs::JS_GetException(self.get_context())) }
+    }
+
+    /// Returns whether a promise callback waits to run, or a promise was rejected.
+    pub(crate) fn has_unfinished_promise(self) -> bool {
+        // SAFETY: the runtime is live.
+        self.engine.has_rejected_promise.get() || unsafe { qjs::JS_IsJobPending(self.engine.runtime.get()) }
+    }
+
+    /// Runs promise callbacks until none waits.
+    pub(crate) fn run_promise_callbacks(self) -> Result<(), Thrown> {
+        loop {
+            // SAFETY: the runtime is live, and stores the job's context through the pointer.
+            match unsafe { qjs::JS_ExecutePendingJob(self.engine.runtime.get(), &mut ptr::null_mut()) } {
+                0 => return Ok(()),
+                ..0 => return Err(Thrown),
+                1.. => self.charge_work(WORK_PER_PROMISE_CALLBACK)?,
+            }
+        }
     }
 
     /// Evaluates `code` as a strict script. Stack traces call it `file_name`.

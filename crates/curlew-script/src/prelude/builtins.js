@@ -150,5 +150,7 @@
 
   defineBuiltins(Math, { random: getRandomNumber });
   defineBuiltins(globalThis, { Date: ClusterDate, console, crypto: { randomUUID: getRandomUuid } });
-  for (const name of ["Atomics", "SharedArrayBuffer", "performance", "queueMicrotask"]) delete globalThis[name];
+  for (const name of ["Atomics", "FinalizationRegistry", "SharedArrayBuffer", "performance", "queueMicrotask"]) {
+    delete globalThis[name];
+  }
 });

@@ -134,3 +134,23 @@ fn code_that_is_not_a_current_bundle_is_refused() {
         assert!(error.message.contains(expected_message), "{error}");
     }
 }
+
+#[test]
+fn a_call_that_leaves_asynchronous_work_behind_fails() {
+    check_cases(
+        "let isReady = false; Promise.resolve().then(() => { isReady = true; });",
+        &[
+            ("[1].forEach(async () => { await 0; })", "!procedure_failed: case0 left a promise"),
+            (
+                "[1].forEach(async () => { throw new AppError('no', 'no'); })",
+                "!procedure_failed: case1 left a promise",
+            ),
+            ("[1].forEach(async () => {})", "null"),
+            ("isReady", "true"),
+        ],
+    );
+    let endless_chain = "const run = () => { Promise.resolve().then(run); }; run();";
+    let mut fixture = Fixture::create_empty();
+    fixture.host.clock_step.set(std::time::Duration::from_millis(50));
+    assert!(fixture.deploy_source(endless_chain).unwrap_err().message.contains("limit of 1000 ms"));
+}

@@ -35,7 +35,7 @@ fn every_kind_of_state_is_reset() {
             "{ ctx.auth.roles.push('admin'); const type = typeof ctx.db; ctx.db = 1; return [type, ctx.auth.roles] }",
             r#"["object",["driver","admin"]]"#,
         ),
-        ("{ Promise.resolve().then(() => console.log(++counter)); return counter }", "0"),
+        ("{ Promise.resolve().then(() => console.log(++counter)); return counter }", "!procedure_failed"),
         ("{ counter++; throw new AppError('failed', `${counter}`) }", "!failed: 1"),
     ];
     let mut fixture = deploy_cases(MODULE_STATE, &cases);
