@@ -17,7 +17,7 @@ use crate::message::{LinkId, Outbox};
 const MAX_PAGE_BYTES: usize = 256 << 10;
 /// The most events that one replay step examines, so that a replay delays other links little.
 const MAX_EXAMINED_EVENTS: usize = 2048;
-/// What an event counts against the window besides its data.
+/// What an event counts against the window besides its room, name and data.
 const EVENT_OVERHEAD_BYTES: u64 = 64;
 
 #[derive(Default)]
@@ -33,6 +33,7 @@ struct Stream {
     /// Notices and events up to the frontier that have not been sent yet.
     gaps: Vec<Gap>,
     events: Vec<Event>,
+    /// Counts the unsent events too, which bounds the size of one message.
     unacknowledged_bytes: u64,
     /// Whether the events that are being dispatched continue this stream.
     is_live: bool,
@@ -118,6 +119,7 @@ impl Streams {
             for link in self.subscribers.get(&event.room).into_iter().flatten() {
                 let stream = self.streams.get_mut(link).expect("a subscriber has a stream");
                 if stream.is_live {
+                    stream.unacknowledged_bytes += measure_event(event);
                     stream.events.push(event.clone());
                 }
             }
@@ -191,6 +193,10 @@ pub(super) struct HistoryRequest {
     pub max_bytes: u32,
 }
 
+fn measure_event(event: &Event) -> u64 {
+    (event.room.len() + event.name.len() + event.data.0.len()) as u64 + EVENT_OVERHEAD_BYTES
+}
+
 fn remove_subscriber(subscribers: &mut HashMap<RoomAddress, Vec<LinkId>>, room: &RoomAddress, link: LinkId) {
     let links = subscribers.get_mut(room).expect("a subscribed room has subscribers");
     links.retain(|subscriber| *subscriber != link);
@@ -239,6 +245,7 @@ impl Stream {
         );
         frontier.position = page.through;
         self.gaps.extend(page.gaps);
+        self.unacknowledged_bytes += page.events.iter().map(measure_event).sum::<u64>();
         self.events = page.events;
         page.through < end.position
     }
@@ -250,9 +257,43 @@ impl Stream {
         }
         *sent_frontier = frontier.position;
         let (gaps, events) = (std::mem::take(&mut self.gaps), std::mem::take(&mut self.events));
-        let window_bytes = events.iter().map(|event| event.data.0.len() as u64 + EVENT_OVERHEAD_BYTES).sum();
-        self.unacknowledged_bytes += window_bytes;
+        let window_bytes = events.iter().map(measure_event).sum();
         outbox
             .respond(link, LinkResponse::Events { gaps, events, frontier: frontier.position, window_bytes });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_state::State;
+    use curlew_types::{Epoch, Payload, Seq};
+
+    use super::*;
+    use crate::Output;
+
+    /// A router that was delayed takes many versions in one step, and sends their events together.
+    #[test]
+    fn one_message_holds_no_more_than_the_window_and_one_version() {
+        let (mut streams, mut outbox, link) = (Streams::default(), Outbox::new("n1".into()), LinkId(1));
+        streams.open(link);
+        streams.subscribe(link, 1, vec!["room".into()], &mut outbox);
+        streams.request_start(link, None);
+        streams.advance(&State::new().publish(), true, &mut outbox);
+        let data = Payload(vec![0; 1 << 20].into());
+        for seq in 1..=100 {
+            let [previous, next] = [seq - 1, seq].map(|seq| Cursor::end_of(Epoch::default(), Seq(seq)));
+            let event =
+                Event { position: next.position, room: "room".into(), name: "a".into(), data: data.clone() };
+            streams.dispatch(previous, next, [&event].into_iter());
+        }
+        streams.send_events(&mut outbox);
+        let Some(Output::Link(_, LinkResponse::Events { events, frontier, .. })) = outbox.drain().last()
+        else {
+            panic!("the last output is not an Events message");
+        };
+        assert_eq!(
+            (events.len() as u64, frontier.seq),
+            (STREAM_WINDOW_BYTES >> 20, Seq(STREAM_WINDOW_BYTES >> 20))
+        );
     }
 }
