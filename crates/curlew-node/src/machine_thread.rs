@@ -9,7 +9,7 @@ use curlew_replica::{Outbox, StateMachine};
 use crate::dispatcher::Dispatcher;
 
 /// The inputs that a machine takes before it gets a step, so that a flood of them cannot starve its timers.
-pub(crate) const MAX_INPUTS_PER_STEP: usize = 256;
+const MAX_INPUTS_PER_STEP: usize = 256;
 
 /// Starts a thread that the node cannot run without.
 pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {

@@ -14,8 +14,11 @@ use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_types::limits::MAX_CALL_DURATION_MS;
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_thread};
+use crate::machine_thread::{run_machine, spawn_thread};
 
+/// One step can take a call's whole time limit. The next must take all that arrived meanwhile, or the
+/// mailbox would grow without bound, and a change of permit would wait behind it.
+const MAX_EXECUTOR_INPUTS_PER_STEP: usize = 1 << 20;
 const TICK_MS: u64 = 25;
 /// The interpreter stops a call at its limit, except inside some builtins. This leaves it time to.
 const ABANDON_AFTER_MS: u64 = MAX_CALL_DURATION_MS * 3 / 2;
@@ -78,7 +81,8 @@ impl Watchdog {
         let activity = Activity::default();
         let (watchdog, worker_activity) = (self.clone(), activity.clone());
         spawn_thread(name, move || {
-            let interpreter = Interpreter::new(WorkerHost { clock_ms: watchdog.clock_ms });
+            let host = WorkerHost { clock_ms: watchdog.clock_ms, activity: worker_activity.clone() };
+            let interpreter = Interpreter::new(host);
             run(Rc::new(RefCell::new(interpreter)), worker_activity, &watchdog.dispatcher);
         });
         WatchedWorker { activity, running: None }
@@ -92,7 +96,9 @@ impl Watchdog {
                 executor.take_over(dispatcher.read_clocks(), work, &mut outbox);
             }
             let inbox = &dispatcher.mailboxes.executor.receiver;
-            run_machine(executor, inbox, MAX_INPUTS_PER_STEP, outbox, dispatcher, || activity.is_abandoned());
+            run_machine(executor, inbox, MAX_EXECUTOR_INPUTS_PER_STEP, outbox, dispatcher, || {
+                activity.is_abandoned()
+            });
         })
     }
 
@@ -105,17 +111,39 @@ impl Watchdog {
     }
 }
 
-struct WorkerHost {
+struct WorkerHost<Work> {
     clock_ms: Arc<AtomicU64>,
+    activity: Activity<Work>,
 }
 
-impl Host for WorkerHost {
+impl<Work> Host for WorkerHost<Work> {
     fn read_clock(&self) -> Duration {
         Duration::from_millis(self.clock_ms.load(Ordering::Relaxed))
+    }
+
+    /// A join runs one access function for each room, each with a time limit of its own. Without
+    /// this, an abandoned worker would run all the rest beside its replacement.
+    fn is_interrupted(&self) -> bool {
+        self.activity.is_abandoned()
     }
 
     fn write_log(&self, level: LogLevel, source: &str, text: &str) {
         // `Debug` escapes line breaks and control characters, so the text cannot forge a log line.
         tracing::info!(target: "application", ?level, ?source, ?text);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_interpreter_of_an_abandoned_worker_is_interrupted() {
+        let host = WorkerHost { clock_ms: Arc::default(), activity: Activity::default() };
+        host.activity.run((), || {
+            assert!(!host.is_interrupted());
+            host.activity.abandon(host.activity.get_running_id().unwrap());
+            assert!(host.is_interrupted());
+        });
     }
 }

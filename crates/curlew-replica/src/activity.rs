@@ -32,7 +32,7 @@ impl<Work> Clone for Activity<Work> {
 
 impl<Work> Activity<Work> {
     /// Runs `run_user_code`, and returns its result unless the worker was abandoned meanwhile.
-    pub(crate) fn run<T>(&self, work: Work, run_user_code: impl FnOnce() -> T) -> Option<T> {
+    pub fn run<T>(&self, work: Work, run_user_code: impl FnOnce() -> T) -> Option<T> {
         {
             let mut slot = self.0.lock();
             slot.work = Some(work);
