@@ -32,6 +32,11 @@ pub struct ForwardedCall {
 }
 
 impl ForwardedCall {
+    /// Returns the size of the parts that a caller can make large.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.arguments.payload.0.len() + self.auth.claims.0.len()
+    }
+
     pub(crate) fn to_origin(&self) -> CallOrigin {
         CallOrigin {
             subject: self.auth.subject.clone(),

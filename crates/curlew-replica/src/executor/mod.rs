@@ -5,6 +5,7 @@
 
 mod deploy;
 mod queue;
+mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use std::time::Duration;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_script::CallContext;
 use curlew_state::{Admission, BatchId, CallOrigin, DueTask, Overlay, TaskOccurrence, Version};
-use curlew_types::{LogIndex, ProcedureKind, Seq, Term};
+use curlew_types::{CallError, LogIndex, ProcedureKind, Seq, Term};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::deploy::check_deploy_call;
 use self::queue::{CallQueue, QueuedCall};
+use self::turns::{Turns, WorkKind};
 use crate::call::{check_call, create_abandoned_error};
 use crate::cluster_clock::ClockOffset;
 use crate::{Activity, DriverInput, ForwardedCall, Now, Outbox, Output, SharedInterpreter, StateMachine};
@@ -31,6 +33,8 @@ const MAX_PENDING_RECORDS_FOR_TASKS: u64 = 512;
 /// While more work is ready, records are batched for this long, so that execution and replication overlap.
 const MAX_BATCH_AGE: Duration = Duration::from_micros(250);
 const MAX_QUEUED_MARKERS: usize = 64;
+/// The failed attempts of tasks that the node's log shows in one second. `curlew log` has all of them.
+const MAX_LOGGED_FAILURES_PER_S: u32 = 10;
 
 /// An input of the [`Executor`].
 pub enum ExecutorInput {
@@ -44,6 +48,8 @@ pub enum ExecutorInput {
     Calls(Vec<Arc<ForwardedCall>>),
     /// A request for a verify marker with this id.
     CommitMarker(u128),
+    /// Loads this version's bundle, so that the node's first call as the leader does not wait for that.
+    LoadBundle(Version),
 }
 
 /// The driver's permission to execute. It ends when any of its batches is refused.
@@ -62,6 +68,8 @@ pub enum ExecutorWork {
     Call(Arc<ForwardedCall>),
     /// A task.
     Task(TaskOccurrence),
+    /// The top level of a bundle, for [`ExecutorInput::LoadBundle`].
+    Load,
 }
 
 /// The state machine that runs mutations and tasks.
@@ -71,8 +79,8 @@ pub struct Executor {
     clock: Option<ClockOffset>,
     calls: CallQueue,
     marker_ids: VecDeque<u128>,
-    /// Calls and tasks take turns while both are ready.
-    is_turn_of_tasks: bool,
+    turns: Turns,
+    version_to_load: Option<Version>,
 }
 
 enum Phase {
@@ -101,6 +109,8 @@ struct Runner {
     random: ChaCha8Rng,
     /// Work that hung this executor's predecessor. It fails instead of running again.
     abandoned_work: Option<ExecutorWork>,
+    /// A second of cluster time, and the attempts of tasks that failed in it.
+    recent_failures: (u64, u32),
 }
 
 impl Executor {
@@ -112,12 +122,14 @@ impl Executor {
                 activity,
                 random: ChaCha8Rng::from_seed(seed),
                 abandoned_work: None,
+                recent_failures: (0, 0),
             },
             phase: Phase::Stopped,
             clock: None,
             calls: CallQueue::default(),
             marker_ids: VecDeque::new(),
-            is_turn_of_tasks: false,
+            turns: Turns::default(),
+            version_to_load: None,
         }
     }
 
@@ -126,6 +138,7 @@ impl Executor {
     pub fn take_over(&mut self, now: Now, work: ExecutorWork, outbox: &mut Outbox) {
         if let ExecutorWork::Call(call) = &work {
             self.calls.push(QueuedCall::new(now.monotonic, Arc::clone(call)));
+            self.turns.pass_turn(WorkKind::Call);
         }
         self.runner.abandoned_work = Some(work);
         outbox.push(Output::Driver(DriverInput::OverlayLost));
@@ -147,28 +160,30 @@ impl Executor {
     }
 
     /// Adds at most one record. Returns whether it took any work from its queues.
-    fn execute_next(&mut self, time_ms: u64) -> bool {
+    fn execute_next(&mut self, now: Duration, time_ms: u64) -> bool {
         let Phase::Running(pipeline) = &mut self.phase else { return false };
         if !pipeline.has_capacity() {
             return false;
         }
         let overlay = &mut pipeline.overlay;
         // A deploy waits at the head of the queue, and holds everything else up, until the overlay drains.
-        if self.calls.peek().is_some_and(|call| &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin())
-            && !overlay.is_drained()
-        {
-            return false;
-        }
-        let has_call = self.calls.peek().is_some();
-        self.is_turn_of_tasks = !self.is_turn_of_tasks;
-        let may_run_task = (self.is_turn_of_tasks || !has_call)
-            && overlay.pending_record_count()
-                < if has_call { MAX_PENDING_RECORDS } else { MAX_PENDING_RECORDS_FOR_TASKS };
+        let may_run_task = match self.calls.peek() {
+            Some(call) if &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin() => {
+                if !overlay.is_drained() {
+                    return false;
+                }
+                false
+            }
+            Some(_) => self.turns.is_turn_of_tasks(),
+            None => overlay.pending_record_count() < MAX_PENDING_RECORDS_FOR_TASKS,
+        };
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(task) = may_run_task.then(|| overlay.get_due_task(time_ms)).flatten() {
+            self.turns.start_work(now, WorkKind::Task);
             self.runner.run_task(overlay, time_ms, &task);
         } else if let Some(queued) = self.calls.pop() {
+            self.turns.start_work(now, WorkKind::Call);
             let origin = queued.call.to_origin();
             let is_same_epoch = queued.call.epoch == overlay.base().epoch();
             match if is_same_epoch { overlay.admit_call(&origin, time_ms) } else { Admission::Expired } {
@@ -244,11 +259,31 @@ impl Runner {
             return;
         };
         if let Err(error) = &result {
-            let (name, attempt) = (&task.occurrence.name, task.occurrence.attempt);
-            let message = error.admin_message.as_ref().unwrap_or(&error.message);
-            tracing::warn!(task = ?name, attempt, code = ?error.code, error = ?message, "a task failed");
+            self.log_task_failure(time_ms, &task.occurrence, error);
         }
         transaction.commit_task(result);
+    }
+
+    fn log_task_failure(&mut self, time_ms: u64, occurrence: &TaskOccurrence, error: &CallError) {
+        let (time_s, failure_count) = &mut self.recent_failures;
+        if std::mem::replace(time_s, time_ms / 1000) != *time_s {
+            *failure_count = 0;
+        }
+        *failure_count = failure_count.saturating_add(1);
+        if *failure_count <= MAX_LOGGED_FAILURES_PER_S {
+            let TaskOccurrence { name, attempt, .. } = occurrence;
+            let message = error.admin_message.as_ref().unwrap_or(&error.message);
+            tracing::warn!(task = ?name, attempt, code = ?error.code, error = ?message, "a task failed");
+        } else if *failure_count == MAX_LOGGED_FAILURES_PER_S + 1 {
+            tracing::warn!("more tasks failed in this second; `curlew log` shows all of them");
+        }
+    }
+
+    fn load_bundle(&mut self, version: &Version) {
+        let load = || self.interpreter.borrow_mut().load_bundle(version);
+        if let Some(Err(error)) = self.activity.run(ExecutorWork::Load, load) {
+            tracing::warn!(%error, "cannot load the application");
+        }
     }
 }
 
@@ -274,13 +309,8 @@ impl Pipeline {
         self.overlay.advance(version)
     }
 
-    /// Sends the executed records to the driver, unless more can join their batch.
-    fn propose_batches(&mut self, now: Duration, has_more_work: bool, outbox: &mut Outbox) {
-        if !self.overlay.has_batch()
-            || (has_more_work && now < *self.batch_started_at.get_or_insert(now) + MAX_BATCH_AGE)
-        {
-            return;
-        }
+    /// Sends the executed records to the driver.
+    fn propose_batches(&mut self, outbox: &mut Outbox) {
         self.batch_started_at = None;
         let Permit { term, generation, .. } = self.permit;
         while self.overlay.has_batch() {
@@ -323,16 +353,38 @@ impl StateMachine for Executor {
                     self.marker_ids.push_back(marker_id);
                 }
             }
+            ExecutorInput::LoadBundle(version) => self.version_to_load = Some(version),
         }
     }
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        let now = now.monotonic;
+        self.turns.finish_work(now);
+        // Outputs leave when the step ends, so a batch that is due takes a step in which no code runs.
+        if let Phase::Running(pipeline) = &mut self.phase
+            && pipeline.batch_started_at.is_some_and(|started_at| now >= started_at + MAX_BATCH_AGE)
+        {
+            pipeline.propose_batches(outbox);
+            return Some(now);
+        }
+        if let Some(version) = self.version_to_load.take() {
+            self.runner.load_bundle(&version);
+            return Some(now);
+        }
         let clock = self.clock?;
-        let has_executed = self.execute_next(clock.to_time_ms(now.monotonic));
+        let had_abandoned_work = self.runner.abandoned_work.is_some();
+        let has_executed = self.execute_next(now, clock.to_time_ms(now));
         let Phase::Running(pipeline) = &mut self.phase else { return None };
-        pipeline.propose_batches(now.monotonic, has_executed, outbox);
+        // If the next work hung too, this failure would be lost with the overlay, and the two would
+        // hang one executor after another.
+        let has_failed_abandoned_work = had_abandoned_work && self.runner.abandoned_work.is_none();
+        if !has_executed || has_failed_abandoned_work {
+            pipeline.propose_batches(outbox);
+        } else if pipeline.overlay.has_batch() {
+            pipeline.batch_started_at.get_or_insert(now);
+        }
         if has_executed {
-            return Some(now.monotonic);
+            return Some(now);
         }
         // A call that could not run waits for the overlay to shrink, and so does everything behind it.
         let time_ms = self.calls.peek().is_none().then(|| pipeline.get_next_work_time_ms()).flatten()?;

@@ -25,7 +25,7 @@ pub(super) struct CallQueue {
     ready: VecDeque<QueuedCall>,
     /// Calls that arrived ahead of an earlier call of their session, by session and number.
     parked: BTreeMap<(SessionKey, u64), QueuedCall>,
-    argument_bytes: usize,
+    size_bytes: usize,
 }
 
 pub(super) struct QueuedCall {
@@ -39,7 +39,7 @@ impl QueuedCall {
     }
 
     fn size_bytes(&self) -> usize {
-        self.call.arguments.payload.0.len()
+        self.call.size_bytes()
     }
 }
 
@@ -50,8 +50,8 @@ fn get_session_position(call: &ForwardedCall) -> Option<(SessionKey, u64)> {
 
 impl CallQueue {
     pub fn push(&mut self, queued: QueuedCall) {
-        if self.ready.len() + self.parked.len() < MAX_CALLS && self.argument_bytes < MAX_BYTES {
-            self.argument_bytes += queued.size_bytes();
+        if self.ready.len() + self.parked.len() < MAX_CALLS && self.size_bytes < MAX_BYTES {
+            self.size_bytes += queued.size_bytes();
             self.ready.push_back(queued);
         }
     }
@@ -62,16 +62,16 @@ impl CallQueue {
 
     pub fn pop(&mut self) -> Option<QueuedCall> {
         let queued = self.ready.pop_front()?;
-        self.argument_bytes -= queued.size_bytes();
+        self.size_bytes -= queued.size_bytes();
         Some(queued)
     }
 
     /// Holds a call until `release_successor` is called for an earlier call of its session.
     pub fn park(&mut self, queued: QueuedCall) {
         let position = get_session_position(&queued.call).expect("only a session's call waits for another");
-        self.argument_bytes += queued.size_bytes();
+        self.size_bytes += queued.size_bytes();
         if let Some(replaced) = self.parked.insert(position, queued) {
-            self.argument_bytes -= replaced.size_bytes();
+            self.size_bytes -= replaced.size_bytes();
         }
     }
 
@@ -91,7 +91,7 @@ impl CallQueue {
             self.pop();
         }
         for (_, expired) in self.parked.extract_if(.., |_, queued| queued.deadline <= now) {
-            self.argument_bytes -= expired.size_bytes();
+            self.size_bytes -= expired.size_bytes();
         }
     }
 }

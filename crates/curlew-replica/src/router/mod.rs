@@ -11,6 +11,7 @@ mod requests;
 mod streams;
 mod verification;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::{
@@ -19,7 +20,7 @@ use curlew_protocol::link::{
 };
 use curlew_state::{AppliedRecord, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Cursor, Epoch, LogIndex, NodeName, Term};
+use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -96,6 +97,8 @@ pub struct Router {
     consensus: Box<ConsensusView>,
     version: Version,
     applied_index: LogIndex,
+    /// The catalog of the last deploy whose bundle the executor was asked to load.
+    loaded_catalog: Arc<Catalog>,
     unavailable: Option<UnavailableReason>,
     is_shutting_down: bool,
     next_tick_at: Duration,
@@ -139,6 +142,7 @@ impl Router {
             consensus,
             version: State::new().publish(),
             applied_index: LogIndex(0),
+            loaded_catalog: Arc::default(),
             unavailable: Some(UnavailableReason::NoMajority),
             is_shutting_down: false,
             next_tick_at: Duration::ZERO,
@@ -283,6 +287,11 @@ impl Router {
         self.expire_requests(now, outbox);
         let leader = self.consensus.leader.as_ref();
         self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
+        // A node that is catching up would load every deploy in the log that it replays.
+        if self.unavailable.is_none() && !Arc::ptr_eq(&self.loaded_catalog, self.version.catalog()) {
+            self.loaded_catalog = Arc::clone(self.version.catalog());
+            outbox.push(Output::Executor(ExecutorInput::LoadBundle(self.version.clone())));
+        }
     }
 }
 

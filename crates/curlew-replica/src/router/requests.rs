@@ -293,7 +293,7 @@ impl Router {
             let mut message_bytes = 0;
             let take_call = || {
                 let call = calls.next_if(|_| message_bytes < TARGET_FORWARD_BYTES)?;
-                message_bytes += call.arguments.payload.0.len() + call.auth.claims.0.len();
+                message_bytes += call.size_bytes();
                 Some(call)
             };
             outbox.send(leader, PeerMessage::Forward(std::iter::from_fn(take_call).collect()));

@@ -75,3 +75,16 @@ fn an_http_mutation_that_the_network_delayed_is_not_forwarded() {
     assert_eq!(send_call(1, MAX_FORWARDED_CALL_AGE_MS), [Ok(())]);
     assert_eq!(send_call(2, MAX_FORWARDED_CALL_AGE_MS + 1), [Err(Some(SystemCode::CallExpired))]);
 }
+
+#[test]
+fn an_available_node_asks_its_executor_once_to_load_the_bundle() {
+    let mut router = start_router();
+    let is_load = |output: &Output| matches!(output, Output::Executor(ExecutorInput::LoadBundle(_)));
+    let load_counts = [100, 200].map(|delay_ms| {
+        run_router(&mut router, NOW + Duration::from_millis(delay_ms), Vec::new())
+            .iter()
+            .filter(|output| is_load(output))
+            .count()
+    });
+    assert_eq!(load_counts, [1, 0]);
+}

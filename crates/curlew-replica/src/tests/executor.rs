@@ -1,0 +1,143 @@
+//! An executor whose batches commit at once.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_script::Interpreter;
+use curlew_state::{Batch, Origin, State};
+use curlew_types::{LogIndex, Term};
+
+use super::{START_MS, TestHost, create_call, create_now, create_state};
+use crate::cluster_clock::ClockOffset;
+use crate::executor::Permit;
+use crate::{Activity, DriverInput, Executor, ExecutorInput, ExecutorWork, Outbox, Output, StateMachine};
+
+/// Every task logs one line, with its key.
+struct Leader {
+    executor: Executor,
+    activity: Activity<ExecutorWork>,
+    state: State,
+    now: Duration,
+    generation: u32,
+    log_lines: Rc<RefCell<Vec<String>>>,
+    /// What the watchdog took from the executor.
+    abandoned_work: Rc<RefCell<Option<ExecutorWork>>>,
+    /// The procedure or the task's key of each committed record.
+    committed: Vec<String>,
+}
+
+impl Leader {
+    /// If `tasks_hang`, the executor is abandoned in any task that it runs.
+    fn new(state: State, now: Duration, generation: u32, tasks_hang: bool) -> Self {
+        let activity = Activity::default();
+        let (log_lines, abandoned_work) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(None)));
+        let (watched, lines, abandoned) = (activity.clone(), log_lines.clone(), abandoned_work.clone());
+        let host = TestHost(move |line: &str| {
+            lines.borrow_mut().push(line.to_owned());
+            if tasks_hang && line != "loaded" {
+                abandoned.replace(watched.abandon(watched.get_running_id().unwrap()));
+            }
+        });
+        let executor =
+            Executor::new(Rc::new(RefCell::new(Interpreter::new(host))), activity.clone(), [0; 32]);
+        Self { executor, activity, state, now, generation, log_lines, abandoned_work, committed: Vec::new() }
+    }
+
+    fn send_input(&mut self, input: ExecutorInput) {
+        self.executor.handle_input(create_now(self.now), input, &mut Outbox::new("n1".into()));
+    }
+
+    fn send_call(&mut self, name: &str, id: u128) {
+        self.send_input(ExecutorInput::Calls(vec![Arc::new(create_call(name, id))]));
+    }
+
+    fn publish_version(&mut self) {
+        let version = self.state.publish();
+        self.send_input(ExecutorInput::Published(version, LogIndex(0)));
+    }
+
+    fn grant_permit(&mut self) {
+        let permit = Permit { term: Term(1), generation: self.generation, start_index: LogIndex(0) };
+        self.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
+        self.send_input(ExecutorInput::SetPermit(Some(permit)));
+        self.publish_version();
+    }
+
+    /// Runs a step that takes `task_duration` if it runs a task, and 1 µs otherwise.
+    fn run_step(&mut self, task_duration: Duration) {
+        let mut outbox = Outbox::new("n1".into());
+        self.log_lines.borrow_mut().clear();
+        self.executor.run_step(create_now(self.now), &mut outbox);
+        let has_run_task = self.log_lines.borrow().iter().any(|line| line != "loaded");
+        self.now += if has_run_task { task_duration } else { Duration::from_micros(1) };
+        if self.activity.is_abandoned() {
+            return;
+        }
+        for output in outbox.drain() {
+            let Output::Driver(DriverInput::Propose { batch, .. }) = output else { continue };
+            assert!(!self.state.apply_batch(&batch).unwrap().is_skipped);
+            self.committed.extend(Batch::decode(&batch).unwrap().records.iter().map(|record| {
+                match &record.origin {
+                    Origin::Call(call) => call.procedure.to_string(),
+                    Origin::Task(task) => task.key.as_str().unwrap().to_owned(),
+                    other => format!("{other:?}"),
+                }
+            }));
+        }
+        self.publish_version();
+    }
+}
+
+/// Returns a leader on which the tasks `a` and `b` are due, and recur every millisecond.
+fn start_with_tasks(tasks_hang: bool) -> Leader {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1, tasks_hang);
+    leader.grant_permit();
+    leader.send_call("schedule", 1);
+    (0..2).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(std::mem::take(&mut leader.committed), ["schedule"]);
+    leader.now += Duration::from_millis(1);
+    leader
+}
+
+#[test]
+fn slow_recurring_tasks_and_calls_get_equal_time() {
+    let mut leader = start_with_tasks(false);
+    (2..3_002).for_each(|id| leader.send_call("noop", id));
+    (0..3_100).for_each(|_| leader.run_step(Duration::from_millis(2)));
+    let call_counts: Vec<_> = leader.committed.split(|name| name != "noop").map(<[String]>::len).collect();
+    assert_eq!((call_counts[1], call_counts[..3].iter().sum()), (2_000, 3_000_usize));
+}
+
+#[test]
+fn two_tasks_that_hang_both_commit_as_failures() {
+    let mut leader = start_with_tasks(true);
+    let mut committed = Vec::new();
+    for _ in 0..8 {
+        leader.run_step(Duration::ZERO);
+        committed.append(&mut leader.committed);
+        if let Some(work) = leader.abandoned_work.take() {
+            leader = Leader::new(leader.state, leader.now, leader.generation + 1, true);
+            leader.executor.take_over(create_now(leader.now), work, &mut Outbox::new("n1".into()));
+            leader.grant_permit();
+        }
+    }
+    assert_eq!(committed, ["a", "b"]);
+}
+
+#[test]
+fn a_bundle_that_was_loaded_without_a_permit_serves_the_first_call() {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1, false);
+    let version = leader.state.publish();
+    leader.send_input(ExecutorInput::LoadBundle(version));
+    leader.run_step(Duration::ZERO);
+    assert_eq!(*leader.log_lines.borrow(), ["loaded"]);
+
+    leader.grant_permit();
+    leader.send_call("noop", 1);
+    leader.run_step(Duration::ZERO);
+    assert!(leader.log_lines.borrow().is_empty());
+    leader.run_step(Duration::ZERO);
+    assert_eq!(leader.committed, ["noop"]);
+}
