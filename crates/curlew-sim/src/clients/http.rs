@@ -82,7 +82,7 @@ impl World {
             auth: Arc::clone(&self.clients.http[index].auth),
             name: name.into(),
             arguments: Arguments { payload, dialect: Dialect::Json },
-            mode: CallMode::Any { call_id, after },
+            mode: CallMode::Any { call_id, after, sent_ms: 0 },
         }
     }
 
