@@ -125,6 +125,9 @@ pub enum ServerFrame {
         name: NodeName,
         /// The cluster's epoch. The gateway ends the connection when it changes.
         epoch: Epoch,
+        /// The token's subject, which scopes the ids of mutations.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        subject: Option<Arc<str>>,
         /// Cluster time.
         time_ms: u64,
         /// Each side sends a frame at least this often, and gives up after two silent intervals.

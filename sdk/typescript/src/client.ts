@@ -74,6 +74,8 @@ export class CurlewClient {
   private currentState: ConnectionState = { status: "connecting" };
   private readonly stateListeners = new Set<(state: ConnectionState) => void>();
   private node = "";
+  /** The subject of every `welcome`, once there has been one. */
+  private subject: string | null | undefined;
   /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
   private epoch = "";
   private session = "";
@@ -182,7 +184,14 @@ export class CurlewClient {
     }
   }
 
-  private handleWelcome({ name, epoch }: WelcomeFrame): void {
+  private handleWelcome({ name, epoch, subject = null }: WelcomeFrame): void {
+    // Call ids are scoped to the subject, so a mutation resent under another could run twice.
+    if (this.subject !== undefined && subject !== this.subject) {
+      const message = "the new token must have the subject of the client's first token";
+      this.closeWith(createSystemError("invalid_token", message));
+      return;
+    }
+    this.subject = subject;
     this.node = name;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.startResume(0);

@@ -44,6 +44,7 @@ type OptionalPosition = { seq?: number | null; cursor?: string | null };
 export interface WelcomeFrame {
   name: string;
   epoch: string;
+  subject?: string | null;
   timeMs: number;
   heartbeatMs: number;
   tokenExpiresMs?: number | null;

@@ -34,8 +34,13 @@ impl ClientCore {
             }
             (
                 Phase::Connecting { .. },
-                ServerFrame::Welcome { name, epoch, time_ms, heartbeat_ms, token_expires_ms },
+                ServerFrame::Welcome { name, epoch, subject, time_ms, heartbeat_ms, token_expires_ms },
             ) => {
+                // Call ids are scoped to the subject, so a mutation resent under another could run twice.
+                if *self.first_subject.get_or_insert_with(|| subject.clone()) != subject {
+                    let message = "the new token must have the subject of the client's first token";
+                    return self.close_with(CallError::system(SystemCode::InvalidToken, message));
+                }
                 self.phase = Phase::Open(Connection {
                     node: name,
                     opened_at: now,

@@ -86,6 +86,8 @@ pub struct ClientCore {
     /// The connections since the last answer that were dropped for an unanswered ping.
     failed_probe_count: u32,
     token: Token,
+    /// The subject of the first `welcome`, once there has been one.
+    first_subject: Option<Option<Arc<str>>>,
     /// The epoch of the last `welcome`, and of every pending mutation that was sent.
     epoch: Epoch,
     session: SessionId,
@@ -124,6 +126,7 @@ impl ClientCore {
             failure_count: 0,
             failed_probe_count: 0,
             token: Token::from_value(token),
+            first_subject: None,
             epoch: Epoch::default(),
             requests: Requests::default(),
             rooms: Rooms::default(),
@@ -136,7 +139,7 @@ impl ClientCore {
     }
 
     /// As [`new`](Self::new), but tokens come from [`Command::FetchToken`]. They must all have one
-    /// subject, because call ids are scoped to it.
+    /// subject, because call ids are scoped to it. Another closes the client with `invalid_token`.
     pub fn with_token_provider(config: CoreConfig, endpoint_count: usize, seed: u128) -> Self {
         Self { token: Token::from_provider(), ..Self::new(config, endpoint_count, None, seed) }
     }

@@ -153,3 +153,17 @@ fn invalid_and_excess_requests_are_refused_locally() {
     Encoding::MessagePack.encode(&harness.take_frames()[0], &mut bytes).unwrap();
     assert!(bytes.len() <= MAX_REQUEST_BYTES);
 }
+
+#[test]
+fn another_subject_closes_the_client_before_anything_is_resent() {
+    let mut harness = Harness::connect();
+    harness.start_mutation();
+    let mut welcome = create_welcome(EPOCH, None);
+    if let curlew_protocol::frame::ServerFrame::Welcome { subject, .. } = &mut welcome {
+        *subject = Some("bob".into());
+    }
+    harness.reconnect(welcome);
+    assert_eq!(harness.take_frames(), []);
+    assert_eq!(harness.take_log(), ["1: outcome_unknown Unknown"]);
+    assert_eq!(harness.core.next_timeout(), None);
+}

@@ -25,7 +25,7 @@ pub fn create_error_body(code: SystemCode) -> ErrorBody {
 
 pub fn create_welcome(epoch: Epoch, token_expires_ms: Option<u64>) -> ServerFrame {
     let (time_ms, heartbeat_ms) = (CLUSTER_TIME_MS, HEARTBEAT_MS);
-    ServerFrame::Welcome { name: "n1".into(), epoch, time_ms, heartbeat_ms, token_expires_ms }
+    ServerFrame::Welcome { name: "n1".into(), epoch, subject: None, time_ms, heartbeat_ms, token_expires_ms }
 }
 
 pub fn create_reply(id: RequestId, code: Option<SystemCode>, seq: Option<u64>) -> ServerFrame {

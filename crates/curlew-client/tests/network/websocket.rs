@@ -29,6 +29,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Peer<S> {
         peer.send_frame(ServerFrame::Welcome {
             name,
             epoch,
+            subject: None,
             time_ms: 1,
             heartbeat_ms: 600_000,
             token_expires_ms: None,

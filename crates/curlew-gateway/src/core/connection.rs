@@ -155,6 +155,7 @@ impl Core {
             let welcome = ServerFrame::Welcome {
                 name: self.config.name.clone(),
                 epoch: frontier.epoch,
+                subject: connection.identity.auth.subject.clone(),
                 time_ms: self.upstream.get_cluster_time_ms(self.now),
                 heartbeat_ms: self.config.heartbeat_interval.as_millis() as u64,
                 token_expires_ms: connection.identity.expires_ms,

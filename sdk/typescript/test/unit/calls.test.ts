@@ -161,3 +161,13 @@ test("close fails pending and later calls, and leaves no timer", async () => {
   expect(socket.isClosed).toBe(true);
   expect(vi.getTimerCount()).toBe(0);
 });
+
+test("another subject closes the client before anything is resent", async () => {
+  const harness = new Harness();
+  await harness.acceptConnection({ subject: "ann" });
+  const call = settleCall(harness.client.mutate("add"));
+  const socket = await harness.acceptConnection({ subject: "bob" });
+  expect(socket.takeFrames("mutate")).toEqual([]);
+  expect(await call).toMatchObject({ outcome: "unknown" });
+  expect(harness.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
+});
