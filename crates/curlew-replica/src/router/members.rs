@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_protocol::link::MemberStatus;
+use curlew_protocol::link::{MemberStatus, Role};
 use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
@@ -53,14 +53,45 @@ impl Members {
         self.clock.map_or(now.wall_ms, |clock| clock.to_time_ms(now.monotonic))
     }
 
-    /// Adds what `member` last reported.
-    pub fn describe(&self, member: &MemberStatus) -> MemberStatus {
-        let report = self.reports.get(&member.name).map(|received| &received.report);
+    /// Adds what `member` last reported, unless it claimed to lead and this node follows another `leader`.
+    pub fn describe(&self, member: &MemberStatus, leader: Option<&NodeName>) -> MemberStatus {
+        let is_superseded = |report: &MemberReport| {
+            report.role == Role::Leader && leader.is_some_and(|leader| *leader != member.name)
+        };
+        let report = self
+            .reports
+            .get(&member.name)
+            .map(|received| &received.report)
+            .filter(|report| !is_superseded(report));
         MemberStatus {
             role: report.map(|report| report.role),
             applied_seq: report.map(|report| report.applied_seq),
             ready: report.is_some_and(|report| report.is_ready),
             ..member.clone()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::Seq;
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_leader_is_not_shown_as_a_second_one() {
+        let (mut members, name) = (Members::default(), NodeName::from("n1"));
+        let report = MemberReport { wall_ms: 0, role: Role::Leader, applied_seq: Seq(1), is_ready: true };
+        members.insert(Duration::ZERO, name.clone(), report);
+        let member = MemberStatus {
+            name,
+            peer_address: String::new(),
+            voter: true,
+            role: None,
+            applied_seq: None,
+            ready: false,
+        };
+        assert_eq!(members.describe(&member, Some(&"n1".into())).role, Some(Role::Leader));
+        assert_eq!(members.describe(&member, Some(&"n2".into())), member);
     }
 }

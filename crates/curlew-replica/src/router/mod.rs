@@ -253,7 +253,12 @@ impl Router {
             applied_seq: self.version.seq(),
             ready: self.is_ready(),
             detail: detail.or_else(|| self.unavailable.map(|reason| describe_reason(reason).to_owned())),
-            members: self.consensus.members.iter().map(|member| self.members.describe(member)).collect(),
+            members: self
+                .consensus
+                .members
+                .iter()
+                .map(|member| self.members.describe(member, self.consensus.leader.as_ref()))
+                .collect(),
         };
         let time_ms = self.members.get_time_ms(now).max(self.version.time_ms());
         Box::new(LinkStatus { unavailable: self.unavailable, time_ms, node })
