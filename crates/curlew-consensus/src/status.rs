@@ -88,7 +88,10 @@ impl Consensus {
             _ if self.is_removed() => "this node was removed from the cluster".to_owned(),
             _ if self.writes.is_disk_full => "the disk is full".to_owned(),
             Condition::Empty if newest.is_empty() => {
-                "waiting for `curlew init`, or for a peer to answer".to_owned()
+                match self.list_silent_names(&self.collect_views(Duration::ZERO)).join(", ").as_str() {
+                    "" => "waiting for `curlew init`".to_owned(),
+                    names => format!("waiting for `curlew init`, and for an answer from {names}"),
+                }
             }
             Condition::Empty if !self.is_listed() => "waiting for `curlew member add`".to_owned(),
             Condition::Empty => format!("joining with an empty disk; {}", self.explain_missing_majority()),

@@ -1,5 +1,6 @@
 //! `curlew init`: creates the cluster from its empty nodes, and waits until it takes writes.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -13,6 +14,7 @@ use crate::connection::ConnectionOptions;
 use crate::output::{print_notice, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const DETAIL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -56,7 +58,11 @@ impl Progress {
 async fn request_init(client: &HttpClient, progress: &mut Progress) -> Result<(), HttpError> {
     let mut may_have_succeeded = false;
     loop {
-        let Err(error) = client.send_admin::<IgnoredAny>(&AdminRequest::Init {}).await else { return Ok(()) };
+        let result = tokio::select! {
+            result = client.send_admin::<IgnoredAny>(&AdminRequest::Init {}) => result,
+            never = report_details(client, progress) => match never {},
+        };
+        let Err(error) = result else { return Ok(()) };
         match &error {
             HttpError::Unreachable { .. } => {}
             HttpError::NoResponse { .. } => may_have_succeeded = true,
@@ -72,6 +78,16 @@ async fn request_init(client: &HttpClient, progress: &mut Progress) -> Result<()
             HttpError::InvalidRequest(_) => return Err(error),
         }
         progress.report_and_sleep(error.to_string()).await;
+    }
+}
+
+/// Reports what the node says that it waits for, while a request takes longer than usual.
+async fn report_details(client: &HttpClient, progress: &mut Progress) -> Infallible {
+    loop {
+        tokio::time::sleep(DETAIL_INTERVAL).await;
+        if let Some(detail) = client.get_status().await.ok().and_then(|status| status.detail) {
+            progress.report_and_sleep(detail).await;
+        }
     }
 }
 

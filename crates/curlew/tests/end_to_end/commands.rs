@@ -41,7 +41,7 @@ fn init_names_the_missing_node_and_runs_once() {
     let mut init = BackgroundCommand::spawn(&mut create_admin_command(&cluster, &["init"]));
     init.wait_for_notice("cannot connect");
     cluster.nodes_mut()[..2].iter_mut().for_each(|node| node.start().unwrap());
-    init.wait_for_notice("n3");
+    init.wait_for_notice("for an answer from n3");
     cluster.nodes_mut()[2].start().unwrap();
     assert!(init.wait_for_exit().success());
     cluster.deploy(FIXTURE_DIRECTORY.as_ref()).unwrap();
