@@ -3,6 +3,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ffi::CStr;
 
+use curlew_types::limits::MAX_LOG_LINES_PER_CALL;
 use curlew_types::{CallError, ErrorSource, SystemCode};
 use jiff::Timestamp;
 use jiff::tz::TimeZoneDatabase;
@@ -17,8 +18,6 @@ use crate::engine::{Arguments, Kind, Limit, Natives, Scope, Thrown, Value};
 use crate::failure::{Failure, read_message, read_stack, throw_error};
 use crate::{Host, LogLevel};
 
-/// The lines that one call logs. Each is truncated like an error's message.
-const MAX_LOG_LINES_PER_CALL: usize = 100;
 /// What one native function counts as against the time limit, so that a loop of them reads the clock often.
 const WORK_PER_NATIVE_CALL: usize = 1024;
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use curlew_btree::{Direction, KeyRange, Tree};
+use curlew_types::limits::MAX_CATALOG_BYTES;
 use curlew_types::{
     CallError, Catalog, DeployPlan, Dialect, IndexSchema, Manifest, Seq, SystemCode, TableSchema,
     check_payload, plan_deploy,
@@ -46,6 +47,7 @@ impl Bundle {
 pub struct PreparedDeploy {
     /// The new catalog, and what it changes.
     pub plan: DeployPlan,
+    pub(crate) encoded_catalog: Vec<u8>,
     pub(crate) checked_seq: Seq,
 }
 
@@ -63,11 +65,19 @@ impl Overlay {
         assert!(self.is_drained(), "a deploy is prepared only on a drained overlay");
         let (store, current) = (self.base().store(), self.base().catalog());
         let plan = plan_deploy(current, manifest, allow_drop)?;
+        // Defaults can multiply a manifest's size, and a record that no link carries would stop the log.
+        let encoded_catalog = encode_value(&plan.catalog).into_vec();
+        if encoded_catalog.len() > MAX_CATALOG_BYTES {
+            let size_bytes = encoded_catalog.len();
+            return Err(refuse_deploy(format!(
+                "the declarations have {size_bytes} bytes with their defaults, expected at most {MAX_CATALOG_BYTES}"
+            )));
+        }
         for (table, index) in list_indexes_missing_from(&plan.catalog, current) {
             check_index(store, table, index)?;
         }
         check_tasks(store, &plan)?;
-        Ok(PreparedDeploy { plan, checked_seq: self.last_seq() })
+        Ok(PreparedDeploy { plan, encoded_catalog, checked_seq: self.last_seq() })
     }
 }
 
@@ -243,10 +253,4 @@ fn migrate_tasks(trees: &mut Forest<Tree>, old: &Catalog, new: &Catalog) {
             write_task(trees, &decode_value(key), migrate_task(task, new).ok().as_ref());
         }
     });
-}
-
-impl PreparedDeploy {
-    pub(crate) fn encode_catalog(&self) -> Vec<u8> {
-        encode_value(&self.plan.catalog).into_vec()
-    }
 }

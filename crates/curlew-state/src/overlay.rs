@@ -220,7 +220,7 @@ impl Overlay {
             self.last_seq(),
             "a deploy must follow the state that it was checked on"
         );
-        self.effects.push(&Effect::Deploy { catalog: &deploy.encode_catalog(), code, source_map });
+        self.effects.push(&Effect::Deploy { catalog: &deploy.encoded_catalog, code, source_map });
         let seq = self.append_record(time_ms, &Origin::Call(call), &Ok(result));
         self.is_deploy_pending = true;
         seq

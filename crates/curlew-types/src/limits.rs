@@ -7,6 +7,8 @@ const MIB: usize = 1024 * KIB;
 pub const MAX_REQUEST_BYTES: usize = 4 * MIB;
 /// The size of a deploy request: the bundle and its source map.
 pub const MAX_DEPLOY_BYTES: usize = 16 * MIB;
+/// The encoded size of all declarations, with their defaults filled in. A deploy's record holds them.
+pub const MAX_CATALOG_BYTES: usize = 4 * MIB;
 /// The depth of arrays and objects in any value.
 pub const MAX_NESTING_DEPTH: usize = 64;
 /// The length of a procedure, table, field, index, room or event name.
@@ -51,6 +53,13 @@ pub const MAX_CALL_DURATION_MS: u64 = 1_000;
 pub const MAX_CALL_MEMORY_BYTES: usize = 128 * MIB;
 /// The interpreter stack that one call uses.
 pub const MAX_CALL_STACK_BYTES: usize = MIB;
+/// The lines that one call logs. Each is truncated like an error's message.
+pub const MAX_LOG_LINES_PER_CALL: usize = 100;
+/// The length of an array that a builtin takes: the longest that fits in a call's memory, at 16 bytes
+/// for each item. Builtins would loop over a longer, sparse one for minutes.
+pub const MAX_ARRAY_LENGTH: usize = MAX_CALL_MEMORY_BYTES / 16;
+/// The character comparisons that one substring search may need in the worst case.
+pub const MAX_SEARCH_COMPARISONS: usize = 1 << 33;
 
 /// How long a node holds a call before it answers `outcome_unknown` or `unavailable`.
 pub const CALL_TIMEOUT_MS: u64 = 10_000;

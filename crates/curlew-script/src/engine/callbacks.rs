@@ -3,17 +3,13 @@
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
-use curlew_types::limits::{MAX_CALL_MEMORY_BYTES, MAX_CALL_STACK_BYTES};
+use curlew_types::limits::{MAX_ARRAY_LENGTH, MAX_CALL_STACK_BYTES, MAX_SEARCH_COMPARISONS};
 use rquickjs::qjs;
 
 use super::allocator::Allocator;
 use super::runtime::{Engine, get_stack_address};
 use super::{Kind, Limit, Scope, Thrown, Value};
 
-/// The longest array that fits in a call's memory. Builtins would loop over a longer, sparse one for minutes.
-const MAX_ARRAY_LENGTH: usize = MAX_CALL_MEMORY_BYTES / size_of::<qjs::JSValue>();
-/// The most character comparisons that one substring search may need in the worst case.
-const MAX_SEARCH_COMPARISONS: usize = 1 << 33;
 /// The size of the blocks from which QuickJS carves small objects.
 const ARENA_BYTES: usize = 4096;
 /// The frames in an error's `stack`.

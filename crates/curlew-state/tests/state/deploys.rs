@@ -103,3 +103,15 @@ fn log_uses_the_names_of_each_record_after_renames_and_drops() {
     assert_eq!(lines[4]["task"], json!({ "key": "key", "dueMs": START_MS, "attempt": 1 }));
     assert_eq!((&lines[4]["outcome"], &lines[4]["error"]["code"]), (&json!("rejected"), &json!("failed")));
 }
+
+#[test]
+fn defaults_must_not_multiply_the_catalog_past_its_limit() {
+    let text = json!({ "default": { "type": "string", "value": "x".repeat(100_000) } });
+    let items = json!({ "array": { "object": [{ "name": "text", "type": text }] } });
+    let items = json!({ "default": { "type": items, "value": vec![json!({}); 100] } });
+    check_refusal(
+        &mut Fixture::new(),
+        change_manifest("/rooms/0/events/0/type", items),
+        "with their defaults",
+    );
+}
