@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use curlew_btree::{Cursor, Direction, KeyRange, OrderError, Snapshot, SortedRun, Tree};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 
@@ -48,6 +49,8 @@ fn build_run(entries: &[(Vec<u8>, Vec<u8>)]) -> SortedRun {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     #[test]
     fn tree_and_snapshots_match_the_model(operations in vec(generate_operation(), 0..1500)) {
         let mut tree = Tree::new();

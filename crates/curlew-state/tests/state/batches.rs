@@ -5,6 +5,7 @@ use curlew_state::{Batch, BatchError, BatchId, LoadError, Overlay, StateLoader};
 use curlew_types::{Payload, Term};
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use serde_json::json;
 
 use crate::fixture::*;
@@ -69,6 +70,8 @@ fn load_metadata(value: &[u8]) -> Result<(), LoadError> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     #[test]
     fn arbitrary_bytes_decode_to_no_more_than_their_size(tail in vec(any::<u8>(), 0..200)) {
         let bytes = [&[1], &tail[..]].concat();

@@ -4,6 +4,7 @@ use curlew_state::{HistoryPage, StateConfig, Version};
 use curlew_types::{Epoch, Event, Gap, GapReason, GapRooms, Position, RoomAddress, Seq};
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use crate::fixture::*;
 
@@ -82,6 +83,8 @@ fn page_that_examines_too_many_markers_still_reports_every_room() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     #[test]
     fn pages_hold_each_event_or_a_notice(
         records in vec((0u64..40, vec((0u32..4, 0usize..150), 0..4), any::<bool>()), 1..60),

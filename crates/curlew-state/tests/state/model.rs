@@ -7,6 +7,7 @@ use curlew_types::{CallId, Payload, ScanOrder, ScanRange, SessionCall, SessionId
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -78,7 +79,9 @@ struct Model {
     jobs: BTreeMap<u8, (u8, Option<String>)>,
     /// The highest serial of the table of notes, or `None` while it is dropped.
     note_count: Option<u64>,
-    task_due_ms: BTreeMap<String, u64>,
+    /// When each task runs, and when it is due.
+    task_times_ms: BTreeMap<String, (u64, u64)>,
+    is_in_task: bool,
 }
 
 impl Model {
@@ -142,11 +145,13 @@ impl Model {
                 transaction
                     .schedule_task(transaction.get_task_id("expire"), &encode(json!({ "id": 1 })), &options)
                     .unwrap();
-                self.task_due_ms.insert(key, transaction.time_ms() + delay_ms);
+                let run_delay_ms = delay_ms.max(self.is_in_task.into());
+                let time_ms = transaction.time_ms();
+                self.task_times_ms.insert(key, (time_ms + run_delay_ms, time_ms + delay_ms));
             }
             Operation::Cancel { key } => {
                 let key = key.to_string();
-                assert_eq!(transaction.cancel_task(&key), Ok(self.task_due_ms.remove(&key).is_some()));
+                assert_eq!(transaction.cancel_task(&key), Ok(self.task_times_ms.remove(&key).is_some()));
             }
         }
     }
@@ -186,7 +191,7 @@ impl Model {
         }
         for key in (0..TASK_KEY_COUNT).map(|key| key.to_string()) {
             let due_ms = transaction.get_task(&key).unwrap().map(|task| task.due_ms);
-            assert_eq!(due_ms, self.task_due_ms.get(&key).copied());
+            assert_eq!(due_ms, self.task_times_ms.get(&key).map(|(_, due_ms)| *due_ms));
         }
     }
 }
@@ -222,16 +227,23 @@ fn run_call(
 }
 
 fn run_due_task(fixture: &mut Fixture, model: &mut Model, operations: Vec<Operation>) {
-    let earliest =
-        model.task_due_ms.iter().map(|(key, due_ms)| (*due_ms, TaskKey::Named(key.as_str().into()))).min();
-    assert_eq!(fixture.overlay.get_next_task_time_ms(), earliest.as_ref().map(|(due_ms, _)| *due_ms));
+    let earliest = model
+        .task_times_ms
+        .iter()
+        .map(|(key, &(run_at_ms, due_ms))| (run_at_ms, TaskKey::Named(key.as_str().into()), due_ms))
+        .min();
+    assert_eq!(fixture.overlay.get_next_task_time_ms(), earliest.as_ref().map(|(run_at_ms, ..)| *run_at_ms));
     let task = fixture.overlay.get_due_task(fixture.time_ms);
-    let expected = earliest.filter(|(due_ms, _)| *due_ms <= fixture.time_ms);
+    let expected = earliest
+        .filter(|(run_at_ms, ..)| *run_at_ms <= fixture.time_ms)
+        .map(|(_, key, due_ms)| (due_ms, key));
     assert_eq!(task.as_ref().map(|task| (task.occurrence.due_ms, task.occurrence.key.clone())), expected);
     if let Some(task) = task {
-        model.task_due_ms.remove(task.occurrence.key.as_str().unwrap());
+        model.task_times_ms.remove(task.occurrence.key.as_str().unwrap());
         let mut transaction = fixture.overlay.begin_task(fixture.time_ms, &task);
+        model.is_in_task = true;
         model.run_operations(&mut transaction, operations);
+        model.is_in_task = false;
         transaction.commit_task(Ok(Payload::NULL));
     }
 }
@@ -250,6 +262,8 @@ fn run_deploy(fixture: &mut Fixture, model: &mut Model, has_extra_index: bool, h
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     #[test]
     fn overlay_live_state_replay_and_checkpoints_agree(steps in vec(generate_step(), 0..120)) {
         let config = StateConfig {

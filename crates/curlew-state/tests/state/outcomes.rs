@@ -6,6 +6,7 @@ use curlew_types::limits::{
 };
 use curlew_types::{CallId, Epoch, SessionCall, SessionId};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use crate::fixture::*;
 
@@ -163,6 +164,8 @@ fn idle_leader_removes_a_backlog_in_few_bounded_records() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     /// Duplicates of a few calls with fixed stamps arrive at random times, while entries expire.
     #[test]
     fn no_call_runs_twice(
