@@ -1,0 +1,1 @@
+"""A black-box audit of a Curlew binary under faults."""

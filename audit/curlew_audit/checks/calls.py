@@ -1,0 +1,82 @@
+"""Checks each call's responses against the final journal and the model."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from curlew_audit.history import Attempt, Finding, History, JsonObject
+from curlew_audit.model import State
+
+# The only system errors that a valid call may get, with their outcome and HTTP status.
+TRANSIENT_ERRORS = {
+    "overloaded": ("not_executed", 429),
+    "unavailable": ("not_executed", 503),
+    "outcome_unknown": ("unknown", 504),
+}
+
+
+def group_operations(history: History) -> dict[str, list[Attempt]]:
+    """Returns the attempts of each mutation, in the order in which they were sent."""
+    operations = defaultdict(list)
+    for attempt in history.attempts:
+        if attempt.operation_id is not None:
+            operations[attempt.operation_id].append(attempt)
+    return operations
+
+
+def is_committed_head(history: History, head: JsonObject) -> bool:
+    """Says whether the final journal has `head`'s random nonce at `head`'s position."""
+    position = head["position"]
+    return bool(0 < position <= len(history.journal) and history.journal[position - 1]["nonce"] == head["nonce"])
+
+
+def check_operations(history: History) -> Iterator[Finding]:
+    operations = group_operations(history)
+    entries = defaultdict(list)
+    for entry in history.journal:
+        if operation_id := entry["args"].get("operationId"):
+            entries[operation_id].append(entry)
+            sent = [(each.client, each.procedure, each.args) for each in operations.get(operation_id, [])]
+            if (entry["subject"], entry["kind"], entry["args"]) not in sent:
+                yield Finding("serial", f"no client sent this entry: {entry}")
+    for operation_id, attempts in operations.items():
+        committed = entries[operation_id]
+        if len(committed) > 1:
+            yield Finding("at_most_once", f"{operation_id} committed {len(committed)} times: {committed}")
+        outcomes = [attempt.error.get("outcome") for attempt in attempts]
+        if committed and ("rejected" in outcomes or set(outcomes) == {"not_executed"}):
+            yield Finding("no_effect", f"{operation_id} has effects after the outcomes {outcomes}: {committed}")
+        settled = [attempt for attempt in attempts if "seq" in attempt.response]
+        if any(attempt.response != settled[0].response for attempt in settled):
+            yield Finding("same_outcome", f"retries of {operation_id} got different outcomes: {settled}")
+        for attempt in settled:
+            if "result" in attempt.response and attempt.response["result"] not in committed:
+                yield Finding("durable", f"an acknowledged write is not in the journal: {attempt}")
+
+
+def check_error_shape(attempt: Attempt) -> Iterator[Finding]:
+    error = attempt.error
+    if error["code"] == "time_limit_exceeded":
+        # The limit is in wall time, so a paused node reaches it. The call's lack of effects is checked elsewhere.
+        yield Finding("error_codes", f"a short procedure passed the time limit: {attempt}", is_deadline_miss=True)
+        return
+    expected = ("rejected", 422) if error["source"] == "app" else TRANSIENT_ERRORS.get(error["code"])
+    if expected is None or error["outcome"] != expected[0] or attempt.http_status not in (None, expected[1]):
+        yield Finding("error_codes", f"a valid call got an unexpected error: {attempt}")
+
+
+def check_responses(history: History, states: list[State]) -> Iterator[Finding]:
+    for attempt in history.attempts:
+        if attempt.error:
+            yield from check_error_shape(attempt)
+        head = attempt.head
+        if head is None or (attempt.operation_id is not None and not attempt.error):
+            continue
+        if not is_committed_head(history, head):
+            yield Finding("prefix_reads", f"a response reveals a state that never committed: {attempt}")
+            continue
+        state = states[head["position"]]
+        if attempt.error:
+            if state.get_rejection_code(attempt.procedure, attempt.args) != attempt.error["code"]:
+                yield Finding("serial", f"{state} does not justify the rejection: {attempt}")
+        elif head["state"] != state.to_query_result():
+            yield Finding("prefix_reads", f"expected {state.to_query_result()}: {attempt}")

@@ -1,0 +1,66 @@
+"""Checks that the final journal is a legal serial execution, tasks included."""
+
+from collections.abc import Iterator
+
+from curlew_audit.history import Finding, History
+from curlew_audit.model import Claim, State
+
+# A task is overdue if it is still pending after this many commits that are each this far past its due time.
+OVERDUE_MS = 2000
+OVERDUE_COMMIT_COUNT = 200
+
+
+def check_entries(history: History, states: list[State]) -> Iterator[Finding]:
+    previous = {"timeMs": 0, "version": 0}
+    for index, entry in enumerate(history.journal):
+        if entry["position"] != index + 1:
+            yield Finding("serial", f"the journal has position {entry['position']} at index {index}")
+        if code := states[index].get_rejection_code(entry["kind"], entry["args"]):
+            yield Finding("serial", f"expected the rejection {code}, but this committed: {entry}")
+        if entry["timeMs"] < previous["timeMs"]:
+            yield Finding("time", f"timeMs went back from {previous['timeMs']}: {entry}")
+        if entry["version"] < previous["version"]:
+            yield Finding("deploy", f"the code went back from version {previous['version']}: {entry}")
+        if entry["timeMs"] < entry["args"].get("dueMs", 0):
+            yield Finding("task_once", f"a task ran before its due time: {entry}")
+        previous = entry
+
+
+def is_overdue(history: History, index: int, due_ms: int) -> bool:
+    """Says whether a task that is pending at journal index `index` should have run."""
+    if index < OVERDUE_COMMIT_COUNT:
+        return False
+    earlier_time_ms: int = history.journal[index - OVERDUE_COMMIT_COUNT]["timeMs"]
+    return earlier_time_ms > due_ms + OVERDUE_MS
+
+
+def check_expiry_tasks(history: History, states: list[State]) -> Iterator[Finding]:
+    overdue_claims: set[Claim] = set()
+    for index, entry in enumerate(history.journal):
+        args, claims = entry["args"], states[index].claims
+        if entry["kind"] == "expire" and claims.get(args["slot"]) != Claim(args["holder"], args["dueMs"]):
+            yield Finding("task_once", f"a consumed, replaced or cancelled task ran: {entry}")
+        overdue_claims.update(claim for claim in claims.values() if is_overdue(history, index, claim.due_ms))
+    for claim in overdue_claims:
+        yield Finding("task_runs", f"the task of {claim} was overdue while other calls committed")
+
+
+def check_interval_tasks(history: History) -> Iterator[Finding]:
+    next_due_ms: dict[int, int] = {}
+    for index, entry in enumerate(history.journal):
+        args = entry["args"]
+        if entry["kind"] == "setUp":
+            next_due_ms = {every_ms: entry["timeMs"] + every_ms for every_ms in args["intervalsMs"]}
+        elif entry["kind"] == "tick":
+            every_ms = args["everyMs"]
+            expected_ms = next_due_ms.get(every_ms, args["dueMs"])
+            if args["dueMs"] < expected_ms:
+                yield Finding("task_once", f"expected dueMs >= {expected_ms}; repeated or not coalesced: {entry}")
+            elif (args["dueMs"] - expected_ms) % every_ms:
+                yield Finding("task_runs", f"an interval task left its original times: {entry}")
+            missed_count = (entry["timeMs"] - args["dueMs"]) // every_ms
+            next_due_ms[every_ms] = args["dueMs"] + (missed_count + 1) * every_ms
+        for every_ms, due_ms in list(next_due_ms.items()):
+            if is_overdue(history, index, due_ms):
+                del next_due_ms[every_ms]
+                yield Finding("task_runs", f"the {every_ms} ms interval task due at {due_ms} was overdue")

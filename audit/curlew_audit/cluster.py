@@ -1,0 +1,227 @@
+"""Starts, signals and administers five node processes and a standalone gateway on loopback."""
+
+import asyncio
+import json
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import aiohttp
+
+from curlew_audit.history import Finding, History, JsonObject
+
+NODES = ["n1", "n2", "n3", "n4", "n5"]
+GATEWAY = "gateway"
+ENDPOINTS = [*NODES, GATEWAY]
+NETWORK_ERRORS = (aiohttp.ClientError, OSError, TimeoutError)
+RECOVERY_TIMEOUT_S = 90
+PACKAGE_PARENT = Path(__file__).parent.parent
+
+
+class ClusterError(Exception):
+    """The cluster did not recover or refused a command, so the run cannot continue."""
+
+
+def generate_free_ports() -> Iterator[int]:
+    """Yields unused ports below the ephemeral range, so that no outgoing connection takes a stopped node's port."""
+    for port in range(random.SystemRandom().randrange(10_000, 32_000), 32_768):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        yield port
+
+
+class Cluster:
+    """The processes of one run. Each ordered pair of processes has a proxy port of its own."""
+
+    def __init__(self, binary: Path, directory: Path, http: aiohttp.ClientSession, history: History) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.http = http
+        self.history = history
+        self.secret_file = directory / "secret"
+        self.admin_token = ""
+        self.version = 0
+        self.epoch: str | None = None
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        ports = generate_free_ports()
+        self.client_ports = {name: next(ports) for name in ENDPOINTS}
+        self.peer_ports = {name: next(ports) for name in NODES}
+        self.link_ports = {
+            (source, target): next(ports) for source in ENDPOINTS for target in NODES if source != target
+        }
+        self.proxy = subprocess.Popen(
+            [sys.executable, "-m", "curlew_audit.proxy"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            cwd=PACKAGE_PARENT,
+        )
+
+    async def create(self) -> None:
+        """Starts every process, initializes the cluster and deploys the application."""
+        self.send_proxy_command([[*link, port, self.peer_ports[link[1]]] for link, port in self.link_ports.items()])
+        self.secret_file.touch(mode=0o600)
+        self.secret_file.write_text(await self.run_command("secret"))
+        self.admin_token = await self.create_token("admin", "admin")
+        self.start_stopped_processes()
+        await self.run_admin_command("init")
+        await self.deploy_next_version()
+        await self.wait_until_ready()
+
+    def close(self) -> None:
+        """Kills every process that this object started."""
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        self.proxy.kill()
+        self.proxy.wait()
+
+    def get_url(self, name: str) -> str:
+        """Returns the client URL of a node or the gateway."""
+        return f"http://127.0.0.1:{self.client_ports[name]}"
+
+    def get_peer_address(self, source: str, target: str) -> str:
+        """Returns the address at which `source` reaches `target`."""
+        return f"127.0.0.1:{self.link_ports.get((source, target), self.peer_ports[target])}"
+
+    def get_data_directory(self, name: str) -> Path:
+        """Returns a node's `--data-dir`."""
+        return self.directory / "data" / name
+
+    def send_proxy_command(self, command: object) -> None:
+        """Returns once the proxy process has applied `command`."""
+        assert self.proxy.stdin is not None and self.proxy.stdout is not None
+        print(json.dumps(command), file=self.proxy.stdin, flush=True)
+        if not self.proxy.stdout.readline():
+            raise RuntimeError(f"the proxy process exited with status {self.proxy.wait()}")
+
+    def block_links(self, directions: Iterable[tuple[str, str]], reset: bool = False) -> None:
+        """Blocks exactly the `(sender, receiver)` directions."""
+        self.send_proxy_command({"blocked": list(directions), "reset": reset})
+
+    def start_stopped_processes(self) -> None:
+        """Starts every process that is not running, always with the same command."""
+        for name in ENDPOINTS:
+            if name in self.processes:
+                continue
+            if name == GATEWAY:
+                arguments = ["gateway", "--nodes", ",".join(self.get_peer_address(name, node) for node in NODES)]
+            else:
+                arguments = ["node", "--data-dir", str(self.get_data_directory(name))]
+                arguments += ["--peer-listen", self.get_peer_address(name, name)]
+                arguments += ["--peers", ",".join(f"{node}={self.get_peer_address(name, node)}" for node in NODES)]
+                arguments += ["--log-retention", "1MiB", "--query-threads", "2"]
+            arguments += ["--name", name, "--listen", f"127.0.0.1:{self.client_ports[name]}"]
+            arguments += ["--secret-file", str(self.secret_file)]
+            with (self.directory / f"{name}.log").open("ab") as log:
+                self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+
+    def report_exited_processes(self) -> None:
+        """Records and forgets each process that exited without a signal from the harness."""
+        for name, process in list(self.processes.items()):
+            if process.poll() is not None:
+                del self.processes[name]
+                message = f"{name} exited by itself with status {process.returncode}; see {name}.log"
+                self.history.live_findings.append(Finding("no_crash", message))
+
+    def send_signal(self, names: Iterable[str], signal_number: signal.Signals) -> None:
+        """Signals those of `names` that are running."""
+        self.report_exited_processes()
+        for name in set(names) & self.processes.keys():
+            self.processes[name].send_signal(signal_number)
+
+    async def stop_processes(self, names: list[str], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        """Signals all of `names` at once, and waits until they have exited."""
+        self.send_signal(names, signal_number)
+        for name, process in [(name, self.processes.pop(name)) for name in names if name in self.processes]:
+            try:
+                status = await asyncio.to_thread(process.wait, RECOVERY_TIMEOUT_S)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                status = process.wait()
+            if signal_number == signal.SIGTERM and status != 0:
+                self.history.live_findings.append(Finding("no_crash", f"{name} exited with {status} after SIGTERM"))
+
+    async def run_command(self, *arguments: str) -> str:
+        """Runs the binary and returns its standard output."""
+        command = [str(self.binary), *arguments]
+        result = await asyncio.to_thread(lambda: subprocess.run(command, capture_output=True, text=True))
+        if result.returncode != 0:
+            raise ClusterError(f"`curlew {' '.join(arguments[:3])}` failed: {result.stderr.strip()}")
+        return result.stdout.strip()
+
+    async def run_admin_command(self, *arguments: str) -> str:
+        """Runs a client command as the admin."""
+        urls = ",".join(self.get_url(name) for name in NODES)
+        return await self.run_command(*arguments, "--url", urls, "--secret-file", str(self.secret_file))
+
+    async def create_token(self, subject: str, *roles: str) -> str:
+        """Returns a token that outlives any run."""
+        flags = [f"--role={role}" for role in roles]
+        return await self.run_command(
+            "token", "--subject", subject, *flags, "--ttl", "24h", "--secret-file", str(self.secret_file)
+        )
+
+    async def deploy_next_version(self) -> None:
+        """Deploys new code, which adds a defaulted field and an index."""
+        self.version += 1
+        app_directory = self.directory / "app"
+        shutil.copytree(PACKAGE_PARENT / "app", app_directory, dirs_exist_ok=True)
+        (app_directory / "schema-version.ts").write_text(f"export const version = {self.version};\n")
+        await self.run_admin_command("deploy", str(app_directory))
+        self.history.deploy_times_s[self.version] = time.monotonic()
+
+    async def get_status(self, name: str) -> JsonObject:
+        """Returns the body of `/v1/status`, or an empty object if there is no response."""
+        try:
+            async with asyncio.timeout(2), self.http.get(f"{self.get_url(name)}/v1/status") as response:
+                status: JsonObject = await response.json()
+                return status
+        except NETWORK_ERRORS:
+            return {}
+
+    async def find_leader(self) -> str:
+        """Returns the running node that leads the highest term, or during an election any running node."""
+        names = [name for name in NODES if name in self.processes]
+        statuses = dict(zip(names, await asyncio.gather(*map(self.get_status, names)), strict=True))
+        return max(names, key=lambda name: (statuses[name].get("role") == "leader", statuses[name].get("term") or 0))
+
+    async def wait_until_ready(self) -> None:
+        """Waits until every process is ready, and checks that the epoch is still the first one."""
+        deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+        while True:
+            self.report_exited_processes()
+            self.start_stopped_processes()
+            statuses = await asyncio.gather(*map(self.get_status, ENDPOINTS))
+            if all(status.get("ready") for status in statuses):
+                break
+            if time.monotonic() > deadline_s:
+                raise ClusterError(f"not ready after {RECOVERY_TIMEOUT_S} s: {statuses}")
+            await asyncio.sleep(0.2)
+        self.epoch = self.epoch or statuses[0]["epoch"]
+        if epochs := {status["epoch"] for status in statuses} - {self.epoch}:
+            raise ClusterError(f"the epoch changed from {self.epoch} to {epochs} inside the fault model")
+
+    async def compare_state_hashes(self) -> None:
+        """Records a finding if two nodes report different state hashes at one sequence number."""
+        headers = {"Authorization": f"Bearer {self.admin_token}"}
+        try:
+            async with self.http.post(
+                f"{self.get_url(GATEWAY)}/v1/admin", json={"verify": {}}, headers=headers
+            ) as reply:
+                body = await reply.json()
+        except NETWORK_ERRORS:
+            return
+        hashes = [state_hash for _, state_hash in body.get("hashes", []) if state_hash is not None]
+        self.history.verified_hash_count += len(hashes) == len(NODES)
+        if len(set(hashes)) > 1:
+            self.history.live_findings.append(Finding("equal_replicas", f"state hashes differ: {body}"))

@@ -1,0 +1,173 @@
+"""The seeded fault schedule. Every fault stays inside the fault model of docs/recovery.md."""
+
+import asyncio
+import itertools
+import random
+import shutil
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, Cluster
+from curlew_audit.disk_faults import corrupt_files, restore_copy
+from curlew_audit.history import Fault, Isolation
+
+Injection = Callable[[], Awaitable[None]]
+
+
+class FaultInjector:
+    """Injects one fault at a time, and waits after each until all nodes are ready."""
+
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self.cluster = cluster
+        self.seed = seed
+        self.generator = random.Random(seed)
+
+    async def run_schedule(self, duration_s: float) -> None:
+        """Runs shuffled rounds of every fault until `duration_s` has passed."""
+        with_majority: dict[str, Injection] = {
+            "kill_follower": partial(self.stop_nodes, 1, with_leader=False),
+            "kill_leader": partial(self.stop_nodes, 1, with_leader=True),
+            "terminate_leader": partial(self.stop_nodes, 1, with_leader=True, signal_number=signal.SIGTERM),
+            "kill_gateway": partial(self.cluster.stop_processes, [GATEWAY]),
+            "pause_leader": partial(self.pause_nodes, 1),
+            "isolate_leader": partial(self.isolate_nodes, 1),
+            "isolate_leader_and_follower": partial(self.isolate_nodes, 2),
+            "block_leader_outbound": partial(self.block_one_way, is_outbound=True),
+            "block_leader_inbound": partial(self.block_one_way, is_outbound=False),
+            "remove_and_add_member": self.remove_and_add_member,
+            "deploy_and_kill_leader": self.deploy_and_kill_leader,
+        }
+        without_majority: dict[str, Injection] = {
+            "kill_majority": partial(self.stop_nodes, 3, with_leader=True),
+            "kill_all": partial(self.stop_nodes, 5, with_leader=True),
+            "terminate_all": partial(self.stop_nodes, 5, with_leader=True, signal_number=signal.SIGTERM),
+            "pause_majority": partial(self.pause_nodes, 3),
+            "block_random_links": self.block_random_links,
+            "kill_successive_leaders": self.kill_successive_leaders,
+            "lag_then_kill_leader": self.lag_then_kill_leader,
+            "wipe_disks": partial(self.damage_disks, is_wipe=True),
+            "corrupt_disks": partial(self.damage_disks, is_wipe=False),
+            "restore_old_copies": partial(self.restore_old_copies, keep_inodes=False),
+            "roll_back_in_place": partial(self.restore_old_copies, keep_inodes=True),
+        }
+        injections = with_majority | without_majority
+        order_generator = random.Random(self.seed)
+        rounds = (order_generator.sample(list(injections), len(injections)) for _ in itertools.count())
+        start_s = time.monotonic()
+        for index, name in enumerate(itertools.chain.from_iterable(rounds)):
+            fault = Fault(name, time.monotonic(), float("inf"), keeps_majority=name in with_majority)
+            if fault.start_s - start_s > duration_s:
+                return
+            # A fault draws a number of values that depends on the files, which must not shift the later faults.
+            self.generator = random.Random(f"{self.seed}:{index}")
+            print(f"{time.strftime('%T')} fault {index}: {name}", flush=True)
+            self.cluster.history.faults.append(fault)
+            await injections[name]()
+            fault.end_s = time.monotonic()
+            self.cluster.block_links([], reset=self.generator.random() < 0.5)
+            await self.cluster.wait_until_ready()
+            await self.cluster.compare_state_hashes()
+            await self.sleep_between(0.2, 1)
+
+    async def sleep_between(self, minimum_s: float, maximum_s: float) -> None:
+        await asyncio.sleep(self.generator.uniform(minimum_s, maximum_s))
+
+    async def choose_nodes(self, count: int, with_leader: bool) -> list[str]:
+        leader = await self.cluster.find_leader()
+        followers = [name for name in self.generator.sample(NODES, len(NODES)) if name != leader]
+        return ([leader, *followers] if with_leader else followers)[:count]
+
+    async def choose_minority(self) -> list[str]:
+        return await self.choose_nodes(self.generator.randint(1, 2), with_leader=self.generator.random() < 0.6)
+
+    async def stop_nodes(self, count: int, with_leader: bool, signal_number: signal.Signals = signal.SIGKILL) -> None:
+        await self.cluster.stop_processes(await self.choose_nodes(count, with_leader), signal_number)
+        await self.sleep_between(0, 3)
+
+    async def pause_nodes(self, count: int) -> None:
+        names = await self.choose_nodes(count, with_leader=True)
+        self.cluster.send_signal(names, signal.SIGSTOP)
+        await self.sleep_between(0.3, 4)
+        self.cluster.send_signal(names, signal.SIGCONT)
+
+    async def isolate_nodes(self, count: int) -> None:
+        names = await self.choose_nodes(count, with_leader=True)
+        self.cluster.block_links(
+            pair for pair in itertools.permutations(ENDPOINTS, 2) if (pair[0] in names) != (pair[1] in names)
+        )
+        start_s = time.monotonic()
+        await self.sleep_between(3, 5)
+        self.cluster.history.isolations.append(Isolation(names, start_s, time.monotonic()))
+
+    async def block_one_way(self, is_outbound: bool) -> None:
+        leader = await self.cluster.find_leader()
+        self.cluster.block_links((leader, name) if is_outbound else (name, leader) for name in ENDPOINTS)
+        await self.sleep_between(2, 4)
+
+    async def block_random_links(self) -> None:
+        for _ in range(8):
+            directions = [pair for pair in itertools.permutations(ENDPOINTS, 2) if self.generator.random() < 0.3]
+            self.cluster.block_links(directions, reset=self.generator.random() < 0.3)
+            await self.sleep_between(0.1, 1.2)
+
+    async def kill_successive_leaders(self) -> None:
+        for _ in range(5):
+            await self.cluster.stop_processes([await self.cluster.find_leader()])
+            await self.sleep_between(0, 0.5)
+            self.cluster.start_stopped_processes()
+            await self.sleep_between(0.1, 0.8)
+
+    async def restart_then_kill_leader(self) -> None:
+        """Forces an election while the restarted nodes catch up."""
+        self.cluster.start_stopped_processes()
+        await self.sleep_between(0, 1)
+        await self.cluster.stop_processes([await self.cluster.find_leader()])
+
+    async def lag_then_kill_leader(self) -> None:
+        await self.cluster.stop_processes(await self.choose_minority())
+        await self.sleep_between(8, 12)
+        await self.restart_then_kill_leader()
+
+    async def damage_disks(self, is_wipe: bool) -> None:
+        names = await self.choose_minority()
+        await self.cluster.stop_processes(names)
+        for directory in map(self.cluster.get_data_directory, names):
+            if is_wipe:
+                await asyncio.to_thread(shutil.rmtree, directory)
+            else:
+                await asyncio.to_thread(corrupt_files, directory, self.generator)
+        await self.restart_then_kill_leader()
+
+    async def restore_old_copies(self, keep_inodes: bool) -> None:
+        names = await self.choose_minority()
+        directories = [self.cluster.get_data_directory(name) for name in names]
+        await self.cluster.stop_processes(names)
+        for directory in directories:
+            await asyncio.to_thread(shutil.copytree, directory, directory.with_suffix(".copy"))
+        await self.cluster.wait_until_ready()
+        await self.sleep_between(0.5, 2)
+        await self.cluster.stop_processes(names)
+        for directory in directories:
+            await asyncio.to_thread(restore_copy, directory.with_suffix(".copy"), directory, keep_inodes)
+        # A rollback without a trace is inside the fault model only while a leader can commit without the node.
+        if not keep_inodes:
+            await self.restart_then_kill_leader()
+
+    async def remove_and_add_member(self) -> None:
+        [name] = await self.choose_nodes(1, with_leader=self.generator.random() < 0.5)
+        await self.cluster.run_admin_command("member", "remove", name)
+        await self.sleep_between(0.5, 2)
+        await self.cluster.stop_processes([name])
+        if self.generator.random() < 0.5:
+            await asyncio.to_thread(shutil.rmtree, self.cluster.get_data_directory(name))
+        self.cluster.start_stopped_processes()
+        await self.cluster.run_admin_command("member", "add", name, self.cluster.get_peer_address(name, name))
+
+    async def deploy_and_kill_leader(self) -> None:
+        async def kill_leader() -> None:
+            await self.sleep_between(0, 0.3)
+            await self.stop_nodes(1, with_leader=True)
+
+        await asyncio.gather(self.cluster.deploy_next_version(), kill_leader())

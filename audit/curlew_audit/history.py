@@ -1,0 +1,102 @@
+"""The record of one run: what clients sent and received, and which faults were injected."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
+
+
+@dataclass
+class Attempt:
+    """One request and its response. `response` is empty if none arrived. Times are monotonic."""
+
+    client: str
+    endpoint: str
+    procedure: str
+    args: JsonObject
+    sent_s: float
+    received_s: float = float("inf")
+    response: JsonObject = field(default_factory=dict)
+    http_status: int | None = None
+    after_seq: int | None = None
+    session_call_id: int | None = None
+
+    @property
+    def operation_id(self) -> str | None:
+        """The unique name of a mutation across its attempts, or None for a query."""
+        return self.args.get("operationId")
+
+    @property
+    def error(self) -> JsonObject:
+        """The response's error, or an empty object."""
+        error: JsonObject = self.response.get("error", {})
+        return error
+
+    @property
+    def head(self) -> JsonObject | None:
+        """The journal position and nonce that a result or an application's rejection reveals."""
+        head: JsonObject | None = self.response.get("result") or self.error.get("data")
+        return head
+
+
+@dataclass
+class StreamFrame:
+    """A listener's observation. `kind` is connected, started, event, gap or disconnected."""
+
+    listener: str
+    endpoint: str
+    received_s: float
+    kind: str
+    body: JsonObject
+
+
+@dataclass
+class Isolation:
+    """An interval in which no byte passed between `nodes`, a minority, and any other process."""
+
+    nodes: list[str]
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class Fault:
+    """One fault. `keeps_majority` says that a connected, intact majority existed throughout."""
+
+    name: str
+    start_s: float
+    end_s: float
+    keeps_majority: bool
+
+
+@dataclass
+class Finding:
+    """A broken promise. A deadline miss is a late answer; anything else is a violation."""
+
+    promise: str
+    message: str
+    is_deadline_miss: bool = False
+
+
+@dataclass
+class History:
+    """Everything that the checks read."""
+
+    attempts: list[Attempt] = field(default_factory=list)
+    frames: list[StreamFrame] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    isolations: list[Isolation] = field(default_factory=list)
+    deploy_times_s: dict[int, float] = field(default_factory=dict)
+    journal: list[JsonObject] = field(default_factory=list)
+    drained_position: int = 0
+    verified_hash_count: int = 0
+    live_findings: list[Finding] = field(default_factory=list)
+
+    def write_json_lines(self, path: Path) -> None:
+        """Writes one `{field: item}` object per line."""
+        with path.open("w") as file:
+            for name, value in asdict(self).items():
+                for item in value if isinstance(value, list) else [value]:
+                    file.write(json.dumps({name: item}) + "\n")

@@ -1,0 +1,86 @@
+"""The numbered promises, and the report of one run."""
+
+from collections import Counter
+from pathlib import Path
+
+from curlew_audit.checks.availability import measure_notice_delays_s
+from curlew_audit.checks.calls import group_operations
+from curlew_audit.history import Finding, History
+
+PROMISES = {
+    "durable": "An acknowledged write is never lost or rolled back",
+    "serial": "Mutations are atomic and serial; unique indexes and claims hold",
+    "single_order": "All nodes report one order of sequence numbers",
+    "equal_replicas": "All nodes have the same state hash",
+    "prefix_reads": "Reads and rejections reflect a committed prefix",
+    "own_writes": "A read includes the cursor that it was given",
+    "linearizable": "Writes and reads without a cursor include all earlier commits",
+    "at_most_once": "A retried call commits at most once",
+    "same_outcome": "A retry returns the original outcome and seq",
+    "no_effect": "A rejected or not_executed call has no effect",
+    "session_order": "A session's mutations keep their order",
+    "committed_events": "Events come only from committed changes",
+    "event_order": "Events arrive in commit order across rooms, without duplicates",
+    "no_silent_gap": "A join or resume misses nothing without a gap notice",
+    "history": "Event history survives restarts and checkpoint transfers",
+    "task_once": "A task occurrence commits at most once, not early, not after replacement",
+    "task_runs": "Due tasks run once a majority is up; intervals keep their times",
+    "time": "Cluster time never goes backwards",
+    "minority_refuses": "A minority settles no write and emits no new event",
+    "notice": "Listeners are told within 2 s of losing the majority",
+    "progress": "A connected majority keeps committing",
+    "recovery": "Nodes rejoin unaided in the same epoch, after disk and membership changes too",
+    "deploy": "A deploy is atomic and in effect when it returns",
+    "error_codes": "Valid calls get only the documented transient errors",
+    "no_crash": "No process exits by itself, and SIGTERM exits cleanly",
+}
+MAX_PRINTED_FINDINGS = 3
+
+
+def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
+    """Counts what the run exercised."""
+    operations = group_operations(history).values()
+    kinds = Counter(entry["kind"] for entry in history.journal)
+    frames = Counter(frame.kind for frame in history.frames)
+    logs = "".join(path.read_text(errors="replace") for path in output_directory.glob("*.log"))
+    return {
+        "attempts": len(history.attempts),
+        "mutations": len(operations),
+        "retried mutations": sum(len(attempts) > 1 for attempts in operations),
+        "commits": len(history.journal),
+        "task commits": kinds["expire"] + kinds["tick"],
+        "reads": sum(each.operation_id is None and each.head is not None for each in history.attempts),
+        "events": frames["event"],
+        "joins and resumes": frames["connected"],
+        "isolated streams": sum(len(measure_notice_delays_s(history, each)) for each in history.isolations),
+        "hash comparisons": history.verified_hash_count,
+        "checkpoint installs": logs.count("installing a checkpoint"),
+        "deploys": len(history.deploy_times_s),
+        "faults": len(history.faults),
+    }
+
+
+def print_report(history: History, findings: list[Finding], output_directory: Path) -> None:
+    """Prints the counts, and for each promise its verdict and first findings."""
+    coverage = count_coverage(history, output_directory)
+    print("counts:", coverage)
+    print("errors:", dict(Counter(attempt.error["code"] for attempt in history.attempts if attempt.error)))
+    print("faults:", dict(Counter(fault.name for fault in history.faults)))
+    is_exercised = {
+        "equal_replicas": coverage["hash comparisons"] > 0,
+        "history": coverage["checkpoint installs"] > 0,
+        "minority_refuses": bool(history.isolations),
+        "notice": coverage["isolated streams"] > 0,
+        "deploy": coverage["deploys"] > 1,
+    }
+    for number, (promise, description) in enumerate(PROMISES.items(), 1):
+        matching = sorted(
+            (each for each in findings if each.promise == promise), key=lambda each: each.is_deadline_miss
+        )
+        if matching:
+            verdict = f"{'LATE' if matching[0].is_deadline_miss else 'VIOLATED'} ({len(matching)})"
+        else:
+            verdict = "held" if is_exercised.get(promise, True) else "not exercised"
+        print(f"{number:2} {verdict:14} {description}")
+        for finding in matching[:MAX_PRINTED_FINDINGS]:
+            print(f"     {finding.message}")

@@ -1,0 +1,140 @@
+"""Plants one violation at a time in a valid history, and expects a finding for the matching promise."""
+
+from collections.abc import Callable
+from copy import deepcopy
+from dataclasses import replace
+
+import pytest
+
+from curlew_audit.checks import check_history
+from curlew_audit.history import Attempt, Fault, History, Isolation, JsonObject, StreamFrame
+from curlew_audit.model import replay_journal
+from curlew_audit.report import PROMISES
+
+TRANSFER, CLAIM, READ, REJECTION = 1, 2, 3, 4
+UNAVAILABLE = {"error": {"source": "system", "code": "unavailable", "outcome": "not_executed"}}
+
+
+def append_commit(history: History, kind: str, args: JsonObject, time_ms: int) -> None:
+    """Appends a journal entry, its event and, for a mutation, its acknowledged attempt."""
+    position = len(history.journal) + 1
+    head = {"position": position, "nonce": f"nonce{position}"}
+    subject = "ann" if "operationId" in args else None
+    entry = {**head, "kind": kind, "args": args, "subject": subject, "timeMs": time_ms, "version": 1}
+    history.journal.append(entry)
+    event = {"room": "ledger", "data": head, "seq": position * 10}
+    history.frames.append(StreamFrame("ann", "n1", position + 0.5, "event", event))
+    if subject:
+        response = {"result": deepcopy(entry), "seq": position * 10}
+        attempt = Attempt("ann", "n1", kind, deepcopy(args), position, position + 0.5, response, 200)
+        history.attempts.append(replace(attempt, session_call_id=position))
+
+
+def create_valid_history() -> History:
+    history = History(drained_position=5)
+    history.frames.append(StreamFrame("ann", "n1", 0, "started", {"rooms": ["ledger"], "position": 0}))
+    append_commit(history, "setUp", {"operationId": "a", "intervalsMs": [500]}, 1000)
+    append_commit(history, "transfer", {"operationId": "b", "source": 0, "target": 1, "amount": 60}, 1100)
+    append_commit(history, "claim", {"operationId": "c", "slot": 0, "delayMs": 100, "replace": False}, 1200)
+    append_commit(history, "expire", {"slot": 0, "holder": "c", "dueMs": 1300}, 1300)
+    append_commit(history, "tick", {"everyMs": 500, "dueMs": 1500}, 1510)
+    head = {"position": 2, "nonce": "nonce2"}
+    result = {**head, "state": replay_journal(history.journal)[2].to_query_result()}
+    history.attempts.append(Attempt("bob", "n2", "readState", {}, 2.6, 2.7, {"result": result, "seq": 20}))
+    error = {"source": "app", "code": "insufficient_funds", "outcome": "rejected", "data": head}
+    args = {"operationId": "d", "source": 0, "target": 1, "amount": 60}
+    history.attempts.append(Attempt("bob", "n2", "transfer", args, 2.6, 2.7, {"error": error, "seq": 21}, 422))
+    return history
+
+
+def get_broken_promises(history: History) -> set[str]:
+    return {finding.promise for finding in check_history(history)}
+
+
+def repeat_entry(history: History, index: int) -> None:
+    append_commit(history, history.journal[index]["kind"], history.journal[index]["args"], 1600)
+
+
+def update_attempt(history: History, index: int, **changes: object) -> None:
+    vars(history.attempts[index]).update(changes)
+
+
+def append_late_commits(history: History) -> None:
+    for index in range(300):
+        append_commit(history, "writeBlob", {"operationId": f"late{index}"}, 9000)
+
+
+def keep_isolated_stream_open(history: History) -> None:
+    history.frames.append(StreamFrame("ann", "n3", 9, "connected", {}))
+    history.frames.append(StreamFrame("ann", "n3", 13, "disconnected", {}))
+    history.isolations.append(Isolation(["n3"], 10, 14))
+
+
+def replace_event_with_gap(history: History) -> None:
+    history.frames[2] = StreamFrame("ann", "n1", 2, "gap", {"rooms": ["ledger"], "seq": 20})
+
+
+PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
+    ("durable", lambda history: history.journal[1].update(nonce="forked")),
+    ("durable", lambda history: history.journal.__delitem__(slice(2, None))),
+    ("serial", lambda history: history.attempts[REJECTION].args.update(amount=1)),
+    ("serial", lambda history: append_commit(history, "release", {"operationId": "e", "slot": 0}, 1600)),
+    ("serial", lambda history: history.attempts.pop(CLAIM)),
+    ("single_order", lambda history: history.frames[2].body.update(seq=35)),
+    ("single_order", lambda history: history.attempts[READ].response.update(seq=30)),
+    ("prefix_reads", lambda history: history.attempts[READ].response["result"]["state"]["balances"].reverse()),
+    ("prefix_reads", lambda history: history.attempts[REJECTION].error["data"].update(nonce="uncommitted")),
+    ("own_writes", lambda history: update_attempt(history, READ, after_seq=30)),
+    ("linearizable", lambda history: update_attempt(history, READ, sent_s=3.6, received_s=3.7)),
+    ("at_most_once", lambda history: repeat_entry(history, 1)),
+    ("same_outcome", lambda history: repeat_entry(history, 1)),
+    ("no_effect", lambda history: update_attempt(history, TRANSFER, response=UNAVAILABLE, http_status=503)),
+    ("no_effect", lambda history: history.attempts[REJECTION].args.update(operationId="b")),
+    ("session_order", lambda history: update_attempt(history, TRANSFER, session_call_id=9)),
+    ("committed_events", lambda history: history.frames[2].body["data"].update(nonce="uncommitted")),
+    ("event_order", lambda history: history.frames.insert(2, history.frames[2])),
+    ("event_order", lambda history: history.frames.append(history.frames.pop(2))),
+    ("no_silent_gap", lambda history: history.frames.pop(2)),
+    ("no_silent_gap", lambda history: history.frames.pop()),
+    ("history", replace_event_with_gap),
+    ("task_once", lambda history: repeat_entry(history, 3)),
+    ("task_once", lambda history: repeat_entry(history, 4)),
+    ("task_once", lambda history: history.journal[3].update(timeMs=1299)),
+    ("task_runs", lambda history: history.journal[4]["args"].update(dueMs=1505)),
+    ("task_runs", append_late_commits),
+    ("time", lambda history: history.journal[3].update(timeMs=1600)),
+    ("minority_refuses", lambda history: history.isolations.append(Isolation(["n1"], 1.9, 2.9))),
+    ("notice", keep_isolated_stream_open),
+    ("progress", lambda history: history.faults.append(Fault("kill_leader", 10, 13, keeps_majority=True))),
+    ("deploy", lambda history: history.deploy_times_s.update({2: 1.9})),
+    ("deploy", lambda history: history.journal[3].update(version=2)),
+    ("error_codes", lambda history: update_attempt(history, REJECTION, http_status=500)),
+]
+
+
+def test_valid_history_has_no_findings() -> None:
+    assert check_history(create_valid_history()) == []
+
+
+def test_lost_response_may_commit() -> None:
+    history = create_valid_history()
+    update_attempt(history, TRANSFER, response={})
+    assert check_history(history) == []
+
+
+def test_gap_notice_permits_missing_events() -> None:
+    history = create_valid_history()
+    replace_event_with_gap(history)
+    assert "no_silent_gap" not in get_broken_promises(history)
+
+
+@pytest.mark.parametrize(("promise", "plant_violation"), PLANTED_VIOLATIONS, ids=[p for p, _ in PLANTED_VIOLATIONS])
+def test_planted_violation_is_found(promise: str, plant_violation: Callable[[History], object]) -> None:
+    history = create_valid_history()
+    plant_violation(history)
+    assert promise in get_broken_promises(history)
+
+
+def test_every_promise_has_a_planted_violation() -> None:
+    checked_during_the_run = {"equal_replicas", "recovery", "no_crash"}
+    assert {promise for promise, _ in PLANTED_VIOLATIONS} | checked_during_the_run == PROMISES.keys()
