@@ -3,7 +3,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ffi::CStr;
 
-use curlew_types::limits::MAX_LOG_LINES_PER_CALL;
+use curlew_types::limits::{MAX_LOG_LINES_PER_CALL, MAX_NESTED_CONTEXT_CALLS};
 use curlew_types::{CallError, ErrorSource, SystemCode};
 use jiff::Timestamp;
 use jiff::tz::TimeZoneDatabase;
@@ -69,6 +69,8 @@ pub(crate) struct Call<'a, 'd, 't> {
     prelude: OnceCell<Prelude>,
     generator: OnceCell<Box<RefCell<ChaCha20Rng>>>,
     log_line_count: Cell<usize>,
+    /// The native functions that are running. Each may hold an encoded value outside the engine's memory.
+    native_depth: Cell<usize>,
     /// The error of [`Limit::Output`].
     limit_error: Cell<Option<Box<CallError>>>,
 }
@@ -86,6 +88,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             prelude: OnceCell::new(),
             generator: OnceCell::new(),
             log_line_count: Cell::new(0),
+            native_depth: Cell::new(0),
             limit_error: Cell::new(None),
         }
     }
@@ -224,7 +227,14 @@ impl Natives for Call<'_, '_, '_> {
         id: usize,
         arguments: Arguments<'s>,
     ) -> Result<Value<'s>, Thrown> {
-        let error = match self.run_native(scope, Native::ALL[id].0, arguments) {
+        let depth = self.native_depth.get();
+        if depth == MAX_NESTED_CONTEXT_CALLS {
+            return Err(scope.stop(Limit::Stack));
+        }
+        self.native_depth.set(depth + 1);
+        let result = self.run_native(scope, Native::ALL[id].0, arguments);
+        self.native_depth.set(depth);
+        let error = match result {
             Ok(value) => return Ok(value),
             Err(Failure::Thrown) => return Err(Thrown),
             Err(Failure::Refused(error)) => error,

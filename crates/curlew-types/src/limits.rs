@@ -53,6 +53,8 @@ pub const MAX_CALL_DURATION_MS: u64 = 1_000;
 pub const MAX_CALL_MEMORY_BYTES: usize = 128 * MIB;
 /// The interpreter stack that one call uses.
 pub const MAX_CALL_STACK_BYTES: usize = MIB;
+/// The functions of `ctx` that run inside one another, through the getters of their arguments.
+pub const MAX_NESTED_CONTEXT_CALLS: usize = 8;
 /// The lines that one call logs. Each is truncated like an error's message.
 pub const MAX_LOG_LINES_PER_CALL: usize = 100;
 /// The length of an array that a builtin takes: the longest that fits in a call's memory, at 16 bytes

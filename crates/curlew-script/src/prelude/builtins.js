@@ -29,6 +29,11 @@
   guardMethods(String.prototype, "includes indexOf lastIndexOf replace replaceAll split", true);
   guardMethods(String.prototype, "endsWith isWellFormed startsWith trim trimEnd trimStart");
   guardMethods(JSON, "parse");
+  // The engine calls its own iterators' methods without checking the stack, so a long chain of them would overflow
+  // the thread's. A guard is called like any other function.
+  for (const iterator of [[].values().drop(0), Iterator.from({ next() {} })]) {
+    guardMethods(Object.getPrototypeOf(iterator), "next return");
+  }
 
   // A guard cannot see the lengths of nested arrays, but the engine can interrupt this loop.
   function flattenInto(output, source, depth, transform) {

@@ -78,6 +78,14 @@ fn stack_limit_stops_recursion() {
             "(function retry() { try { retry() } catch { retry() } })()",
             "ignoreErrors(() => JSON.parse('['.repeat(1e6)))",
             "{ const row = { get id() { return ctx.db.insert(items, row) } }; return row }",
+            "{ let items = [1].values(); for (let i = 0; i < 1e5; i++) items = items.drop(0); items.next() }",
+            "{ let items = [1].values(); for (let i = 0; i < 1e5; i++) items = Iterator.concat(items); items.next() }",
+            "{ let items = [1].values(); for (let i = 0; i < 1e5; i++) {
+               items = Iterator.from(Object.setPrototypeOf(items, { next: items.next })); } items.next() }",
+            // Each level holds the encoding of `text`, outside the interpreter's memory.
+            "{ let depth = 0; const text = 'a'.repeat(7e6);
+               const read = () => ++depth < 10 && ctx.db.get(items, { text, get id() { return read() } });
+               ignoreErrors(read) }",
         ],
     );
 }
