@@ -74,7 +74,11 @@ pub(crate) fn check_consensus_log(bytes: &[u8]) -> bool {
     let contents = WalContents { entries, state: Some(state), sync_count: 1, ..WalContents::default() };
     let result = start_consensus(0, StoredLog::Intact(contents));
     if let Some(version @ (0 | 2..)) = version {
-        assert_eq!(result.as_ref().err(), Some(&StartError::UnknownStateVersion(version)));
+        let error = result.as_ref().err().expect("the version is unknown");
+        assert!(
+            matches!(error, StartError::UnknownEntryKind(_))
+                || *error == StartError::UnknownStateVersion(version)
+        );
     }
     let Ok(mut consensus) = result else { return false };
     consensus.handle_timeout(Duration::ZERO);

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use curlew_script::{CallContext, Host, Interpreter, LogLevel};
@@ -86,7 +87,8 @@ pub(crate) fn check_source_map(bytes: &[u8]) -> bool {
         (error.code, error.admin_message.unwrap_or(error.message))
     };
     let source_map = String::from_utf8_lossy(bytes);
-    let (expected_code, expected_start) = describe_error("");
+    static UNTRANSLATED_ERROR: OnceLock<(Box<str>, Box<str>)> = OnceLock::new();
+    let (expected_code, expected_start) = UNTRANSLATED_ERROR.get_or_init(|| describe_error("")).clone();
     let (code, message) = describe_error(&source_map);
     assert!(code == expected_code && message.starts_with(&*expected_start), "{message}");
     message != expected_start
