@@ -111,7 +111,7 @@ impl Membership {
     fn has_valid_ids(&self) -> bool {
         let state = self.to_conf_state();
         let mut seen_ids = BTreeSet::from([raft::INVALID_ID]);
-        let mut current_ids = state.voters.iter().chain(&state.learners).chain(&state.learners_next);
+        let mut current_ids = state.voters.iter().chain(&state.learners);
         let is_outgoing = |id| self.outgoing_voters.contains_key(id);
         !state.voters.is_empty()
             && current_ids.all(|&id| seen_ids.insert(id))

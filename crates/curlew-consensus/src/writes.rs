@@ -43,7 +43,9 @@ impl StoredState {
     /// Returns `None` for bytes that are not a state.
     pub fn decode(bytes: &[u8]) -> Result<Option<Self>, StartError> {
         match bytes.split_first() {
-            Some((&STATE_VERSION, rest)) => Ok(postcard::from_bytes(rest).ok()),
+            Some((&STATE_VERSION, rest)) => Ok(postcard::from_bytes(rest)
+                .ok()
+                .filter(|state: &Self| state.identity.id != raft::INVALID_ID)),
             Some((&version, _)) => Err(StartError::UnknownStateVersion(version)),
             None => Ok(None),
         }
