@@ -36,6 +36,8 @@ pub(crate) struct Config {
     pub max_sync_delay_us: u64,
     /// The chance that a thread loses its core for milliseconds, at a wake-up or between two outputs.
     pub preemption_probability: f64,
+    /// The chance that a machine takes only one of its waiting inputs before a step.
+    pub single_input_probability: f64,
     pub max_think_time_ms: u64,
     pub faults: Vec<Fault>,
     pub has_faults_during_init: bool,
@@ -77,7 +79,8 @@ impl Config {
             max_network_delay_us: random.draw_scaled(200, 10_000),
             max_sync_delay_us: random.draw_scaled(200, 20_000),
             preemption_probability: random.draw_item(&[0.0, 0.002, 0.02, 0.1]),
-            max_think_time_ms: random.draw_scaled(150, 800),
+            single_input_probability: random.draw_item(&[0.0, 0.1, 1.0]),
+            max_think_time_ms: random.draw_scaled(60, 600),
             faults: Fault::ALL.iter().copied().filter(|_| random.random_bool(fault_probability)).collect(),
             has_faults_during_init: random.random_bool(0.1),
             max_fault_gap_ms: random.draw_scaled(300, 1500),

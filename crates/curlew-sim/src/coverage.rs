@@ -55,6 +55,7 @@ define_kinds! {
         ClientDisconnect,
         ClientPartition,
         SlowListener,
+        StaleToken,
     }
 }
 
@@ -129,6 +130,11 @@ impl Coverage {
 
     pub(crate) fn record_if(&mut self, is_reached: bool, path: Path) {
         self.paths[path as usize] += u64::from(is_reached);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_count(&self, path: Path) -> u64 {
+        self.paths[path as usize]
     }
 
     /// Adds the counts of `other`.

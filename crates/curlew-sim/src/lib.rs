@@ -9,6 +9,7 @@
 //! | `application`, `clients` | The procedures, and the clients that call them. |
 //! | `config`, `faults` | What a seed decides before and during its run. |
 //! | `check`, `coverage` | The promises, and the counts of what was reached. |
+//! | `scenarios` | Scripted schedules, as tests. |
 
 mod application;
 mod check;
@@ -20,6 +21,8 @@ mod host;
 mod network;
 mod random;
 mod run;
+#[cfg(test)]
+mod scenarios;
 mod sweep;
 mod world;
 

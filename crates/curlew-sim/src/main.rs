@@ -1,5 +1,9 @@
 //! The simulator's command line.
 
+mod plant;
+mod planted_bugs;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -37,6 +41,20 @@ enum Command {
         /// Also print the messages between nodes, and between gateways and nodes.
         #[arg(long)]
         messages: bool,
+    },
+    /// Plants each known bug in a copy of the source, and prints the first seed that catches it.
+    Plant {
+        /// The bugs to plant [default: all].
+        names: Vec<String>,
+        /// The directory for the copy and its build [default: a temporary one]. Reusing one saves the first build.
+        #[arg(long)]
+        scratch_directory: Option<PathBuf>,
+        /// The number of seeds after which a bug counts as missed.
+        #[arg(long, default_value_t = 20_000)]
+        count: u64,
+        /// The number of threads [default: one for each core].
+        #[arg(long)]
+        threads: Option<usize>,
     },
 }
 
@@ -85,6 +103,9 @@ fn main() -> anyhow::Result<ExitCode> {
             run_range(first, count, count_threads(threads), max_failures)
         }
         Command::Replay { seed, messages } => replay_seed(seed, messages)?,
+        Command::Plant { names, scratch_directory, count, threads } => {
+            plant::plant_bugs(&names, scratch_directory, count, count_threads(threads))?
+        }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -147,9 +147,14 @@ impl Checker {
             "P2: a read at {cursor} gave {value:?}, not {expected}"
         );
     }
-}
 
-impl Checker {
+    /// Returns the error code of the committed `call`, or `None` if it succeeded.
+    #[cfg(test)]
+    pub fn get_error_code(&self, call: CallIndex) -> Option<&str> {
+        let history = self.histories.last().expect("there is a history");
+        history.get_record(history.call_seqs[&call]).result.as_ref().err().map(|error| &*error.code)
+    }
+
     /// Returns whether the record that `cursor` ends is that of `call`, and its procedure finished.
     pub fn is_successful_at(&self, call: CallIndex, cursor: Cursor) -> bool {
         let (history, seq) = (self.get_history(cursor.epoch), cursor.position.seq);

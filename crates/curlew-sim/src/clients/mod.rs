@@ -27,6 +27,8 @@ pub(crate) struct Clients {
     /// The HTTP calls and admin requests that have not ended.
     pub pending_request_count: usize,
     pub is_load_running: bool,
+    /// Until this time, the sessions' provider returns tokens that have expired.
+    pub stale_tokens_until: Duration,
 }
 
 impl Clients {

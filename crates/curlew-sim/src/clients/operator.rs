@@ -22,10 +22,18 @@ type AdminResult = Option<Result<String, CallError>>;
 impl World {
     /// Starts the servers, creates the cluster and deploys the first version.
     pub fn set_up_cluster(&mut self) {
+        self.start_cluster();
+        self.deploy_when_ready();
+    }
+
+    pub fn start_cluster(&mut self) {
         assert_eq!(self.add_http_client(ADMIN_ROLE), OPERATOR);
         self.list_endpoints().into_iter().for_each(|host| self.start_process(host));
         self.run_monitor();
         self.repeat_admin_request(AdminRequest::Init {}, |_| {});
+    }
+
+    pub fn deploy_when_ready(&mut self) {
         self.wait_until("the cluster is initialized", |world| {
             world.clients.is_idle() && world.are_members_ready()
         });
@@ -51,12 +59,12 @@ impl World {
         self.mutate_over_http(OPERATOR, gateway, Mutation::Deploy { version }, true)
     }
 
-    fn send_admin_request(
+    pub fn send_admin_request(
         &mut self,
+        gateway: HostId,
         request: AdminRequest,
         finish: impl FnOnce(&mut Self, AdminResult) + 'static,
     ) {
-        let gateway = self.random.draw_item(&self.faults.members);
         trace!(self, "the operator asks n{gateway}: {request:?}");
         let start = move |core: &mut Core, now| core.start_admin_request(now, request);
         let check = move |world: &mut Self, response| {
@@ -77,7 +85,8 @@ impl World {
 
     /// Repeats `request` until it has taken effect, and then calls `finish`.
     pub fn repeat_admin_request(&mut self, request: AdminRequest, finish: impl FnOnce(&mut Self) + 'static) {
-        self.send_admin_request(request.clone(), move |world, result| {
+        let gateway = self.random.draw_item(&self.faults.members);
+        self.send_admin_request(gateway, request.clone(), move |world, result| {
             let has_effect = result.is_some_and(|result| match (result, &request) {
                 (Ok(_), _) => true,
                 (Err(error), AdminRequest::Init {}) => error.message.contains("already belongs to a cluster"),
@@ -93,9 +102,9 @@ impl World {
     }
 
     /// Runs `curlew verify` or `curlew log`, and checks what it prints.
-    pub fn inspect_cluster(&mut self) {
+    pub fn inspect_cluster(&mut self, gateway: HostId) {
         if self.random.random() {
-            return self.send_admin_request(AdminRequest::Verify {}, |world, result| {
+            return self.send_admin_request(gateway, AdminRequest::Verify {}, |world, result| {
                 let Some(Ok(body)) = result else { return };
                 let report: VerifyReport = serde_json::from_str(&body).expect("the response is a report");
                 let mut hashes = report.hashes.iter().filter_map(|(_, hash)| hash.as_deref());
@@ -108,7 +117,7 @@ impl World {
         }
         let last_seq = self.checker.newest_cursor.map_or(0, |cursor| cursor.position.seq.0);
         let from = Seq(last_seq.saturating_sub(self.random.draw_scaled(1, 64)).max(1));
-        self.send_admin_request(AdminRequest::ReadLog { from: Some(from) }, move |_, result| {
+        self.send_admin_request(gateway, AdminRequest::ReadLog { from: Some(from) }, move |_, result| {
             let Some(Ok(body)) = result else { return };
             let page: LogPage = serde_json::from_str(&body).expect("the response is a page");
             let is_consecutive =

@@ -222,20 +222,20 @@ impl World {
                 }
             }
             Command::FetchToken => {
-                // The provider is sometimes so slow that the previous token expires first.
-                let max_delay_ms = if self.random.random_bool(0.2) { 1000 } else { 10 };
-                let delay = self.random.draw_millis(1, max_delay_ms);
-                self.schedule_after(delay, move |world| {
-                    let (subject, roles) = (format!("session-{index}"), [USER_ROLE.to_owned()]);
-                    let token =
-                        TOKEN_KEY.mint(&subject, &roles, world.get_time_ms(), world.config.token_lifetime);
-                    world.clients.sessions[index]
-                        .core
-                        .handle_token(world.now, Ok(token.expect("the subject is valid")));
-                    world.drive_session(index);
-                });
+                let delay = self.random.draw_millis(1, 50);
+                self.schedule_after(delay, move |world| world.provide_token(index));
             }
         }
+    }
+
+    fn provide_token(&mut self, index: usize) {
+        let lifetime = self.config.token_lifetime;
+        let is_stale = self.now < self.clients.stale_tokens_until;
+        let age_ms = if is_stale { lifetime.as_millis() as u64 + 2000 } else { 0 };
+        let (subject, roles) = (format!("session-{index}"), [USER_ROLE.to_owned()]);
+        let token = TOKEN_KEY.mint(&subject, &roles, self.get_time_ms() - age_ms, lifetime);
+        self.clients.sessions[index].core.handle_token(self.now, Ok(token.expect("the subject is valid")));
+        self.drive_session(index);
     }
 
     fn check_notification(&mut self, index: usize, notification: Notification) {

@@ -10,12 +10,13 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::coverage::{Fault, Path};
-use crate::host::Exit;
+use crate::host::{Exit, Server, parse_host};
 use crate::world::{HostId, World, trace};
 
 impl World {
     /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
     pub fn update_fault_budget(&mut self) {
+        self.adopt_recovered_members();
         let servers = &self.servers;
         self.faults.damaged_since.retain(|&host, damaged_at| {
             let is_restarted =
@@ -34,6 +35,18 @@ impl World {
         }
     }
 
+    /// A forced recovery may lose a membership change. The operator then goes by the members that it kept.
+    fn adopt_recovered_members(&mut self) {
+        let is_recovering = self.faults.is_exclusive && self.checker.is_loss_accepted;
+        let leader = self.find_leader().filter(|&leader| is_recovering && self.servers[leader].is_ready());
+        if let Some(status) = leader.and_then(|leader| self.servers[leader].get_status()) {
+            let members: Vec<_> =
+                status.membership.get_members().map(|member| parse_host(member.name)).collect();
+            self.faults.damaged_since.retain(|host, _| members.contains(host));
+            self.faults.members = members;
+        }
+    }
+
     fn is_cluster_intact(&self) -> bool {
         self.clients.is_load_running
             && !self.faults.is_changing_members
@@ -41,7 +54,7 @@ impl World {
     }
 
     fn is_cluster_undisturbed(&self) -> bool {
-        let is_healthy = |server: &crate::host::Server| !server.expects_disk_error;
+        let is_healthy = |server: &Server| !server.expects_disk_error;
         self.is_cluster_intact()
             && self.faults.active_count == 0
             && self.are_members_ready()
@@ -73,7 +86,10 @@ impl World {
             return false;
         }
         self.faults.damaged_since.insert(host, self.now);
-        if fault != Fault::CorruptedLiveCheckpoint {
+        if fault == Fault::CorruptedLiveCheckpoint {
+            // A file that rots between its check and its load stops the node, which repairs itself at its start.
+            self.servers[host].expects_disk_error = true;
+        } else {
             self.restart_process(host, Exit::PowerLoss, downtime);
         }
         files.shuffle(&mut self.random);
@@ -98,6 +114,15 @@ impl World {
             }
         }
         true
+    }
+
+    /// Sometimes corrupts the checkpoint that a peer is about to fetch from `source`.
+    pub fn corrupt_source(&mut self, source: HostId) {
+        let fault = Fault::CorruptedLiveCheckpoint;
+        let is_allowed = self.config.faults.contains(&fault) && !self.faults.is_exclusive;
+        if is_allowed && self.random.random() && self.damage_disk(fault, source, Duration::ZERO) {
+            self.checker.coverage.record_fault(fault);
+        }
     }
 
     /// Copies every member's directory to a new disk. The cluster must start a new epoch and lose nothing.

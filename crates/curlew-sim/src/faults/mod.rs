@@ -165,7 +165,11 @@ impl World {
                 let version = self.random.random_range(1..=INDEX_VERSION + 1).min(INDEX_VERSION);
                 self.deploy_version(server, version);
             }
-            Fault::Inspection => self.inspect_cluster(),
+            Fault::Inspection => self.inspect_cluster(server),
+            Fault::StaleToken => {
+                self.clients.stale_tokens_until = self.now + duration;
+                self.undo_after(duration, |_| {});
+            }
             Fault::ClientDisconnect | Fault::ClientPartition | Fault::SlowListener => {
                 return self.disturb_client(fault, duration);
             }

@@ -8,6 +8,7 @@ use curlew_replica::{
 use curlew_types::Term;
 use rand::Rng;
 
+use super::parse_host;
 use crate::check::EntryId;
 use crate::coverage::{Fault, Path};
 use crate::world::{HostId, World, trace};
@@ -109,6 +110,9 @@ impl World {
                 coverage.record(Path::DamagedCheckpointRewritten)
             }
             Output::LogWriter(LogWriterInput::Compact(_)) => coverage.record(Path::LogCompacted),
+            Output::Checkpointer(CheckpointerInput::Fetch { peers, .. }) => {
+                self.corrupt_source(parse_host(&peers[0]))
+            }
             Output::Checkpointer(CheckpointerInput::Write(..)) => {
                 self.fire_crash_trigger(host, Fault::CrashInCheckpoint)
             }

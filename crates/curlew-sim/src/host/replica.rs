@@ -173,7 +173,7 @@ impl World {
 
     pub(super) fn step_machine(&mut self, host: HostId, kind: ThreadKind) {
         let now = self.read_clocks(host);
-        let input_limit = if self.random.random_ratio(1, 8) { 1 } else { 256 };
+        let input_limit = if self.random.random_bool(self.config.single_input_probability) { 1 } else { 256 };
         let replica = self.servers[host].get_replica_mut().expect("only a node has machines");
         let (outbox, mut is_abandoned) = (&mut replica.outbox, false);
         let wake_at = match kind {

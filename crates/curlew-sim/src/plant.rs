@@ -1,0 +1,116 @@
+//! Plants bugs in a copy of the workspace, one at a time, to show that the simulator catches them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::planted_bugs::{BUGS, Bug};
+
+/// What the simulator's build reads. Other directories, such as `target`, are not copied.
+const COPIED_PATHS: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "sdk"];
+
+fn get_workspace_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// Copies the files that differ, so that a reused copy is rebuilt only where it changed.
+fn copy_changed_files(source: &Path, destination: &Path) -> Result<()> {
+    if !source.is_dir() {
+        let contents = fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
+        if fs::read(destination).ok().as_ref() != Some(&contents) {
+            fs::write(destination, contents)?;
+        }
+        return Ok(());
+    }
+    fs::create_dir_all(destination)?;
+    for entry in fs::read_dir(source)? {
+        let name = entry?.file_name();
+        if name != "node_modules" {
+            copy_changed_files(&source.join(&name), &destination.join(&name))?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns `source` with its one occurrence of `search` replaced.
+fn replace_once(source: &str, search: &str, replacement: &str) -> Result<String> {
+    let match_count = source.matches(search).count();
+    ensure!(match_count == 1, "{search:?} occurs {match_count} times instead of once");
+    Ok(source.replace(search, replacement))
+}
+
+/// Returns the first line of the first failure with `bug` planted, or `None` if every seed passes.
+fn run_with_bug(
+    bug: &Bug,
+    scratch_directory: &Path,
+    seed_count: u64,
+    thread_count: usize,
+) -> Result<Option<String>> {
+    for path in COPIED_PATHS {
+        copy_changed_files(&get_workspace_directory().join(path), &scratch_directory.join(path))?;
+    }
+    for (file, search, replacement) in bug.edits {
+        let path = scratch_directory.join("crates").join(file);
+        fs::write(&path, replace_once(&fs::read_to_string(&path)?, search, replacement)?)?;
+    }
+    let output = Command::new("cargo")
+        .current_dir(scratch_directory)
+        .env("CARGO_TARGET_DIR", scratch_directory.join("target"))
+        .args(["run", "--quiet", "--package", "curlew-sim", "--", "run", "--max-failures", "1"])
+        .args(["--count", &seed_count.to_string(), "--threads", &thread_count.to_string()])
+        .output()
+        .context("cannot run cargo")?;
+    let report = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        report.contains("seeds passed"),
+        "the simulator did not run: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(report.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+}
+
+/// Plants the bugs called `names`, or all of them. Returns whether each was caught.
+pub fn plant_bugs(
+    names: &[String],
+    scratch_directory: Option<PathBuf>,
+    seed_count: u64,
+    thread_count: usize,
+) -> Result<bool> {
+    if let Some(name) = names.iter().find(|name| BUGS.iter().all(|bug| bug.name != *name)) {
+        bail!(
+            "no bug is named {name}; the names are {}",
+            Vec::from_iter(BUGS.iter().map(|bug| bug.name)).join(", ")
+        );
+    }
+    let temporary_directory = tempfile::tempdir()?;
+    let scratch_directory =
+        std::path::absolute(scratch_directory.as_deref().unwrap_or(temporary_directory.path()))?;
+    fs::create_dir_all(&scratch_directory)?;
+    let is_workspace = scratch_directory.canonicalize()? == get_workspace_directory().canonicalize()?;
+    ensure!(!is_workspace, "--scratch-directory must not be the workspace itself");
+    let mut is_each_caught = true;
+    for bug in BUGS.iter().filter(|bug| names.is_empty() || names.iter().any(|name| name == bug.name)) {
+        let failure = run_with_bug(bug, &scratch_directory, seed_count, thread_count).context(bug.name)?;
+        is_each_caught &= failure.is_some();
+        println!("{}: {:.200}", bug.name, failure.unwrap_or_else(|| format!("MISSED by {seed_count} seeds")));
+    }
+    Ok(is_each_caught)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_edit_matches_the_source_once() {
+        for Bug { name, edits } in BUGS {
+            for (file, search, replacement) in *edits {
+                let source = fs::read_to_string(get_workspace_directory().join("crates").join(file)).unwrap();
+                let edited = replace_once(&source, search, replacement);
+                assert_ne!(edited.unwrap_or_else(|error| panic!("{name} in {file}: {error}")), source);
+            }
+        }
+    }
+}

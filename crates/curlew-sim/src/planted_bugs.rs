@@ -1,0 +1,155 @@
+//! The bugs that `curlew-sim plant` plants. When the production source changes, update the edit.
+
+pub struct Bug {
+    pub name: &'static str,
+    /// Each edit is a file below `crates`, a text that occurs once in it, and what replaces that text.
+    pub edits: &'static [(&'static str, &'static str, &'static str)],
+}
+
+pub const BUGS: &[Bug] = &[
+    Bug {
+        name: "skip-read-barrier",
+        edits: &[(
+            "curlew-replica/src/router/requests.rs",
+            "if passed_barrier || has_applied",
+            "if passed_barrier || has_applied || after.is_none()",
+        )],
+    },
+    Bug {
+        name: "ignore-read-cursor",
+        edits: &[(
+            "curlew-replica/src/router/requests.rs",
+            "after.is_some_and(|after| after.position <= end.position)",
+            "after.is_some()",
+        )],
+    },
+    Bug {
+        name: "keep-overlay",
+        edits: &[(
+            "curlew-replica/src/executor/mod.rs",
+            "self.phase = permit.map_or(Phase::Stopped, Phase::Starting)",
+            "match (&mut self.phase, permit) {
+                (Phase::Running(pipeline), permit) => pipeline.permit = permit.unwrap_or(pipeline.permit),
+                (phase, permit) => *phase = permit.map_or(Phase::Stopped, Phase::Starting),
+            }",
+        )],
+    },
+    Bug {
+        name: "execute-before-log-is-applied",
+        edits: &[("curlew-replica/src/executor/mod.rs", " if index >= permit.start_index", "")],
+    },
+    Bug {
+        name: "forget-outcomes-in-checkpoint",
+        edits: &[(
+            "curlew-state/src/loader.rs",
+            "run: SortedRun) {",
+            "run: SortedRun) {
+                use crate::store::{OUTCOME_EXPIRY_TREE, OUTCOMES_TREE};
+                if [OUTCOMES_TREE, OUTCOME_EXPIRY_TREE].contains(&tree) { return; }",
+        )],
+    },
+    Bug {
+        name: "omit-gap-notice",
+        edits: &[("curlew-replica/src/router/streams.rs", "gaps: page.gaps,", "gaps: Vec::new(),")],
+    },
+    Bug {
+        name: "serve-without-majority",
+        edits: &[("curlew-replica/src/router/mod.rs", "!self.consensus.has_majority ||", "")],
+    },
+    Bug {
+        name: "follow-fastest-clock",
+        edits: &[(
+            "curlew-replica/src/cluster_clock.rs",
+            "samples.sort_unstable();",
+            "samples.fill(*samples.iter().max()?);",
+        )],
+    },
+    Bug {
+        name: "never-compact-log",
+        edits: &[(
+            "curlew-replica/src/driver/checkpoints.rs",
+            "consensus.compact(self.latest.index, self.retention_bytes)",
+            "consensus.compact(self.latest.index, 1 << 40)",
+        )],
+    },
+    Bug {
+        name: "acknowledge-before-sync",
+        edits: &[("curlew-consensus/src/writes.rs", "if self.writes.is_completed(write) {", "if true {")],
+    },
+    Bug {
+        name: "emit-before-commit",
+        edits: &[(
+            "curlew-consensus/src/consensus.rs",
+            "(emitted_index + 1..=self.get_commit_index())",
+            "(emitted_index + 1..=if self.get_writable().is_some() { log.get_last_index() } else { self.get_commit_index() })",
+        )],
+    },
+    Bug {
+        name: "trust-wiped-disk",
+        edits: &[
+            (
+                "curlew-consensus/src/rejoin.rs",
+                "if member.learner_id != Some(self.rejoin.next_id) {",
+                "if let Some(id) = member.voter_id.filter(|_| self.condition == Condition::Empty) {
+                    self.rejoin.next_id = id;
+                    self.rebuild_raft_on_log(id, build_hard_state(0, 0, 0), Arc::clone(&self.membership));
+                    self.adopt_next_id(newest);
+                } else if member.learner_id != Some(self.rejoin.next_id) {",
+            ),
+            ("curlew-consensus/src/rejoin.rs", "sync_count > found_count", "false"),
+            (
+                "curlew-consensus/src/peers.rs",
+                "sender.boot_sync_count < record.earlier_boots_sync_count",
+                "false",
+            ),
+        ],
+    },
+    Bug {
+        name: "rename-before-sync",
+        edits: &[("curlew-storage/src/directory.rs", ".and_then(|()| file.sync())", "")],
+    },
+    Bug {
+        name: "fire-task-twice",
+        edits: &[(
+            "curlew-state/src/transaction/tasks.rs",
+            "record_task_write(overlay, occurrence.key.clone(), next);",
+            "write_task(&mut overlay.store, &occurrence.key, next.as_ref());",
+        )],
+    },
+    Bug {
+        name: "drift-interval",
+        edits: &[("curlew-state/src/tasks.rs", "(time_ms - elapsed_in_interval_ms)", "time_ms")],
+    },
+    Bug {
+        name: "run-key-twice",
+        edits: &[("curlew-state/src/outcomes.rs", "} else if has_outcome() {", "} else if false {")],
+    },
+    Bug {
+        name: "reorder-session",
+        edits: &[("curlew-state/src/outcomes.rs", "admission = Admission::WaitForPrevious;", "")],
+    },
+    Bug {
+        name: "resume-after-whole-record",
+        edits: &[(
+            "curlew-gateway/src/core/operations.rs",
+            "return cursor;",
+            "return Cursor::end_of(cursor.epoch, cursor.position.seq);",
+        )],
+    },
+    Bug {
+        name: "join-ahead-of-stream",
+        edits: &[(
+            "curlew-gateway/src/core/operations.rs",
+            "if listener.position < running.hold {",
+            "if false {",
+        )],
+    },
+    Bug {
+        name: "refuse-forwarded-call",
+        edits: &[(
+            "curlew-gateway/src/core/requests.rs",
+            "pending.may_have_run && cursor.is_none()",
+            "false",
+        )],
+    },
+];

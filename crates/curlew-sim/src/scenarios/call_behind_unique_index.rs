@@ -1,0 +1,29 @@
+//! A call arrives while a deploy that adds a unique index is pending. Under the old schema its record
+//! would break the index, and fail to apply on every node.
+
+use super::{accept_job, ms, run_scenario};
+use crate::application::INDEX_VERSION;
+use crate::network::{Closure, list_routes};
+
+#[test]
+fn the_call_waits_and_runs_under_the_new_schema() {
+    run_scenario(|world, [leader, first, second]| {
+        let call = world.start_mutation(leader, accept_job(0, 7));
+        assert_eq!(world.wait_for_commit(call), None);
+
+        let acknowledgements = list_routes(&[first, second], &[leader]);
+        world.close_routes(&acknowledgements, Closure::Hold);
+        let deploy = world.deploy_version(leader, INDEX_VERSION);
+        world.wait_for_proposal(leader);
+        let proposal_count = world.get_observations(leader).proposal_count;
+        let duplicate = world.start_mutation(leader, accept_job(1, 7));
+        world.wait_for_forwarded_call(leader);
+        world.run_for(ms(50));
+        assert!(!world.checker.has_committed(deploy));
+        assert_eq!(world.get_observations(leader).proposal_count, proposal_count);
+
+        world.open_routes(&acknowledgements);
+        assert_eq!(world.wait_for_commit(deploy), None);
+        assert_eq!(world.wait_for_commit(duplicate), Some("duplicate_key"));
+    });
+}

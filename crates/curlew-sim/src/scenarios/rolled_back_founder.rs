@@ -1,0 +1,31 @@
+//! The founder is rolled back to when it was the only voter. It is a majority of that configuration,
+//! so without asking the members that it awaited, it would commit over the cluster's entries.
+
+use curlew_protocol::link::Role;
+
+use super::{ms, run_from_empty};
+use crate::coverage::Path;
+use crate::host::Exit;
+
+#[test]
+fn the_founder_asks_the_awaited_members_first() {
+    run_from_empty(3, |world| {
+        world.start_cluster();
+        world.step_until("the founder leads", |world| world.find_leader() == Some(0));
+        let image = world.servers[0].disk.capture_image();
+        assert_eq!(
+            world.get_node_status(0).membership.get_members().filter(|member| member.is_voter).count(),
+            1
+        );
+        world.deploy_when_ready();
+        world.run_for(ms(500));
+
+        world.stop_process(0, Exit::PowerLoss);
+        world.servers[0].disk.restore_image(&image, true);
+        world.start_process(0);
+        world.step_until("the old disk is exposed", |world| {
+            assert_ne!(world.servers[0].get_status().map(|status| status.role), Some(Role::Leader));
+            world.checker.coverage.get_count(Path::OldDiskDetected) > 0
+        });
+    });
+}
