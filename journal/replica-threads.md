@@ -37,4 +37,5 @@ one generic scheduler. A mutation through a follower crosses about 18 hand-offs,
 
 The median of an even number of clocks is ambiguous, and with two of three voters reachable either sample may be
 the wrong clock. Taking the lower one would freeze every task behind a slow clock, and the higher one would fire them
-early. The sample nearer to the previous estimate wins.
+early. The previous estimate counts as a third sample. Choosing the sample nearer to it was tried first, and failed in
+the simulator (`simulator.md`).

@@ -26,9 +26,9 @@ impl ClockOffset {
 
 /// Returns the median of `samples`, or `None` unless they come from a majority of `voter_count`.
 ///
-/// An even count has two middle samples, and with two samples either may be the wrong clock. The
-/// one nearer to `previous` wins, so cluster time does not jump. Without `previous` the lower one
-/// wins: time that is behind can catch up, while time that was committed cannot be taken back.
+/// An even count has two middle samples. One may be the wrong clock while the other is a report that
+/// was delayed, so `previous` counts as one more sample. Without it the lower one wins: time that is
+/// behind can catch up, while time that was committed cannot be taken back.
 pub(crate) fn choose_median(
     samples: &mut [ClockOffset],
     voter_count: usize,
@@ -39,9 +39,7 @@ pub(crate) fn choose_median(
     }
     samples.sort_unstable();
     let (lower, upper) = (samples[(samples.len() - 1) / 2], samples[samples.len() / 2]);
-    let prefers_upper =
-        previous.is_some_and(|previous| upper.0.abs_diff(previous.0) < lower.0.abs_diff(previous.0));
-    Some(if prefers_upper { upper } else { lower })
+    Some(previous.map_or(lower, |previous| previous.clamp(lower, upper)))
 }
 
 #[cfg(test)]
@@ -61,8 +59,9 @@ mod tests {
     }
 
     #[test]
-    fn of_two_clocks_the_one_that_continues_cluster_time_wins() {
-        check(&[-9_000_000, 100], 3, Some(98), Some(100));
+    fn two_clocks_move_cluster_time_only_if_they_agree() {
+        check(&[-9_000_000, 100], 3, Some(98), Some(98));
+        check(&[-1800, 600], 3, Some(98), Some(98));
         check(&[9_000_000, 100], 3, Some(98), Some(100));
         check(&[9_000_000, 100], 3, None, Some(100));
     }

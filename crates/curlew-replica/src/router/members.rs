@@ -35,12 +35,19 @@ impl Members {
 
     /// Forgets stale reports and estimates cluster time from the rest. Without a majority of
     /// reports the last estimate runs on.
-    pub fn update_clock(&mut self, now: Duration, members: &[MemberStatus]) -> Option<ClockOffset> {
+    pub fn update_clock(
+        &mut self,
+        now: Duration,
+        members: &[MemberStatus],
+        is_settled_voter: bool,
+    ) -> Option<ClockOffset> {
         self.reports.retain(|_, received| now.saturating_sub(received.received_at) < REPORT_LIFETIME);
         let voters = || members.iter().filter(|member| member.voter);
         let mut samples: Vec<_> =
             voters().filter_map(|voter| Some(self.reports.get(&voter.name)?.offset)).collect();
-        self.clock = choose_median(&mut samples, voters().count(), self.clock).or(self.clock);
+        // While an epoch starts, its founder is the only voter, and its clock may be the wrong one.
+        let voter_count = voters().count().max(if is_settled_voter { 1 } else { 2 });
+        self.clock = choose_median(&mut samples, voter_count, self.clock).or(self.clock);
         self.clock
     }
 

@@ -162,6 +162,9 @@ impl Router {
             self.lag.record_commit(view.observed_at, view.leader_commit_index);
         }
         let previous = std::mem::replace(&mut self.consensus, view);
+        if previous.is_settled_voter != self.consensus.is_settled_voter {
+            self.next_tick_at = now.monotonic;
+        }
         if (&previous.leader, previous.term) != (&self.consensus.leader, self.consensus.term) {
             self.mutations.resend_all(now.monotonic);
             // The other gateways and members learn of the change at once.
@@ -276,7 +279,8 @@ impl Router {
             outbox.send(&member.name, PeerMessage::Report(report.clone()));
         }
         self.members.insert(now.monotonic, self.name.clone(), report);
-        if let Some(clock) = self.members.update_clock(now.monotonic, &self.consensus.members) {
+        let ConsensusView { members, is_settled_voter, .. } = &*self.consensus;
+        if let Some(clock) = self.members.update_clock(now.monotonic, members, *is_settled_voter) {
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
         }
         let status = self.create_status(now);
