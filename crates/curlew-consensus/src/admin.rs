@@ -181,7 +181,7 @@ impl Consensus {
     fn advance_change(&mut self, request_id: u64, change: &MemberChange) -> Progress {
         let version = self.newest_membership.get_version();
         if self.leadership.is_some() {
-            return self.change_members(version, change);
+            return self.change_members(request_id, version, change);
         }
         let leader = self.get_leader_name().or_else(|| self.find_reported_leader())?;
         self.send(&leader, Body::ChangeRequest { request_id, version, change: change.clone() });

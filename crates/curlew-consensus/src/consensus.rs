@@ -107,7 +107,7 @@ impl Consensus {
             Body::Join { id, history, join_index } => self.handle_join(from, id, history, join_index),
             Body::Found { to_boot_id, reason } if to_boot_id == self.boot_id => self.request_founding(reason),
             Body::ChangeRequest { request_id, version, change } => {
-                if let Some(result) = self.change_members(version, &change) {
+                if let Some(result) = self.change_members(request_id, version, &change) {
                     self.send(from, Body::ChangeResponse { to_boot_id: sender.boot_id, request_id, result });
                 }
             }

@@ -32,6 +32,8 @@ pub(crate) struct Leadership {
     pub confirmed_round: u64,
     pub followers: BTreeMap<RaftId, Follower>,
     pub pending_reads: VecDeque<PendingRead>,
+    /// The latest round when each recent request to change members first arrived.
+    pub change_rounds: BTreeMap<u64, u64>,
     /// The id that each name asked to join under, and the `join_index` that it saw.
     pub pending_joins: BTreeMap<NodeName, (RaftId, u64)>,
     generation_start_index: u64,

@@ -12,6 +12,8 @@ use crate::message::{MemberChange, WireEntry};
 /// [`AdminError::InvalidMember`] states this limit.
 pub(crate) const MAX_MEMBER_COUNT: usize = 32;
 const MAX_REMOVED_NAME_COUNT: usize = 256;
+/// More than all members can have pending. A request that is forgotten waits for one more round.
+const MAX_REMEMBERED_CHANGE_COUNT: usize = 4096;
 /// How far a learner may be behind the commit index when it is promoted.
 const MAX_PROMOTION_LAG_BYTES: u64 = 4 << 20;
 
@@ -114,16 +116,17 @@ impl Consensus {
     /// The change is proposed only on top of `version`, so a delayed request cannot undo a later one.
     pub(crate) fn change_members(
         &mut self,
+        request_id: u64,
         version: MembershipVersion,
         change: &MemberChange,
     ) -> Option<Result<(), AdminError>> {
+        let is_confirmed = self.is_confirmed_since_request(request_id);
         if !self.can_reconfigure() || !self.membership.has_quorum(|id, _| self.is_responsive(id)) {
             return None;
         }
         let next = match self.compute_changed_membership(change) {
             Ok(Some(next)) => next,
-            Ok(None) => return Some(Ok(())),
-            Err(error) => return Some(Err(error)),
+            result => return is_confirmed.then(|| result.map(drop)),
         };
         if !next.members.contains_key(&self.config.name) {
             self.start_handover();
@@ -131,6 +134,16 @@ impl Consensus {
             self.propose_membership(next);
         }
         None
+    }
+
+    /// Returns whether a quorum has followed this leader since the request first arrived. An answer that
+    /// needs no new entry is a read, and a deposed leader would give it from an old configuration.
+    fn is_confirmed_since_request(&mut self, request_id: u64) -> bool {
+        let Some(leadership) = &mut self.leadership else { return false };
+        if leadership.change_rounds.len() >= MAX_REMEMBERED_CHANGE_COUNT {
+            leadership.change_rounds.clear();
+        }
+        leadership.confirmed_round > *leadership.change_rounds.entry(request_id).or_insert(leadership.round)
     }
 
     /// Returns the configuration after `change`, or `None` if the current one satisfies it.

@@ -156,6 +156,8 @@ impl Consensus {
         } else if self.run_time >= self.rejoin.waiting_since + self.config.timeouts.quarantine {
             self.end_quarantine("no leader confirmed it in time");
         } else if newest.get_ids().all(|(_, name)| views.contains_key(name))
+            // A founder that was rolled back is the only id in its old configuration.
+            && newest.members.iter().all(|(name, member)| !member.is_awaited || views.contains_key(name))
             && !views.values().any(|view| view.report.is_leader && self.condition == Condition::CatchingUp)
             && !newest.has_quorum(|id, name| {
                 id != self.raft.id && get_condition(id, name).is_some_and(Condition::acknowledges)

@@ -71,6 +71,7 @@ impl Consensus {
         self.condition == Condition::Trusted
             && membership.is_voter(self.raft.id)
             && !is_promoting
+            && self.writes.is_completed(self.writes.promotion_write)
             && !membership.is_forming()
     }
 

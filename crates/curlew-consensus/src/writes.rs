@@ -65,6 +65,8 @@ pub(crate) struct Writes {
     written_vote: (u64, RaftId),
     vote_write: WriteId,
     identity_write: WriteId,
+    /// The write that records the end of the joint configuration that made this node a voter.
+    pub promotion_write: WriteId,
     /// The WAL's files are copies, which become this node's own once `identity_write` completes.
     pub are_files_copied: bool,
     next_state_refresh_at: Duration,
@@ -130,6 +132,15 @@ impl Writes {
         self.first_unwritten_index = Some(self.first_unwritten_index.map_or(index, |first| first.min(index)));
         for write in self.pending.iter_mut().rev().take_while(|write| write.last_index >= index) {
             write.last_index = index - 1;
+        }
+    }
+
+    /// Makes it durable that a joint configuration has ended. If every node forgot that in a power
+    /// loss, the next election would need a majority of the outgoing voters, whose disks may be gone.
+    pub fn record_end_of_joint(&mut self, is_promoted: bool) {
+        self.is_state_changed = true;
+        if is_promoted {
+            self.promotion_write = self.get_next_id();
         }
     }
 
