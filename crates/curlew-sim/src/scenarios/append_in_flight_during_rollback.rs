@@ -28,13 +28,11 @@ fn the_node_casts_no_vote_until_a_leader_has_caught_it_up() {
         world.close_routes(&leader_routes, Closure::Drop);
         world.open_routes(&reports);
         world.start_process(rolled_back);
-        world.run_for(ms(200));
-        let reason = world.get_node_status(rolled_back).not_ready_reason.as_deref();
-        assert_eq!(
-            reason,
-            Some("checking the disk after a restart; waiting for a leader"),
-            "the peers have answered"
-        );
+        world.step_until("the three peers have answered", |world| {
+            let reason =
+                world.servers[rolled_back].get_status().and_then(|status| status.not_ready_reason.as_deref());
+            reason == Some("checking the disk after a restart; waiting for a leader")
+        });
         assert!(!world.checker.has_committed(call));
 
         let partition = list_routes_between(&[leader, late], &[rolled_back, third, fourth]);
