@@ -3,7 +3,8 @@
 A model that had written none of the code read the replica, the node without its transport, the state, the interpreter,
 the gateway's core, the protocol logic of both clients, and the row, key and deploy logic. The findings and their
 ranking are model-labelled. The figures are single runs of a development build on loopback, on a shared 32-core machine
-with a load average of 40 to 500. They show that a bug exists, and are not benchmarks. "Before" is d7e51a9.
+with a load average of 40 to 500. They show that a bug exists, and are not benchmarks. "Before" is d7e51a9, or
+bdb9670 for the two bugs in the interpreter's limits.
 
 ## Confirmed on a running node
 
