@@ -7,6 +7,7 @@ const ACCOUNT_COUNT = 8;
 const INITIAL_BALANCE = 100;
 const SLOT_COUNT = 16;
 const BRANCH_COUNT = 4;
+const ACCESS_PERIOD = 3;
 const BLOB_COUNT = 2000;
 
 const versions = Array.from({ length: version }, (_, index) => index + 1);
@@ -48,10 +49,13 @@ function commitOperation(ctx: MutationContext, kind: string, args: object, chang
   return entry;
 }
 
+/** Depends on the state, so a refused attempt would commit if the cluster ran it again. */
+const isAliasChangeAllowed = (ctx: QueryContext) => getHead(ctx).position % ACCESS_PERIOD !== 0;
+
 function defineOperation(kind: string, args: object, change: (ctx: MutationContext, args: any) => string | undefined) {
   return mutation({
     args: { operationId: t.string(), ...args },
-    access: ["teller"],
+    access: kind === "setAlias" ? isAliasChangeAllowed : ["teller"],
     handler: (ctx, given) => commitOperation(ctx, kind, given, () => change(ctx, given)),
   });
 }

@@ -1,15 +1,15 @@
 """Starts, signals and administers five node processes and a standalone gateway on loopback."""
 
 import asyncio
+import itertools
 import json
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import aiohttp
@@ -21,6 +21,7 @@ GATEWAY = "gateway"
 ENDPOINTS = [*NODES, GATEWAY]
 NETWORK_ERRORS = (aiohttp.ClientError, OSError, TimeoutError)
 RECOVERY_TIMEOUT_S = 90
+FIRST_PORT = 17_400
 PACKAGE_PARENT = Path(__file__).parent.parent
 
 
@@ -28,15 +29,10 @@ class ClusterError(Exception):
     """The cluster did not recover or refused a command, so the run cannot continue."""
 
 
-def generate_free_ports() -> Iterator[int]:
-    """Yields unused ports below the ephemeral range, so that no outgoing connection takes a stopped node's port."""
-    for port in range(random.SystemRandom().randrange(10_000, 32_000), 32_768):
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        yield port
+def choose_loopback_host() -> str:
+    """Returns a random loopback address, so that no other program takes the port of a stopped node."""
+    generator = random.SystemRandom()
+    return "127." + ".".join(str(generator.randint(2, 254)) for _ in range(3))
 
 
 class Cluster:
@@ -52,14 +48,15 @@ class Cluster:
         self.version = 0
         self.epoch: str | None = None
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        ports = generate_free_ports()
+        self.host = choose_loopback_host()
+        ports = itertools.count(FIRST_PORT)
         self.client_ports = {name: next(ports) for name in ENDPOINTS}
         self.peer_ports = {name: next(ports) for name in NODES}
         self.link_ports = {
             (source, target): next(ports) for source in ENDPOINTS for target in NODES if source != target
         }
         self.proxy = subprocess.Popen(
-            [sys.executable, "-m", "curlew_audit.proxy"],
+            [sys.executable, "-m", "curlew_audit.proxy", self.host],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -87,11 +84,11 @@ class Cluster:
 
     def get_url(self, name: str) -> str:
         """Returns the client URL of a node or the gateway."""
-        return f"http://127.0.0.1:{self.client_ports[name]}"
+        return f"http://{self.host}:{self.client_ports[name]}"
 
     def get_peer_address(self, source: str, target: str) -> str:
         """Returns the address at which `source` reaches `target`."""
-        return f"127.0.0.1:{self.link_ports.get((source, target), self.peer_ports[target])}"
+        return f"{self.host}:{self.link_ports.get((source, target), self.peer_ports[target])}"
 
     def get_data_directory(self, name: str) -> Path:
         """Returns a node's `--data-dir`."""
@@ -108,9 +105,9 @@ class Cluster:
         """Blocks exactly the `(sender, receiver)` directions."""
         self.send_proxy_command({"blocked": list(directions), "reset": reset})
 
-    def start_stopped_processes(self) -> None:
-        """Starts every process that is not running, always with the same command."""
-        for name in ENDPOINTS:
+    def start_stopped_processes(self, names: Sequence[str] = ENDPOINTS) -> None:
+        """Starts those of `names` that are not running, always with the same command."""
+        for name in names:
             if name in self.processes:
                 continue
             if name == GATEWAY:
@@ -120,7 +117,7 @@ class Cluster:
                 arguments += ["--peer-listen", self.get_peer_address(name, name)]
                 arguments += ["--peers", ",".join(f"{node}={self.get_peer_address(name, node)}" for node in NODES)]
                 arguments += ["--log-retention", "1MiB", "--query-threads", "2"]
-            arguments += ["--name", name, "--listen", f"127.0.0.1:{self.client_ports[name]}"]
+            arguments += ["--name", name, "--listen", f"{self.host}:{self.client_ports[name]}"]
             arguments += ["--secret-file", str(self.secret_file)]
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
@@ -195,13 +192,13 @@ class Cluster:
         statuses = dict(zip(names, await asyncio.gather(*map(self.get_status, names)), strict=True))
         return max(names, key=lambda name: (statuses[name].get("role") == "leader", statuses[name].get("term") or 0))
 
-    async def wait_until_ready(self) -> None:
-        """Waits until every process is ready, and checks that the epoch is still the first one."""
+    async def wait_until_ready(self, names: Sequence[str] = ENDPOINTS) -> None:
+        """Starts `names`, waits until they are ready, and checks that the epoch is still the first one."""
         deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
         while True:
             self.report_exited_processes()
-            self.start_stopped_processes()
-            statuses = await asyncio.gather(*map(self.get_status, ENDPOINTS))
+            self.start_stopped_processes(names)
+            statuses = await asyncio.gather(*map(self.get_status, names))
             if all(status.get("ready") for status in statuses):
                 break
             if time.monotonic() > deadline_s:

@@ -7,9 +7,10 @@ import shutil
 import signal
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
-from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, Cluster
+from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, Cluster, ClusterError
 from curlew_audit.disk_faults import corrupt_files, restore_copy
 from curlew_audit.history import Fault, Isolation
 
@@ -44,6 +45,10 @@ class FaultInjector:
             "kill_all": partial(self.stop_nodes, 5, with_leader=True),
             "terminate_all": partial(self.stop_nodes, 5, with_leader=True, signal_number=signal.SIGTERM),
             "pause_majority": partial(self.pause_nodes, 3),
+            "pause_majority_past_call_timeout": partial(self.pause_nodes, 3, minimum_s=11),
+            "restart_bare_majority": self.restart_bare_majority,
+            "wipe_during_partitions": self.wipe_during_partitions,
+            "remove_member_during_partitions": self.remove_member_during_partitions,
             "block_random_links": self.block_random_links,
             "kill_successive_leaders": self.kill_successive_leaders,
             "lag_then_kill_leader": self.lag_then_kill_leader,
@@ -86,10 +91,10 @@ class FaultInjector:
         await self.cluster.stop_processes(await self.choose_nodes(count, with_leader), signal_number)
         await self.sleep_between(0, 3)
 
-    async def pause_nodes(self, count: int) -> None:
+    async def pause_nodes(self, count: int, minimum_s: float = 0.3) -> None:
         names = await self.choose_nodes(count, with_leader=True)
         self.cluster.send_signal(names, signal.SIGSTOP)
-        await self.sleep_between(0.3, 4)
+        await self.sleep_between(minimum_s, minimum_s + 3.5)
         self.cluster.send_signal(names, signal.SIGCONT)
 
     async def isolate_nodes(self, count: int) -> None:
@@ -155,8 +160,29 @@ class FaultInjector:
         if not keep_inodes:
             await self.restart_then_kill_leader()
 
-    async def remove_and_add_member(self) -> None:
+    async def restart_bare_majority(self) -> None:
+        await self.cluster.stop_processes(NODES)
+        await self.cluster.wait_until_ready(self.generator.sample(NODES, 3))
+        await self.sleep_between(1, 2)
+
+    async def wipe_during_partitions(self) -> None:
+        await asyncio.gather(self.block_random_links(), self.damage_disks(is_wipe=True))
+
+    async def remove_member_during_partitions(self) -> None:
         [name] = await self.choose_nodes(1, with_leader=self.generator.random() < 0.5)
+        partitions = asyncio.create_task(self.block_random_links())
+        await self.sleep_between(0, 1)
+        # The removal may be refused, or time out and take effect later. It is repeated after the partitions.
+        with suppress(ClusterError):
+            await self.cluster.run_admin_command("member", "remove", name, "--timeout", "5s")
+        await partitions
+        self.cluster.block_links([], reset=True)
+        await self.cluster.wait_until_ready([node for node in NODES if node != name])
+        await self.remove_and_add_member(name)
+
+    async def remove_and_add_member(self, name: str | None = None) -> None:
+        if name is None:
+            [name] = await self.choose_nodes(1, with_leader=self.generator.random() < 0.5)
         await self.cluster.run_admin_command("member", "remove", name)
         await self.sleep_between(0.5, 2)
         await self.cluster.stop_processes([name])

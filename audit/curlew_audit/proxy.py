@@ -1,5 +1,6 @@
 """TCP proxies for the peer links, in a process of their own so that client load does not delay them.
 
+The only argument is the host of all ports.
 The first line of standard input lists the links as `[source, target, listen_port, target_port]`. Each later line is
 `{"blocked": [[sender, receiver]], "reset": bool}`. Every line is acknowledged on standard output once it is in effect.
 A blocked direction holds its bytes, as TCP does during a partition, and `reset` discards them with their connection.
@@ -19,6 +20,7 @@ Direction = tuple[str, str]
 class Proxy:
     """The state of all links."""
 
+    host: str
     open_directions: dict[Direction, asyncio.Event] = field(default_factory=dict)
     writers: dict[asyncio.StreamWriter, Direction] = field(default_factory=dict)
 
@@ -45,7 +47,7 @@ class Proxy:
         """Connects to `target_port` and forwards both directions."""
         await self.open_directions[direction].wait()
         try:
-            target_reader, target_writer = await asyncio.open_connection("127.0.0.1", target_port)
+            target_reader, target_writer = await asyncio.open_connection(self.host, target_port)
         except OSError:
             writer.close()
             return
@@ -66,14 +68,14 @@ class Proxy:
                 is_open.set()
 
 
-async def run_proxy() -> None:
+async def run_proxy(host: str) -> None:
     """Serves the links until standard input closes."""
-    proxy = Proxy()
+    proxy = Proxy(host)
     for source, target, listen_port, target_port in json.loads(sys.stdin.readline()):
         proxy.open_directions[source, target] = asyncio.Event()
         proxy.open_directions[target, source] = asyncio.Event()
         serve = partial(proxy.serve_connection, (source, target), target_port)
-        await asyncio.start_server(serve, "127.0.0.1", listen_port)
+        await asyncio.start_server(serve, host, listen_port)
     proxy.set_blocked(set(), reset=False)
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
@@ -83,4 +85,4 @@ async def run_proxy() -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(run_proxy())
+    asyncio.run(run_proxy(sys.argv[1]))

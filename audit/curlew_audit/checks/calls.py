@@ -59,7 +59,10 @@ def check_error_shape(attempt: Attempt) -> Iterator[Finding]:
         # The limit is in wall time, so a paused node reaches it. The call's lack of effects is checked elsewhere.
         yield Finding("error_codes", f"a short procedure passed the time limit: {attempt}", is_deadline_miss=True)
         return
-    expected = ("rejected", 422) if error["source"] == "app" else TRANSIENT_ERRORS.get(error["code"])
+    if error["code"] == "access_denied" and attempt.procedure == "setAlias":
+        expected: tuple[str, int] | None = ("not_executed", 403)
+    else:
+        expected = ("rejected", 422) if error["source"] == "app" else TRANSIENT_ERRORS.get(error["code"])
     if expected is None or error["outcome"] != expected[0] or attempt.http_status not in (None, expected[1]):
         yield Finding("error_codes", f"a valid call got an unexpected error: {attempt}")
 

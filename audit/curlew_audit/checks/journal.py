@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from curlew_audit.history import Finding, History
-from curlew_audit.model import Claim, State
+from curlew_audit.model import ACCESS_PERIOD, Claim, State
 
 # A task is overdue if it is still pending after this many commits that are each this far past its due time.
 OVERDUE_MS = 2000
@@ -17,6 +17,8 @@ def check_entries(history: History, states: list[State]) -> Iterator[Finding]:
             yield Finding("serial", f"the journal has position {entry['position']} at index {index}")
         if code := states[index].get_rejection_code(entry["kind"], entry["args"]):
             yield Finding("serial", f"expected the rejection {code}, but this committed: {entry}")
+        if entry["kind"] == "setAlias" and index % ACCESS_PERIOD == 0:
+            yield Finding("serial", f"the access rule refuses this entry at its position: {entry}")
         if entry["timeMs"] < previous["timeMs"]:
             yield Finding("time", f"timeMs went back from {previous['timeMs']}: {entry}")
         if entry["version"] < previous["version"]:
