@@ -42,3 +42,18 @@ keep the assertion.
 
 **Not a bug.** A paused node does not fall behind the log just because `--log-retention` is small: the others keep their
 log for a peer that was heard recently. The tests write until `curlew log` on the other nodes starts after the pause.
+
+## Whether they can fail
+
+Three bugs were planted, one at a time, and two related tests were run against each.
+
+| Planted bug | Caught by | Missed by |
+|---|---|---|
+| Reads skip their barrier | The test of reads on restarted and resumed nodes | Killing all nodes under load |
+| Copied files are trusted | The test of a majority that lacks a write | Restoring old copies under load, where a peer's sync count also exposes the copy |
+| A node ignores the loss of its majority | Both partition tests | |
+
+So the load alone is not enough: a narrow window needs a scenario that aims at it.
+
+The random test also passed with seeds 2 to 25. With ten times the call rate, 100,000 rows and 15 rounds it passed with
+seeds 100 to 111, and so did the 20 crash, disk, pause, partition, recovery and membership tests.
