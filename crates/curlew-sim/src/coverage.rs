@@ -84,6 +84,7 @@ define_kinds! {
         MemberAdded,
         MemberRemoved,
         IsolationChecked,
+        MajorityServedAlone,
         GatewaySwitch,
         HistoryRead,
         Resume,

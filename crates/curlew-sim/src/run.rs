@@ -6,12 +6,14 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::application::{self, Mutation, USER_ROLE};
 use crate::check::StreamCheck;
 use crate::config::Config;
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Path};
+use crate::host::Exit;
 use crate::random::{Draw, Random};
 use crate::world::{World, trace};
 
@@ -98,6 +100,29 @@ impl World {
         self.run_for(self.config.load_duration);
         self.clients.is_load_running = false;
         self.check_progress();
+        if self.faults.members.len() >= 3 && !self.faults.has_damage() && self.random.random_bool(0.2) {
+            self.check_progress_of_majority();
+            self.check_progress();
+        }
+    }
+
+    /// Stops a minority, and sometimes restarts some of the others. Those must serve by themselves.
+    fn check_progress_of_majority(&mut self) {
+        let mut members = self.faults.members.clone();
+        members.shuffle(&mut self.random);
+        let (minority, majority) = members.split_at((members.len() - 1) / 2);
+        for &host in minority {
+            self.stop_process(host, Exit::PowerLoss);
+        }
+        for &host in majority {
+            if self.random.random_bool(0.2) {
+                self.restart_process(host, Exit::PowerLoss, Duration::from_millis(10));
+            }
+        }
+        let client = self.add_http_client(USER_ROLE);
+        self.wait_for_outcome(client, majority[0], Mutation::Post { zones: vec![0], padding_bytes: 0 });
+        self.checker.coverage.record(Path::MajorityServedAlone);
+        minority.iter().for_each(|&host| self.start_process(host));
     }
 
     /// Waits for the faults to end, and checks that all work finishes and that nothing was lost.

@@ -85,8 +85,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_replaced_leader_is_not_shown_as_a_second_one() {
+    /// Returns the state after one report of the leader `n1`, and that member.
+    fn report_one_leader() -> (Members, MemberStatus) {
         let (mut members, name) = (Members::default(), NodeName::from("n1"));
         let report = MemberReport { wall_ms: 0, role: Role::Leader, applied_seq: Seq(1), is_ready: true };
         members.insert(Duration::ZERO, name.clone(), report);
@@ -98,6 +98,20 @@ mod tests {
             applied_seq: None,
             ready: false,
         };
+        (members, member)
+    }
+
+    #[test]
+    fn a_sole_voter_sets_cluster_time_only_once_its_epoch_has_formed() {
+        let (mut members, member) = report_one_leader();
+        let voters = [member];
+        assert_eq!(members.update_clock(Duration::ZERO, &voters, false), None);
+        assert!(members.update_clock(Duration::ZERO, &voters, true).is_some());
+    }
+
+    #[test]
+    fn a_replaced_leader_is_not_shown_as_a_second_one() {
+        let (members, member) = report_one_leader();
         assert_eq!(members.describe(&member, Some(&"n1".into())).role, Some(Role::Leader));
         assert_eq!(members.describe(&member, Some(&"n2".into())), member);
     }

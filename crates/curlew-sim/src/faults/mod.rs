@@ -44,6 +44,10 @@ impl FaultState {
         }
     }
 
+    pub fn has_damage(&self) -> bool {
+        !self.damaged_since.is_empty()
+    }
+
     pub fn is_damaged(&self, host: HostId) -> bool {
         self.damaged_since.contains_key(&host)
     }
