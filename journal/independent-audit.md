@@ -1,0 +1,142 @@
+# Independent audit
+
+This is a model's audit. The model wrote none of the product, and the harness in `audit/` shares no code with the
+product, its clients or `curlew-bench`. Its clients were written from `docs/http.md` and `docs/protocol.md` alone, which
+were enough: the clients worked on their first run.
+
+**Result.** In 11 runs on b235992 and f8de0a5, with 421 faults, 425,706 commits, 375,125 reads and 2,325,429
+delivered events, all 25 promises that the harness checks held, and no deadline was missed. Four earlier runs exposed a
+defect in how gateways chose addresses (A4). Checks by hand found one bug in the HTTP server (A5) and three small
+differences from the documents. Power loss and scale were not audited.
+
+## The problem
+
+The product's own checkers were written with the product, so they may share its misunderstandings. An outside check
+needs to decide, from what clients saw, whether one serial history explains all of it.
+
+| Option | Why, or why not |
+|---|---|
+| Search for a linearization | Exponential in the calls with unknown outcomes, and every fault makes some |
+| Take the order from `curlew log` | Trusts the product's account of itself, and the log is compacted during the run |
+| **Let the application record the order** | Chosen. The checks are a replay and some sorts, and name the exact call that is wrong. |
+
+## Method
+
+Every mutation and task of the audited application appends an entry with a random nonce to a journal table, emits it to
+two or three rooms, and only then does work that may throw. So each rejection tests a rollback. Each result, rejection,
+read and event names a journal position and its nonce, which makes a forked or uncommitted state visible even if its
+values are plausible. After the run the journal is read back and replayed in a Python model of accounts, a unique index,
+claims with keyed expiry tasks, and interval tasks.
+
+- **Cluster:** five nodes with `--log-retention 1MiB` and a standalone gateway. Each ordered pair has its own TCP proxy.
+- **Callers:** 16 over HTTP (keyed retries, racing duplicates, abandoned responses, replays of old keys, calls without a
+  key), 6 pinned to one endpoint each, and 4 WebSocket sessions with 6 mutations in flight, in JSON and MessagePack.
+- **Listeners:** 4 over Server-Sent Events and 4 over WebSocket. They disconnect after a random number of frames, also
+  inside a record, and two stay away for 15 s at times.
+- **Faults:** shuffled rounds of 26 kinds (`audit/curlew_audit/faults.py`): SIGKILL, SIGTERM and pauses of one node up to a
+  majority or all; isolation, one-way and random partitions; wipes, corruption, old copies and in-place rollbacks of one or
+  two disks; membership changes; deploys. Several include a leader's death or partitions during the catch-up. After each,
+  all nodes must become ready in the same epoch, and their state hashes are compared.
+- **The checker's own tests** plant 34 violations in a valid history, at least one for each of promises 1 to 25 except 4,
+  22 and 25, which are checked during the run.
+
+## Runs
+
+All ran on one 32-core Linux machine, four to six at once, beside other work (load average up to 200). The command was
+`python -m curlew_audit --binary BINARY --seed SEED --duration-s SECONDS`. No run is left out except a 12 s trial of the
+harness, which had no finding.
+
+| Commit | Seed | Seconds | Faults | Attempts | Commits | Of tasks | Reads | Events | Checkpoint installs | Not held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| about 155c23c | 1 | 180 | 36 | 93,660 | 36,460 | 4,947 | 31,212 | 200,471 | 18 | 19 violated, 20 late |
+| about 155c23c | 2 | 180 | 39 | 95,844 | 37,235 | 4,869 | 32,106 | 204,009 | 16 | 19 violated, 20 not exercised |
+| about 155c23c | 3 | 180 | 37 | 95,268 | 36,686 | 4,632 | 31,185 | 194,886 | 14 | 19 violated, 20 late |
+| about 155c23c | 4 | 180 | 36 | 92,738 | 35,686 | 4,574 | 30,303 | 193,390 | 13 | 19 violated, 20 late, 25 violated |
+| b235992 | 1 | 200 | 36 | 78,431 | 29,321 | 4,667 | 24,017 | 156,425 | 19 | none |
+| b235992 | 2 | 200 | 37 | 79,894 | 29,145 | 4,621 | 24,542 | 156,473 | 13 | none |
+| b235992 | 3 | 200 | 36 | 83,410 | 31,328 | 4,822 | 26,025 | 171,033 | 17 | none |
+| b235992 | 4 | 200 | 37 | 81,424 | 31,618 | 5,128 | 25,348 | 172,507 | 19 | none |
+| b235992 | 5 | 200 | 35 | 84,737 | 32,078 | 5,098 | 26,751 | 172,102 | 18 | none |
+| b235992 | 6 | 200 | 38 | 84,326 | 31,151 | 4,899 | 26,037 | 168,095 | 16 | none |
+| f8de0a5 | 7 | 200 | 41 | 135,212 | 48,292 | 5,249 | 44,485 | 263,428 | 20 | none |
+| f8de0a5 | 8 | 200 | 40 | 125,602 | 44,410 | 4,877 | 39,652 | 245,366 | 18 | none |
+| f8de0a5 | 9 | 200 | 40 | 147,822 | 51,884 | 5,170 | 49,337 | 285,079 | 16 | none |
+| f8de0a5 | 10 | 200 | 41 | 143,095 | 50,595 | 5,289 | 47,380 | 278,138 | 18 | none |
+| f8de0a5 | 11 | 200 | 40 | 127,126 | 45,884 | 5,157 | 41,551 | 256,783 | 20 | none |
+
+The first binary's exact commit is unknown; it is at or just before 155c23c. Its runs had 22
+kinds of fault. Findings A4 and H1 explain their failures. The later runs add four kinds and an access rule that depends
+on the state, and no check was loosened.
+
+## Promises and verdicts
+
+The verdicts are for the runs on b235992 and later. The sources are the README and `docs/`; P1 to P5 are those of
+`docs/guarantees.md`.
+
+| No. | Promise | Verdict |
+|--:|---|---|
+| 1 | An acknowledged write is never lost or rolled back (P1) | Held; see 37 |
+| 2 | Mutations are atomic and serial; unique indexes and claims hold | Held |
+| 3 | All nodes report one order of sequence numbers (P2) | Held |
+| 4 | All nodes have the same state hash (P2) | Held in 421 comparisons |
+| 5 | Reads and rejections reflect a committed prefix (P2) | Held |
+| 6 | A read includes the cursor that it was given (P2) | Held |
+| 7 | Writes and reads without a cursor include all earlier commits (P2) | Held |
+| 8 | A retried call commits at most once | Held |
+| 9 | A retry returns the original outcome and seq | Held |
+| 10 | A rejected or not_executed call has no effect | Held |
+| 11 | A session's mutations keep their order | Held |
+| 12 | Events come only from committed changes (P3) | Held |
+| 13 | Events arrive in commit order across rooms, without duplicates (P3) | Held |
+| 14 | A join or resume misses nothing without a gap notice (P3) | Held |
+| 15 | Event history survives restarts and checkpoint transfers | Held over 194 checkpoint installs |
+| 16 | A task occurrence commits at most once, not early, not after replacement (P4) | Held |
+| 17 | Due tasks run once a majority is up; intervals keep their times (P4) | Held |
+| 18 | Cluster time never goes backwards | Held |
+| 19 | A minority settles no write and emits no new event (P5) | Held |
+| 20 | Listeners are told within 2 s of losing the majority (P5) | Held, for 64 streams |
+| 21 | A connected majority keeps committing | Held: no stall above 5 s |
+| 22 | Nodes rejoin unaided in the same epoch, after disk and membership changes too | Held |
+| 23 | A deploy is atomic and in effect when it returns | Held |
+| 24 | Valid calls get only the documented transient errors | Held |
+| 25 | No process exits by itself, and SIGTERM exits cleanly | Held |
+
+These need no faults, or one particular fault. They were tried by hand: 111 checks in a throwaway script, on the first
+two binaries, and the README's commands on the first.
+
+| No. | Promise | Verdict |
+|--:|---|---|
+| 26 | Each error has its documented code, status and outcome | Held for all but `log_compacted` and `invalid_deploy`, whose statuses were not tried |
+| 27 | Per-call limits on time, memory, stack, rows, events, tasks, keys and output; the largest allowed value works | Held |
+| 28 | Requests past a limit on size, nesting or count get a clear refusal | Refused, but see A5 |
+| 29 | Values are exact or refused; strings order by UTF-8 bytes | Held, except A1 |
+| 30 | Access rules by role and function, for calls, rooms and token refresh; only admins see internal errors; tokens expire and are not logged | Held |
+| 31 | Idempotency keys belong to a subject, replay rejections, and refuse other arguments; old and freed session calls never run | Held; see A3 |
+| 32 | Event streams: `joined`, `message`, `heartbeat`, `gap`, `unavailable`, `closed`, `retry`, `Last-Event-ID` | Held; see A2 |
+| 33 | No module state survives a call; `Date` is cluster time; promises and locales fail; a failing task is retried and stays visible | Held |
+| 34 | A deploy that would drop data is refused | Held |
+| 35 | With three disks wiped the cluster stops and says why; `recover` starts a new epoch, and old cursors get a gap | Held |
+| 36 | The README's example works as written | Held |
+
+These were **not audited**:
+
+| No. | Promise | Why not |
+|--:|---|---|
+| 37 | Durability across power loss; full and slow disks; wrong clocks | A killed process keeps its page cache, so a missing sync would pass this audit |
+| 38 | Catch-up, fan-out, slow listeners and task counts at the target scale; all speed figures | The load is 220 to 410 mutations a second and 8 listeners |
+| 39 | The ends of the retention periods: 10 minutes for keys and events, an hour for sessions | The runs are shorter |
+| 40 | The client libraries, `curlew demo`, encryption of peer links, recovery after all directories move | Outside this harness |
+
+## Findings
+
+| Id | Finding | Reproduction | State |
+|---|---|---|---|
+| A1 | A fraction below a double's precision is rounded to an `int`, although fractions are documented as refused | Call with `{"i": 1.0000000000000000001}`: 200, and `i` is 1 | Reported |
+| A2 | A query with a cursor past the last record succeeds on an earlier state. The pages say that it includes the cursor. | `Curlew-After: EPOCH-99999999`: 200 with `seq` 46 | Reported |
+| A3 | The pages do not say that a refusal leaves an idempotency key unused | 403 under a key, then the same key with the role: 200 | Reported |
+| A4 | An isolated node's gateway kept serving, because it dialed the membership's addresses and not those in `--peers`, and so bypassed the blocked proxies. Its answers were right. | Promises 19 and 20 in any run on the first binary | Fixed separately in 882efcc |
+| A5 | A 413 for a large body lacks `Connection: close`, but the connection closes. A pooling client loses its next request: 10 of 20 with aiohttp. | On one socket, post 4 MiB + 8 bytes, read the 413, then `GET /healthz`: end of file | Reported |
+
+**H1, a fault of the harness.** In seed 4 on the first binary, another program on the machine took the port of a stopped
+node, which then failed to start 12 times. Each run now binds a random loopback address of its own. Seeds 1 to 4 on
+b235992 started before that change.
