@@ -307,10 +307,10 @@ impl Core {
         listener.position = start.position;
         let (mut gap_rooms, mut last_gap) = (Vec::new(), None);
         for &key in keys {
-            if listener.is_in(key) {
-                continue;
+            if !listener.is_in(key) {
+                self.rooms.add_member(id, listener, key);
             }
-            self.rooms.add_member(id, listener, key);
+            // A member has had the notice, but ahead of this join's result, which it also concerns.
             if let Some((through, reason)) = self.rooms.get_gap_after(key, start.position) {
                 gap_rooms.push(key);
                 last_gap =

@@ -151,6 +151,22 @@ fn epoch_change_ends_connections_and_never_resends_calls() {
 }
 
 #[test]
+fn gap_that_overtakes_a_second_join_of_its_room_is_repeated_after_joined() {
+    let mut simulation = start_default_simulation();
+    simulation.set_capacity(0, 0);
+    commit_records(&mut simulation, &["a"]);
+    simulation.run_for_ms(10);
+    simulation.join(0, &["a"]);
+    simulation.run_for_ms(10);
+    commit_records(&mut simulation, &["a", "a"]);
+    simulation.cluster.nodes[0].history_start = Seq(2);
+    simulation.run_for_ms(10);
+    simulation.set_capacity(0, usize::MAX);
+    let gap = "gap a HistoryExpired 2";
+    check_transcript(&mut simulation, 10, &[gap, "a 1", "joined 1", gap, "a 3"]);
+}
+
+#[test]
 fn gap_in_the_live_stream_reaches_only_listeners_of_its_rooms() {
     let mut simulation = start_default_simulation();
     let other = simulation.add_client(None);
