@@ -10,6 +10,28 @@ use rand::Rng;
 use crate::coverage::Fault;
 use crate::random::{Draw, Random};
 
+/// The faults that together put listeners behind the history, and move them between nodes.
+const STREAM_FAULTS: &[Fault] = &[
+    Fault::SlowListener,
+    Fault::ClientDisconnect,
+    Fault::ClientPartition,
+    Fault::SlowThread,
+    Fault::StalledThread,
+    Fault::Partition,
+];
+/// The faults that together leave quorums with the least overlap.
+const QUORUM_FAULTS: &[Fault] = &[
+    Fault::ClusterPowerLoss,
+    Fault::CrashInDiskOperation,
+    Fault::CrashInInstall,
+    Fault::StalledDisk,
+    Fault::Wipe,
+    Fault::RollbackToCopy,
+    Fault::MovedDirectories,
+    Fault::MembershipChange,
+    Fault::OneWayPartition,
+];
+
 #[derive(Clone, Debug)]
 pub(crate) struct Config {
     /// The first members. One more node exists, for membership changes.
@@ -51,7 +73,7 @@ impl Config {
     pub fn draw(random: &mut Random) -> Self {
         let segment_bytes = random.draw_scaled(512, 16 << 10);
         let fault_probability = random.draw_item(&[0.1, 0.2, 0.4, 0.8]);
-        Self {
+        let mut config = Self {
             member_count: random.draw_item(&[1, 3, 3, 3, 3, 3, 5, 5]),
             standalone_gateway_count: random.random_range(0..=2),
             session_count: random.random_range(1..=3),
@@ -85,7 +107,22 @@ impl Config {
             has_faults_during_init: random.random_bool(0.1),
             max_fault_gap_ms: random.draw_scaled(300, 1500),
             load_duration: random.draw_millis(2000, 7000),
+        };
+        match random.random_range(0..8) {
+            0 => {
+                config.state.max_history_bytes = random.draw_scaled(512, 4 << 10);
+                config.focus_on(STREAM_FAULTS, random);
+            }
+            1 => config.focus_on(QUORUM_FAULTS, random),
+            _ => {}
         }
+        config
+    }
+
+    /// Enables most of `faults` and no others, in quick succession.
+    fn focus_on(&mut self, faults: &[Fault], random: &mut Random) {
+        self.faults = faults.iter().copied().filter(|_| random.random_bool(0.7)).collect();
+        self.max_fault_gap_ms = random.draw_scaled(150, 600);
     }
 
     /// Returns whether no event can leave the history during a run, so that no gap notice is justified.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use curlew_state::CallOrigin;
+use curlew_types::limits::SESSION_RETENTION_MS;
 use curlew_types::{CallId, CallResult, Cursor, ErrorOutcome, Seq, SystemCode};
 
 use super::Checker;
@@ -99,7 +100,14 @@ impl Checker {
         }
         let error = result.as_ref().expect_err("P1: a mutation's result has its record's cursor");
         let code = error.system_code();
-        self.coverage.record_if(code == Some(SystemCode::CallExpired), Path::ExpiredCall);
+        if code == Some(SystemCode::CallExpired) {
+            let has_short_retention = self.state_config.session_retention_ms < SESSION_RETENTION_MS;
+            assert!(
+                has_short_retention || self.may_change_epoch,
+                "call {call} has expired within its retention"
+            );
+            self.coverage.record(Path::ExpiredCall);
+        }
         self.coverage.record_if(error.message.contains("outcomes is full"), Path::OutcomeTableFull);
         if error.outcome == ErrorOutcome::Unknown {
             return self.coverage.record(Path::UnknownOutcome);
