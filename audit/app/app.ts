@@ -1,6 +1,16 @@
 // The audited application. Every commit appends to `journal`, and every response names the journal's head,
 // so a client's observations can be compared with one serial replay (see curlew_audit/model.py).
-import { AppError, type MutationContext, type QueryContext, mutation, query, room, t, table, task } from "@curlew/server";
+import {
+  AppError,
+  type MutationContext,
+  mutation,
+  type QueryContext,
+  query,
+  room,
+  t,
+  table,
+  task,
+} from "@curlew/server";
 import { version } from "./schema-version";
 
 const ACCOUNT_COUNT = 8;
@@ -12,7 +22,9 @@ const BLOB_COUNT = 2000;
 
 const versions = Array.from({ length: version }, (_, index) => index + 1);
 const addedFields = Object.fromEntries(versions.map((added) => [`added${added}`, t.int().default(added)]));
-const addedIndexes = Object.fromEntries(versions.map((added) => [`byAdded${added}`, { fields: [`added${added}`] }]));
+const addedIndexes = Object.fromEntries(
+  versions.map((added) => [`byAdded${added}`, { fields: [`added${added}`] }]),
+);
 
 // `operationId` is deliberately not unique here: a repeated commit must stay visible.
 export const journal = table({ position: t.int(), entry: t.json() }, { primaryKey: "position" });
@@ -52,7 +64,12 @@ function commitOperation(ctx: MutationContext, kind: string, args: object, chang
 /** Depends on the state, so a refused attempt would commit if the cluster ran it again. */
 const isAliasChangeAllowed = (ctx: QueryContext) => getHead(ctx).position % ACCESS_PERIOD !== 0;
 
-function defineOperation(kind: string, args: object, change: (ctx: MutationContext, args: any) => string | undefined) {
+function defineOperation(
+  kind: string,
+  args: object,
+  // biome-ignore lint/suspicious/noExplicitAny: each operation declares its own arguments in `args`.
+  change: (ctx: MutationContext, args: any) => string | undefined,
+) {
   return mutation({
     args: { operationId: t.string(), ...args },
     access: kind === "setAlias" ? isAliasChangeAllowed : ["teller"],
@@ -63,7 +80,12 @@ function defineOperation(kind: string, args: object, change: (ctx: MutationConte
 export const expire = task({
   args: { slot: t.int(), holder: t.string() },
   handler(ctx, args) {
-    commitOperation(ctx, "expire", { ...args, dueMs: ctx.task.dueMs }, () => void ctx.db.delete(claims, args.slot));
+    commitOperation(
+      ctx,
+      "expire",
+      { ...args, dueMs: ctx.task.dueMs },
+      () => void ctx.db.delete(claims, args.slot),
+    );
   },
 });
 
@@ -76,37 +98,54 @@ export const tick = task({
 
 export const setUp = defineOperation("setUp", { intervalsMs: t.array(t.int()) }, (ctx, { intervalsMs }) => {
   for (let id = 0; id < ACCOUNT_COUNT; id++) ctx.db.insert(accounts, { id, balance: INITIAL_BALANCE });
-  for (const everyMs of intervalsMs) ctx.tasks.schedule(tick, { everyMs }, { key: `tick:${everyMs}`, everyMs });
+  for (const everyMs of intervalsMs)
+    ctx.tasks.schedule(tick, { everyMs }, { key: `tick:${everyMs}`, everyMs });
   return undefined;
 });
+
+function getBalance(ctx: MutationContext, id: number): number {
+  const account = ctx.db.get(accounts, id);
+  if (!account) throw new Error(`account ${id} does not exist`);
+  return account.balance;
+}
 
 export const transfer = defineOperation(
   "transfer",
   { source: t.int(), target: t.int(), amount: t.int() },
   (ctx, { source, target, amount }) => {
-    const { balance } = ctx.db.update(accounts, source, { balance: ctx.db.get(accounts, source)!.balance - amount });
-    ctx.db.update(accounts, target, { balance: ctx.db.get(accounts, target)!.balance + amount });
+    const { balance } = ctx.db.update(accounts, source, {
+      balance: getBalance(ctx, source) - amount,
+    });
+    ctx.db.update(accounts, target, { balance: getBalance(ctx, target) + amount });
     return balance < 0 ? "insufficient_funds" : undefined;
   },
 );
 
-export const setAlias = defineOperation("setAlias", { account: t.int(), alias: t.nullable(t.string()) }, (ctx, args) => {
-  try {
-    ctx.db.update(accounts, args.account, { alias: args.alias });
-    return undefined;
-  } catch (error) {
-    return (error as { code: string }).code;
-  }
-});
+export const setAlias = defineOperation(
+  "setAlias",
+  { account: t.int(), alias: t.nullable(t.string()) },
+  (ctx, args) => {
+    try {
+      ctx.db.update(accounts, args.account, { alias: args.alias });
+      return undefined;
+    } catch (error) {
+      return (error as { code: string }).code;
+    }
+  },
+);
 
 /** Takes a free slot or, with `replace`, any slot. Scheduling replaces the previous holder's timeout. */
-export const claim = defineOperation("claim", { slot: t.int(), delayMs: t.int(), replace: t.bool() }, (ctx, args) => {
-  const { slot, delayMs, operationId: holder } = args;
-  const isTaken = ctx.db.get(claims, slot) !== null;
-  ctx.db.upsert(claims, { slot, holder });
-  ctx.tasks.schedule(expire, { slot, holder }, { key: `claim:${slot}`, delayMs });
-  return isTaken && !args.replace ? "taken" : undefined;
-});
+export const claim = defineOperation(
+  "claim",
+  { slot: t.int(), delayMs: t.int(), replace: t.bool() },
+  (ctx, args) => {
+    const { slot, delayMs, operationId: holder } = args;
+    const isTaken = ctx.db.get(claims, slot) !== null;
+    ctx.db.upsert(claims, { slot, holder });
+    ctx.tasks.schedule(expire, { slot, holder }, { key: `claim:${slot}`, delayMs });
+    return isTaken && !args.replace ? "taken" : undefined;
+  },
+);
 
 export const release = defineOperation("release", { slot: t.int() }, (ctx, { slot }) => {
   ctx.tasks.cancel(`claim:${slot}`);
@@ -115,7 +154,10 @@ export const release = defineOperation("release", { slot: t.int() }, (ctx, { slo
 
 /** Grows the log, so that nodes write checkpoints and a stopped node falls behind the retained log. */
 export const writeBlob = defineOperation("writeBlob", { id: t.int(), size: t.int() }, (ctx, args) => {
-  ctx.db.upsert(blobs, { id: args.id % BLOB_COUNT, text: args.operationId.padEnd(args.size, crypto.randomUUID()) });
+  ctx.db.upsert(blobs, {
+    id: args.id % BLOB_COUNT,
+    text: args.operationId.padEnd(args.size, crypto.randomUUID()),
+  });
   return undefined;
 });
 
@@ -130,7 +172,10 @@ export const readState = query({
         balances: rows.map((row) => row.balance),
         aliases: ctx.db.scan(accounts, { index: "byAlias" }).map((row) => [row.alias, row.id]),
         holders: ctx.db.scan(claims, {}).map((row) => [row.slot, row.holder]),
-        dueTimesMs: Array.from({ length: SLOT_COUNT }, (_, slot) => ctx.tasks.get(`claim:${slot}`)?.dueMs ?? null),
+        dueTimesMs: Array.from(
+          { length: SLOT_COUNT },
+          (_, slot) => ctx.tasks.get(`claim:${slot}`)?.dueMs ?? null,
+        ),
       },
     };
   },

@@ -23,7 +23,8 @@
   defineBuiltins(Error, { stackTraceLimit: 10, prepareStackTrace: undefined });
 
   const typedArrayPrototype = Object.getPrototypeOf(Uint8Array.prototype);
-  const listMethods = "copyWithin fill includes indexOf join lastIndexOf reverse slice sort toReversed toSorted with";
+  const listMethods =
+    "copyWithin fill includes indexOf join lastIndexOf reverse slice sort toReversed toSorted with";
   guardMethods(Array.prototype, `${listMethods} concat shift splice toSpliced unshift`);
   guardMethods(typedArrayPrototype, `${listMethods} set`);
   guardMethods(String.prototype, "includes indexOf lastIndexOf replace replaceAll split", true);
@@ -98,7 +99,8 @@
     if (parts.length !== 1) return parts.length === 0 ? getNow() : getUtcTime(...parts);
     const [value] = parts;
     if (value instanceof SystemDate) return getTime.call(value);
-    const isText = typeof value === "string" || (Object(value) === value && typeof value.valueOf() !== "number");
+    const isText =
+      typeof value === "string" || (Object(value) === value && typeof value.valueOf() !== "number");
     return isText ? parse(value) : +value;
   }
 
@@ -114,7 +116,8 @@
   defineBuiltins(ClusterDate, { now: getNow, parse, UTC: getUtcTime });
 
   for (const field of "FullYear Month Date Hours Minutes Seconds Milliseconds".split(" ")) {
-    for (const verb of ["get", "set"]) defineBuiltins(datePrototype, { [verb + field]: datePrototype[`${verb}UTC${field}`] });
+    for (const verb of ["get", "set"])
+      defineBuiltins(datePrototype, { [verb + field]: datePrototype[`${verb}UTC${field}`] });
   }
   function formatDate(date, layout) {
     return toUTCString.call(date).replace(/^(\w+), (\d+) (\w+) (\S+) (\S+) GMT$/, layout);
@@ -155,7 +158,13 @@
 
   defineBuiltins(Math, { random: getRandomNumber });
   defineBuiltins(globalThis, { Date: ClusterDate, console, crypto: { randomUUID: getRandomUuid } });
-  for (const name of ["Atomics", "FinalizationRegistry", "SharedArrayBuffer", "performance", "queueMicrotask"]) {
+  for (const name of [
+    "Atomics",
+    "FinalizationRegistry",
+    "SharedArrayBuffer",
+    "performance",
+    "queueMicrotask",
+  ]) {
     delete globalThis[name];
   }
 });

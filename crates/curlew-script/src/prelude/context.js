@@ -58,7 +58,14 @@
         return ["app", error.code, String(error.message).toWellFormed(), ""];
       }
       const isText = error instanceof Error || Object(error) !== error;
-      return systemErrors.get(error) ?? ["other", "", "", String(isText ? error : JSON.stringify(error)).toWellFormed()];
+      return (
+        systemErrors.get(error) ?? [
+          "other",
+          "",
+          "",
+          String(isText ? error : JSON.stringify(error)).toWellFormed(),
+        ]
+      );
     },
   };
 
