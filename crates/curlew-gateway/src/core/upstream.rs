@@ -220,7 +220,8 @@ impl Upstream {
         if matches!(status.unavailable, None | Some(UnavailableReason::CatchingUp)) {
             self.in_majority_at = now;
         }
-        if is_active || !self.is_serving(now) {
+        // A node that does not serve may have no estimate, and then reports its own clock.
+        if status.unavailable.is_none() && (is_active || !self.is_serving(now)) {
             self.cluster_time = (status.time_ms, now);
         }
         if is_local || (!self.is_embedded() && (is_active || !self.is_serving(now))) {

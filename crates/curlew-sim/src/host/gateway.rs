@@ -166,8 +166,10 @@ impl World {
                 self.close_link_at_node(host, node, link_id);
             }
             core::Output::Close { connection, .. } => {
-                let socket = gateway.sockets.remove(&connection).expect("the core closes open sockets only");
-                self.close_socket_at_client(socket.address);
+                // The client may have closed it among the same step's inputs.
+                if let Some(socket) = gateway.sockets.remove(&connection) {
+                    self.close_socket_at_client(socket.address);
+                }
             }
             core::Output::CallReply { request, .. } | core::Output::AdminReply { request, .. } => {
                 let (client, respond) = gateway.requests.remove(&request).expect("a request has one reply");

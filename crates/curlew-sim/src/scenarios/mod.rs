@@ -10,6 +10,7 @@ mod power_loss_after_promotion;
 mod retry_with_expired_token;
 mod rolled_back_founder;
 mod wiped_node_and_deposed_leader;
+mod wrong_clock_during_restart;
 
 use std::time::Duration;
 
