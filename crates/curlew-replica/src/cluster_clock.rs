@@ -27,48 +27,48 @@ impl ClockOffset {
 /// Returns the median of `samples`, or `None` unless they come from a majority of `voter_count`.
 ///
 /// An even count has two middle samples. One may be the wrong clock while the other is a report that
-/// was delayed, so `previous` counts as one more sample. Without it the lower one wins: time that is
-/// behind can catch up, while time that was committed cannot be taken back.
+/// was delayed, so `previous` counts as one more sample. It must not be ahead of the true time: time
+/// that is behind can catch up, while time that was committed cannot be taken back.
 pub(crate) fn choose_median(
     samples: &mut [ClockOffset],
     voter_count: usize,
-    previous: Option<ClockOffset>,
+    previous: ClockOffset,
 ) -> Option<ClockOffset> {
     if samples.len() <= voter_count / 2 {
         return None;
     }
     samples.sort_unstable();
     let (lower, upper) = (samples[(samples.len() - 1) / 2], samples[samples.len() / 2]);
-    Some(previous.map_or(lower, |previous| previous.clamp(lower, upper)))
+    Some(previous.clamp(lower, upper))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn check(samples: &[i64], voter_count: usize, previous: Option<i64>, expected: Option<i64>) {
+    fn check(samples: &[i64], voter_count: usize, previous: i64, expected: Option<i64>) {
         let mut samples: Vec<_> = samples.iter().copied().map(ClockOffset).collect();
-        let actual = choose_median(&mut samples, voter_count, previous.map(ClockOffset));
+        let actual = choose_median(&mut samples, voter_count, ClockOffset(previous));
         assert_eq!(actual, expected.map(ClockOffset));
     }
 
     #[test]
     fn one_wrong_clock_is_outvoted() {
-        check(&[9_000_000, 100, 101], 5, None, Some(101));
-        check(&[-9_000_000, 100, 101, 102], 5, None, Some(100));
+        check(&[9_000_000, 100, 101], 5, 0, Some(101));
+        check(&[-9_000_000, 100, 101, 102], 5, 0, Some(100));
     }
 
     #[test]
     fn two_clocks_move_cluster_time_only_if_they_agree() {
-        check(&[-9_000_000, 100], 3, Some(98), Some(98));
-        check(&[-1800, 600], 3, Some(98), Some(98));
-        check(&[9_000_000, 100], 3, Some(98), Some(100));
-        check(&[9_000_000, 100], 3, None, Some(100));
+        check(&[-9_000_000, 100], 3, 98, Some(98));
+        check(&[-1800, 600], 3, 98, Some(98));
+        check(&[9_000_000, 100], 3, 98, Some(100));
+        check(&[9_000_000, 100], 3, 0, Some(100));
     }
 
     #[test]
     fn a_minority_gives_no_estimate() {
-        check(&[100, 101], 5, Some(100), None);
-        check(&[100], 1, None, Some(100));
+        check(&[100, 101], 5, 100, None);
+        check(&[100], 1, 0, Some(100));
     }
 }

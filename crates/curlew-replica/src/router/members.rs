@@ -34,12 +34,13 @@ impl Members {
     }
 
     /// Forgets stale reports and estimates cluster time from the rest. Without a majority of
-    /// reports the last estimate runs on.
+    /// reports the last estimate runs on. `committed_time_ms` is the time of the last applied record.
     pub fn update_clock(
         &mut self,
         now: Duration,
         members: &[MemberStatus],
         is_settled_voter: bool,
+        committed_time_ms: u64,
     ) -> Option<ClockOffset> {
         self.reports.retain(|_, received| now.saturating_sub(received.received_at) < REPORT_LIFETIME);
         let voters = || members.iter().filter(|member| member.voter);
@@ -47,7 +48,10 @@ impl Members {
             voters().filter_map(|voter| Some(self.reports.get(&voter.name)?.offset)).collect();
         // While an epoch starts, its founder is the only voter, and its clock may be the wrong one.
         let voter_count = voters().count().max(if is_settled_voter { 1 } else { 2 });
-        self.clock = choose_median(&mut samples, voter_count, self.clock).or(self.clock);
+        // After a restart there is no estimate to outvote a slow clock with, but the last record's time is one.
+        let committed = ClockOffset::new(committed_time_ms, now);
+        let previous = self.clock.map_or(committed, |clock| clock.max(committed));
+        self.clock = choose_median(&mut samples, voter_count, previous).or(self.clock);
         self.clock
     }
 
@@ -105,8 +109,19 @@ mod tests {
     fn a_sole_voter_sets_cluster_time_only_once_its_epoch_has_formed() {
         let (mut members, member) = report_one_leader();
         let voters = [member];
-        assert_eq!(members.update_clock(Duration::ZERO, &voters, false), None);
-        assert!(members.update_clock(Duration::ZERO, &voters, true).is_some());
+        assert_eq!(members.update_clock(Duration::ZERO, &voters, false, 0), None);
+        assert!(members.update_clock(Duration::ZERO, &voters, true, 0).is_some());
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_set_a_restarted_node_back_behind_its_records() {
+        let (mut members, slow) = report_one_leader();
+        let correct = MemberStatus { name: "n2".into(), ..slow.clone() };
+        let report =
+            MemberReport { wall_ms: 9000, role: Role::Follower, applied_seq: Seq(1), is_ready: true };
+        members.insert(Duration::ZERO, correct.name.clone(), report);
+        let clock = members.update_clock(Duration::ZERO, &[slow, correct], true, 8000);
+        assert_eq!(clock, Some(ClockOffset::new(8000, Duration::ZERO)));
     }
 
     #[test]

@@ -280,7 +280,9 @@ impl Router {
         }
         self.members.insert(now.monotonic, self.name.clone(), report);
         let ConsensusView { members, is_settled_voter, .. } = &*self.consensus;
-        if let Some(clock) = self.members.update_clock(now.monotonic, members, *is_settled_voter) {
+        if let Some(clock) =
+            self.members.update_clock(now.monotonic, members, *is_settled_voter, self.version.time_ms())
+        {
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
         }
         let status = self.create_status(now);
