@@ -172,7 +172,12 @@ impl Consensus {
             Err(error) => Some(Err(error)),
             Ok(founder) => {
                 *superseded = Some(history);
-                self.ask_to_found(views, &founder, FoundingReason::Recover { superseded: history });
+                let silent_count = self.list_silent_names(views).len();
+                self.ask_to_found(
+                    views,
+                    &founder,
+                    FoundingReason::Recover { superseded: history, silent_count },
+                );
                 None
             }
         }

@@ -100,10 +100,12 @@ impl Consensus {
                     self.found_cluster(&views);
                 }
             }
-            Some((FoundingReason::Recover { superseded }, _)) => {
+            Some((FoundingReason::Recover { superseded, silent_count }, _)) => {
                 // The operation has already waited for every peer that is up, so older reports count.
+                // But those peers must have answered this node too, or the history would not await them.
                 let views = self.collect_views(Duration::ZERO);
                 if superseded == self.newest_membership.history
+                    && self.list_silent_names(&views).len() <= silent_count
                     && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
                 {
                     self.found_recovered_history(&views);

@@ -89,6 +89,8 @@ pub(crate) enum FoundingReason {
     /// The operator accepts data loss in order to replace `superseded`.
     Recover {
         superseded: History,
+        /// The number of members that have not answered the node that runs the operation.
+        silent_count: usize,
     },
 }
 

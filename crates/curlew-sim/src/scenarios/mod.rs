@@ -7,6 +7,7 @@ mod call_behind_unique_index;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
 mod power_loss_after_promotion;
+mod recovery_ahead_of_reports;
 mod retry_with_expired_token;
 mod rolled_back_founder;
 mod wiped_node_and_deposed_leader;
