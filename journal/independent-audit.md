@@ -131,11 +131,11 @@ These were **not audited**:
 
 | Id | Finding | Reproduction | State |
 |---|---|---|---|
-| A1 | A fraction below a double's precision is rounded to an `int`, although fractions are documented as refused | Call with `{"i": 1.0000000000000000001}`: 200, and `i` is 1 | Reported |
-| A2 | A query with a cursor past the last record succeeds on an earlier state. The pages say that it includes the cursor. | `Curlew-After: EPOCH-99999999`: 200 with `seq` 46 | Reported |
-| A3 | The pages do not say that a refusal leaves an idempotency key unused | 403 under a key, then the same key with the role: 200 | Reported |
+| A1 | A fraction below a double's precision is rounded to an `int`, although fractions are documented as refused | Call with `{"i": 1.0000000000000000001}`: 200, and `i` is 1 | Fixed |
+| A2 | A query with a cursor past the last record succeeds on an earlier state. The pages say that it includes the cursor. | `Curlew-After: EPOCH-99999999`: 200 with `seq` 46 | Documented |
+| A3 | The pages do not say that a refusal leaves an idempotency key unused | 403 under a key, then the same key with the role: 200 | Documented |
 | A4 | An isolated node's gateway kept serving, because it dialed the membership's addresses and not those in `--peers`, and so bypassed the blocked proxies. Its answers were right. | Promises 19 and 20 in any run on the first binary | Fixed separately in 882efcc |
-| A5 | A 413 for a large body lacks `Connection: close`, but the connection closes. A pooling client loses its next request: 10 of 20 with aiohttp. | On one socket, post 4 MiB + 8 bytes, read the 413, then `GET /healthz`: end of file | Reported |
+| A5 | A 413 for a large body lacks `Connection: close`, but the connection closes. A pooling client loses its next request: 10 of 20 with aiohttp. | On one socket, post 4 MiB + 8 bytes, read the 413, then `GET /healthz`: end of file | Fixed |
 
 **H1, a fault of the harness.** In seed 4 on the first binary, another program on the machine took the port of a stopped
 node, which then failed to start 12 times. Each run now binds a random loopback address of its own. Seeds 1 to 4 on

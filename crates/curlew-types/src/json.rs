@@ -7,7 +7,7 @@
 use serde::Deserialize;
 
 use crate::msgpack::{Token, ValueError};
-use crate::number::parse_exact_float;
+use crate::number::{parse_exact_float, to_safe_integer};
 
 /// `serde_json` passes a number's literal as a struct of this name, whose only field has this name too.
 pub(crate) const NUMBER_LITERAL_NAME: &str = "$serde_json::private::Number";
@@ -21,14 +21,50 @@ pub fn from_slice<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, ValueErro
     serde_json::from_slice(text).map_err(ValueError::from_message)
 }
 
-/// Converts a JSON number. An integer literal is refused if neither an `i64` nor a float holds it.
+/// Converts a JSON number. An integer literal is refused if neither an `i64` nor a float holds it, and a
+/// fraction if its nearest float would pass for an `int`: the declared type is not known here.
 pub(crate) fn parse_number(literal: &str) -> Result<Token<'static>, ValueError> {
+    let quote_literal = || literal[..literal.floor_char_boundary(MAX_REPORTED_LITERAL_BYTES)].into();
     if literal.contains(['.', 'e', 'E']) {
         let value = literal.parse().ok().filter(|value: &f64| value.is_finite());
-        return value.map(Token::Float).ok_or(ValueError::NonFiniteFloat);
+        let value = value.ok_or(ValueError::NonFiniteFloat)?;
+        if to_safe_integer(value).is_some() && has_fraction(literal) {
+            return Err(ValueError::LostFraction(quote_literal()));
+        }
+        return Ok(Token::Float(value));
     }
     let token = literal.parse().ok().map(Token::Int).or_else(|| parse_exact_float(literal).map(Token::Float));
-    token.ok_or_else(|| {
-        ValueError::InexactInteger(literal[..literal.floor_char_boundary(MAX_REPORTED_LITERAL_BYTES)].into())
-    })
+    token.ok_or_else(|| ValueError::InexactInteger(quote_literal()))
+}
+
+/// Returns whether the exact value of the JSON number `literal` is not an integer.
+fn has_fraction(literal: &str) -> bool {
+    let (mantissa, exponent) = literal.split_once(['e', 'E']).unwrap_or((literal, "0"));
+    let exponent = exponent.parse().unwrap_or(if exponent.starts_with('-') { i64::MIN } else { i64::MAX });
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let mut digits = whole.bytes().chain(fraction.bytes()).rev();
+    let trailing_zero_count = digits.position(|digit| matches!(digit, b'1'..=b'9'));
+    trailing_zero_count.is_some_and(|count| exponent.saturating_add(count as i64) < fraction.len() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fraction_that_would_round_to_an_integer_is_refused() {
+        for literal in [
+            "1.0000000000000000001",
+            "-0.99999999999999999999",
+            "4503599627370497.5",
+            "10000000000000000001e-19",
+            "1e-400",
+            "1e-99999999999999999999",
+        ] {
+            assert_eq!(parse_number(literal), Err(ValueError::LostFraction(literal.into())));
+        }
+        for literal in ["1.000", "-0.0", "0e-400", "1.5e1", "1500E-2", "1e+3", "0.1", "1e23", "5e-324"] {
+            assert_eq!(parse_number(literal), Ok(Token::Float(literal.parse().unwrap())));
+        }
+    }
 }

@@ -21,12 +21,28 @@ pub(super) struct RequestBody<'a> {
     permits: Vec<SemaphorePermit<'a>>,
 }
 
+/// A request's body, and whether the connection has been read past it.
+pub(super) struct IncomingBody {
+    incoming: Incoming,
+    pub is_consumed: bool,
+}
+
+impl IncomingBody {
+    pub fn new(incoming: Incoming) -> Self {
+        Self { is_consumed: incoming.is_end_stream(), incoming }
+    }
+}
+
 impl BodyReader {
     pub fn new(pool_bytes: usize, timeout: Duration) -> Self {
         Self { pool: Semaphore::new(pool_bytes.min(Semaphore::MAX_PERMITS)), timeout }
     }
 
-    pub async fn read(&self, incoming: Incoming, limit_bytes: usize) -> Result<RequestBody<'_>, CallError> {
+    pub async fn read(
+        &self,
+        incoming: &mut IncomingBody,
+        limit_bytes: usize,
+    ) -> Result<RequestBody<'_>, CallError> {
         let result = tokio::time::timeout(self.timeout, self.collect_frames(incoming, limit_bytes)).await;
         result.map_err(|_| {
             create_malformed_error(format!("the body did not arrive within {:?}", self.timeout))
@@ -35,7 +51,7 @@ impl BodyReader {
 
     async fn collect_frames(
         &self,
-        mut incoming: Incoming,
+        IncomingBody { incoming, is_consumed }: &mut IncomingBody,
         limit_bytes: usize,
     ) -> Result<RequestBody<'_>, CallError> {
         let check_size = |size_bytes| check_limit("the body's size in bytes", size_bytes, limit_bytes);
@@ -56,6 +72,7 @@ impl BodyReader {
                 })?);
             }
         }
+        *is_consumed = true;
         Ok(body)
     }
 }

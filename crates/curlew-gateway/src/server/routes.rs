@@ -10,10 +10,11 @@ use curlew_protocol::link::{Call, CallMode};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_IDENTIFIER_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{Arguments, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 
 use super::accept::Client;
-use super::body::BodyReader;
+use super::body::{BodyReader, IncomingBody};
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use crate::core::EventStreamRequest;
 use crate::query_string::EventStreamQuery;
@@ -54,6 +55,20 @@ impl Router {
     }
 
     pub async fn route(&self, request: Request<Incoming>, client: Client) -> Routed {
+        let (head, incoming) = request.into_parts();
+        let mut body = IncomingBody::new(incoming);
+        let mut routed = self.dispatch_request(Request::from_parts(head, &mut body), client).await;
+        // hyper decides to close after an unread body only once the head is written. Without the header,
+        // a client would return the connection to its pool and lose the next request.
+        if let Routed::Response(response) = &mut routed
+            && (!body.is_consumed || response.status() == StatusCode::PAYLOAD_TOO_LARGE)
+        {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        routed
+    }
+
+    async fn dispatch_request(&self, request: Request<&mut IncomingBody>, client: Client) -> Routed {
         let mailbox = self.get_mailbox(client);
         let result = match (request.method(), request.uri().path()) {
             (&Method::POST, path) if path.starts_with(CALL_PATH_PREFIX) => {
@@ -110,7 +125,7 @@ impl Router {
 
     async fn call_procedure(
         &self,
-        request: Request<Incoming>,
+        request: Request<&mut IncomingBody>,
         mailbox: &Mailbox,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
@@ -148,7 +163,7 @@ impl Router {
 
     async fn send_admin_request(
         &self,
-        request: Request<Incoming>,
+        request: Request<&mut IncomingBody>,
         mailbox: &Mailbox,
     ) -> Result<Response<Bytes>, CallError> {
         let auth = self.authenticate(request.headers(), None)?.auth;
@@ -166,7 +181,11 @@ impl Router {
         })
     }
 
-    fn accept_event_stream(&self, request: &Request<Incoming>, client: Client) -> Result<Routed, CallError> {
+    fn accept_event_stream(
+        &self,
+        request: &Request<&mut IncomingBody>,
+        client: Client,
+    ) -> Result<Routed, CallError> {
         let EventStreamQuery { rooms, after, access_token } =
             EventStreamQuery::parse(request.uri().query().unwrap_or_default());
         let identity = self.authenticate(request.headers(), access_token.as_deref())?;
@@ -187,7 +206,7 @@ impl Router {
     }
 }
 
-fn accept_websocket(request: &Request<Incoming>, client: Client) -> Result<Routed, CallError> {
+fn accept_websocket(request: &Request<&mut IncomingBody>, client: Client) -> Result<Routed, CallError> {
     let response =
         tungstenite::handshake::server::create_response_with_body(request, || ()).map_err(|error| {
             create_malformed_error(format!("the request is not a WebSocket handshake: {error}"))

@@ -2,6 +2,7 @@
 //! loopback.
 
 mod client;
+mod limits;
 mod loopback;
 mod model;
 mod random_faults;

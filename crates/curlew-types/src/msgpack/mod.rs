@@ -50,6 +50,9 @@ pub enum ValueError {
     /// An integer cannot be held without rounding.
     #[error("the integer {0} cannot be represented exactly")]
     InexactInteger(Box<str>),
+    /// A JSON number has a fraction, and its nearest float has none.
+    #[error("the number {0} would be rounded to an integer")]
+    LostFraction(Box<str>),
     /// A map has a key that is not a string.
     #[error("an object key is not a string")]
     NonStringKey,
