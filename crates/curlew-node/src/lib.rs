@@ -4,8 +4,10 @@ mod connector;
 pub mod disk;
 mod dispatcher;
 mod machine_thread;
+mod mailbox;
 mod options;
 mod process;
+mod shared_machine;
 pub mod transport;
 mod watchdog;
 
