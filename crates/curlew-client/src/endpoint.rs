@@ -1,7 +1,10 @@
 //! The base URLs of a cluster's nodes or gateways, and the TLS settings for reaching them.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use url::{Host, Url};
 
@@ -17,6 +20,14 @@ pub enum EndpointsError {
     /// A URL needs TLS, and the system has no trusted certificates.
     #[error("no trusted root certificates were found; set SSL_CERT_FILE to a PEM file")]
     NoRootCertificates,
+    /// A file of trusted certificates is unreadable or invalid.
+    #[error("cannot read trusted certificates from {path}: {reason}")]
+    InvalidCaFile {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
 }
 
 /// The nodes or gateways of one cluster. Clones share one allocation.
@@ -48,6 +59,19 @@ impl Endpoints {
         roots: RootCertStore,
     ) -> Result<Self, EndpointsError> {
         Ok(Self { urls: parse_urls(urls)?, tls_config: build_tls_config(roots) })
+    }
+
+    /// As [`parse`](Self::parse), but with a `ca_file`, TLS trusts only the PEM certificates in it.
+    pub fn parse_with_ca_file(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        ca_file: Option<&Path>,
+    ) -> Result<Self, EndpointsError> {
+        let Some(path) = ca_file else { return Self::parse(urls) };
+        let roots = read_roots(path).map_err(|error| EndpointsError::InvalidCaFile {
+            path: path.to_owned(),
+            reason: error.to_string(),
+        })?;
+        Self::parse_with_roots(urls, roots)
     }
 
     /// Returns the base URLs, with the scheme `http` or `https`. There is at least one.
@@ -95,6 +119,14 @@ fn parse_urls(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Ur
         .map(|text| parse_url(text.as_ref()).ok_or_else(|| EndpointsError::InvalidUrl(text.as_ref().into())))
         .collect::<Result<Arc<[Url]>, _>>()?;
     if urls.is_empty() { Err(EndpointsError::Empty) } else { Ok(urls) }
+}
+
+fn read_roots(path: &Path) -> Result<RootCertStore, Box<dyn std::error::Error>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(path)? {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok(roots) }
 }
 
 fn build_tls_config(roots: RootCertStore) -> Arc<ClientConfig> {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use curlew_types::{ClusterSecret, NodeName};
 
+use crate::CertificateStore;
+
 /// The nodes that a gateway starts from. It learns the other members from them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Topology {
@@ -23,6 +25,10 @@ pub struct GatewayConfig {
     pub secret: ClusterSecret,
     /// The nodes to use.
     pub topology: Topology,
+    /// The certificate with which every client must use TLS. Without one, clients use plain text.
+    pub certificates: Option<Arc<CertificateStore>>,
+    /// How long a connection may take to complete its TLS handshake.
+    pub tls_handshake_timeout: Duration,
     /// The threads that own WebSocket and Server-Sent Events connections, each with its own link.
     pub shard_count: usize,
     /// The threads that accept connections and parse HTTP requests.
@@ -61,6 +67,8 @@ impl GatewayConfig {
             name,
             secret,
             topology,
+            certificates: None,
+            tls_handshake_timeout: Duration::from_secs(10),
             shard_count: 4,
             http_thread_count: 2,
             max_connection_count: 1 << 20,

@@ -3,6 +3,7 @@
 //! [`core::Core`] makes every decision and performs no I/O. [`Gateway`] runs one core per shard thread,
 //! behind an HTTP server, and reaches nodes through the [`Connector`] that its host supplies.
 
+mod certificate;
 mod config;
 mod connector;
 pub mod core;
@@ -17,6 +18,7 @@ mod validation;
 mod websocket;
 mod wire;
 
+pub use certificate::{CertificateError, CertificateStore};
 pub use config::{GatewayConfig, Topology};
 pub use connector::{Connector, LinkSender, LinkSink, LinkTarget};
 pub use server::{Gateway, GatewayHandle};

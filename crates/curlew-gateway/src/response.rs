@@ -46,7 +46,7 @@ pub(crate) fn create_error_response(error: CallError) -> Response<Bytes> {
 }
 
 /// Encodes a response's status line and headers, for a socket that the HTTP server no longer owns.
-pub(crate) fn encode_head(response: &Response<()>) -> Vec<u8> {
+pub(crate) fn encode_head<T>(response: &Response<T>) -> Vec<u8> {
     let mut head = Vec::new();
     tungstenite::handshake::server::write_response(&mut head, response).expect("the headers are ASCII");
     head

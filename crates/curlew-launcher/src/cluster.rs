@@ -16,7 +16,7 @@ use crate::directory::{ClusterDirectory, NodePorts};
 use crate::error::IoContext;
 use crate::group::ProcessGroup;
 use crate::process::POLL_INTERVAL;
-use crate::{LaunchError, ReservedPort, ServerProcess};
+use crate::{LaunchError, ReservedPort, ServerProcess, TlsFiles};
 
 /// The settings of a [`LocalCluster`].
 #[derive(Clone, Debug)]
@@ -32,6 +32,8 @@ pub struct ClusterConfig {
     pub first_client_port: Option<u16>,
     /// Flags for every node. [`ServerProcess::extra_arguments`] changes one node's.
     pub node_arguments: Vec<OsString>,
+    /// Whether nodes and gateways require TLS, with a new certificate: [`LocalCluster::ca_file`].
+    pub has_tls: bool,
     /// How long the `wait_*` methods wait.
     pub timeout: Duration,
 }
@@ -45,6 +47,7 @@ impl ClusterConfig {
             directory: None,
             first_client_port: None,
             node_arguments: Vec::new(),
+            has_tls: false,
             timeout: Duration::from_secs(120),
         }
     }
@@ -81,10 +84,12 @@ impl LocalCluster {
         let directory = ClusterDirectory::open(config.directory.as_deref())?;
         let ports = directory.reserve_ports(config.node_count, config.first_client_port)?;
         let group = Arc::new(ProcessGroup::new(&config.binary)?);
+        let tls_files = config.has_tls.then(|| TlsFiles::generate(&directory.path)).transpose()?;
         let create_node = |(index, NodePorts { client, peer }): (usize, NodePorts)| {
             let mut node =
                 ServerProcess::new(format!("n{}", index + 1), client, &directory.path, group.clone());
             node.extra_arguments.clone_from(&config.node_arguments);
+            node.tls_files.clone_from(&tls_files);
             (node, peer)
         };
         let (nodes, peer_ports) = ports.into_iter().enumerate().map(create_node).unzip();
@@ -159,6 +164,7 @@ impl LocalCluster {
         gateway.arguments =
             self.build_server_arguments("gateway", &gateway, [("--nodes", nodes.join(",").into())]);
         gateway.extra_arguments = extra_arguments;
+        gateway.tls_files = self.tls_files().cloned();
         gateway.start()?;
         self.gateways.push(gateway);
         Ok(index)
@@ -187,6 +193,16 @@ impl LocalCluster {
     /// Returns the nodes' base URLs.
     pub fn urls(&self) -> Vec<String> {
         self.nodes.iter().map(ServerProcess::url).collect()
+    }
+
+    /// Returns the certificate and key of every node and gateway, if they require TLS.
+    pub fn tls_files(&self) -> Option<&TlsFiles> {
+        self.nodes[0].tls_files.as_ref()
+    }
+
+    /// Returns the certificate that clients must trust, if the cluster requires TLS.
+    pub fn ca_file(&self) -> Option<&Path> {
+        self.nodes[0].ca_file()
     }
 
     /// Returns the address on which node `index` listens for peers and gateways.
@@ -228,7 +244,9 @@ impl LocalCluster {
     ) -> Result<String, LaunchError> {
         let urls: Vec<String> =
             self.nodes.iter().filter(|node| node.is_active()).map(ServerProcess::url).collect();
-        self.run_with_secret(self.create_command().args(arguments).args(["--url", &urls.join(",")]))
+        let mut command = self.create_command();
+        command.envs(self.ca_file().map(|path| ("CURLEW_CA_FILE", path)));
+        self.run_with_secret(command.args(arguments).args(["--url", &urls.join(",")]))
     }
 
     fn run_with_secret(&self, command: &mut Command) -> Result<String, LaunchError> {
@@ -324,7 +342,9 @@ fn describe_state(server: &ServerProcess, status: Option<&NodeStatus>) -> String
 /// Uses a thread and a runtime of its own, because the caller may be inside another runtime.
 fn fetch_statuses(servers: Vec<&ServerProcess>) -> Result<Vec<Option<NodeStatus>>, LaunchError> {
     let fetch_status = async |server: &&ServerProcess| {
-        let endpoints = Endpoints::parse([server.url()]).ok().filter(|_| server.is_active())?;
+        let endpoints = Endpoints::parse_with_ca_file([server.url()], server.ca_file())
+            .ok()
+            .filter(|_| server.is_active())?;
         HttpClient::new(endpoints, None).ok()?.get_status().await.ok()
     };
     let fetch_all = || {

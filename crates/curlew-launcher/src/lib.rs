@@ -9,6 +9,7 @@ mod error;
 mod group;
 mod port;
 mod process;
+mod tls;
 
 pub use binary::find_curlew_binary;
 pub use cluster::{ClusterConfig, LocalCluster};
@@ -16,3 +17,4 @@ pub use directory::write_private_file;
 pub use error::LaunchError;
 pub use port::ReservedPort;
 pub use process::ServerProcess;
+pub use tls::TlsFiles;

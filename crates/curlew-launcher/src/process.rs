@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::error::IoContext;
 use crate::group::ProcessGroup;
-use crate::{LaunchError, ReservedPort};
+use crate::{LaunchError, ReservedPort, TlsFiles};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOG_TAIL_BYTES: u64 = 4096;
@@ -26,6 +26,8 @@ pub struct ServerProcess {
     /// Environment variables, from the next start on.
     pub environment: Vec<(OsString, OsString)>,
     pub(crate) arguments: Vec<OsString>,
+    /// The certificate that it presents, if it requires TLS.
+    pub(crate) tls_files: Option<TlsFiles>,
     name: String,
     client_port: ReservedPort,
     log_file: PathBuf,
@@ -45,6 +47,7 @@ impl ServerProcess {
             extra_arguments: Vec::new(),
             environment: Vec::new(),
             arguments: Vec::new(),
+            tls_files: None,
             log_file: directory.join(format!("{name}.log")),
             name,
             client_port,
@@ -66,7 +69,12 @@ impl ServerProcess {
 
     /// Returns its base URL for clients, without a trailing slash.
     pub fn url(&self) -> String {
-        format!("http://{}", self.address())
+        format!("{}://{}", if self.tls_files.is_some() { "https" } else { "http" }, self.address())
+    }
+
+    /// Returns the certificate that its clients must trust, if it requires TLS.
+    pub fn ca_file(&self) -> Option<&Path> {
+        self.tls_files.as_ref().map(|files| files.certificate_file.as_path())
     }
 
     /// Returns the file that its standard output and error are appended to.
@@ -93,7 +101,11 @@ impl ServerProcess {
         let spawn = || {
             let log = File::options().create(true).append(true).open(&self.log_file)?;
             let mut command = self.group.create_command();
-            command.args(&self.arguments).args(&self.extra_arguments).envs(self.environment.iter().cloned());
+            command.args(&self.arguments);
+            if let Some(files) = &self.tls_files {
+                command.arg("--tls-cert").arg(&files.certificate_file).arg("--tls-key").arg(&files.key_file);
+            }
+            command.args(&self.extra_arguments).envs(self.environment.iter().cloned());
             command.stdout(log.try_clone()?).stderr(log).spawn()
         };
         self.child = Some(spawn().describe_action(|| format!("start {}", self.name))?);
@@ -132,6 +144,11 @@ impl ServerProcess {
     /// Sends SIGSTOP.
     pub fn pause(&mut self) -> Result<(), LaunchError> {
         self.send_signal(Signal::STOP).map(|()| self.is_paused = true)
+    }
+
+    /// Sends SIGHUP, on which a process with TLS reloads its certificate.
+    pub fn reload_certificate(&self) -> Result<(), LaunchError> {
+        self.send_signal(Signal::HUP)
     }
 
     /// Sends SIGCONT.

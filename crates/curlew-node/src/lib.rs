@@ -8,6 +8,7 @@ mod mailbox;
 mod options;
 mod process;
 mod shared_machine;
+mod tls;
 pub mod transport;
 mod watchdog;
 

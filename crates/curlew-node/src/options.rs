@@ -67,6 +67,23 @@ pub struct ServerOptions {
     /// The file that holds the output of `curlew secret`.
     #[arg(long, env = "CURLEW_SECRET_FILE", value_name = "FILE")]
     pub secret_file: PathBuf,
+    /// The flags that decide whether clients use TLS.
+    #[command(flatten)]
+    pub tls: TlsOptions,
+}
+
+/// The flags for TLS on the --listen address.
+#[derive(Clone, Debug, clap::Args)]
+pub struct TlsOptions {
+    /// The PEM certificate chain with which clients must use TLS. It is reloaded when it changes, and on SIGHUP.
+    #[arg(long, env = "CURLEW_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert.
+    #[arg(long, env = "CURLEW_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// Serve clients without TLS on an address other than loopback, such as behind a TLS proxy.
+    #[arg(long, env = "CURLEW_ALLOW_PLAINTEXT", value_parser = clap::builder::BoolishValueParser::new())]
+    pub allow_plaintext: bool,
 }
 
 impl NodeOptions {

@@ -1,13 +1,13 @@
 //! Starts and stops a node or a standalone gateway.
 
 use std::io::{self, IsTerminal};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use curlew_gateway::{Gateway, GatewayConfig, GatewayHandle, Topology};
+use curlew_gateway::{CertificateError, Gateway, GatewayConfig, GatewayHandle, Topology};
 use curlew_replica::{
     BootError, Inspector, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
 };
@@ -22,6 +22,7 @@ use crate::disk::{FileDisk, OpenDiskError};
 use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
 use crate::machine_thread::{spawn_machine, spawn_thread};
 use crate::options::{ServerOptions, count_cores};
+use crate::tls::prepare_tls;
 use crate::transport::{PeerTransport, TransportConfig};
 use crate::watchdog::spawn_workers;
 use crate::{GatewayOptions, NodeOptions};
@@ -53,6 +54,15 @@ pub enum NodeError {
         /// The operating system's error.
         reason: io::Error,
     },
+    /// `--listen` is beyond loopback, with neither TLS nor `--allow-plaintext`.
+    #[error(
+        "--listen {0} would carry tokens and data over the network in plain text; pass --tls-cert and \
+         --tls-key, or --allow-plaintext if a proxy or a private network protects them"
+    )]
+    Plaintext(SocketAddr),
+    /// `--tls-cert` or `--tls-key` cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
     /// The data directory cannot be opened.
     #[error(transparent)]
     OpenDisk(#[from] OpenDiskError),
@@ -156,7 +166,9 @@ fn start_gateway(
 ) -> Result<GatewayHandle, NodeError> {
     let TransportConfig { name, secret, .. } = connector.transport_config.clone();
     let config = GatewayConfig::new(name, secret, topology);
-    let gateway = Gateway::start(config, bind_socket(&options.listen)?, Arc::new(connector))?;
+    let listener = bind_socket(&options.listen)?;
+    let config = GatewayConfig { certificates: prepare_tls(&options.tls, listener.local_addr()?)?, ..config };
+    let gateway = Gateway::start(config, listener, Arc::new(connector))?;
     tracing::info!(address = %gateway.get_local_address(), "listening for clients");
     Ok(gateway)
 }

@@ -26,6 +26,9 @@ pub struct ConnectionOptions {
     /// Act as an admin, with the cluster secret in this file [env: CURLEW_SECRET_FILE]
     #[arg(long, value_name = "FILE", global = true)]
     secret_file: Option<PathBuf>,
+    /// Trust the PEM certificates in this file for https:// URLs, instead of the system's
+    #[arg(long, env = "CURLEW_CA_FILE", value_name = "FILE", global = true)]
+    ca_file: Option<PathBuf>,
     /// How long to retry a request, at most 5m
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, global = true)]
     timeout: Duration,
@@ -55,7 +58,8 @@ impl ConnectionOptions {
             }
             (None, None) => Credential::Anonymous,
         };
-        Ok(Connection { endpoints: Endpoints::parse(urls)?, credential, timeout: self.timeout })
+        let endpoints = Endpoints::parse_with_ca_file(urls, self.ca_file.as_deref())?;
+        Ok(Connection { endpoints, credential, timeout: self.timeout })
     }
 }
 
@@ -102,6 +106,7 @@ impl Connection {
         let options = ConnectionOptions {
             url: cluster.urls(),
             token: None,
+            ca_file: cluster.ca_file().map(PathBuf::from),
             secret_file: Some(cluster.secret_file().into()),
             timeout: Duration::from_secs(60),
         };

@@ -10,14 +10,17 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout, timeout_at};
+use tokio_rustls::server::TlsStream;
 
 use super::mailbox::{NewConnection, ShardMessage};
 use super::routes::{Routed, Router};
+use super::socket::ClientSocket;
+use super::tls::Handshaker;
 
 /// How long a closing connection's input is read and discarded.
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,6 +55,7 @@ pub(super) fn get_descriptor_budget() -> usize {
 
 pub(super) async fn serve(
     listener: TcpListener,
+    handshaker: Option<Arc<Handshaker>>,
     router: Arc<Router>,
     max_connection_count: usize,
     mut lifecycle: watch::Receiver<Lifecycle>,
@@ -72,7 +76,19 @@ pub(super) async fn serve(
             shard_index: accepted_count,
             is_spare: permits.available_permits() < spare_permit_count,
         };
-        tasks.spawn(serve_connection(stream, permit, client, router.clone(), lifecycle.clone()));
+        let (router, mut lifecycle) = (router.clone(), lifecycle.clone());
+        match handshaker.clone() {
+            None => tasks.spawn(serve_connection(stream, permit, client, router, lifecycle)),
+            Some(handshaker) => tasks.spawn(async move {
+                let stream = tokio::select! {
+                    stream = handshaker.accept_stream(stream) => stream,
+                    _ = wait_for_stop(&mut lifecycle) => None,
+                };
+                if let Some(stream) = stream {
+                    serve_connection(stream, permit, client, router, lifecycle).await;
+                }
+            }),
+        };
     };
     drop(listener);
     if timeout_at(deadline.into(), async { while tasks.join_next().await.is_some() {} }).await.is_err() {
@@ -108,8 +124,26 @@ pub(super) struct Client {
     pub is_spare: bool,
 }
 
+/// A connection that the HTTP server can give to a shard.
+trait ClientStream: AsyncRead + AsyncWrite + Unpin {
+    fn into_socket(self) -> std::io::Result<ClientSocket>;
+}
+
+impl ClientStream for TcpStream {
+    fn into_socket(self) -> std::io::Result<ClientSocket> {
+        Ok(ClientSocket::new(self.into_std()?, None))
+    }
+}
+
+impl ClientStream for TlsStream<TcpStream> {
+    fn into_socket(self) -> std::io::Result<ClientSocket> {
+        let (stream, session) = self.into_inner();
+        Ok(ClientSocket::new(stream.into_std()?, Some(session)))
+    }
+}
+
 async fn serve_connection(
-    stream: TcpStream,
+    stream: impl ClientStream,
     permit: OwnedSemaphorePermit,
     client: Client,
     router: Arc<Router>,
@@ -148,14 +182,23 @@ async fn serve_connection(
         }
     };
     let parts = connection.into_parts();
-    let mut stream = parts.io.into_inner();
+    let stream = parts.io.into_inner();
     if let Some(handover) = handover {
-        if let Ok(stream) = stream.into_std() {
-            let connection = NewConnection { stream, permit, handover, early_input: parts.read_buf };
+        if let Ok(socket) = stream.into_socket() {
+            let connection = NewConnection { socket, permit, handover, early_input: parts.read_buf };
             router.get_mailbox(client).push(ShardMessage::Connection(connection));
         }
-    } else if stream.shutdown().await.is_ok() {
-        // A client that is still sending a refused body would otherwise get a reset instead of the refusal.
-        drop(timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await);
+    } else {
+        close_gracefully(stream).await;
     }
+}
+
+/// Discards input for a while. A client that is still sending would otherwise get a reset instead of the
+/// response.
+pub(super) async fn close_gracefully(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    let close = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    drop(timeout(LINGER_TIMEOUT, close).await);
 }

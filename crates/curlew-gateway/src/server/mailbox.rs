@@ -13,6 +13,7 @@ use curlew_types::{CallError, CallResult, Cursor};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::socket::ClientSocket;
 use crate::LinkSink;
 use crate::core::{EventStreamRequest, LinkId};
 
@@ -23,7 +24,7 @@ pub(super) enum Handover {
 }
 
 pub(super) struct NewConnection {
-    pub stream: std::net::TcpStream,
+    pub socket: ClientSocket,
     /// Counts it against the limit on connections.
     pub permit: OwnedSemaphorePermit,
     pub handover: Handover,

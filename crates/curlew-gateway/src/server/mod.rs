@@ -8,6 +8,8 @@ mod body;
 mod mailbox;
 mod routes;
 mod shard;
+mod socket;
+mod tls;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -22,6 +24,7 @@ use self::accept::Lifecycle;
 use self::mailbox::{Mailbox, ShardMessage};
 use self::routes::Router;
 use self::shard::Shard;
+use self::tls::Handshaker;
 use crate::{Connector, GatewayConfig};
 
 /// How long a drain waits after its spread: until every call has timed out and been answered.
@@ -72,7 +75,10 @@ impl Gateway {
             tokio::net::TcpListener::from_std(listener)?
         };
         let max_connection_count = config.max_connection_count.min(accept::get_descriptor_budget());
-        let server = accept::serve(listener, router, max_connection_count, handle.lifecycle.subscribe());
+        let handshaker =
+            config.certificates.map(|store| Arc::new(Handshaker::new(store, config.tls_handshake_timeout)));
+        let server =
+            accept::serve(listener, handshaker, router, max_connection_count, handle.lifecycle.subscribe());
         handle.http_thread =
             Some(spawn_thread("gateway-accept".to_owned(), move || runtime.block_on(server))?);
         Ok(handle)

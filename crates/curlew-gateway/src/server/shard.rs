@@ -1,22 +1,20 @@
 //! A shard's thread: one event loop that moves bytes between its sockets, its links and its [`Core`].
 
 use std::collections::{HashMap, VecDeque};
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::Shutdown;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_protocol::link::RequestId;
-use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 use slotmap::{Key, KeyData, SecondaryMap};
-use socket2::SockRef;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::accept::LINGER_TIMEOUT;
 use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
 };
+use super::socket::{ClientSocket, InputState, ReadBuffers};
 use crate::core::{ConnectionId, Core, LinkId, Output};
 use crate::token::read_unix_time_ms;
 use crate::{Connector, GatewayConfig, LinkSender};
@@ -24,11 +22,9 @@ use crate::{Connector, GatewayConfig, LinkSender};
 /// No connection's token is 0, because a key's version is odd.
 const WAKER_TOKEN: Token = Token(0);
 const EVENT_CAPACITY: usize = 1024;
-/// One turn of the loop reads at most this from a socket, so that no client can monopolize the shard.
-const READ_BUFFER_BYTES: usize = 64 << 10;
 
 struct Socket {
-    stream: TcpStream,
+    stream: ClientSocket,
     /// Whether it is in the shard's `readable`.
     is_readable: bool,
     /// Whether the client has closed its side. No further event reports the end of its data.
@@ -56,7 +52,7 @@ pub(super) struct Shard {
     linger_deadlines: VecDeque<(ConnectionId, Duration)>,
     /// The sockets that may have input.
     readable: VecDeque<ConnectionId>,
-    read_buffer: Box<[u8]>,
+    read_buffers: ReadBuffers,
 }
 
 impl Shard {
@@ -77,7 +73,7 @@ impl Shard {
             lingering: HashMap::new(),
             linger_deadlines: VecDeque::new(),
             readable: VecDeque::new(),
-            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+            read_buffers: ReadBuffers::new(),
         })
     }
 
@@ -137,7 +133,11 @@ impl Shard {
             self.readable.push_back(id);
         }
         if event.is_writable() {
-            self.core.handle_writable(now, id);
+            match socket.stream.flush() {
+                Ok(true) => self.core.handle_writable(now, id),
+                Ok(false) => {}
+                Err(_) => self.remove_socket(id),
+            }
         }
     }
 
@@ -164,24 +164,21 @@ impl Shard {
     }
 
     fn add_connection(&mut self, now: Duration, connection: NewConnection) {
-        let NewConnection { stream, permit, handover, early_input } = connection;
+        let NewConnection { socket: mut stream, permit, handover, early_input } = connection;
         // An event stream's client sends nothing, so only unacknowledged heartbeats show that it is gone.
         let user_timeout = matches!(handover, Handover::EventStream(_)).then(|| 2 * self.heartbeat_interval);
         let id = match handover {
             Handover::WebSocket { handshake_response } => self.core.open_websocket(now, &handshake_response),
             Handover::EventStream(request) => self.core.open_event_stream(now, request),
         };
-        let mut stream = TcpStream::from_std(stream);
         let token = Token(id.data().as_ffi() as usize);
-        let result = configure_socket(&stream, user_timeout).and_then(|()| {
-            self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)
-        });
-        if let Err(error) = result {
+        if let Err(error) = stream.register(self.poll.registry(), token, user_timeout) {
             tracing::warn!(%error, "cannot serve a client's socket");
             return self.core.remove_connection(id);
         }
-        self.sockets
-            .insert(id, Socket { stream, is_readable: false, is_read_closed: false, _permit: permit });
+        let is_readable = stream.is_encrypted();
+        self.readable.extend(is_readable.then_some(id));
+        self.sockets.insert(id, Socket { stream, is_readable, is_read_closed: false, _permit: permit });
         self.core.handle_bytes(now, id, &mut early_input.to_vec());
     }
 
@@ -191,20 +188,14 @@ impl Shard {
             let Some(socket) = self.sockets.get_mut(id).or_else(|| self.lingering.get_mut(&id)) else {
                 continue;
             };
-            socket.is_readable = match socket.stream.read(&mut self.read_buffer) {
-                Ok(byte_count @ 1..) => {
-                    self.core.handle_bytes(now, id, &mut self.read_buffer[..byte_count]);
-                    // A short read emptied the socket, which saves the read that would only say so.
-                    byte_count == READ_BUFFER_BYTES || socket.is_read_closed
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => false,
-                Err(error) if error.kind() == ErrorKind::Interrupted => true,
-                Ok(0) | Err(_) => {
-                    self.remove_socket(id);
-                    continue;
-                }
-            };
-            if socket.is_readable {
+            let (bytes, state) = socket.stream.read(&mut self.read_buffers);
+            if !bytes.is_empty() {
+                self.core.handle_bytes(now, id, bytes);
+            }
+            socket.is_readable = state == InputState::Pending || socket.is_read_closed;
+            if state == InputState::Closed {
+                self.remove_socket(id);
+            } else if socket.is_readable {
                 self.readable.push_back(id);
             }
         }
@@ -213,7 +204,7 @@ impl Shard {
     fn write_sockets(&mut self, now: Duration) {
         let mut failed_ids = Vec::new();
         self.core.flush(now, |id, bytes| {
-            write_until_blocked(&self.sockets[id].stream, bytes).unwrap_or_else(|_| {
+            self.sockets[id].stream.write(bytes).unwrap_or_else(|_| {
                 failed_ids.push(id);
                 0
             })
@@ -256,44 +247,12 @@ impl Shard {
     }
 
     fn close_socket(&mut self, now: Duration, id: ConnectionId, is_graceful: bool) {
-        let Some(socket) = self.sockets.remove(id) else { return };
+        let Some(mut socket) = self.sockets.remove(id) else { return };
         if !is_graceful {
-            // A reset frees the kernel's buffers at once. If the option fails, an ordinary close follows.
-            drop(SockRef::from(&socket.stream).set_linger(Some(Duration::ZERO)));
-        } else if socket.stream.shutdown(Shutdown::Write).is_ok() {
+            socket.stream.reset();
+        } else if socket.stream.close_output().is_ok() {
             self.lingering.insert(id, socket);
             self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT));
         }
     }
-}
-
-/// Writes until the socket is full, after which it reports when it is writable again.
-fn write_until_blocked(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
-    let mut written_bytes = 0;
-    while written_bytes < bytes.len() {
-        match stream.write(&bytes[written_bytes..]) {
-            Ok(0) => return Err(ErrorKind::WriteZero.into()),
-            Ok(byte_count) => written_bytes += byte_count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(written_bytes)
-}
-
-/// Bounds what the kernel queues for a stalled client. Unlike a small `SO_SNDBUF`, the low-water mark does
-/// not limit the bytes in flight, so it costs a distant client no bandwidth.
-#[cfg(target_os = "linux")]
-fn configure_socket(stream: &TcpStream, user_timeout: Option<Duration>) -> io::Result<()> {
-    const MAX_UNSENT_BYTES: u32 = 32 << 10;
-    let socket = SockRef::from(stream);
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    user_timeout.map_or(Ok(()), |timeout| socket.set_tcp_user_timeout(Some(timeout)))
-}
-
-/// Other systems keep their default send buffers and retransmission timeouts.
-#[cfg(not(target_os = "linux"))]
-fn configure_socket(_stream: &TcpStream, _user_timeout: Option<Duration>) -> io::Result<()> {
-    Ok(())
 }

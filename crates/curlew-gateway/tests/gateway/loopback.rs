@@ -108,27 +108,22 @@ impl TestGateway {
 
     /// Opens a JSON WebSocket that is in `room`.
     pub fn open_listener(&self, room: &str) -> TestSocket {
-        let mut socket = self.open_websocket();
-        socket.send_json(json!({ "hello": { "version": 1 } }));
-        socket.send_json(json!({ "join": { "id": 1, "rooms": [room] } }));
-        socket.read_json("welcome");
-        socket.read_json("joined");
-        socket
+        self.open_websocket().join_room(room)
     }
 }
 
-pub struct HttpResponse {
+pub struct HttpResponse<S = TcpStream> {
     pub status: u16,
     pub headers: Vec<String>,
-    reader: BufReader<TcpStream>,
+    reader: BufReader<S>,
 }
 
-fn read_block(reader: &mut BufReader<TcpStream>) -> Vec<String> {
+fn read_block(reader: &mut impl BufRead) -> Vec<String> {
     reader.lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect()
 }
 
-impl HttpResponse {
-    pub fn read(stream: TcpStream) -> Self {
+impl<S: Read> HttpResponse<S> {
+    pub fn read(stream: S) -> Self {
         let mut reader = BufReader::new(stream);
         let headers = read_block(&mut reader);
         Self { status: headers[0].split(' ').nth(1).unwrap().parse().unwrap(), headers, reader }
@@ -153,9 +148,18 @@ impl HttpResponse {
     }
 }
 
-pub struct TestSocket(pub WebSocket<TcpStream>);
+pub struct TestSocket<S = TcpStream>(pub WebSocket<S>);
 
-impl TestSocket {
+impl<S: Read + Write> TestSocket<S> {
+    /// Says `hello` in JSON, and joins `room`.
+    pub fn join_room(mut self, room: &str) -> Self {
+        self.send_json(json!({ "hello": { "version": 1 } }));
+        self.send_json(json!({ "join": { "id": 1, "rooms": [room] } }));
+        self.read_json("welcome");
+        self.read_json("joined");
+        self
+    }
+
     pub fn send_json(&mut self, frame: Value) {
         self.0.send(Message::text(frame.to_string())).unwrap();
     }

@@ -9,3 +9,4 @@ mod random_faults;
 mod scenarios;
 mod server;
 mod simulation;
+mod tls;

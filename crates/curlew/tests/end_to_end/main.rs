@@ -9,3 +9,4 @@ mod local;
 mod rooms;
 mod support;
 mod tasks;
+mod tls;
