@@ -53,6 +53,7 @@ impl TlsGateway {
     fn connect(&self, trusted: &Pair) -> std::io::Result<TlsStream> {
         let mut roots = RootCertStore::empty();
         roots.add(trusted.cert.der().clone()).unwrap();
+        #[allow(deprecated, reason = "ring is the only provider that is built")]
         let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
         let session = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
         let mut stream = StreamOwned::new(session, self.gateway.connect());
@@ -81,7 +82,7 @@ fn every_transport_works_over_tls_and_ends_with_close_notify() {
     let text = "x".repeat(300_000);
     socket.0.get_mut().conn.refresh_traffic_keys().unwrap();
     socket.send_json(json!({ "query": { "id": 2, "name": "readSeq", "args": { "text": text } } }));
-    assert_eq!(socket.read_json("result")["id"], 2);
+    assert_eq!(socket.read_json("reply")["id"], 2);
     server.gateway.cluster.lock().commit(&["a"], &json!(text));
     assert_eq!(socket.read_json("event")["data"], text);
     assert!(events.read_event().concat().contains(&text));
