@@ -143,7 +143,13 @@ impl Consensus {
     }
 
     fn found_recovered_history(&mut self, views: &Views) {
-        let mut membership = Membership::clone(&self.newest_membership);
+        // The recovery commits the whole log. Its last configuration may have been acknowledged, although
+        // no node has recorded that it committed.
+        let (newest, logged) = (&self.newest_membership, self.get_log_end_membership());
+        let is_log_ahead = logged.history == newest.history
+            && logged.position > newest.position
+            && logged.members.contains_key(&self.config.name);
+        let mut membership = Membership::clone(if is_log_ahead { logged } else { newest });
         membership.history.recovery_count += 1;
         membership.history.epoch = self.draw_epoch();
         membership.outgoing_voters.clear();

@@ -6,6 +6,7 @@ mod append_in_flight_during_rollback;
 mod call_behind_unique_index;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
+mod move_after_member_change;
 mod power_loss_after_promotion;
 mod recovery_ahead_of_reports;
 mod retry_with_expired_token;

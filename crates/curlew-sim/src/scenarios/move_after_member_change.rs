@@ -1,0 +1,31 @@
+//! A member is added, and all directories move before any node has recorded that the entry committed.
+//! The new epoch keeps that entry, so it must keep the member too.
+
+use curlew_protocol::admin::AdminRequest;
+
+use super::{ms, run_scenario};
+use crate::host::Exit;
+
+#[test]
+fn the_new_epoch_has_the_acknowledged_member() {
+    run_scenario(|world, members: [_; 3]| {
+        let added = members.len();
+        let name = world.servers[added].name.clone();
+        let request = AdminRequest::AddMember { peer_address: name.to_string(), name };
+        world.send_admin_request(members[0], request, |_, result| assert!(result.unwrap().is_ok()));
+        world.step_until("the change is acknowledged", |world| world.clients.is_idle());
+
+        world.checker.may_change_epoch = true;
+        for host in members {
+            world.restart_process(host, Exit::PowerLoss, ms(1));
+            let disk = &world.servers[host].disk;
+            disk.restore_image(&disk.capture_image(), false);
+        }
+        world.run_for(ms(200));
+        let member_counts = members.map(|host| world.get_node_status(host).membership.get_members().count());
+        assert_eq!(member_counts, [3; 3], "no node knows that the change has committed");
+
+        world.start_process(added);
+        world.faults.members.push(added);
+    });
+}
