@@ -5,3 +5,32 @@
 The baseline spends 14.7 cores on 25,000 calls a second (baseline.md), though a procedure takes 3 to 20 µs. The hot
 room needs those cores. Counting the hand-offs gives about 13 wake-ups on each node for each batch of writes, and
 four for each read: about 300,000 a second.
+
+## Options and measurements
+
+1. **Mailboxes that park at once.** `crossbeam-channel` spins and yields before it parks, and wakes the sleepers of the
+   query pool in turn, so every query ran on a cold interpreter. The new mailbox parks at once and wakes the last sleeper.
+2. **Inline steps.** A sender with nothing else to do runs the router's or the driver's step itself. A sender that has
+   more work wakes the machine's thread as before, so a busy node keeps its parallelism. The applier, the executor and the
+   log writer cannot be treated so, since their steps may be long.
+
+`curlew-bench peak --rows 200000 --tasks 40000 --connections 15000 --duration-s 10` on an idle 32-core AMD EPYC virtual
+machine, the three builds in turn, three times (the second is commit `1a32379` with `MAX_INLINE_STEPS = 0`):
+
+| | Before | Mailboxes | Mailboxes and inline steps |
+|---|---|---|---|
+| Server cores | 14.8, 14.7, 14.0 | 12.9, 13.0, 13.1 | 11.8, 12.0, 12.1 |
+| Query workers' cores | 3.2, 3.1, 3.4 | 2.3, 2.4, 2.5 | 2.4, 2.5, 2.5 |
+| Write p50, ms | 2.9, 2.7, 4.4 | 2.7, 3.0, 3.1 | 2.6, 3.0, 3.0 |
+| Write p99, ms | 15, 33, 11 | 41, 68, 54 | 156, 74, 40 |
+| Read p99, ms | 3.2, 1.9, 3.5 | 1.8, 2.0, 2.2 | 1.9, 2.4, 2.4 |
+
+The mailboxes save 1.7 cores, and inline steps another 1.0.
+
+## Wrong guesses
+
+- I expected the hand-offs to be most of the CPU and of the latency. They were a fifth of the CPU, and the median did not
+  move. A query still costs its worker about 120 µs, against 3 to 20 µs in a tight loop, so the rest is work that runs on
+  cold caches.
+- A first comparison on an 8-core virtual machine with a busy host showed half the context switches and no change in CPU.
+  The generator was saturated there, so it was discarded.

@@ -26,6 +26,9 @@ pub enum OpenDiskError {
     },
 }
 
+/// A sync that takes this long is logged, since commits wait for the same disk.
+const SLOW_SYNC: Duration = Duration::from_millis(50);
+
 /// A data directory that this process has locked exclusively.
 #[derive(Debug)]
 pub struct FileDisk {
@@ -59,7 +62,8 @@ impl FileDisk {
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(DataFile(options.read(true).write(true).open(self.path.join(name))?)))
+        let file = options.read(true).write(true).open(self.path.join(name))?;
+        Ok(Box::new(DataFile { file, name: name.to_owned() }))
     }
 }
 
@@ -101,28 +105,37 @@ impl Disk for FileDisk {
     }
 }
 
-struct DataFile(File);
+struct DataFile {
+    file: File,
+    name: String,
+}
 
 impl DiskFile for DataFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.file.write_all_at(data, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        let started_at = Instant::now();
+        let result = self.file.sync_data();
+        let duration = started_at.elapsed();
+        if duration >= SLOW_SYNC {
+            tracing::warn!(file = self.name, duration_ms = duration.as_millis(), "a sync was slow");
+        }
+        result
     }
 
     fn get_size_bytes(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn get_identity(&self) -> io::Result<FileIdentity> {
         // The device number is left out, because it can change at a reboot.
-        let metadata = self.0.metadata()?;
+        let metadata = self.file.metadata()?;
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let birth_time_ns = birth_time.map_or(0, |time| time.as_nanos() as u64);
         Ok(FileIdentity { inode: metadata.ino(), birth_time_ns })

@@ -12,7 +12,7 @@ use crate::connection::read_secret;
 use crate::local::Supervisor;
 use crate::output::{print_notice, print_result};
 
-const NODE_COUNT: usize = 5;
+const CLUSTER_SIZE: usize = 5;
 /// Long enough to watch the cluster work without the node.
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 
@@ -26,7 +26,7 @@ pub struct Options {
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let listener = dashboard::bind_listener(options.port.unwrap_or(0)).await?;
     let dashboard_url = format!("http://{}/", listener.local_addr()?);
-    let supervisor = Supervisor::start(ClusterConfig::new(std::env::current_exe()?, NODE_COUNT), None)?;
+    let supervisor = Supervisor::start(ClusterConfig::new(std::env::current_exe()?, CLUSTER_SIZE), None)?;
     let cluster = &supervisor.cluster;
 
     let app_directory = cluster.directory().join("dispatch");
