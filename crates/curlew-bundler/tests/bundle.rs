@@ -30,10 +30,10 @@ const APPLICATION: &[(&str, &str)] = &[
         "app/app.ts",
         r#"import { query } from "@curlew/server";
         import double from "double";
-        import { base } from "../shared/base.js";
+        import { base } from "../common/base.js";
         export const compute = query({ handler: (): number => double(base()) });"#,
     ),
-    ("shared/base.ts", "export function base(): number { return 21; }"),
+    ("common/base.ts", "export function base(): number { return 21; }"),
     ("node_modules/double/package.json", r#"{"main": "lib.js"}"#),
     ("node_modules/double/lib.js", "module.exports = (value) => value * 2;"),
 ];
@@ -45,11 +45,11 @@ fn bundles_outside_files_and_packages_without_absolute_paths() {
     let bundle = bundle_application(&root.join("app")).unwrap();
 
     let map: serde_json::Value = serde_json::from_str(&bundle.source_map).unwrap();
-    for source in ["app.ts", "../shared/base.ts", "../node_modules/double/lib.js", "@curlew/server/types.ts"]
+    for source in ["app.ts", "../common/base.ts", "../node_modules/double/lib.js", "@curlew/server/types.ts"]
     {
         assert!(map["sources"].as_array().unwrap().contains(&source.into()), "{}", map["sources"]);
     }
-    let expected_files = ["app/app.ts", "node_modules/double/lib.js", "shared/base.ts"];
+    let expected_files = ["app/app.ts", "node_modules/double/lib.js", "common/base.ts"];
     assert_eq!(bundle.input_files, expected_files.map(|name| root.join(name)));
 
     let other_directory = write_files(APPLICATION);

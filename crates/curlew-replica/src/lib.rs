@@ -9,7 +9,7 @@
 //! 5. Each router streams the record's events, and the first one answers the call.
 //!
 //! A query goes from the router to a [`QueryWorker`]. The [`Checkpointer`] and the [`Inspector`] do
-//! the slow work. A node runs each machine on a thread, and the simulator interleaves them on one.
+//! the slow work. A node runs the machines on threads, and the simulator interleaves them on one.
 //! Either host must queue a machine's outputs in their order before it runs that machine again.
 
 mod activity;
