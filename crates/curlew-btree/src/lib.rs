@@ -1,16 +1,38 @@
-//! The versioned ordered map of byte keys to byte values.
+//! Versioned ordered maps of byte keys to byte values: packed copy-on-write B+trees.
 //!
-//! One [`Tree`] is the only writer, and any thread may read the [`Snapshot`]s that it hands out.
-//! The API exposes no stored object: values are borrowed slices, and a [`Cursor`] lends each key
-//! only until it moves. That leaves the node layout free to pack entries and compress keys.
+//! One [`Forest`] is the only writer of a set of trees, and any thread may read the [`Snapshot`]s that
+//! it hands out, without locks. Values are borrowed slices, and a [`Cursor`] lends each key only until
+//! it moves, because keys are prefix-compressed. `journal/ordered-map.md` explains the design.
+//!
+//! # Safety
+//! Every `unsafe` block relies on three invariants:
+//! 1. A node is modified only in the version in which it was born, which no snapshot has.
+//! 2. A node is retired once, when the forest stops referring to it, and is freed only when no
+//!    snapshot between its birth and its retirement is left.
+//! 3. The memory of a dropped forest is freed with its last snapshot.
 
-mod compact_bytes;
-mod sorted_run;
-mod tree;
+#![allow(unsafe_code)]
+
+mod cursor;
+mod editor;
+mod entry_buffer;
+mod forest;
+mod loader;
+mod memory;
+mod node;
+#[cfg(any(test, feature = "oracles"))]
+pub mod oracles;
+mod slab;
+#[cfg(test)]
+mod tests;
 mod view;
 
-pub use sorted_run::{OrderError, SortedRun};
-pub use tree::{Snapshot, Tree};
-pub use view::{Cursor, Direction, KeyRange, TreeView};
+pub use cursor::{Cursor, Direction, KeyRange};
+pub use editor::Change;
+pub use forest::{Forest, Snapshot};
+pub use loader::{ForestLoader, LoadError};
+pub use memory::{MemoryConfig, MemoryUsage};
+pub use view::{TreeId, TreeView};
 
-type Map = imbl::OrdMap<compact_bytes::CompactBytes, compact_bytes::CompactBytes>;
+/// The length of the longest key. Three keys must fit within a node's 16-bit offsets.
+pub const MAX_KEY_BYTES: usize = 20 << 10;

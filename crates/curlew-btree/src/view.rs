@@ -1,115 +1,89 @@
-//! Point reads and range reads.
+//! Reads of one tree.
 
-use std::ops::Bound;
+use crate::node::{Node, NodePointer};
+use crate::{Cursor, Direction, KeyRange};
 
-use imbl::ordmap::RangedIter;
-use imbl::shared_ptr::DefaultSharedPtr;
+/// Names a tree within its forest.
+pub type TreeId = u32;
 
-use crate::Map;
-use crate::compact_bytes::CompactBytes;
-
-/// The order in which a [`Cursor`] visits keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    /// From the least key to the greatest.
-    Ascending,
-    /// From the greatest key to the least.
-    Descending,
-}
-
-/// A half-open range of keys. It is empty if `end` is not greater than `start`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyRange<'a> {
-    /// The inclusive lower bound.
-    pub start: &'a [u8],
-    /// The exclusive upper bound, or `None` for no bound.
-    pub end: Option<&'a [u8]>,
-}
-
-impl<'a> KeyRange<'a> {
-    /// Every key.
-    pub const ALL: Self = Self { start: &[], end: None };
-
-    /// Returns the keys from `start`, inclusive, to `end`, exclusive.
-    pub fn between(start: &'a [u8], end: &'a [u8]) -> Self {
-        Self { start, end: Some(end) }
-    }
-
-    /// Returns the keys from `start` on.
-    pub fn starting_at(start: &'a [u8]) -> Self {
-        Self { start, end: None }
-    }
-
-    /// Returns the bounds in the standard library's form, with the end never before the start.
-    pub fn to_bounds(self) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
-        let end = self.end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(self.start)));
-        (Bound::Included(self.start), end)
-    }
-}
-
-/// A borrowed reader of a [`Tree`](crate::Tree) or a [`Snapshot`](crate::Snapshot).
+/// One version of one tree.
 #[derive(Clone, Copy)]
+pub(crate) struct Root {
+    pub(crate) id: TreeId,
+    /// `None` if the tree is empty.
+    pub(crate) node: Option<NodePointer>,
+    pub(crate) entry_count: usize,
+}
+
+/// Returns the index of tree `id` in `roots`, which ascend by id, or the index at which it belongs.
+#[inline]
+pub(crate) fn find_root(roots: &[Root], id: TreeId) -> Result<usize, usize> {
+    roots.binary_search_by_key(&id, |root| root.id)
+}
+
+/// A borrowed reader of one tree of a [`Forest`](crate::Forest) or a [`Snapshot`](crate::Snapshot).
+#[derive(Clone, Copy, Default)]
 pub struct TreeView<'a> {
-    pub(crate) map: &'a Map,
+    pub(crate) root: Option<Node<'a>>,
+    entry_count: usize,
 }
 
 impl<'a> TreeView<'a> {
-    /// Returns the value of `key`.
+    /// Returns tree `id` of `roots`, or an empty tree.
+    ///
+    /// # Safety
+    /// The tree's nodes must be neither freed nor modified while `roots` is borrowed.
     #[inline]
+    pub(crate) unsafe fn find(roots: &'a [Root], id: TreeId) -> Self {
+        let Ok(index) = find_root(roots, id) else { return Self::default() };
+        let Root { node, entry_count, .. } = roots[index];
+        // SAFETY: The caller guarantees it for `'a`.
+        Self { root: node.map(|node| unsafe { node.as_node() }), entry_count }
+    }
+
+    /// Returns the value of `key`.
     pub fn get(self, key: &[u8]) -> Option<&'a [u8]> {
-        self.map.get(key).map(CompactBytes::as_slice)
+        let mut node = self.root?;
+        while node.height() > 0 {
+            node = node.get_child(node.find_child_index(key));
+            node.pointer.prefetch_for_search();
+        }
+        node.find_key(key).ok().map(|index| node.get_value(index))
     }
 
     /// Returns a cursor at the first entry of `range` in `direction`.
+    #[inline]
     pub fn range(self, range: KeyRange<'_>, direction: Direction) -> Cursor<'a> {
-        let entries = self.map.range::<_, [u8]>(range.to_bounds());
-        let mut cursor = Cursor { entries, direction, current: None };
-        cursor.advance();
-        cursor
+        Cursor::new(self.root, range, direction)
+    }
+
+    /// Returns the number of entries.
+    pub fn len(self) -> usize {
+        self.entry_count
+    }
+
+    /// Returns whether there are no entries.
+    pub fn is_empty(self) -> bool {
+        self.entry_count == 0
+    }
+
+    /// Returns true only if `range` has the same entries as in the snapshot of `version`, which must be
+    /// of this forest or of one that was dropped before this one was created, and not newer than this view.
+    /// It reads only changed nodes and their children. A change next to `range`, compaction or an empty
+    /// tree can make it return false.
+    pub fn is_range_unchanged(self, range: KeyRange<'_>, version: u64) -> bool {
+        self.root.is_some_and(|root| is_subtree_unchanged(root, range, version))
     }
 }
 
-/// A position in a range of entries.
-pub struct Cursor<'a> {
-    entries: RangedIter<'a, CompactBytes, CompactBytes, DefaultSharedPtr>,
-    direction: Direction,
-    current: Option<(&'a CompactBytes, &'a CompactBytes)>,
-}
-
-impl<'a> Cursor<'a> {
-    /// Returns the key and the value at the cursor, or `None` past the end of the range. The key is
-    /// borrowed from the cursor, and the value from the tree.
-    #[inline]
-    pub fn get_entry(&self) -> Option<(&[u8], &'a [u8])> {
-        self.current.map(|(key, value)| (key.as_slice(), value.as_slice()))
+fn is_subtree_unchanged(node: Node<'_>, range: KeyRange<'_>, version: u64) -> bool {
+    if node.header().birth <= version {
+        return true;
     }
-
-    /// Moves to the next entry in the cursor's direction.
-    #[inline]
-    pub fn advance(&mut self) {
-        self.current = match self.direction {
-            Direction::Ascending => self.entries.next(),
-            Direction::Descending => self.entries.next_back(),
-        };
+    if node.height() == 0 {
+        return false;
     }
-
-    /// Calls `visit` with each remaining key and value, and stops at its first error.
-    pub fn try_for_each<E>(
-        mut self,
-        mut visit: impl FnMut(&[u8], &'a [u8]) -> Result<(), E>,
-    ) -> Result<(), E> {
-        while let Some((key, value)) = self.get_entry() {
-            visit(key, value)?;
-            self.advance();
-        }
-        Ok(())
-    }
-
-    /// Calls `visit` with each remaining key and value.
-    pub fn for_each(self, mut visit: impl FnMut(&[u8], &'a [u8])) {
-        let Ok(()) = self.try_for_each(|key, value| {
-            visit(key, value);
-            Ok::<(), std::convert::Infallible>(())
-        });
-    }
+    let last_index = range.end.map_or(node.entry_count() - 1, |end| node.find_child_index(end));
+    (node.find_child_index(range.start)..=last_index)
+        .all(|index| is_subtree_unchanged(node.get_child(index), range, version))
 }

@@ -44,6 +44,7 @@ macro_rules! list_oracles {
             consensus_log: replication::check_consensus_log, replication::create_consensus_log_seeds;
             batch: replication::check_batch, replication::create_batch_seeds;
             state: replication::check_state, replication::create_state_seeds;
+            btree: curlew_btree::oracles::check_operations, replication::create_btree_seeds;
             wal: storage::check_wal, storage::create_wal_seeds;
             checkpoint: storage::check_checkpoint, storage::create_checkpoint_seeds;
             javascript_value: script::check_value_conversion, values::create_msgpack_seeds;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_btree::{Direction, KeyRange, SortedRun};
+use curlew_btree::{Direction, KeyRange};
 use curlew_consensus::{
     Config, Consensus, LocalCheckpoint, Message, Output, StartError, StoredLog, Timeouts,
 };
@@ -164,11 +164,9 @@ fn list_entries(version: &Version) -> Vec<Entry> {
 }
 
 fn load_version(entries: &[Entry]) -> Option<Version> {
-    let mut loader = StateLoader::new();
+    let loader = StateLoader::new();
     for (tree, key, value) in entries {
-        let mut run = SortedRun::new();
-        run.push(key, value).ok()?;
-        loader.add_run(*tree, run);
+        loader.add_run(*tree, [(key, value)]).ok()?;
     }
     Some(loader.finish().ok()?.publish())
 }
@@ -185,4 +183,11 @@ pub(crate) fn check_state(bytes: &[u8]) -> bool {
 
 pub(crate) fn create_state_seeds() -> Vec<Vec<u8>> {
     vec![postcard::to_stdvec(&list_entries(&create_history("code", "map").1)).unwrap()]
+}
+
+/// Returns one sequence of tree operations for each key style and allocator.
+pub(crate) fn create_btree_seeds() -> Vec<Vec<u8>> {
+    let operations =
+        [[9, 4, 0, 0, 40].as_slice(), &[22, 0, 0, 0], &[13, 0, 0, 9, 6], &[17, 2, 0, 3, 50], &[27, 0, 0, 0]];
+    (0..32).map(|mode| [&[mode, 0, 0, 0], &operations.concat()[..]].concat()).collect()
 }

@@ -42,10 +42,10 @@ pub const BUGS: &[Bug] = &[
         name: "forget-outcomes-in-checkpoint",
         edits: &[(
             "curlew-state/src/loader.rs",
-            "run: SortedRun) {",
-            "run: SortedRun) {
+            ") -> Result<(), LoadError> {",
+            ") -> Result<(), LoadError> {
                 use crate::store::{OUTCOME_EXPIRY_TREE, OUTCOMES_TREE};
-                if [OUTCOMES_TREE, OUTCOME_EXPIRY_TREE].contains(&tree) { return; }",
+                if [OUTCOMES_TREE, OUTCOME_EXPIRY_TREE].contains(&tree) { return Ok(()); }",
         )],
     },
     Bug {

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use curlew_btree::{Direction, KeyRange, Tree};
+use curlew_btree::{Direction, Forest, KeyRange};
 use curlew_types::limits::MAX_CATALOG_BYTES;
 use curlew_types::{
     CallError, Catalog, DeployPlan, Dialect, IndexSchema, Manifest, Seq, SystemCode, TableSchema,
@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
-use crate::store::{BUNDLE_TREE, CATALOGS_TREE, Forest, ReadStore, TASKS_TREE, WriteStore};
+use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, TASKS_TREE, WriteStore};
 use crate::tasks::write_task;
 use crate::{LoadError, Overlay, Task};
 
@@ -174,7 +174,7 @@ pub(crate) fn find_catalog(store: &impl ReadStore, seq: Seq) -> Option<(Seq, &[u
 }
 
 impl Deployment {
-    pub(crate) fn load(trees: &Forest<Tree>) -> Result<Self, LoadError> {
+    pub(crate) fn load(trees: &Forest) -> Result<Self, LoadError> {
         let cursor = trees.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
         let Some((_, catalog)) = cursor.get_entry() else { return Ok(Self::default()) };
         let catalog = postcard::from_bytes(catalog).map_err(|_| LoadError::Malformed("catalog"))?;
@@ -193,7 +193,7 @@ impl Deployment {
     /// Applies the deploy of record `seq`. The work follows from comparing the two catalogs.
     pub(crate) fn apply_deploy(
         &mut self,
-        trees: &mut Forest<Tree>,
+        trees: &mut Forest,
         seq: Seq,
         encoded_catalog: &[u8],
         code: &str,
@@ -204,7 +204,7 @@ impl Deployment {
         if find_catalog(trees, seq).is_none_or(|(_, current)| current != encoded_catalog) {
             trees.put(CATALOGS_TREE, &seq.0.to_be_bytes(), encoded_catalog);
         }
-        if trees.get_or_create_tree(CATALOGS_TREE).len() > MAX_RETAINED_CATALOGS
+        if trees.get_tree(CATALOGS_TREE).len() > MAX_RETAINED_CATALOGS
             && let Some(oldest_key) = trees.get_first_key(CATALOGS_TREE, KeyRange::ALL)
         {
             trees.delete(CATALOGS_TREE, &oldest_key);
@@ -226,8 +226,9 @@ impl Deployment {
     }
 }
 
-fn build_index(trees: &mut Forest<Tree>, table: &TableSchema, index: &IndexSchema) {
-    let rows = trees.get_or_create_tree(get_table_tree(table.id)).take_snapshot();
+fn build_index(trees: &mut Forest, table: &TableSchema, index: &IndexSchema) {
+    let snapshot = trees.take_snapshot();
+    let rows = snapshot.get_tree(get_table_tree(table.id));
     let mut index_key = Vec::new();
     rows.range(KeyRange::ALL, Direction::Ascending).for_each(|_, row| {
         index_key.clear();
@@ -237,7 +238,7 @@ fn build_index(trees: &mut Forest<Tree>, table: &TableSchema, index: &IndexSchem
 }
 
 /// Rewrites the tasks whose declarations changed, and removes those that could no longer run.
-fn migrate_tasks(trees: &mut Forest<Tree>, old: &Catalog, new: &Catalog) {
+fn migrate_tasks(trees: &mut Forest, old: &Catalog, new: &Catalog) {
     let changed_ids: Vec<_> = old
         .tasks()
         .filter(|task| new.get_task_by_id(task.id).is_none_or(|new_task| new_task.args != task.args))
@@ -246,8 +247,8 @@ fn migrate_tasks(trees: &mut Forest<Tree>, old: &Catalog, new: &Catalog) {
     if changed_ids.is_empty() {
         return;
     }
-    let tasks = trees.get_or_create_tree(TASKS_TREE).take_snapshot();
-    tasks.range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
+    let snapshot = trees.take_snapshot();
+    snapshot.get_tree(TASKS_TREE).range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
         let task: Task = decode_value(value);
         if changed_ids.contains(&task.handler) {
             write_task(trees, &decode_value(key), migrate_task(task, new).ok().as_ref());

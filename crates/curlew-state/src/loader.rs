@@ -1,25 +1,18 @@
 //! Rebuilds the state from the pieces of a checkpoint.
 
-use std::collections::BTreeMap;
-
-use curlew_btree::{OrderError, SortedRun, Tree};
+use curlew_btree::ForestLoader;
 
 use crate::State;
 use crate::deploy::Deployment;
 use crate::metadata::{Metadata, STATE_FORMAT_VERSION};
-use crate::store::{Forest, METADATA_TREE, ReadStore, TreeId};
+use crate::store::{METADATA_TREE, ReadStore, TreeId};
 
 /// Why pieces are not a state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LoadError {
-    /// The runs of one tree overlap.
-    #[error("tree {tree} cannot be loaded: {source}")]
-    InvalidTree {
-        /// The tree.
-        tree: TreeId,
-        /// What is wrong with its runs.
-        source: OrderError,
-    },
+    /// The runs of a tree are out of order or overlap.
+    #[error(transparent)]
+    InvalidTree(#[from] curlew_btree::LoadError),
     /// Another release wrote the state.
     #[error("the state has format version {0}, and this release reads only version {STATE_FORMAT_VERSION}")]
     UnknownVersion(u32),
@@ -31,7 +24,7 @@ pub enum LoadError {
 /// Collects the entries of [`Version::trees`](crate::Version::trees), in any order of runs.
 #[derive(Default)]
 pub struct StateLoader {
-    runs: BTreeMap<TreeId, Vec<SortedRun>>,
+    trees: ForestLoader,
 }
 
 impl StateLoader {
@@ -40,18 +33,18 @@ impl StateLoader {
         Self::default()
     }
 
-    /// Adds a key range of `tree`.
-    pub fn add_run(&mut self, tree: TreeId, run: SortedRun) {
-        self.runs.entry(tree).or_default().push(run);
+    /// Adds a key range of `tree`, in ascending order. Several threads may call it at once.
+    pub fn add_run<K: AsRef<[u8]>, V: AsRef<[u8]>>(
+        &self,
+        tree: TreeId,
+        entries: impl IntoIterator<Item = (K, V)>,
+    ) -> Result<(), LoadError> {
+        Ok(self.trees.add_run(tree, entries)?)
     }
 
     /// Builds the state. The caller must have added every run, and verified its checksum.
     pub fn finish(self) -> Result<State, LoadError> {
-        let mut trees = Forest::default();
-        for (tree, runs) in self.runs {
-            *trees.get_or_create_tree(tree) =
-                Tree::from_sorted_runs(runs).map_err(|source| LoadError::InvalidTree { tree, source })?;
-        }
+        let trees = self.trees.finish()?;
         let bytes = trees.get(METADATA_TREE, &[]).unwrap_or_default();
         let report_malformed = |_| LoadError::Malformed("metadata");
         let format_version: u32 = postcard::from_bytes(bytes).map_err(report_malformed)?;

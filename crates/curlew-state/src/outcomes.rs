@@ -5,7 +5,7 @@
 //! expiry time, and admission ignores an entry from that time on. So when an entry is actually
 //! removed affects no decision, and the executor's overlay never has to remove any.
 
-use curlew_btree::{Direction, KeyRange, Tree};
+use curlew_btree::{Direction, Forest, KeyRange, MAX_KEY_BYTES};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{CallId, CallResult, Seq, SessionCall};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::encoding::{
     Key, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
 use crate::record::CallOrigin;
-use crate::store::{Forest, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
+use crate::store::{OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
 
 const SESSION_KIND: u8 = 0;
 const KEY_KIND: u8 = 1;
@@ -126,6 +126,10 @@ pub(crate) fn admit_call(
     time_ms: u64,
 ) -> Admission {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
+    // Gateways refuse far shorter ids. Storing this one would stop every replica.
+    if root_key.len() > MAX_KEY_BYTES / 2 {
+        return Admission::Expired;
+    }
     let has_outcome =
         || get_unexpired::<()>(store, &build_outcome_key(&root_key, &call.call_id), time_ms).is_some();
     let mut admission = Admission::Run;
@@ -208,7 +212,7 @@ pub(crate) fn store_outcome(
 
 /// Tracks the table's size and removes entries. Only the committed trees need it.
 pub(crate) struct OutcomeAccounting<'a> {
-    pub(crate) trees: &'a mut Forest<Tree>,
+    pub(crate) trees: &'a mut Forest,
     pub(crate) total_bytes: &'a mut u64,
 }
 
@@ -252,14 +256,13 @@ impl OutcomeAccounting<'_> {
     /// Removes every session with its outcomes.
     pub(crate) fn remove_all_sessions(&mut self) {
         let mut index_keys = Vec::new();
-        self.trees
-            .get_or_create_tree(OUTCOME_EXPIRY_TREE)
-            .range(KeyRange::ALL, Direction::Ascending)
-            .for_each(|index_key, _| {
+        self.trees.get_tree(OUTCOME_EXPIRY_TREE).range(KeyRange::ALL, Direction::Ascending).for_each(
+            |index_key, _| {
                 if split_numbered_key(index_key).1[0] == SESSION_KIND {
                     index_keys.push(Key::from_slice(index_key));
                 }
-            });
+            },
+        );
         let mut budget = usize::MAX;
         for index_key in index_keys {
             self.remove_root(split_numbered_key(&index_key).1, &mut budget);

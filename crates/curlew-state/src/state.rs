@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_btree::Tree;
+use curlew_btree::{Forest, MemoryUsage};
 use curlew_types::{CallId, Epoch, Event, Payload, Position, Seq};
 
 use crate::deploy::Deployment;
@@ -11,7 +11,7 @@ use crate::history::HistoryWriter;
 use crate::metadata::Metadata;
 use crate::outcomes::{OutcomeAccounting, store_outcome};
 use crate::rows::IndexChanges;
-use crate::store::{Forest, METADATA_TREE, WriteStore};
+use crate::store::{METADATA_TREE, WriteStore};
 use crate::tasks::write_task;
 use crate::{Batch, BatchError, BatchId, Effect, Origin, Outcome, Record, StateConfig, Version, rows};
 
@@ -59,7 +59,7 @@ pub struct AppliedCall {
 /// The committed state.
 #[derive(Default)]
 pub struct State {
-    trees: Forest<Tree>,
+    trees: Forest,
     metadata: Metadata,
     deployment: Deployment,
     index_changes: IndexChanges,
@@ -71,7 +71,7 @@ impl State {
         Self::default()
     }
 
-    pub(crate) fn from_parts(trees: Forest<Tree>, metadata: Metadata, deployment: Deployment) -> Self {
+    pub(crate) fn from_parts(trees: Forest, metadata: Metadata, deployment: Deployment) -> Self {
         Self { trees, metadata, deployment, index_changes: IndexChanges::default() }
     }
 
@@ -113,7 +113,12 @@ impl State {
     /// Returns the current state as an immutable version.
     pub fn publish(&mut self) -> Version {
         self.trees.put(METADATA_TREE, &[], &encode_value(&self.metadata));
-        Version::new(self.trees.take_snapshots(), self.metadata, self.deployment.clone())
+        Version::new(self.trees.take_snapshot(), self.metadata, self.deployment.clone())
+    }
+
+    /// Returns the memory of the trees, with what older versions pin.
+    pub fn get_memory_usage(&self) -> MemoryUsage {
+        self.trees.get_memory_usage()
     }
 
     fn apply_record(&mut self, record: Record<'_>) -> AppliedRecord {

@@ -3,14 +3,14 @@
 use std::fmt;
 use std::sync::Arc;
 
-use curlew_btree::{Direction, KeyRange, Snapshot};
+use curlew_btree::{Direction, KeyRange, Snapshot, TreeView};
 use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::deploy::{Bundle, Deployment};
 use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
-use crate::store::{Forest, TreeId};
+use crate::store::TreeId;
 use crate::{BatchId, CallOrigin, StateConfig, Transaction};
 
 /// The state after a prefix of the records. A clone shares it.
@@ -18,18 +18,14 @@ use crate::{BatchId, CallOrigin, StateConfig, Transaction};
 pub struct Version(Arc<Contents>);
 
 struct Contents {
-    trees: Forest<Snapshot>,
+    trees: Snapshot,
     metadata: Metadata,
     deployment: Deployment,
 }
 
 impl Version {
-    pub(crate) fn new(trees: Forest<Snapshot>, metadata: Metadata, deployment: Deployment) -> Self {
+    pub(crate) fn new(trees: Snapshot, metadata: Metadata, deployment: Deployment) -> Self {
         Self(Arc::new(Contents { trees, metadata, deployment }))
-    }
-
-    pub(crate) fn store(&self) -> &Forest<Snapshot> {
-        &self.0.trees
     }
 
     pub(crate) fn metadata(&self) -> &Metadata {
@@ -77,8 +73,13 @@ impl Version {
     }
 
     /// Returns every tree that has entries, by ascending id. Together they are the whole state.
-    pub fn trees(&self) -> impl Iterator<Item = (TreeId, &Snapshot)> {
-        self.0.trees.iter().filter(|(_, tree)| !tree.is_empty())
+    pub fn trees(&self) -> impl Iterator<Item = (TreeId, TreeView<'_>)> {
+        self.0.trees.list_trees()
+    }
+
+    /// Returns the snapshot that holds those trees.
+    pub fn store(&self) -> &Snapshot {
+        &self.0.trees
     }
 
     /// Hashes every entry of every tree. It takes time proportional to the size of the state.

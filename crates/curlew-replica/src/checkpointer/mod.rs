@@ -136,7 +136,11 @@ impl Checkpointer {
         }
         let summary = match writer.step() {
             Ok(WriterStep::Advanced { scanned_bytes, .. }) => {
-                *step_at = now + Duration::from_secs_f64(scanned_bytes as f64 / self.bytes_per_s as f64);
+                // The pinned version holds more memory the longer it is kept, so past the limit the
+                // checkpoint runs at full speed.
+                let is_urgent = writer.source().0.store().is_pin_limit_exceeded();
+                let throttled_bytes = if is_urgent { 0 } else { scanned_bytes };
+                *step_at = now + Duration::from_secs_f64(throttled_bytes as f64 / self.bytes_per_s as f64);
                 return Ok(Some(*step_at));
             }
             Ok(WriterStep::Committed(checkpoint)) => {

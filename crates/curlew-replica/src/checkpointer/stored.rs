@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use curlew_btree::{Direction, KeyRange, OrderError, SortedRun};
+use curlew_btree::{Direction, KeyRange};
 use curlew_consensus::AppliedState;
 use curlew_state::{LoadError, State, StateLoader, Version};
 use curlew_storage::{Checkpoint, CheckpointSource, KeyBounds, StorageError};
@@ -27,8 +27,6 @@ pub enum LoadCheckpointError {
     UnknownMetadataVersion(u8),
     #[error("the checkpoint's metadata is malformed: {0}")]
     MalformedMetadata(#[from] postcard::Error),
-    #[error("the checkpoint's keys are out of order: {0}")]
-    Order(#[from] OrderError),
     #[error(transparent)]
     State(#[from] LoadError),
 }
@@ -59,25 +57,18 @@ impl StoredCheckpoint {
     pub(crate) fn load(&self) -> Result<(State, AppliedState), LoadCheckpointError> {
         let applied = decode_metadata(&self.checkpoint)?;
         let ranges = &self.checkpoint.get_manifest().ranges;
-        let loader = Mutex::new(Ok(StateLoader::new()));
+        let (loader, outcome) = (StateLoader::new(), Mutex::new(Ok(())));
+        let load_range = |range_index: usize| -> Result<(), LoadCheckpointError> {
+            Ok(loader.add_run(ranges[range_index].tree, self.checkpoint.load_range(range_index)?.iter())?)
+        };
         (self.run_parallel)(ranges.len(), &|range_index| {
-            if loader.lock().is_err() {
-                return;
-            }
-            let run = self.load_run(range_index);
-            match (run, &mut *loader.lock()) {
-                (Ok(run), Ok(loader)) => loader.add_run(ranges[range_index].tree, run),
-                (Err(error), loader) => *loader = Err(error),
-                (Ok(_), Err(_)) => {}
+            let has_failed = outcome.lock().is_err();
+            if !has_failed && let Err(error) = load_range(range_index) {
+                *outcome.lock() = Err(error);
             }
         });
-        Ok((loader.into_inner()?.finish()?, applied))
-    }
-
-    fn load_run(&self, range_index: usize) -> Result<SortedRun, LoadCheckpointError> {
-        let mut run = SortedRun::new();
-        self.checkpoint.load_range(range_index)?.iter().try_for_each(|(key, value)| run.push(key, value))?;
-        Ok(run)
+        outcome.into_inner()?;
+        Ok((loader.finish()?, applied))
     }
 }
 
@@ -95,12 +86,23 @@ impl CheckpointSource for VersionSource {
         bounds: KeyBounds<'_>,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) {
-        let (_, snapshot) =
-            self.0.trees().find(|(id, _)| *id == tree).expect("the tree is one of the version's");
-        let mut cursor =
-            snapshot.range(KeyRange { start: bounds.start, end: bounds.end }, Direction::Ascending);
+        let mut cursor = self.0.store().get_tree(tree).range(convert_bounds(bounds), Direction::Ascending);
         while cursor.get_entry().is_some_and(|(key, value)| visit(key, value).is_continue()) {
             cursor.advance();
         }
     }
+
+    fn get_version(&self) -> Option<u64> {
+        Some(self.0.store().version())
+    }
+
+    fn is_range_unchanged(&self, tree: u32, bounds: KeyBounds<'_>, version: u64) -> bool {
+        let snapshot = self.0.store();
+        version <= snapshot.version()
+            && snapshot.get_tree(tree).is_range_unchanged(convert_bounds(bounds), version)
+    }
+}
+
+fn convert_bounds(bounds: KeyBounds<'_>) -> KeyRange<'_> {
+    KeyRange { start: bounds.start, end: bounds.end }
 }

@@ -1,7 +1,7 @@
 //! Appends to the history, and keeps it within its limits. Every decision reads only the trees and
 //! the summary, so a node that loaded a checkpoint removes the same entries as the others.
 
-use curlew_btree::{Direction, KeyRange, Tree};
+use curlew_btree::{Direction, Forest, KeyRange};
 use curlew_types::{Event, Position, Seq};
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
 use crate::StateConfig;
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::store::{
-    EVICTION_MARKERS_TREE, Forest, HISTORY_BY_ROOM_TREE, HISTORY_TREE, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE,
+    EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE,
     ReadStore, WriteStore,
 };
 
@@ -23,7 +23,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 48;
 const SIZE_CLASS_COUNT: u64 = 1 << 16;
 
 pub(crate) struct HistoryWriter<'a> {
-    pub(crate) trees: &'a mut Forest<Tree>,
+    pub(crate) trees: &'a mut Forest,
     pub(crate) summary: &'a mut HistorySummary,
     pub(crate) config: &'a StateConfig,
 }

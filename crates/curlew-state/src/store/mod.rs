@@ -3,16 +3,13 @@
 mod committed;
 mod pending;
 
+pub use curlew_btree::TreeId;
 use curlew_btree::{Cursor, Direction, KeyRange};
 
-pub(crate) use committed::Forest;
 use pending::PendingCursor;
 pub(crate) use pending::PendingStore;
 
 use crate::encoding::Key;
-
-/// Names a tree, in memory and in checkpoints.
-pub type TreeId = u32;
 
 /// One entry, with the empty key: the counters in `Metadata`.
 pub(crate) const METADATA_TREE: TreeId = 0;
@@ -66,14 +63,14 @@ pub(crate) trait WriteStore: ReadStore {
 
 /// A position in a range of committed entries, merged with the pending writes to that range.
 pub(crate) struct StoreCursor<'a> {
-    committed: Option<Cursor<'a>>,
+    committed: Cursor<'a>,
     pending: Option<PendingCursor<'a>>,
     /// Whether the current entry is the pending cursor's, which is then not a deletion.
     is_at_pending: bool,
 }
 
 impl<'a> StoreCursor<'a> {
-    fn new(committed: Option<Cursor<'a>>) -> Self {
+    fn new(committed: Cursor<'a>) -> Self {
         Self { committed, pending: None, is_at_pending: false }
     }
 
@@ -89,14 +86,13 @@ impl<'a> StoreCursor<'a> {
             let (key, value) = self.pending.as_ref()?.get_entry()?;
             return Some((key, value?));
         }
-        self.committed.as_ref()?.get_entry()
+        self.committed.get_entry()
     }
 
     pub(crate) fn advance(&mut self) {
-        match (&mut self.pending, &mut self.committed) {
-            (Some(pending), _) if self.is_at_pending => pending.advance(),
-            (_, Some(committed)) => committed.advance(),
-            _ => {}
+        match &mut self.pending {
+            Some(pending) if self.is_at_pending => pending.advance(),
+            _ => self.committed.advance(),
         }
         self.select_source();
     }
@@ -106,11 +102,9 @@ impl<'a> StoreCursor<'a> {
         self.is_at_pending = false;
         let Some(pending) = &mut self.pending else { return };
         while let Some((pending_key, pending_value)) = pending.get_entry() {
-            if let Some(committed) = &mut self.committed
-                && let Some((committed_key, _)) = committed.get_entry()
-            {
+            if let Some((committed_key, _)) = self.committed.get_entry() {
                 if committed_key == pending_key {
-                    committed.advance();
+                    self.committed.advance();
                 } else if (committed_key < pending_key) == (pending.direction == Direction::Ascending) {
                     return;
                 }

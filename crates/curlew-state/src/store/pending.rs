@@ -7,7 +7,7 @@ use curlew_btree::{Direction, KeyRange};
 use curlew_types::Seq;
 use smallvec::SmallVec;
 
-use super::{Forest, ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
+use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
 
@@ -24,7 +24,7 @@ struct PendingWrite {
 /// A committed version with pending writes on top.
 pub(crate) struct PendingStore {
     base: Version,
-    trees: Forest<BTreeMap<PendingKey, PendingWrite>>,
+    trees: BTreeMap<TreeId, BTreeMap<PendingKey, PendingWrite>>,
     /// Every pending write, oldest first, so that pruning visits only the applied ones.
     write_log: VecDeque<(Seq, TreeId, PendingKey)>,
     /// What each write of the open record replaced. It is parallel to the tail of `write_log`.
@@ -41,7 +41,7 @@ impl PendingStore {
         Self {
             last_seq: base.seq(),
             base,
-            trees: Forest::default(),
+            trees: BTreeMap::new(),
             write_log: VecDeque::new(),
             undo_log: Vec::new(),
             task_search_start: Key::new(),
@@ -66,7 +66,7 @@ impl PendingStore {
     pub(crate) fn roll_back(&mut self) {
         while let Some(replaced) = self.undo_log.pop() {
             let (_, tree, key) = self.write_log.pop_back().expect("each undo entry has a logged write");
-            let writes = self.trees.get_or_create_tree(tree);
+            let writes = self.trees.entry(tree).or_default();
             match replaced {
                 Some(write) => writes.insert(key, write),
                 None => writes.remove(&key),
@@ -78,7 +78,7 @@ impl PendingStore {
     pub(crate) fn rebase(&mut self, base: Version) {
         let applied_seq = base.seq();
         while let Some((_, tree, key)) = self.write_log.pop_front_if(|(seq, ..)| *seq <= applied_seq) {
-            if let Entry::Occupied(entry) = self.trees.get_or_create_tree(tree).entry(key)
+            if let Entry::Occupied(entry) = self.trees.entry(tree).or_default().entry(key)
                 && entry.get().seq <= applied_seq
             {
                 entry.remove();
@@ -97,14 +97,14 @@ impl PendingStore {
     fn write(&mut self, tree: TreeId, key: &[u8], value: Option<Box<[u8]>>) {
         let seq = self.last_seq.next();
         let write = PendingWrite { seq, value };
-        self.undo_log.push(self.trees.get_or_create_tree(tree).insert(PendingKey::from_slice(key), write));
+        self.undo_log.push(self.trees.entry(tree).or_default().insert(PendingKey::from_slice(key), write));
         self.write_log.push_back((seq, tree, PendingKey::from_slice(key)));
     }
 }
 
 impl ReadStore for PendingStore {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
-        match self.trees.get_tree(tree).and_then(|writes| writes.get(key)) {
+        match self.trees.get(&tree).and_then(|writes| writes.get(key)) {
             Some(write) => write.value.as_deref(),
             None => self.base.store().get(tree, key),
         }
@@ -112,7 +112,7 @@ impl ReadStore for PendingStore {
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
         let cursor = self.base.store().range(tree, range, direction);
-        let Some(writes) = self.trees.get_tree(tree) else { return cursor };
+        let Some(writes) = self.trees.get(&tree) else { return cursor };
         let mut pending =
             PendingCursor { writes: writes.range::<[u8], _>(range.to_bounds()), direction, current: None };
         pending.advance();

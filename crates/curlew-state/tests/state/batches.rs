@@ -1,6 +1,5 @@
 //! The chain of batches, and decoding what is stored.
 
-use curlew_btree::SortedRun;
 use curlew_state::{Batch, BatchError, BatchId, LoadError, Overlay, StateLoader};
 use curlew_types::{Payload, Term};
 use proptest::collection::vec;
@@ -63,9 +62,8 @@ fn unknown_format_versions_are_refused() {
 }
 
 fn load_metadata(value: &[u8]) -> Result<(), LoadError> {
-    let (mut loader, mut run) = (StateLoader::new(), SortedRun::new());
-    run.push(&[], value).unwrap();
-    loader.add_run(0, run);
+    let loader = StateLoader::new();
+    loader.add_run(0, [([], value)])?;
     loader.finish().map(drop)
 }
 

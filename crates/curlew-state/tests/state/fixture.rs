@@ -1,6 +1,6 @@
 //! A leader and its applier in one value, with a small application.
 
-use curlew_btree::{Direction, KeyRange, SortedRun};
+use curlew_btree::{Direction, KeyRange};
 use curlew_state::{
     AppliedRecord, BatchId, CallOrigin, Overlay, ScanOptions, State, StateConfig, StateLoader, Transaction,
     Version,
@@ -204,18 +204,12 @@ impl Fixture {
 
 /// Copies `version` as a checkpoint would, in short runs that arrive in reverse order.
 pub fn load_copy(version: &Version) -> State {
-    let mut runs = Vec::new();
+    let loader = StateLoader::new();
     for (id, tree) in version.trees() {
-        let mut entry_count = 0;
-        tree.range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
-            if entry_count % 3 == 0 {
-                runs.push((id, SortedRun::new()));
-            }
-            entry_count += 1;
-            runs.last_mut().unwrap().1.push(key, value).unwrap();
-        });
+        let mut entries = Vec::new();
+        tree.range(KeyRange::ALL, Direction::Ascending)
+            .for_each(|key, value| entries.push((key.to_vec(), value)));
+        entries.chunks(3).rev().for_each(|run| loader.add_run(id, run.to_vec()).unwrap());
     }
-    let mut loader = StateLoader::new();
-    runs.into_iter().rev().for_each(|(id, run)| loader.add_run(id, run));
     loader.finish().unwrap()
 }

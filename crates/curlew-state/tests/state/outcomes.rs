@@ -163,6 +163,12 @@ fn idle_leader_removes_a_backlog_in_few_bounded_records() {
     assert_eq!(fixture.drain().outcome_bytes(), 0);
 }
 
+#[test]
+fn call_id_that_no_tree_can_store_is_not_admitted() {
+    let call = create_call(CallId::Key("k".repeat(curlew_btree::MAX_KEY_BYTES).into()), START_MS);
+    assert_eq!(Fixture::new().submit_call(&call), Admission::Expired);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 

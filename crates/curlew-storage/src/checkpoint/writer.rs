@@ -152,6 +152,11 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         Ok(if is_committed { WriterStep::Committed(checkpoint) } else { WriterStep::Superseded })
     }
 
+    /// Returns what is being written.
+    pub fn source(&self) -> &Source {
+        &self.source
+    }
+
     fn write_range(&mut self, tree: u32) -> Result<WriterStep> {
         let start_key = self.next_key.clone();
         let Span { end_key, previous_range } = self.find_span(tree, &start_key);

@@ -1,0 +1,362 @@
+//! Changes one tree: edits a leaf, splits and merges nodes, and copies the path to the root.
+//!
+//! Every leaf has an entry, and every inner node has two children. A node's key range never widens: a
+//! merge writes a new node. So a node's birth is no earlier than the last change within its key range.
+
+use std::ops::Range;
+
+use crate::MAX_KEY_BYTES;
+use crate::entry_buffer::{EntryBuffer, is_underfull, is_within_limits};
+use crate::memory::Memory;
+use crate::node::{BLOB_FLAG, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
+use crate::view::Root;
+
+/// What [`Forest::update`](crate::Forest::update) does to an entry.
+#[derive(Clone, Copy, Debug)]
+pub enum Change<V> {
+    /// Leaves it as it is.
+    Keep,
+    /// Sets its value.
+    Put(V),
+    /// Removes it, if it exists.
+    Remove,
+}
+
+/// How a node's entries have changed, which decides how it is rebuilt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Growth {
+    /// It has grown at the end of the tree. A split leaves the left node full, as more appends are likely.
+    Appended,
+    Grown,
+    /// It is merged with a sibling if it is underfull.
+    Shrunk,
+}
+
+/// Buffers that are reused from change to change.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    /// The inner nodes from the root downwards, each with the index of the next.
+    path: Vec<(NodePointer, usize)>,
+    entries: EntryBuffer,
+    built_nodes: EntryBuffer,
+}
+
+/// Exclusive access to a tree. Its root and the nodes in `scratch.path` are never retired nodes.
+pub(crate) struct Editor<'a> {
+    memory: &'a mut Memory,
+    root: &'a mut Root,
+    scratch: &'a mut Scratch,
+}
+
+impl<'a> Editor<'a> {
+    /// # Safety
+    /// The nodes of `root` must be of `memory`, and none may be retired.
+    #[inline]
+    pub(crate) unsafe fn new(memory: &'a mut Memory, root: &'a mut Root, scratch: &'a mut Scratch) -> Self {
+        scratch.path.clear();
+        Self { memory, root, scratch }
+    }
+
+    /// Returns the node of `height` that covers `key`, or a lower root, and records the path to it. The
+    /// caller must not use the node after it retires or overwrites it.
+    #[inline]
+    fn descend(&mut self, key: &[u8], height: u8) -> Option<Node<'a>> {
+        // SAFETY: The tree's nodes are allocated, and only this editor modifies or retires them.
+        let mut node = unsafe { self.root.node?.as_node() };
+        while node.height() > height {
+            let index = node.find_child_index(key);
+            self.scratch.path.push((node.pointer, index));
+            node = node.get_child(index);
+            node.pointer.prefetch_for_search();
+        }
+        Some(node)
+    }
+
+    /// Applies the change that `decide` returns for the value of `key`. Returns whether there was a value.
+    #[inline]
+    pub(crate) fn update<V: AsRef<[u8]>>(
+        mut self,
+        key: &[u8],
+        decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
+    ) -> bool {
+        let leaf = self.descend(key, 0);
+        let position = leaf.map_or(Err(0), |leaf| leaf.find_key(key));
+        match decide(leaf.zip(position.ok()).map(|(leaf, index)| leaf.get_value(index))) {
+            Change::Put(value) => self.write_entry(leaf, position, key, Some(value.as_ref())),
+            Change::Remove if position.is_ok() => self.write_entry(leaf, position, key, None),
+            Change::Remove | Change::Keep => {}
+        }
+        position.is_ok()
+    }
+
+    fn write_entry(
+        &mut self,
+        leaf: Option<Node<'a>>,
+        position: Result<usize, usize>,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) {
+        assert!(key.len() <= MAX_KEY_BYTES, "a key of {} bytes exceeds MAX_KEY_BYTES", key.len());
+        let mut pointer_buffer = [0; POINTER_BYTES];
+        let value = value.map(|value| self.memory.store_value(value, &mut pointer_buffer));
+        let replaced = position.map_or_else(|index| index..index, |index| index..index + 1);
+        self.root.entry_count = self.root.entry_count + usize::from(value.is_some()) - replaced.len();
+        let old_value = leaf.zip(position.ok()).map(|(leaf, index)| leaf.get_stored_value(index));
+        if let Some(blob) = old_value.and_then(StoredValue::get_blob) {
+            // SAFETY: Only the entry that is being replaced refers to the blob.
+            unsafe { self.memory.retire_node(blob) };
+        }
+        let Some(leaf) = leaf else {
+            self.scratch.entries.clear();
+            self.scratch.entries.push_entry(&[], key, value.expect("an empty tree has no entry to remove"));
+            return self.rebuild_path(Growth::Grown);
+        };
+        if let Some((old, new)) = old_value.zip(value)
+            && (old.bytes.len(), old.is_blob) == (new.bytes.len(), new.is_blob)
+        {
+            let offset = leaf.locate_value(replaced.start);
+            // SAFETY: The leaf ends the path, and the new value has the length of the old one at `offset`.
+            if let Some(copy) = unsafe { self.patch_node(leaf.pointer, offset, new.bytes) } {
+                self.link_node(self.scratch.path.len(), copy);
+            }
+            return;
+        }
+        let spliced =
+            splice_leaf(self.memory, leaf, replaced.clone(), key, value, self.scratch.path.is_empty());
+        let mut growth = if value.is_some() { Growth::Grown } else { Growth::Shrunk };
+        if spliced.is_none() {
+            let entries = &mut self.scratch.entries;
+            entries.clear();
+            entries.push_node_entries(leaf, 0..replaced.start);
+            if let Some(value) = value {
+                entries.push_entry(&[], key, value);
+            }
+            entries.push_node_entries(leaf, replaced.end..leaf.entry_count());
+            if replaced.start == leaf.entry_count() && self.find_next_key().is_none() {
+                growth = Growth::Appended;
+            }
+        }
+        // SAFETY: The leaf has been copied, and its parent's pointer is replaced below without being followed.
+        unsafe { self.memory.retire_node(leaf.pointer) };
+        match spliced {
+            Some(new_leaf) => self.link_node(self.scratch.path.len(), new_leaf),
+            None => self.rebuild_path(growth),
+        }
+    }
+
+    /// Writes `bytes` at `offset` of a node: in place if it was born in this version, or else in a copy,
+    /// which is returned.
+    ///
+    /// # Safety
+    /// The node must be in the tree and contain the range. The caller must link a copy instead of the
+    /// node, and must not use what it read from the node before.
+    #[inline]
+    unsafe fn patch_node(
+        &mut self,
+        pointer: NodePointer,
+        offset: usize,
+        bytes: &[u8],
+    ) -> Option<NodePointer> {
+        // SAFETY: No snapshot reaches a node of the current version. The caller guarantees the rest.
+        unsafe {
+            let is_shared = pointer.as_node().header().birth != self.memory.version;
+            let copy = is_shared.then(|| self.move_node(pointer));
+            copy.unwrap_or(pointer).overwrite(offset, bytes);
+            copy
+        }
+    }
+
+    /// Copies a node, and retires it.
+    ///
+    /// # Safety
+    /// The node must be in the tree, and the caller must link the copy instead.
+    #[inline]
+    unsafe fn move_node(&mut self, pointer: NodePointer) -> NodePointer {
+        // SAFETY: A node in the tree is allocated and not retired, and the caller unlinks it.
+        unsafe {
+            let copy = self.memory.copy_node(pointer.as_node());
+            self.memory.retire_node(pointer);
+            copy
+        }
+    }
+
+    /// Puts `node` at `depth` of the path, and copies the ancestors that snapshots share.
+    #[inline]
+    fn link_node(&mut self, depth: usize, mut node: NodePointer) {
+        for depth in (0..depth).rev() {
+            let (parent, index) = self.scratch.path[depth];
+            // SAFETY: A node of the path is in the tree, `locate_child` is within it, and the next
+            // iteration links the copy.
+            let copy =
+                unsafe { self.patch_node(parent, parent.as_node().locate_child(index), &node.encode()) };
+            // The ancestors of a node of the current version are of that version too.
+            let Some(copy) = copy else { return };
+            (self.scratch.path[depth].0, node) = (copy, copy);
+        }
+        self.root.node = Some(node);
+    }
+
+    /// Replaces the retired leaf at the end of the path by `scratch.entries`, splitting and merging upwards.
+    fn rebuild_path(&mut self, growth: Growth) {
+        for height in 0.. {
+            let Scratch { path, entries, built_nodes } = &mut *self.scratch;
+            // SAFETY: A node of the path is in the tree until it is retired at the end of this iteration.
+            // Its retired child at `index` is not read.
+            let parent = path.last().map(|&(parent, index)| (unsafe { parent.as_node() }, index));
+            let mut replaced = parent.map_or(0..0, |(_, index)| index..index + 1);
+            if parent.is_none() && entries.len() <= usize::from(height > 0) {
+                self.root.node = (height > 0).then(|| entries.get_child(0));
+                return;
+            }
+            if let Some((parent, index)) = parent
+                && growth == Growth::Shrunk
+                && is_underfull(height, entries.len(), entries.measure_node(height, 0..entries.len()).1)
+            {
+                let sibling;
+                (sibling, replaced) = add_sibling_entries(entries, parent, index);
+                // SAFETY: The sibling has been copied, and `replaced` drops it from the parent.
+                unsafe { self.memory.retire_node(sibling) };
+            }
+
+            built_nodes.clear();
+            let mut start = 0;
+            if growth == Growth::Appended && !entries.fits_node(height, 0..entries.len()) {
+                start = entries.len() - if height == 0 { 1 } else { 2 };
+                entries.build_nodes(self.memory, height, 0..start, built_nodes);
+            }
+            entries.build_nodes(self.memory, height, start..entries.len(), built_nodes);
+            if built_nodes.len() == 1 && replaced.len() <= 1 {
+                let (depth, node) = (path.len(), built_nodes.get_child(0));
+                return self.link_node(depth, node);
+            }
+
+            let Some((parent, _)) = parent else {
+                std::mem::swap(entries, built_nodes);
+                continue;
+            };
+            built_nodes.set_child_key(0, parent.prefix(), parent.get_suffix(replaced.start));
+            entries.clear();
+            entries.push_node_entries(parent, 0..replaced.start);
+            entries.push_buffer(built_nodes);
+            entries.push_node_entries(parent, replaced.end..parent.entry_count());
+            path.pop();
+            // SAFETY: The parent has been copied and has left the path. The next iteration replaces it.
+            unsafe { self.memory.retire_node(parent.pointer) };
+        }
+    }
+
+    /// Returns the prefix and the suffix of the upper bound of the node at the end of the path.
+    fn find_next_key(&self) -> Option<[&[u8]; 2]> {
+        self.scratch.path.iter().rev().find_map(|&(pointer, index)| {
+            // SAFETY: A node of the path is in the tree, which cannot change while `self` is borrowed.
+            let node = unsafe { pointer.as_node() };
+            (index + 1 < node.entry_count()).then(|| [node.prefix(), node.get_suffix(index + 1)])
+        })
+    }
+
+    /// Moves out of evacuating segments the lowest inner node that covers `key`, its ancestors and its
+    /// leaves. Returns the first key after that node's range.
+    pub(crate) fn evacuate_nodes(mut self, key: &[u8]) -> Option<Vec<u8>> {
+        let node = self.descend(key, 1)?;
+        let next_key = self.find_next_key().map(|parts| parts.concat());
+        let leaves: Vec<_> = if node.height() == 0 { Vec::new() } else { node.list_references().collect() };
+        leaves.iter().for_each(|leaf| leaf.prefetch(0..1));
+        self.scratch.path.push((node.pointer, 0));
+        let leaf_depth = self.scratch.path.len();
+        for depth in 0..leaf_depth {
+            // SAFETY: The node is at `depth` of the path, which is updated with the result.
+            self.scratch.path[depth].0 = unsafe { self.evacuate_node(depth, self.scratch.path[depth].0) };
+        }
+        for (index, leaf) in leaves.into_iter().enumerate() {
+            self.scratch.path[leaf_depth - 1].1 = index;
+            // SAFETY: The path now leads to the leaf, which is not read again.
+            unsafe { self.evacuate_node(leaf_depth, leaf) };
+        }
+        next_key
+    }
+
+    /// Moves a node if its segment is evacuating, and returns its address.
+    ///
+    /// # Safety
+    /// The first `depth` nodes of the path must lead to `pointer`, which the caller must not use again.
+    unsafe fn evacuate_node(&mut self, depth: usize, pointer: NodePointer) -> NodePointer {
+        // SAFETY: The node is in the tree.
+        if !self.memory.slab.is_evacuating(unsafe { pointer.as_node() }.header().page) {
+            return pointer;
+        }
+        // SAFETY: The copy is linked instead of the node.
+        let copy = unsafe { self.move_node(pointer) };
+        self.link_node(depth, copy);
+        copy
+    }
+}
+
+/// Adds a sibling's entries to `entries`, which are those of the child of `parent` at `index`. Returns
+/// the sibling, and the indexes of the two children.
+fn add_sibling_entries(
+    entries: &mut EntryBuffer,
+    parent: Node<'_>,
+    index: usize,
+) -> (NodePointer, Range<usize>) {
+    let is_last = index + 1 == parent.entry_count();
+    let left_index = index - usize::from(is_last);
+    let sibling = parent.get_child(if is_last { left_index } else { index + 1 });
+    let left_count = if is_last { sibling.entry_count() } else { entries.len() };
+    entries.push_node_entries(sibling, 0..sibling.entry_count());
+    if is_last {
+        entries.rotate_right(left_count);
+    }
+    if sibling.height() > 0 {
+        // The lower bound of the right node's first child is stored only in the parent.
+        entries.set_child_key(left_count, parent.prefix(), parent.get_suffix(left_index + 1));
+    }
+    (sibling.pointer, left_index..left_index + 2)
+}
+
+/// Copies `leaf` with the entries at `replaced` exchanged for `key` and `value`, or for nothing. Returns
+/// `None` if that needs another prefix, a split or a merge.
+#[inline]
+fn splice_leaf(
+    memory: &mut Memory,
+    leaf: Node<'_>,
+    replaced: Range<usize>,
+    key: &[u8],
+    value: Option<StoredValue<'_>>,
+    is_root: bool,
+) -> Option<NodePointer> {
+    let bytes = leaf.as_bytes();
+    let new_suffix = if value.is_some() { key.strip_prefix(leaf.prefix())? } else { &[] };
+    let new_value = value.map_or(&[][..], |value| value.bytes);
+    let old_suffix = leaf.locate_suffix(replaced.start)..leaf.locate_suffix(replaced.end);
+    let old_value = leaf.locate_value(replaced.start)..leaf.locate_value(replaced.end);
+    let added_count = usize::from(value.is_some());
+    let entry_count = leaf.entry_count() + added_count - replaced.len();
+    let offset_pair_bytes = 2 * size_of::<u16>();
+    let size_bytes = bytes.len() + offset_pair_bytes * added_count + new_suffix.len() + new_value.len()
+        - (offset_pair_bytes * replaced.len() + old_suffix.len() + old_value.len());
+    let needs_merge = value.is_none() && !is_root && is_underfull(0, entry_count, size_bytes);
+    if entry_count == 0 || needs_merge || !is_within_limits(0, entry_count, size_bytes) {
+        return None;
+    }
+
+    let shape =
+        Shape { size_bytes: size_bytes as u32, entry_count: entry_count as u8, ..leaf.header().shape };
+    let mut writer = memory.start_node(shape);
+    let mut push_offsets = |offsets: &[[u8; 2]], old_length: usize, new_length: usize, flag: u16| {
+        writer.push_bytes(offsets[..=replaced.start].as_flattened());
+        if value.is_some() {
+            let start = u16::from_ne_bytes(offsets[replaced.start]) & !BLOB_FLAG;
+            writer.push_bytes(&((start + new_length as u16) | flag).to_ne_bytes());
+        }
+        writer.push_offsets(&offsets[replaced.end + 1..], new_length.wrapping_sub(old_length) as u16);
+    };
+    push_offsets(leaf.key_offsets(), old_suffix.len(), new_suffix.len(), 0);
+    let flag = value.map_or(0, StoredValue::get_offset_flag);
+    push_offsets(leaf.value_offsets(), old_value.len(), new_value.len(), flag);
+    writer.push_bytes(&bytes[leaf.locate_suffix(0) - leaf.prefix().len()..old_suffix.start]);
+    writer.push_bytes(new_suffix);
+    writer.push_bytes(&bytes[old_suffix.end..old_value.start]);
+    writer.push_bytes(new_value);
+    writer.push_bytes(&bytes[old_value.end..]);
+    Some(writer.finish())
+}

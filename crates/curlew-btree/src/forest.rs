@@ -1,0 +1,210 @@
+//! The writer of a set of trees, and its immutable snapshots.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::editor::{Editor, Scratch};
+use crate::memory::Memory;
+use crate::view::{Root, find_root};
+use crate::{Change, MemoryConfig, MemoryUsage, TreeId, TreeView};
+
+/// Compaction visits one more inner node, with its leaves, for this many nodes that writes retire.
+const RETIRED_NODES_PER_COMPACTION_STEP: usize = 64;
+
+/// What a forest shares with its snapshots.
+#[derive(Default)]
+struct Shared {
+    /// The versions of dropped snapshots. The lock orders a snapshot's reads before the frees.
+    released_versions: Mutex<Vec<u64>>,
+    is_pin_limit_exceeded: AtomicBool,
+    /// The memory of the forest once that is dropped.
+    orphaned_memory: Mutex<Option<Memory>>,
+}
+
+/// The one writer of a set of ordered maps, which share their memory and their versions. A tree that
+/// was never written is empty.
+pub struct Forest {
+    /// Ascending by id. All their nodes are of `memory`, and none is retired.
+    pub(crate) roots: Vec<Root>,
+    pub(crate) memory: Memory,
+    scratch: Scratch,
+    shared: Arc<Shared>,
+    /// The tree and the key from which a running compaction continues.
+    compaction_position: Option<(TreeId, Vec<u8>)>,
+}
+
+/// The contents of a [`Forest`] at one moment. It may outlive the forest. Dropping it takes constant
+/// time on any thread, unless it is the last thing that is left of its forest.
+pub struct Snapshot {
+    roots: Box<[Root]>,
+    version: u64,
+    shared: Arc<Shared>,
+}
+
+impl Default for Forest {
+    fn default() -> Self {
+        Self::new(MemoryConfig::default())
+    }
+}
+
+impl Forest {
+    /// Creates a forest without entries.
+    pub fn new(config: MemoryConfig) -> Self {
+        Self::from_memory(Memory::new(config))
+    }
+
+    pub(crate) fn from_memory(memory: Memory) -> Self {
+        Self {
+            roots: Vec::new(),
+            memory,
+            scratch: Scratch::default(),
+            shared: Arc::default(),
+            compaction_position: None,
+        }
+    }
+
+    /// Returns a reader of tree `id`.
+    #[inline]
+    pub fn get_tree(&self, id: TreeId) -> TreeView<'_> {
+        // SAFETY: Modifying or freeing a node of a current root needs `&mut self`.
+        unsafe { TreeView::find(&self.roots, id) }
+    }
+
+    #[inline]
+    fn edit_tree(&mut self, id: TreeId) -> Editor<'_> {
+        let index = find_root(&self.roots, id).unwrap_or_else(|index| {
+            self.roots.insert(index, Root { id, node: None, entry_count: 0 });
+            index
+        });
+        // SAFETY: It is the invariant of `roots`.
+        unsafe { Editor::new(&mut self.memory, &mut self.roots[index], &mut self.scratch) }
+    }
+
+    /// Calls `decide` with the value of `key`, and makes the change that it returns, in one search.
+    /// Returns whether the key had a value.
+    ///
+    /// # Panics
+    /// If it would store a key longer than [`MAX_KEY_BYTES`](crate::MAX_KEY_BYTES), or a value of 4 GiB.
+    #[inline]
+    pub fn update<V: AsRef<[u8]>>(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
+    ) -> bool {
+        self.edit_tree(tree).update(key, decide)
+    }
+
+    /// Sets the value of `key`, and returns whether it already had one. It panics like [`Self::update`].
+    pub fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> bool {
+        self.update(tree, key, |_| Change::Put(value))
+    }
+
+    /// Removes `key`, and returns whether it was present.
+    pub fn remove(&mut self, tree: TreeId, key: &[u8]) -> bool {
+        self.update(tree, key, |_| Change::<&[u8]>::Remove)
+    }
+
+    /// Removes every entry of tree `id` in constant time. Later snapshots reclaim its nodes.
+    pub fn remove_tree(&mut self, id: TreeId) {
+        if let Ok(index) = find_root(&self.roots, id) {
+            self.memory.removed_subtrees.extend(self.roots.remove(index).node);
+        }
+    }
+
+    /// Returns the current contents. Later writes copy the nodes that the snapshot shares.
+    ///
+    /// It also reclaims the nodes of dropped snapshots and compacts the slab, both in steps whose size is
+    /// proportional to the writes since the previous call.
+    pub fn take_snapshot(&mut self) -> Snapshot {
+        // The writer never waits for a thread that was preempted while it dropped a snapshot.
+        if let Some(mut versions) = self.shared.released_versions.try_lock() {
+            for version in versions.drain(..) {
+                // SAFETY: Only the `Drop` of the version's one snapshot adds it to the list.
+                unsafe { self.memory.release_version(version) };
+            }
+        }
+        let compaction_step_count = 1 + self.memory.retired_count / RETIRED_NODES_PER_COMPACTION_STEP;
+        if self.memory.reclaim_nodes()
+            && self.compaction_position.is_none()
+            && self.memory.slab.start_evacuation(self.memory.config.compaction_slack_bytes)
+        {
+            self.compaction_position = Some((0, Vec::new()));
+        }
+        self.compact_slab(compaction_step_count);
+
+        let MemoryUsage { live_bytes, pinned_bytes, .. } = self.memory.get_usage();
+        let is_exceeded = pinned_bytes > self.memory.config.min_pin_limit_bytes.max(live_bytes / 4);
+        self.shared.is_pin_limit_exceeded.store(is_exceeded, Ordering::Relaxed);
+        Snapshot {
+            roots: self.roots.as_slice().into(),
+            version: self.memory.pin_version(),
+            shared: self.shared.clone(),
+        }
+    }
+
+    fn compact_slab(&mut self, step_count: usize) {
+        // Compaction's own copies must not raise the next step count.
+        let retired_count = self.memory.retired_count;
+        for _ in 0..step_count {
+            let Some((id, key)) = self.compaction_position.take() else { break };
+            let next_key =
+                find_root(&self.roots, id).ok().and_then(|_| self.edit_tree(id).evacuate_nodes(&key));
+            self.compaction_position = next_key.map(|key| (id, key)).or_else(|| {
+                let next_root = self.roots.get(self.roots.partition_point(|root| root.id <= id))?;
+                Some((next_root.id, Vec::new()))
+            });
+        }
+        self.memory.retired_count = retired_count;
+    }
+
+    /// Returns the memory of the forest and its snapshots.
+    pub fn get_memory_usage(&self) -> MemoryUsage {
+        self.memory.get_usage()
+    }
+}
+
+impl Drop for Forest {
+    fn drop(&mut self) {
+        let mut memory = std::mem::take(&mut self.memory);
+        // A panic may have interrupted a change, and left retired nodes in a tree. Its heap nodes then leak.
+        if !std::thread::panicking() {
+            memory.removed_subtrees.extend(self.roots.iter().filter_map(|root| root.node));
+        }
+        *self.shared.orphaned_memory.lock() = Some(memory);
+    }
+}
+
+impl Snapshot {
+    /// Returns a reader of tree `id`.
+    #[inline]
+    pub fn get_tree(&self, id: TreeId) -> TreeView<'_> {
+        // SAFETY: The nodes were born no later than `version`, so the writer does not modify them. It frees
+        // them only after this snapshot is dropped, and `shared` keeps them if the forest is dropped first.
+        unsafe { TreeView::find(&self.roots, id) }
+    }
+
+    /// Returns every tree that has entries, by ascending id.
+    pub fn list_trees(&self) -> impl Iterator<Item = (TreeId, TreeView<'_>)> {
+        self.roots.iter().filter(|root| root.node.is_some()).map(|root| (root.id, self.get_tree(root.id)))
+    }
+
+    /// Returns the number to pass to [`TreeView::is_range_unchanged`]. A later snapshot has a greater one.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Returns whether the forest's snapshots pin more than [`MemoryConfig::min_pin_limit_bytes`] allows.
+    /// A snapshot cannot be revoked, so whoever has held one for long must then finish with it.
+    pub fn is_pin_limit_exceeded(&self) -> bool {
+        self.shared.is_pin_limit_exceeded.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        self.shared.released_versions.lock().push(self.version);
+    }
+}

@@ -1,0 +1,318 @@
+//! Allocates a forest's nodes, and frees each as soon as no snapshot can reach it.
+//!
+//! A node that is born in version `b` and retired in version `r` belongs to the snapshots from `b` to
+//! `r - 1`. It waits in the dead list of the newest of those. When that snapshot is released, the node
+//! moves to the next older one if that is not before `b`, and is otherwise freed. So a snapshot pins only
+//! what it can reach, and nodes need no reference counts.
+
+use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
+use std::collections::VecDeque;
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::node::{
+    BLOB_HEIGHT, HEADER_BYTES, Header, MAX_INLINE_VALUE_BYTES, MAX_NODE_BYTES, Node, NodePointer, NodeWriter,
+    POINTER_BYTES, Shape, StoredValue,
+};
+use crate::slab::{Slab, compute_slot_bytes};
+
+/// The page of a node that came from the global allocator.
+const HEAP_PAGE: u32 = u32::MAX;
+/// A dead list is a sequence of chunks of this length, so that a long one is never reallocated.
+const DEAD_CHUNK_LENGTH: usize = 4096;
+const MAX_SPARE_CHUNKS: usize = 8;
+/// The nodes that each snapshot may reclaim, beyond twice those retired since the previous one.
+const BASE_RECLAIM_BUDGET: usize = 128;
+
+/// Versions increase across all forests, so a forest that replaces another is newer in every node.
+static NEXT_VERSION: AtomicU64 = AtomicU64::new(1);
+
+/// How a forest uses memory.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryConfig {
+    /// Nodes come from the global allocator until they reach this size, so that a small forest maps no
+    /// slab. With `usize::MAX` each node is one allocation, which a memory checker can follow.
+    pub slab_threshold_bytes: usize,
+    /// Compaction starts when the slab's free space exceeds a tenth of its used space by this much.
+    pub compaction_slack_bytes: usize,
+    /// Snapshots may pin this much, or a quarter of the live size if that is more, before
+    /// [`Snapshot::is_pin_limit_exceeded`](crate::Snapshot::is_pin_limit_exceeded) is true.
+    pub min_pin_limit_bytes: usize,
+}
+
+impl Default for MemoryConfig {
+    fn default() -> Self {
+        Self {
+            slab_threshold_bytes: 4 << 20,
+            compaction_slack_bytes: 16 << 20,
+            min_pin_limit_bytes: 256 << 20,
+        }
+    }
+}
+
+/// The memory of a forest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemoryUsage {
+    /// The nodes of the current version, and of removed trees that are not reclaimed yet.
+    pub live_bytes: usize,
+    /// The nodes that only snapshots reach, or that await reclamation.
+    pub pinned_bytes: usize,
+    /// Both of those, and the slab's free space.
+    pub reserved_bytes: usize,
+}
+
+/// A retired node. Its birth is copied, so that passing it to an older snapshot does not read it.
+#[derive(Clone, Copy)]
+pub(crate) struct DeadNode {
+    pub(crate) pointer: NodePointer,
+    birth: u64,
+}
+
+/// A snapshot that has not been released, and its dead list.
+struct PinnedVersion {
+    version: u64,
+    full_chunks: Vec<Vec<DeadNode>>,
+    last_chunk: Vec<DeadNode>,
+}
+
+impl PinnedVersion {
+    #[inline]
+    fn push_node(&mut self, node: DeadNode) {
+        if self.last_chunk.len() == DEAD_CHUNK_LENGTH {
+            self.full_chunks.push(std::mem::take(&mut self.last_chunk));
+        }
+        self.last_chunk.push(node);
+    }
+}
+
+/// Owns every node of a forest and of its snapshots.
+#[derive(Default)]
+pub(crate) struct Memory {
+    pub(crate) config: MemoryConfig,
+    pub(crate) slab: Slab,
+    heap_bytes: usize,
+    pinned_bytes: usize,
+    /// The version that is being written, which is greater than every snapshot's.
+    pub(crate) version: u64,
+    /// Ascending.
+    pinned_versions: VecDeque<PinnedVersion>,
+    /// Chunks of the dead lists of released snapshots, each with its snapshot's version.
+    released_chunks: Vec<(u64, Vec<DeadNode>)>,
+    spare_chunks: Vec<Vec<DeadNode>>,
+    /// The roots of subtrees that the forest no longer refers to, and that are not retired yet.
+    pub(crate) removed_subtrees: Vec<NodePointer>,
+    /// The nodes that joined a dead list since the last reclamation.
+    pub(crate) retired_count: usize,
+}
+
+/// Returns the bytes that the node with `header` counts for.
+#[inline]
+pub(crate) fn compute_allocated_bytes(header: &Header) -> usize {
+    compute_slot_bytes(header.shape.size_bytes as usize)
+}
+
+fn compute_heap_layout(size_bytes: usize) -> Layout {
+    Layout::from_size_align(size_bytes, align_of::<Header>())
+        .expect("a node is smaller than the address space")
+}
+
+impl Memory {
+    pub(crate) fn new(config: MemoryConfig) -> Self {
+        let mut memory = Self::default();
+        (memory.config, memory.version) = (config, NEXT_VERSION.fetch_add(1, Ordering::Relaxed));
+        memory
+    }
+
+    /// Creates an empty memory for another thread of a load, to be merged into this one.
+    pub(crate) fn create_sibling(&self) -> Self {
+        let mut sibling = Self::default();
+        (sibling.config, sibling.version, sibling.slab) =
+            (self.config, self.version, self.slab.create_sibling());
+        sibling
+    }
+
+    /// Takes over the nodes of `sibling`, which has had no snapshot.
+    pub(crate) fn merge(&mut self, mut sibling: Self) {
+        self.slab.merge(std::mem::take(&mut sibling.slab));
+        self.heap_bytes += std::mem::take(&mut sibling.heap_bytes);
+    }
+
+    pub(crate) fn get_usage(&self) -> MemoryUsage {
+        MemoryUsage {
+            live_bytes: self.heap_bytes + self.slab.used_bytes - self.pinned_bytes,
+            pinned_bytes: self.pinned_bytes,
+            reserved_bytes: self.heap_bytes + self.slab.mapped_bytes,
+        }
+    }
+
+    /// Allocates a node of the current version.
+    #[inline]
+    pub(crate) fn start_node(&mut self, shape: Shape) -> NodeWriter<'_> {
+        let size_bytes = shape.size_bytes as usize;
+        assert!(size_bytes > HEADER_BYTES, "a node's size_bytes exceeds its header");
+        // Compaction does not look into leaves, so it could not move a blob.
+        let is_in_slab = size_bytes <= MAX_NODE_BYTES
+            && shape.height != BLOB_HEIGHT
+            && (self.slab.mapped_bytes > 0 || self.heap_bytes >= self.config.slab_threshold_bytes);
+        let (pointer, page) = if is_in_slab {
+            self.slab.allocate_slot(size_bytes)
+        } else {
+            self.heap_bytes += compute_slot_bytes(size_bytes);
+            let layout = compute_heap_layout(size_bytes);
+            // SAFETY: The size is not zero.
+            let pointer =
+                NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout));
+            (NodePointer(pointer), HEAP_PAGE)
+        };
+        // SAFETY: Both allocators return new memory of `size_bytes` with at least a header's alignment.
+        unsafe { NodeWriter::new(pointer, Header { birth: self.version, page, shape }) }
+    }
+
+    /// Returns a copy of `node` in the current version.
+    #[inline]
+    pub(crate) fn copy_node(&mut self, node: Node<'_>) -> NodePointer {
+        let mut writer = self.start_node(node.header().shape);
+        writer.push_bytes(&node.as_bytes()[HEADER_BYTES..]);
+        writer.finish()
+    }
+
+    /// Returns the form in which a leaf holds `value`. A large one is copied to a new blob, whose
+    /// pointer is written to `pointer_buffer`.
+    #[inline]
+    pub(crate) fn store_value<'a>(
+        &mut self,
+        value: &'a [u8],
+        pointer_buffer: &'a mut [u8; POINTER_BYTES],
+    ) -> StoredValue<'a> {
+        if value.len() <= MAX_INLINE_VALUE_BYTES {
+            return StoredValue::new_inline(value);
+        }
+        let size_bytes = u32::try_from(HEADER_BYTES + value.len()).expect("a value is smaller than 4 GiB");
+        let mut writer =
+            self.start_node(Shape { size_bytes, prefix_bytes: 0, entry_count: 0, height: BLOB_HEIGHT });
+        writer.push_bytes(value);
+        *pointer_buffer = writer.finish().encode();
+        StoredValue { bytes: pointer_buffer, is_blob: true }
+    }
+
+    /// Frees a node, but not its descendants, once no snapshot can reach it.
+    ///
+    /// # Safety
+    /// The node must be of this memory and not yet retired. The forest must not read it again.
+    #[inline]
+    pub(crate) unsafe fn retire_node(&mut self, pointer: NodePointer) {
+        // SAFETY: A node that is not retired is allocated.
+        let header = *unsafe { pointer.as_node() }.header();
+        match self.pinned_versions.back_mut() {
+            Some(newest) if newest.version >= header.birth => {
+                newest.push_node(DeadNode { pointer, birth: header.birth });
+                self.pinned_bytes += compute_allocated_bytes(&header);
+                self.retired_count += 1;
+            }
+            // SAFETY: Every snapshot is older than the node, and the caller gives it up.
+            _ => _ = unsafe { self.free_node(pointer) },
+        }
+    }
+
+    /// Frees a node, and returns the bytes that it counted for.
+    ///
+    /// # Safety
+    /// The node must be allocated in this memory, and nothing may read it again.
+    #[inline]
+    unsafe fn free_node(&mut self, pointer: NodePointer) -> usize {
+        // SAFETY: The caller guarantees that the node is allocated and unshared. Its header says which
+        // allocator it came from, and with which size.
+        unsafe {
+            let header = *pointer.as_node().header();
+            let size_bytes = header.shape.size_bytes as usize;
+            if cfg!(debug_assertions) {
+                // Makes a use after free fail a test.
+                pointer.0.write_bytes(0xdd, size_bytes);
+            }
+            if header.page == HEAP_PAGE {
+                self.heap_bytes -= compute_allocated_bytes(&header);
+                dealloc(pointer.0.as_ptr(), compute_heap_layout(size_bytes));
+            } else {
+                self.slab.free_slot(pointer, header.page);
+            }
+            compute_allocated_bytes(&header)
+        }
+    }
+
+    /// Ends the current version, and keeps its nodes until it is passed to `release_version`.
+    pub(crate) fn pin_version(&mut self) -> u64 {
+        let version = std::mem::replace(&mut self.version, NEXT_VERSION.fetch_add(1, Ordering::Relaxed));
+        let last_chunk = self.spare_chunks.pop().unwrap_or_default();
+        self.pinned_versions.push_back(PinnedVersion { version, full_chunks: Vec::new(), last_chunk });
+        version
+    }
+
+    /// # Safety
+    /// Nothing may read the snapshot of `version` again.
+    pub(crate) unsafe fn release_version(&mut self, version: u64) {
+        let index = self.pinned_versions.binary_search_by_key(&version, |pinned| pinned.version).ok();
+        let pinned = index.and_then(|index| self.pinned_versions.remove(index));
+        let PinnedVersion { full_chunks, last_chunk, .. } = pinned.expect("a version is released once");
+        self.released_chunks
+            .extend(full_chunks.into_iter().chain([last_chunk]).map(|chunk| (version, chunk)));
+    }
+
+    /// Does a bounded amount of reclamation, which outpaces the writes. Returns whether none is left.
+    pub(crate) fn reclaim_nodes(&mut self) -> bool {
+        let mut budget = BASE_RECLAIM_BUDGET + 2 * std::mem::take(&mut self.retired_count);
+        while budget > 0
+            && let Some((version, mut chunk)) = self.released_chunks.pop()
+        {
+            let older_index =
+                self.pinned_versions.partition_point(|pinned| pinned.version < version).checked_sub(1);
+            let kept_count = chunk.len().saturating_sub(budget);
+            budget -= chunk.len() - kept_count;
+            for node in chunk.drain(kept_count..) {
+                match older_index.map(|index| &mut self.pinned_versions[index]) {
+                    Some(older) if older.version >= node.birth => older.push_node(node),
+                    // SAFETY: No pinned version is between the node's birth and `version`, and none that
+                    // is newer reaches it: it joined the list of the newest that could.
+                    _ => self.pinned_bytes -= unsafe { self.free_node(node.pointer) },
+                }
+            }
+            if !chunk.is_empty() {
+                self.released_chunks.push((version, chunk));
+            } else if self.spare_chunks.len() < MAX_SPARE_CHUNKS {
+                self.spare_chunks.push(chunk);
+            }
+        }
+        while budget > 0
+            && let Some(pointer) = self.removed_subtrees.pop()
+        {
+            budget -= 1;
+            // SAFETY: A removed subtree is allocated, and each of its nodes is reached once. Retiring a
+            // node later than its removal only keeps it for more snapshots.
+            unsafe {
+                self.removed_subtrees.extend(pointer.as_node().list_references());
+                self.retire_node(pointer);
+            }
+        }
+        self.released_chunks.is_empty() && self.removed_subtrees.is_empty()
+    }
+
+    /// Returns the nodes of all dead lists.
+    #[cfg(any(test, feature = "oracles"))]
+    pub(crate) fn list_dead_nodes(&self) -> impl Iterator<Item = &DeadNode> {
+        let pinned = self
+            .pinned_versions
+            .iter()
+            .flat_map(|pinned| pinned.full_chunks.iter().chain([&pinned.last_chunk]));
+        pinned.chain(self.released_chunks.iter().map(|(_, chunk)| chunk)).flatten()
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        while let Some(pinned) = self.pinned_versions.front() {
+            // SAFETY: Each snapshot keeps the memory alive, so none is left.
+            unsafe { self.release_version(pinned.version) };
+        }
+        // Only heap nodes must be found one by one. The slab is unmapped as a whole.
+        while self.heap_bytes > 0 && !self.reclaim_nodes() {}
+    }
+}

@@ -1,0 +1,404 @@
+//! The layout of a node, and how it is searched.
+//!
+//! ```text
+//! leaf:   header | key offsets | value offsets | prefix | key suffixes | values
+//! inner:  header | heads       | key offsets   | prefix | key suffixes | child pointers
+//! blob:   header | value
+//! ```
+//!
+//! A node of `n` entries has `n + 1` 16-bit offsets of each kind, relative to the first suffix or value.
+//! An inner node's key is the inclusive lower bound of its child. Its first key has no meaning, and is
+//! stored as an empty suffix. A head is the first four bytes of a suffix, so that most searches of an
+//! inner node compare only integers. A blob holds one value that is too large for a leaf.
+
+use std::cmp::Ordering;
+use std::hint::select_unpredictable;
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::ptr::{self, NonNull};
+
+/// A node splits above this size, unless a few long keys fill it.
+pub(crate) const MAX_NODE_BYTES: usize = 1536;
+pub(crate) const MAX_LEAF_ENTRIES: usize = 64;
+pub(crate) const MAX_CHILDREN: usize = 32;
+/// A longer value is stored in a blob.
+pub(crate) const MAX_INLINE_VALUE_BYTES: usize = 768;
+
+pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
+pub(crate) const POINTER_BYTES: usize = size_of::<usize>();
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+const HEADS_BYTES: usize = MAX_CHILDREN * size_of::<u32>();
+/// Set in the end offset of a value that is a pointer to a blob.
+pub(crate) const BLOB_FLAG: u16 = 1 << 15;
+/// The height in a blob's header.
+pub(crate) const BLOB_HEIGHT: u8 = u8::MAX;
+/// Covers a typical inner node, and the offsets and keys of a leaf.
+const SEARCH_PREFETCH_BYTES: usize = 9 * CACHE_LINE_BYTES;
+
+/// The start of every node. It has no padding, so a whole node can be read as bytes.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub(crate) struct Header {
+    /// The version in which the node was written.
+    pub(crate) birth: u64,
+    /// The slab page that holds the node, or `HEAP_PAGE`.
+    pub(crate) page: u32,
+    pub(crate) shape: Shape,
+}
+
+/// The part of a header that describes the contents.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) struct Shape {
+    /// Includes the header.
+    pub(crate) size_bytes: u32,
+    pub(crate) prefix_bytes: u16,
+    pub(crate) entry_count: u8,
+    /// 0 for a leaf.
+    pub(crate) height: u8,
+}
+
+/// Returns the size of everything before the prefix.
+#[inline]
+pub(crate) fn compute_prefix_start(height: u8, entry_count: usize) -> usize {
+    let offsets_bytes = 2 * (entry_count + 1);
+    HEADER_BYTES + offsets_bytes + if height == 0 { offsets_bytes } else { HEADS_BYTES }
+}
+
+/// The address of a node, which says nothing about how long the node lives.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct NodePointer(pub(crate) NonNull<u8>);
+
+// SAFETY: It is only an address. Each access through it is `unsafe`, and must exclude data races.
+unsafe impl Send for NodePointer {}
+// SAFETY: As for `Send`.
+unsafe impl Sync for NodePointer {}
+
+impl NodePointer {
+    #[inline]
+    pub(crate) fn encode(self) -> [u8; POINTER_BYTES] {
+        self.0.as_ptr().expose_provenance().to_ne_bytes()
+    }
+
+    #[inline]
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let address = usize::from_ne_bytes(*bytes.first_chunk().expect("a stored pointer is complete"));
+        Self(NonNull::new(ptr::with_exposed_provenance_mut(address)).expect("a stored pointer is not null"))
+    }
+
+    /// # Safety
+    /// The node, and each descendant that is read through the result, must be initialized, and must be
+    /// neither freed nor modified while the result or a slice from it is in use.
+    #[inline]
+    pub(crate) unsafe fn as_node<'a>(self) -> Node<'a> {
+        Node { pointer: self, lifetime: PhantomData }
+    }
+
+    /// Replaces the bytes at `offset`.
+    ///
+    /// # Safety
+    /// The range must be within the node, and nothing else may be reading the node.
+    #[inline]
+    pub(crate) unsafe fn overwrite(self, offset: usize, bytes: &[u8]) {
+        // SAFETY: The caller guarantees the range, and that `bytes` is not borrowed from the node.
+        unsafe { self.0.add(offset).as_ptr().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) }
+    }
+
+    /// Starts to load the node's bytes in `range` into the cache. The range may exceed the node.
+    #[inline]
+    pub(crate) fn prefetch(self, range: Range<usize>) {
+        for offset in range.step_by(CACHE_LINE_BYTES) {
+            let address = self.0.as_ptr().wrapping_add(offset);
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: A prefetch never faults, and every x86-64 processor has SSE.
+            unsafe {
+                std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+            }
+            #[cfg(not(target_arch = "x86_64"))]
+            let _ = address;
+        }
+    }
+
+    /// Prefetches what a search reads, so that it waits for one cache miss and not for a chain of them.
+    #[inline]
+    pub(crate) fn prefetch_for_search(self) {
+        self.prefetch(0..SEARCH_PREFETCH_BYTES);
+    }
+}
+
+/// A value as a node holds it: the value itself, or an encoded pointer to a blob or a child.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredValue<'a> {
+    pub(crate) bytes: &'a [u8],
+    pub(crate) is_blob: bool,
+}
+
+impl<'a> StoredValue<'a> {
+    #[inline]
+    pub(crate) fn new_inline(bytes: &'a [u8]) -> Self {
+        Self { bytes, is_blob: false }
+    }
+
+    #[inline]
+    pub(crate) fn get_blob(self) -> Option<NodePointer> {
+        self.is_blob.then(|| NodePointer::decode(self.bytes))
+    }
+
+    #[inline]
+    pub(crate) fn get_offset_flag(self) -> u16 {
+        if self.is_blob { BLOB_FLAG } else { 0 }
+    }
+}
+
+/// A node that can be read, with its descendants, for `'a`.
+#[derive(Clone, Copy)]
+pub(crate) struct Node<'a> {
+    pub(crate) pointer: NodePointer,
+    lifetime: PhantomData<&'a [u8]>,
+}
+
+impl<'a> Node<'a> {
+    #[inline]
+    pub(crate) fn header(self) -> &'a Header {
+        // SAFETY: `as_node` guarantees an initialized node, and every allocation is aligned for a header.
+        unsafe { self.pointer.0.cast().as_ref() }
+    }
+
+    /// Returns the whole node, header included.
+    #[inline]
+    pub(crate) fn as_bytes(self) -> &'a [u8] {
+        // SAFETY: `NodeWriter::finish` checked that `size_bytes` bytes were written, and `as_node`
+        // guarantees that they stay unchanged.
+        unsafe {
+            std::slice::from_raw_parts(self.pointer.0.as_ptr(), self.header().shape.size_bytes as usize)
+        }
+    }
+
+    #[inline]
+    pub(crate) fn height(self) -> u8 {
+        self.header().shape.height
+    }
+
+    #[inline]
+    pub(crate) fn entry_count(self) -> usize {
+        self.header().shape.entry_count.into()
+    }
+
+    #[inline]
+    fn prefix_range(self) -> Range<usize> {
+        let start = compute_prefix_start(self.height(), self.entry_count());
+        start..start + usize::from(self.header().shape.prefix_bytes)
+    }
+
+    /// Returns the bytes that all keys start with.
+    #[inline]
+    pub(crate) fn prefix(self) -> &'a [u8] {
+        &self.as_bytes()[self.prefix_range()]
+    }
+
+    #[inline]
+    fn get_offsets(self, start: usize) -> &'a [[u8; 2]] {
+        self.as_bytes()[start..start + 2 * (self.entry_count() + 1)].as_chunks().0
+    }
+
+    #[inline]
+    pub(crate) fn key_offsets(self) -> &'a [[u8; 2]] {
+        self.get_offsets(HEADER_BYTES + if self.height() == 0 { 0 } else { HEADS_BYTES })
+    }
+
+    /// Only a leaf has them.
+    #[inline]
+    pub(crate) fn value_offsets(self) -> &'a [[u8; 2]] {
+        self.get_offsets(HEADER_BYTES + 2 * (self.entry_count() + 1))
+    }
+
+    /// Returns the position in the node of the suffix at `index`, which may be the entry count.
+    #[inline]
+    pub(crate) fn locate_suffix(self, index: usize) -> usize {
+        self.prefix_range().end + usize::from(u16::from_ne_bytes(self.key_offsets()[index]))
+    }
+
+    /// Returns the position in a leaf of the value at `index`, which may be the entry count.
+    #[inline]
+    pub(crate) fn locate_value(self, index: usize) -> usize {
+        let offset = u16::from_ne_bytes(self.value_offsets()[index]) & !BLOB_FLAG;
+        self.locate_suffix(self.entry_count()) + usize::from(offset)
+    }
+
+    /// Returns the position in an inner node of the child pointer at `index`.
+    #[inline]
+    pub(crate) fn locate_child(self, index: usize) -> usize {
+        assert!(self.height() > 0 && index < self.entry_count(), "the node has no child at this index");
+        self.as_bytes().len() - POINTER_BYTES * (self.entry_count() - index)
+    }
+
+    #[inline]
+    pub(crate) fn get_suffix(self, index: usize) -> &'a [u8] {
+        &self.as_bytes()[self.locate_suffix(index)..self.locate_suffix(index + 1)]
+    }
+
+    #[inline]
+    pub(crate) fn get_stored_value(self, index: usize) -> StoredValue<'a> {
+        if self.height() > 0 {
+            return StoredValue::new_inline(&self.as_bytes()[self.locate_child(index)..][..POINTER_BYTES]);
+        }
+        StoredValue {
+            bytes: &self.as_bytes()[self.locate_value(index)..self.locate_value(index + 1)],
+            is_blob: u16::from_ne_bytes(self.value_offsets()[index + 1]) & BLOB_FLAG != 0,
+        }
+    }
+
+    /// Returns a leaf's value at `index`.
+    #[inline]
+    pub(crate) fn get_value(self, index: usize) -> &'a [u8] {
+        let value = self.get_stored_value(index);
+        // SAFETY: The blob is a descendant, which `as_node` covers.
+        value.get_blob().map_or(value.bytes, |blob| &unsafe { blob.as_node() }.as_bytes()[HEADER_BYTES..])
+    }
+
+    #[inline]
+    pub(crate) fn get_child(self, index: usize) -> Self {
+        // SAFETY: The child is a descendant, which `as_node` covers.
+        unsafe { NodePointer::decode(&self.as_bytes()[self.locate_child(index)..]).as_node() }
+    }
+
+    /// Returns the children of an inner node, or the blobs of a leaf.
+    pub(crate) fn list_references(self) -> impl Iterator<Item = NodePointer> {
+        (0..self.entry_count()).filter_map(move |index| match self.height() {
+            0 => self.get_stored_value(index).get_blob(),
+            _ => Some(self.get_child(index).pointer),
+        })
+    }
+
+    /// Returns the index of the child whose key range holds `key`.
+    #[inline]
+    pub(crate) fn find_child_index(self, key: &[u8]) -> usize {
+        let suffix = match self.strip_prefix(key) {
+            Ok(suffix) => suffix,
+            Err(lower_count) => return lower_count.saturating_sub(1),
+        };
+        let head = load_head(key, key.len() - suffix.len()..key.len());
+        let short_head = (head >> 32) as u32;
+        let heads: &[[u8; 4]] = self.as_bytes()[HEADER_BYTES..HEADER_BYTES + HEADS_BYTES].as_chunks().0;
+        // Unused heads are `u32::MAX`, so the loop has a fixed length and compiles to vector compares.
+        let (mut lower_count, mut not_higher_count) = (0u32, 0u32);
+        for stored_head in heads.iter().map(|bytes| u32::from_ne_bytes(*bytes)) {
+            lower_count += u32::from(stored_head < short_head);
+            not_higher_count += u32::from(stored_head <= short_head);
+        }
+        let ties = lower_count as usize..self.entry_count().min(not_higher_count as usize);
+        // The first suffix is empty, so at least one is not greater.
+        if ties.is_empty() { ties.start - 1 } else { self.find_upper_bound(suffix, head, ties) - 1 }
+    }
+
+    /// Returns the index of `key` in a leaf, or the index at which it would be inserted.
+    #[inline]
+    pub(crate) fn find_key(self, key: &[u8]) -> Result<usize, usize> {
+        let suffix = self.strip_prefix(key)?;
+        let head = load_head(key, key.len() - suffix.len()..key.len());
+        match self.find_upper_bound(suffix, head, 0..self.entry_count()) {
+            end if end > 0 && self.get_suffix(end - 1) == suffix => Ok(end - 1),
+            end => Err(end),
+        }
+    }
+
+    /// Returns the rest of `key` after the prefix, or else how many keys are less: none or all.
+    #[inline]
+    fn strip_prefix(self, key: &[u8]) -> Result<&[u8], usize> {
+        let prefix = self.prefix_range();
+        let (key_prefix, suffix) = key.split_at(key.len().min(prefix.len()));
+        let ordering = if prefix.len() <= size_of::<u64>() {
+            let stored = (load_head(self.as_bytes(), prefix.clone()), prefix.len());
+            (load_head(key, 0..key_prefix.len()), key_prefix.len()).cmp(&stored)
+        } else {
+            key_prefix.cmp(self.prefix())
+        };
+        match ordering {
+            Ordering::Less => Err(0),
+            Ordering::Equal => Ok(suffix),
+            Ordering::Greater => Err(self.entry_count()),
+        }
+    }
+
+    /// Returns the first of `indexes` with a suffix greater than `suffix`, or their end.
+    #[inline]
+    fn find_upper_bound(self, suffix: &[u8], head: u64, indexes: Range<usize>) -> usize {
+        let (bytes, offsets, base) = (self.as_bytes(), self.key_offsets(), self.prefix_range().end);
+        let locate = |index: usize| base + usize::from(u16::from_ne_bytes(offsets[index]));
+        let Range { mut start, mut end } = indexes;
+        while start < end {
+            let middle = (start + end) / 2;
+            let stored = locate(middle)..locate(middle + 1);
+            let stored_head = load_head(bytes, stored.clone());
+            let is_greater = if stored_head != head {
+                stored_head > head
+            } else if stored.len().min(suffix.len()) <= size_of::<u64>() {
+                stored.len() > suffix.len()
+            } else {
+                bytes[stored] > *suffix
+            };
+            (start, end) = select_unpredictable(is_greater, (start, middle), (middle + 1, end));
+        }
+        start
+    }
+}
+
+/// Returns the first 8 bytes of `bytes[range]`, padded with zeros, as a number that sorts like them.
+#[inline]
+pub(crate) fn load_head(bytes: &[u8], range: Range<usize>) -> u64 {
+    let length = (range.end - range.start).min(size_of::<u64>());
+    let bytes = &bytes[..range.start + length];
+    // One load that ends with the range never leaves the slice. The shift drops what precedes the range.
+    let word = match bytes.last_chunk() {
+        Some(chunk) => u64::from_be_bytes(*chunk),
+        None => bytes.iter().fold(0, |word, byte| word << 8 | u64::from(*byte)),
+    };
+    word.unbounded_shl(64 - 8 * length as u32)
+}
+
+/// Initializes a new node from front to back.
+pub(crate) struct NodeWriter<'a> {
+    pointer: NodePointer,
+    unwritten: &'a mut [MaybeUninit<u8>],
+}
+
+impl NodeWriter<'_> {
+    /// # Safety
+    /// `pointer` must be an unshared allocation of the header's size, and aligned for a header.
+    #[inline]
+    pub(crate) unsafe fn new(pointer: NodePointer, header: Header) -> Self {
+        let body_bytes = header.shape.size_bytes as usize - HEADER_BYTES;
+        // SAFETY: The caller guarantees the allocation, and `MaybeUninit` needs no initialization.
+        let unwritten = unsafe {
+            pointer.0.cast().write(header);
+            std::slice::from_raw_parts_mut(pointer.0.add(HEADER_BYTES).cast().as_ptr(), body_bytes)
+        };
+        Self { pointer, unwritten }
+    }
+
+    #[inline]
+    fn take_bytes(&mut self, length: usize) -> &mut [MaybeUninit<u8>] {
+        self.unwritten.split_off_mut(..length).expect("a node's contents fit its size_bytes")
+    }
+
+    #[inline]
+    pub(crate) fn push_bytes(&mut self, bytes: &[u8]) {
+        self.take_bytes(bytes.len()).write_copy_of_slice(bytes);
+    }
+
+    /// Appends `offsets`, each increased by `delta` modulo 2^16.
+    #[inline]
+    pub(crate) fn push_offsets(&mut self, offsets: &[[u8; 2]], delta: u16) {
+        let targets = self.take_bytes(2 * offsets.len()).as_chunks_mut::<2>().0;
+        for (target, offset) in targets.iter_mut().zip(offsets) {
+            *target = u16::from_ne_bytes(*offset).wrapping_add(delta).to_ne_bytes().map(MaybeUninit::new);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn finish(self) -> NodePointer {
+        assert!(self.unwritten.is_empty(), "a node's contents fill its size_bytes");
+        self.pointer
+    }
+}

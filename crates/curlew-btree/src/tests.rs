@@ -1,0 +1,206 @@
+//! Tests against a model, with concurrent readers, and of memory use.
+
+use std::sync::mpsc::sync_channel;
+
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::oracles::{check_invariants, check_operations};
+use crate::slab::SEGMENT_BYTES;
+use crate::{Direction, Forest, ForestLoader, KeyRange, LoadError, MAX_KEY_BYTES, MemoryConfig, Snapshot};
+
+const SLAB_ONLY: MemoryConfig = MemoryConfig {
+    slab_threshold_bytes: 0,
+    compaction_slack_bytes: 2 * SEGMENT_BYTES,
+    min_pin_limit_bytes: 0,
+};
+
+fn create_forest(config: MemoryConfig, row_count: u64, value: &[u8]) -> Forest {
+    let mut forest = Forest::new(config);
+    write_rows(&mut forest, row_count, value);
+    forest
+}
+
+fn write_rows(forest: &mut Forest, row_count: u64, value: &[u8]) {
+    for number in 0..row_count {
+        forest.insert(0, &number.to_be_bytes(), value);
+    }
+}
+
+/// Takes enough snapshots to finish reclamation and compaction.
+fn run_maintenance(forest: &mut Forest) {
+    (0..10_000).for_each(|_| drop(forest.take_snapshot()));
+    check_invariants(forest);
+}
+
+/// `BTREE_SEED_COUNT` sets the number of seeds.
+#[test]
+fn forest_and_snapshots_match_the_model() {
+    let seed_count = std::env::var("BTREE_SEED_COUNT").map_or(64, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut input = [0; 1500];
+        ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut input);
+        input[0] = (seed % 32) as u8;
+        assert!(check_operations(&input));
+    }
+}
+
+#[test]
+fn readers_see_consistent_snapshots_while_the_writer_continues() {
+    const ACCOUNT_COUNT: u64 = 2_000;
+    // A balance is the length of a value, so transfers resize, split and merge leaves, and create blobs.
+    let check_total = |snapshot: Snapshot| {
+        let mut total = 0;
+        snapshot.get_tree(0).range(KeyRange::ALL, Direction::Ascending).for_each(|_, value| {
+            assert!(value.iter().all(|byte| *byte == 1));
+            total += value.len() as u64;
+        });
+        assert_eq!(total, ACCOUNT_COUNT * 100);
+    };
+    for slab_threshold_bytes in [0, usize::MAX] {
+        let config = MemoryConfig { slab_threshold_bytes, compaction_slack_bytes: 0, ..SLAB_ONLY };
+        let mut forest = create_forest(config, ACCOUNT_COUNT, &[1; 100]);
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        std::thread::scope(|scope| {
+            let senders = [1, 4, 16].map(|capacity| {
+                let (sender, receiver) = sync_channel(capacity);
+                scope.spawn(move || receiver.into_iter().for_each(check_total));
+                sender
+            });
+            for round in 0..20_000 {
+                let [source, target] = [(); 2].map(|()| random.random_range(0..ACCOUNT_COUNT).to_be_bytes());
+                let amount = forest.get_tree(0).get(&source).map_or(0, <[u8]>::len);
+                forest.remove(0, &source);
+                let balance = forest.get_tree(0).get(&target).map_or(0, <[u8]>::len);
+                forest.insert(0, &target, &vec![1; balance + amount]);
+                // A busy reader skips the snapshot, so snapshots are dropped out of order.
+                drop(senders[round % senders.len()].try_send(forest.take_snapshot()));
+            }
+            check_invariants(&forest);
+            drop(forest);
+        });
+    }
+}
+
+#[test]
+fn old_snapshot_pins_only_what_it_can_reach() {
+    let mut forest = create_forest(SLAB_ONLY, 5_000, &[0; 100]);
+    let live_bytes = forest.get_memory_usage().live_bytes;
+    let old_snapshot = forest.take_snapshot();
+    assert!(!old_snapshot.is_pin_limit_exceeded());
+    let mut _previous = forest.take_snapshot();
+    for round in 1..10 {
+        write_rows(&mut forest, 5_000, &[round; 100]);
+        _previous = forest.take_snapshot();
+    }
+    run_maintenance(&mut forest);
+    assert_eq!(forest.get_memory_usage().pinned_bytes, live_bytes);
+    assert!(old_snapshot.is_pin_limit_exceeded());
+    assert_eq!(old_snapshot.get_tree(0).get(&7u64.to_be_bytes()), Some(&[0; 100][..]));
+
+    drop(old_snapshot);
+    run_maintenance(&mut forest);
+    assert_eq!(forest.get_memory_usage().pinned_bytes, 0);
+    assert!(!forest.take_snapshot().is_pin_limit_exceeded());
+}
+
+#[test]
+fn removed_tree_is_reclaimed_in_bounded_steps() {
+    let mut forest = create_forest(SLAB_ONLY, 100_000, &[0; 100]);
+    let live_bytes = forest.get_memory_usage().live_bytes;
+    forest.remove_tree(0);
+    assert_eq!(forest.take_snapshot().list_trees().count(), 0);
+    assert!(forest.get_memory_usage().live_bytes > live_bytes * 9 / 10);
+    run_maintenance(&mut forest);
+    let usage = forest.get_memory_usage();
+    assert!(usage.live_bytes == 0 && usage.reserved_bytes <= 2 * SEGMENT_BYTES, "{usage:?}");
+}
+
+#[test]
+fn appends_fill_leaves_and_deletes_return_memory() {
+    const ROW_COUNT: u64 = 400_000;
+    let mut forest = create_forest(SLAB_ONLY, ROW_COUNT, &[0; 100]);
+    let full = forest.get_memory_usage();
+    assert!(full.live_bytes < ROW_COUNT as usize * 112, "{full:?}");
+    for number in (0..ROW_COUNT).map(|index| index * 7919 % ROW_COUNT).filter(|number| number % 8 != 0) {
+        assert!(forest.remove(0, &number.to_be_bytes()));
+    }
+    assert!(forest.get_memory_usage().reserved_bytes > full.reserved_bytes / 2);
+    run_maintenance(&mut forest);
+    let sparse = forest.get_memory_usage();
+    assert!(sparse.live_bytes < ROW_COUNT as usize / 8 * 125, "{sparse:?}");
+    assert!(sparse.reserved_bytes <= sparse.live_bytes * 11 / 10 + 2 * SEGMENT_BYTES, "{sparse:?}");
+}
+
+#[test]
+fn small_forest_maps_no_slab() {
+    let mut forest = Forest::default();
+    (0..500).for_each(|tree| assert!(!forest.insert(tree, b"key", b"value")));
+    assert_eq!(forest.get_memory_usage().reserved_bytes, 500 * 64);
+}
+
+#[test]
+fn largest_value_is_not_copied_with_its_leaf() {
+    let mut forest = create_forest(SLAB_ONLY, 1, &vec![5; 16 << 20]);
+    let snapshot = forest.take_snapshot();
+    forest.insert(0, b"next", b"");
+    let [old, new] = [snapshot.get_tree(0), forest.get_tree(0)].map(|tree| tree.get(&[0; 8]).unwrap());
+    assert!(std::ptr::eq(old, new) && new.len() == 16 << 20);
+}
+
+#[test]
+fn only_ranges_near_a_change_are_reported_as_changed() {
+    let mut forest = create_forest(MemoryConfig::default(), 10_000, &[0; 100]);
+    let version = forest.take_snapshot().version();
+    for number in 5_000..5_200u64 {
+        forest.remove(0, &number.to_be_bytes());
+    }
+    let is_unchanged = |forest: &Forest, start: u64, end: u64| {
+        forest
+            .get_tree(0)
+            .is_range_unchanged(KeyRange::between(&start.to_be_bytes(), &end.to_be_bytes()), version)
+    };
+    assert!(is_unchanged(&forest, 0, 4_900) && is_unchanged(&forest, 5_300, 20_000));
+    assert!((5_000..5_200).all(|number| !is_unchanged(&forest, number, number + 1)));
+    drop(forest);
+    assert!(!is_unchanged(&create_forest(MemoryConfig::default(), 10_000, &[1; 100]), 0, 10));
+}
+
+#[test]
+fn runs_load_on_several_threads() {
+    let loader = ForestLoader::new(SLAB_ONLY);
+    std::thread::scope(|scope| {
+        for thread_index in 0..4u64 {
+            let loader = &loader;
+            scope.spawn(move || {
+                for run_index in (thread_index..40).step_by(4) {
+                    let keys = (run_index * 1_000..(run_index + 1) * 1_000).map(u64::to_be_bytes);
+                    loader.add_run(0, keys.map(|key| (key, key.repeat(12)))).unwrap();
+                }
+            });
+        }
+    });
+    let mut forest = loader.finish().unwrap();
+    run_maintenance(&mut forest);
+    for key in (0..40_000).map(u64::to_be_bytes) {
+        assert_eq!(forest.get_tree(0).get(&key), Some(&key.repeat(12)[..]));
+        assert!(forest.remove(0, &key));
+    }
+    assert_eq!(forest.get_memory_usage().live_bytes, 0);
+}
+
+#[test]
+fn invalid_runs_are_refused() {
+    let load = |runs: &[&[&[u8]]]| {
+        let loader = ForestLoader::default();
+        let results =
+            runs.iter().map(|keys| loader.add_run(3, keys.iter().map(|key| (key, [0; 1000]))).err());
+        (results.fold(None, Option::or), loader.finish().err())
+    };
+    let unsorted = Some(LoadError::UnsortedKey(3));
+    assert_eq!(load(&[&[b"a", b"c", b"c"]]), (unsorted, unsorted));
+    assert_eq!(load(&[&[b"a", b"c"], &[b"c"]]), (None, Some(LoadError::OverlappingRuns(3))));
+    assert_eq!(load(&[&[&[0; MAX_KEY_BYTES + 1]]]).1, Some(LoadError::KeyTooLong(3)));
+    assert_eq!(load(&[&[b"b"], &[], &[b""]]), (None, None));
+}
