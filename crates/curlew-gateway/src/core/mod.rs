@@ -25,7 +25,7 @@ mod upstream;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkRequest, LinkResponse, NodeStatus, RequestId, Role};
+use curlew_protocol::link::{LinkResponse, NodeStatus, RequestId, Role};
 use curlew_types::{Cursor, Epoch, Position, Seq};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -79,6 +79,8 @@ pub struct Core {
     stream_link: Option<LinkId>,
     /// Whether `stream_link` has started its stream.
     is_streaming: bool,
+    /// The part of `stream_link`'s window that has arrived and is not yet acknowledged.
+    unacknowledged_bytes: u64,
     /// Whether new requests are sent at once rather than held.
     is_forwarding: bool,
     /// Why new requests and connections are refused, while no node has served for some time.
@@ -125,6 +127,7 @@ impl Core {
             upstream: Upstream::new(now, &config.topology, &mut rng),
             stream_link: None,
             is_streaming: false,
+            unacknowledged_bytes: 0,
             is_forwarding: false,
             call_refusal: None,
             has_refused_listeners: false,
@@ -176,9 +179,7 @@ impl Core {
             LinkResponse::StreamStarted { frontier } => self.handle_stream_started(frontier),
             LinkResponse::Events { gaps, events, frontier, window_bytes } => {
                 self.handle_events(&gaps, events, frontier);
-                if window_bytes > 0 {
-                    self.upstream.send(LinkRequest::Acknowledge { window_bytes });
-                }
+                self.acknowledge_events(window_bytes);
             }
             LinkResponse::Subscribed { id } => self.handle_subscribed(id),
             LinkResponse::Reply { id, result, cursor } => self.handle_reply(id, result, cursor),
@@ -281,6 +282,7 @@ impl Core {
         if self.stream_link != self.upstream.get_active_id() {
             self.stream_link = self.upstream.get_active_id();
             (self.is_streaming, self.is_forwarding) = (false, false);
+            self.unacknowledged_bytes = 0;
             self.subscriptions.clear();
             self.recall_requests();
             self.start_stream();

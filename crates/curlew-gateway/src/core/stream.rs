@@ -1,13 +1,16 @@
 //! Consumes the active link's event stream, and carries it over to the next link.
 
 use curlew_protocol::frame::ServerFrame;
-use curlew_protocol::link::{LinkRequest, RequestId};
+use curlew_protocol::link::{LinkRequest, RequestId, STREAM_WINDOW_BYTES};
 use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
 use curlew_types::{Cursor, Event, Gap, GapReason, Position, Seq};
 
 use super::output::DisconnectReason;
 use super::rooms::RoomKey;
 use super::{ConnectionId, Core};
+
+/// An acknowledgement costs a write here and a wake-up on the node, so each covers this much of the window.
+const ACKNOWLEDGEMENT_BYTES: u64 = STREAM_WINDOW_BYTES / 64;
 
 impl Core {
     /// Continues the stream on a newly activated link, from the frontier of the previous one.
@@ -84,6 +87,15 @@ impl Core {
         self.frontier = Some(frontier);
         self.rooms.evict_events(self.now, self.room_buffer_limit_bytes);
         self.wake_waiting_joins(frontier.position);
+    }
+
+    pub(super) fn acknowledge_events(&mut self, window_bytes: u64) {
+        self.unacknowledged_bytes += window_bytes;
+        if self.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+            self.upstream.send(LinkRequest::Acknowledge {
+                window_bytes: std::mem::take(&mut self.unacknowledged_bytes),
+            });
+        }
     }
 
     /// Tells the members of the gap's rooms at once. None of them is past the previous frontier in those

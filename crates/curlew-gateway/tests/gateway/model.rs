@@ -10,7 +10,7 @@ use curlew_gateway::token::TokenKey;
 use curlew_gateway::{GatewayConfig, LinkTarget, Topology};
 use curlew_protocol::link::{
     Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role,
-    UnavailableReason,
+    STREAM_WINDOW_BYTES, UnavailableReason,
 };
 use curlew_types::{
     Auth, CallError, CallId, CallResult, ClusterSecret, Cursor, Epoch, Event, Gap, GapReason, GapRooms,
@@ -186,6 +186,7 @@ pub struct NodeLink {
     pub rooms: BTreeSet<RoomAddress>,
     pub frontier: Option<Cursor>,
     has_stream_request: bool,
+    unacknowledged_bytes: u64,
     /// The requests that wait for the node, each with the record that it must apply first.
     waiting: Vec<(LinkRequest, Seq)>,
     responses: Vec<LinkResponse>,
@@ -200,6 +201,7 @@ impl NodeLink {
             rooms: BTreeSet::new(),
             frontier: None,
             has_stream_request: false,
+            unacknowledged_bytes: 0,
             waiting: Vec::new(),
             responses: Vec::new(),
             last_status: None,
@@ -219,7 +221,10 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
-            LinkRequest::Acknowledge { window_bytes } => assert!(window_bytes > 0),
+            LinkRequest::Acknowledge { window_bytes } => {
+                assert!((1..=self.unacknowledged_bytes).contains(&window_bytes));
+                self.unacknowledged_bytes -= window_bytes;
+            }
             LinkRequest::ReadHistory { id, rooms, after, .. } => {
                 let frontier = self.frontier.expect("ReadHistory must follow StreamStarted").position;
                 let (gaps, events, through) =
@@ -279,13 +284,16 @@ impl NodeLink {
             for (request, _) in self.waiting.extract_if(.., is_due).collect::<Vec<_>>() {
                 self.answer_request(cluster, request, version);
             }
+            let should_stream = should_stream && self.unacknowledged_bytes < STREAM_WINDOW_BYTES;
             if let Some(frontier) =
                 self.frontier.as_mut().filter(|frontier| should_stream && **frontier != version)
             {
                 let (gaps, events, through) =
                     cluster.read_page(self.node, &self.rooms, frontier.position, version.position);
                 frontier.position = through;
-                let window_bytes = events.len() as u64;
+                // Events count as large, so that a gateway that does not acknowledge exhausts the window.
+                let window_bytes = events.len() as u64 * (STREAM_WINDOW_BYTES / 1_000);
+                self.unacknowledged_bytes += window_bytes;
                 self.responses.push(LinkResponse::Events { gaps, events, frontier: through, window_bytes });
             }
         }
