@@ -51,6 +51,8 @@ pub struct GatewayConfig {
     pub paced_writes_per_s: u64,
     /// The longest that pacing delays a delivery.
     pub max_pacing_delay: Duration,
+    /// Whether writes are batched through io_uring where the kernel permits it.
+    pub allows_io_uring: bool,
     /// The rate at which resumed and slow listeners are served from the history.
     pub history_bytes_per_s: u64,
     /// The size of the shared room buffers.
@@ -77,8 +79,9 @@ impl GatewayConfig {
             request_read_timeout: Duration::from_secs(30),
             stall_timeout: Duration::from_secs(30),
             drain_spread: Duration::from_secs(1),
-            paced_writes_per_s: 120_000,
-            max_pacing_delay: Duration::from_millis(70),
+            paced_writes_per_s: 40_000,
+            max_pacing_delay: Duration::from_millis(80),
+            allows_io_uring: true,
             history_bytes_per_s: 128 << 20,
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,

@@ -70,6 +70,13 @@ pub struct ServerOptions {
     /// The flags that decide whether clients use TLS.
     #[command(flatten)]
     pub tls: TlsOptions,
+    /// The longest that a hot room's events are held to share a write. A lower value costs more CPU [default: 80].
+    #[arg(long, env = "CURLEW_MAX_PACING_DELAY_MS", value_name = "MS")]
+    #[arg(value_parser = clap::value_parser!(u64).range(0..=1000))]
+    pub max_pacing_delay_ms: Option<u64>,
+    /// Write to clients with one system call each, even where the kernel offers io_uring.
+    #[arg(long, env = "CURLEW_NO_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
+    pub no_io_uring: bool,
 }
 
 /// The flags for TLS on the --listen address.

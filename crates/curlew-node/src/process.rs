@@ -123,6 +123,11 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 /// Runs a standalone gateway until SIGTERM or SIGINT, then drains it.
 pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     let secret = prepare_process(&options.server)?;
+    // The allocator asks for huge pages, which suit a node's rows. Here they triple the memory per connection.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let connector =
         NodeConnector { local_node: None, transport_config: TransportConfig::new(options.name, secret) };
@@ -167,7 +172,12 @@ fn start_gateway(
     let TransportConfig { name, secret, .. } = connector.transport_config.clone();
     let config = GatewayConfig::new(name, secret, topology);
     let listener = bind_socket(&options.listen)?;
-    let config = GatewayConfig { certificates: prepare_tls(&options.tls, listener.local_addr()?)?, ..config };
+    let config = GatewayConfig {
+        certificates: prepare_tls(&options.tls, listener.local_addr()?)?,
+        max_pacing_delay: options.max_pacing_delay_ms.map_or(config.max_pacing_delay, Duration::from_millis),
+        allows_io_uring: !options.no_io_uring,
+        ..config
+    };
     let gateway = Gateway::start(config, listener, Arc::new(connector))?;
     tracing::info!(address = %gateway.get_local_address(), "listening for clients");
     Ok(gateway)

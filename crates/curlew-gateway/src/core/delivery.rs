@@ -16,7 +16,7 @@ use crate::wire::Format;
 
 /// The writes of each lower priority that one [`Core::flush`] makes at least, if they are due. Input is
 /// read between flushes, so this bounds how long a sweep delays a reply.
-const SLICE_WRITE_COUNT: usize = 16;
+const SLICE_WRITE_COUNT: usize = 32;
 
 impl Core {
     /// Writes to every connection with a reply or a quiet room's event, and then to some of the others.

@@ -14,6 +14,8 @@ use super::{ConnectionId, Core};
 const PAGE_BYTES: u32 = 128 << 10;
 /// The frames of one page that are kept. Small events' frames are much larger than their data.
 const MAX_PAGE_FRAME_BYTES: usize = 4 * PAGE_BYTES as usize;
+/// How much unused budget accumulates.
+const BURST_DURATION: Duration = Duration::from_millis(100);
 const MAX_PAGES_IN_FLIGHT: usize = 64;
 /// What a page costs of the budget apart from its rooms and events, so that empty pages are limited too.
 const PAGE_OVERHEAD_BYTES: usize = 2048;
@@ -37,7 +39,11 @@ pub(super) struct HistoryQueue {
 
 impl HistoryQueue {
     pub fn new(bytes_per_s: u64) -> Self {
-        Self { readers: VecDeque::new(), in_flight_count: 0, budget: RateLimiter::new(bytes_per_s) }
+        Self {
+            readers: VecDeque::new(),
+            in_flight_count: 0,
+            budget: RateLimiter::new(bytes_per_s, BURST_DURATION),
+        }
     }
 
     pub fn push(&mut self, id: ConnectionId) {

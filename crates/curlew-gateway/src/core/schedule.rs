@@ -8,20 +8,23 @@ use std::time::Duration;
 
 use super::ConnectionId;
 
-/// How much unused budget accumulates.
-const BURST_DURATION: Duration = Duration::from_millis(100);
+/// How much unused budget of writes accumulates. A large room whose events are too far apart to be batched
+/// is thus written to at once, for as long as its average rate is within the budget.
+const WRITE_BURST_DURATION: Duration = Duration::from_secs(1);
 /// The granularity of waiting for budget, which keeps the caller from waking for each unit.
-const REFILL_INTERVAL: Duration = Duration::from_millis(1);
+const REFILL_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Limits a rate, by keeping the time through which the budget is spent.
 pub(super) struct RateLimiter {
     units_per_s: u64,
+    /// How much unused budget accumulates.
+    burst_duration: Duration,
     spent_through: Duration,
 }
 
 impl RateLimiter {
-    pub fn new(units_per_s: u64) -> Self {
-        Self { units_per_s: units_per_s.max(1), spent_through: Duration::ZERO }
+    pub fn new(units_per_s: u64, burst_duration: Duration) -> Self {
+        Self { units_per_s: units_per_s.max(1), burst_duration, spent_through: Duration::ZERO }
     }
 
     pub fn has_budget(&self, now: Duration) -> bool {
@@ -35,7 +38,7 @@ impl RateLimiter {
 
     pub fn spend(&mut self, now: Duration, units: u64) {
         let cost = Duration::from_nanos(units.saturating_mul(1_000_000_000) / self.units_per_s);
-        self.spent_through = self.spent_through.max(now.saturating_sub(BURST_DURATION)) + cost;
+        self.spent_through = self.spent_through.max(now.saturating_sub(self.burst_duration)) + cost;
     }
 }
 
@@ -75,7 +78,7 @@ impl FlushQueue {
             urgent: VecDeque::new(),
             backlog: VecDeque::new(),
             paced: VecDeque::new(),
-            paced_writes: RateLimiter::new(paced_writes_per_s),
+            paced_writes: RateLimiter::new(paced_writes_per_s, WRITE_BURST_DURATION),
             max_delay,
         }
     }

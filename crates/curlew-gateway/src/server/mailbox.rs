@@ -49,30 +49,46 @@ pub(super) enum ShardMessage {
     },
 }
 
+#[derive(Default)]
+struct MailboxState {
+    messages: Vec<ShardMessage>,
+    /// Whether the shard may be asleep. A busy one finds its messages without a system call.
+    needs_wakeup: bool,
+}
+
 pub(super) struct Mailbox {
-    messages: Mutex<Vec<ShardMessage>>,
+    state: Mutex<MailboxState>,
     waker: mio::Waker,
 }
 
 impl Mailbox {
     pub fn new(waker: mio::Waker) -> Self {
-        Self { messages: Mutex::default(), waker }
+        Self { state: Mutex::default(), waker }
     }
 
     pub fn push(&self, message: ShardMessage) {
-        let mut messages = self.messages.lock();
-        let is_first = messages.is_empty();
-        messages.push(message);
-        drop(messages);
-        // Later messages share the first one's wake-up. If it fails, the shard's next tick finds them.
-        if is_first && let Err(error) = self.waker.wake() {
+        let mut state = self.state.lock();
+        state.messages.push(message);
+        let needs_wakeup = std::mem::take(&mut state.needs_wakeup);
+        drop(state);
+        // If the wake-up fails, the shard's next tick finds the message.
+        if needs_wakeup && let Err(error) = self.waker.wake() {
             tracing::warn!(%error, "cannot wake a gateway shard");
         }
     }
 
+    /// Returns whether the shard may sleep because no message waits. If so, the next one wakes it.
+    pub fn request_wakeup(&self) -> bool {
+        let mut state = self.state.lock();
+        state.needs_wakeup = state.messages.is_empty();
+        state.needs_wakeup
+    }
+
     /// Exchanges the waiting messages for the empty `messages`, whose capacity is then reused.
     pub fn swap(&self, messages: &mut Vec<ShardMessage>) {
-        std::mem::swap(&mut *self.messages.lock(), messages);
+        let mut state = self.state.lock();
+        state.needs_wakeup = false;
+        std::mem::swap(&mut state.messages, messages);
     }
 
     /// Sends the message that `create_message` makes, and awaits its answer.

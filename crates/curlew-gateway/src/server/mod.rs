@@ -7,9 +7,11 @@ mod accept;
 mod body;
 mod mailbox;
 mod routes;
+mod send_ring;
 mod shard;
 mod socket;
 mod tls;
+mod writer;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};

@@ -15,6 +15,7 @@ use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
 };
 use super::socket::{ClientSocket, InputState, ReadBuffers};
+use super::writer::Writer;
 use crate::core::{ConnectionId, Core, LinkId, Output};
 use crate::token::read_unix_time_ms;
 use crate::{Connector, GatewayConfig, LinkSender};
@@ -23,8 +24,8 @@ use crate::{Connector, GatewayConfig, LinkSender};
 const WAKER_TOKEN: Token = Token(0);
 const EVENT_CAPACITY: usize = 1024;
 
-struct Socket {
-    stream: ClientSocket,
+pub(super) struct Socket {
+    pub stream: ClientSocket,
     /// Whether it is in the shard's `readable`.
     is_readable: bool,
     /// Whether the client has closed its side. No further event reports the end of its data.
@@ -39,6 +40,7 @@ pub(super) struct Shard {
     mailbox: Arc<Mailbox>,
     connector: Arc<dyn Connector>,
     heartbeat_interval: Duration,
+    stall_timeout: Duration,
     stop_deadline: Option<Instant>,
 
     links: HashMap<LinkId, Box<dyn LinkSender>>,
@@ -49,10 +51,12 @@ pub(super) struct Shard {
     /// Sockets whose last frame is written. Closing one with unread input would reset it, and could
     /// discard that frame, so it is read until the client closes it or its deadline passes.
     lingering: HashMap<ConnectionId, Socket>,
-    linger_deadlines: VecDeque<(ConnectionId, Duration)>,
+    /// Each with its deadline, and the later one that applies while it has unsent bytes.
+    linger_deadlines: VecDeque<(ConnectionId, Duration, Duration)>,
     /// The sockets that may have input.
     readable: VecDeque<ConnectionId>,
     read_buffers: ReadBuffers,
+    allows_io_uring: bool,
 }
 
 impl Shard {
@@ -60,6 +64,8 @@ impl Shard {
         let poll = Poll::new()?;
         Ok(Self {
             heartbeat_interval: config.heartbeat_interval,
+            stall_timeout: config.stall_timeout,
+            allows_io_uring: config.allows_io_uring,
             core: Core::new(Duration::ZERO, read_unix_time_ms(), config, rand::random()),
             started_at: Instant::now(),
             mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
@@ -84,11 +90,14 @@ impl Shard {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut messages = Vec::new();
+        // A ring is created on this thread, because closing it interrupts the thread that created it.
+        let mut writer = Writer::new(self.allows_io_uring);
         while !self.should_stop() {
-            let wake_at = if self.readable.is_empty() { self.core.poll_timeout() } else { Duration::ZERO };
-            if let Err(error) =
-                self.poll.poll(&mut events, Some(wake_at.saturating_sub(self.started_at.elapsed())))
-            {
+            let mut timeout = self.core.poll_timeout().saturating_sub(self.started_at.elapsed());
+            if timeout.is_zero() || !self.readable.is_empty() || !self.mailbox.request_wakeup() {
+                timeout = Duration::ZERO;
+            }
+            if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
                 assert_eq!(
                     error.kind(),
                     ErrorKind::Interrupted,
@@ -108,9 +117,21 @@ impl Shard {
             self.core.handle_timeout(now);
             // Calls go to the node before the writes to clients, which take much longer.
             self.dispatch_outputs(now);
-            self.write_sockets(now);
+            self.write_sockets(now, &mut writer);
             self.dispatch_outputs(now);
-            while let Some((id, _)) = self.linger_deadlines.pop_front_if(|(_, deadline)| *deadline <= now) {
+            self.expire_lingering_sockets(now);
+        }
+    }
+
+    fn expire_lingering_sockets(&mut self, now: Duration) {
+        while let Some((id, _, stall_deadline)) =
+            self.linger_deadlines.pop_front_if(|(_, deadline, _)| *deadline <= now)
+        {
+            if now < stall_deadline
+                && self.lingering.get(&id).is_some_and(|socket| socket.stream.has_unsent())
+            {
+                self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT, stall_deadline));
+            } else {
                 self.lingering.remove(&id);
             }
         }
@@ -158,7 +179,12 @@ impl Shard {
                 }
             }
             ShardMessage::LinkClosed(link) => self.core.handle_link_closed(now, link),
-            ShardMessage::Drain => self.core.begin_drain(now),
+            ShardMessage::Drain => {
+                self.core.begin_drain(now);
+                // As in the core, a stalled client must not delay a drain.
+                self.stall_timeout = Duration::ZERO;
+                self.linger_deadlines.iter_mut().for_each(|(.., stall_deadline)| *stall_deadline = now);
+            }
             ShardMessage::Stop { deadline } => self.stop_deadline = Some(deadline),
         }
     }
@@ -201,15 +227,9 @@ impl Shard {
         }
     }
 
-    fn write_sockets(&mut self, now: Duration) {
-        let mut failed_ids = Vec::new();
-        self.core.flush(now, |id, bytes| {
-            self.sockets[id].stream.write(bytes).unwrap_or_else(|_| {
-                failed_ids.push(id);
-                0
-            })
-        });
-        for id in failed_ids {
+    fn write_sockets(&mut self, now: Duration, writer: &mut Writer) {
+        self.core.flush(now, |id, bytes| writer.write(&mut self.sockets, id, bytes));
+        for id in writer.finish(&mut self.sockets) {
             self.remove_socket(id);
         }
     }
@@ -252,7 +272,7 @@ impl Shard {
             socket.stream.reset();
         } else if socket.stream.close_output().is_ok() {
             self.lingering.insert(id, socket);
-            self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT));
+            self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT, now + self.stall_timeout));
         }
     }
 }

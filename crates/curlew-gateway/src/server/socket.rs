@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -40,7 +41,9 @@ pub(super) enum InputState {
 pub(super) struct ClientSocket {
     stream: TcpStream,
     session: Option<Box<ServerConnection>>,
-    /// Whether the write side closes once the session's records are written.
+    /// The part of a batched send that the kernel refused. It precedes the session's records.
+    unsent: Box<[u8]>,
+    /// Whether the write side closes once everything is sent.
     is_closing: bool,
 }
 
@@ -50,7 +53,7 @@ impl ClientSocket {
         let mut session = session.map(Box::new);
         // `write` bounds the session's buffer by itself.
         session.iter_mut().for_each(|session| session.set_buffer_limit(None));
-        Self { stream: TcpStream::from_std(stream), session, is_closing: false }
+        Self { stream: TcpStream::from_std(stream), session, unsent: Box::default(), is_closing: false }
     }
 
     /// Returns whether input may be buffered where no readiness event reports it.
@@ -106,8 +109,33 @@ impl ClientSocket {
         Ok(accepted_bytes)
     }
 
-    /// Writes the records that are encrypted but not yet sent, and returns whether none remains.
+    /// Returns whether bytes that were accepted have not reached the kernel.
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty() || self.session.as_ref().is_some_and(|session| session.wants_write())
+    }
+
+    /// Appends what must be sent for `bytes` to `output`. The caller sends it before any other use.
+    pub fn encode(&mut self, bytes: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+        let Some(session) = &mut self.session else { return output.write_all(bytes) };
+        session.writer().write_all(bytes)?;
+        while session.wants_write() {
+            session.write_tls(output)?;
+        }
+        Ok(())
+    }
+
+    /// Takes over the end of the output of [`Self::encode`], which the caller could not send.
+    pub fn send_remainder(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.unsent = bytes.into();
+        self.flush().map(drop)
+    }
+
+    /// Sends the bytes that were accepted but have not reached the kernel, and returns whether none remains.
     pub fn flush(&mut self) -> io::Result<bool> {
+        while !self.unsent.is_empty() {
+            let Some(byte_count) = write_once(|| self.stream.write(&self.unsent))? else { return Ok(false) };
+            self.unsent = self.unsent[byte_count..].into();
+        }
         while let Some(session) = self.session.as_mut().filter(|session| session.wants_write()) {
             if write_once(|| session.write_tls(&mut self.stream))?.is_none() {
                 return Ok(false);
@@ -130,6 +158,12 @@ impl ClientSocket {
     pub fn reset(self) {
         // If the option fails, an ordinary close follows.
         drop(SockRef::from(&self.stream).set_linger(Some(Duration::ZERO)));
+    }
+}
+
+impl AsFd for ClientSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 

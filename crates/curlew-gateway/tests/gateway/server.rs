@@ -13,7 +13,7 @@ use curlew_types::limits::MAX_REQUEST_BYTES;
 use serde_json::json;
 use tungstenite::Message;
 
-use crate::loopback::{HttpResponse, TestGateway, create_token, wait_until};
+use crate::loopback::{HttpResponse, TestGateway, TestSocket, create_token, wait_until};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -276,6 +276,28 @@ fn stalled_listener_delays_nobody_and_later_catches_up() {
     }
     (1..=2_000).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
     assert!(gateway.cluster.lock().history_page_count > 0);
+}
+
+/// Each round is a write small enough for an io_uring batch, so the socket fills up within one.
+pub fn check_small_writes_to_a_full_socket<S: Read + Write>(
+    gateway: &TestGateway,
+    open_listener: impl Fn() -> TestSocket<S>,
+) {
+    let (mut stalled, mut healthy) = (open_listener(), open_listener());
+    for seq in 1..=150 {
+        gateway.cluster.lock().commit(&["a"], &json!("x".repeat(10_000)));
+        assert_eq!(healthy.read_json("event")["seq"], seq);
+    }
+    (1..=150).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
+}
+
+#[test]
+fn full_socket_loses_no_byte_with_or_without_io_uring() {
+    for allows_io_uring in [true, false] {
+        let gateway =
+            TestGateway::start(|config| (config.shard_count, config.allows_io_uring) = (1, allows_io_uring));
+        check_small_writes_to_a_full_socket(&gateway, || gateway.open_listener("a"));
+    }
 }
 
 #[test]

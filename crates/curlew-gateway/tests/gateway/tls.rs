@@ -12,6 +12,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::loopback::{HttpResponse, TestGateway, TestSocket};
+use crate::server::check_small_writes_to_a_full_socket;
 
 type Pair = rcgen::CertifiedKey<rcgen::KeyPair>;
 type TlsStream = StreamOwned<ClientConnection, TcpStream>;
@@ -95,12 +96,13 @@ fn every_transport_works_over_tls_and_ends_with_close_notify() {
 #[test]
 fn stalled_tls_listener_later_gets_every_event() {
     let server = TlsGateway::start(|config| config.room_buffer_bytes = 1 << 20);
+    check_small_writes_to_a_full_socket(&server.gateway, || server.open_listener());
     let mut stalled = server.open_listener();
     for _ in 0..2_000 {
         server.gateway.cluster.lock().commit(&["a"], &json!("x".repeat(5_000)));
     }
     std::thread::sleep(Duration::from_millis(300));
-    (1..=2_000).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
+    (151..=2_150).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
 }
 
 #[test]
