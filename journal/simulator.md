@@ -1,0 +1,106 @@
+# The simulator
+
+## Problem
+
+The node is nine state machines on separate threads, over Raft, a log, checkpoints, gateways and clients. Each part had
+its own seeded tests, and all of them passed. Nothing ran the parts together under faults often enough to meet rare
+interleavings, and a failure on real processes does not replay.
+
+## Decisions
+
+**Check against the committed order while the run goes on.** The alternative was to record what clients saw and search
+afterwards for an order that explains it. The simulator can see each entry as a driver commits it, which is earlier than
+any client can. So it needs no search, a failure stops at the first wrong frame with the trace just above it, and a lost
+entry is caught even if no client had heard of it. A serial model of the application predicts each record, which
+checks the overlay, the tasks and the deploys at once.
+
+**A tree of histories, not one log.** A forced recovery may commit a survivor's tail that contradicts what the lost
+majority committed, within the old epoch's indexes. An entry is therefore named by epoch, index and term, and a branch is
+allowed only after a majority was wiped. Clients' cursors must always point into an epoch's first branch.
+
+**Observe outputs instead of adding hooks.** Recovery paths are counted from the messages between machines and from the
+status text. An executor is abandoned from inside the interpreter's clock callback, where a watchdog's call would land.
+The price is that rewording a status makes a count zero, which `run` reports.
+
+**Settings are drawn per seed.** With default limits a few hundred records never cause a checkpoint, a gap or an expiry.
+Independent draws rarely enable the faults that matter together, so an eighth of the seeds has only faults that put
+listeners behind, and an eighth only those that strain quorums. Bug 9 came from such a seed.
+
+**Regressions are scripts, not pinned seeds.** Any change to the code moves a seed's course. The scenarios of bugs 1, 4,
+5, 7, 8 and 9 were each run with the fix taken out, and failed.
+
+A seed takes about 75 ms of CPU for 18,000 events and 8 simulated seconds. Every event is a boxed closure and every peer
+message is encoded. That was fast enough, so nothing else was tried.
+
+## Bugs found
+
+The seeds are those of the source at the time.
+
+1. **A rolled-back founder overwrote committed entries** (seed 56). Restored to its first configuration, it was the only
+   id in it. So "every member has answered" held at once, and it elected itself before a peer could expose its disk. It
+   now waits for the members that the configuration awaits. Scenario `rolled_back_founder`.
+2. **One wrong clock won against a delayed report** (seed 1448). Of two samples, the one nearer to the previous estimate
+   was chosen. A correct report that a partition had held was further off than the wrong clock, so cluster time ran
+   522 ms ahead, and the wrong clock then kept winning. The previous estimate is now a third sample. Reading that code
+   showed a second fault: after a restart there was no estimate, so a slow clock could freeze every task. The last
+   record's time now stands in. Unit tests in `cluster_clock.rs` and `router/members.rs`.
+3. **A founder's wrong clock became cluster time** (seed 1021), 7 hours ahead and for good. While an epoch starts, its
+   founder is the only voter. A single sample now counts only on a settled voter. Unit test in `router/members.rs`.
+4. **A node was ready before its promotion was durable** (seed 3218). One of two lost disks had been replaced, so losing
+   another was within the fault model. After power losses no node knew that joint consensus had ended, and the old voters
+   had no majority: the cluster asked for a forced recovery. Every node now writes its commit index when joint consensus
+   ends, and the promoted one is ready only after that write. Scenario `power_loss_after_promotion`.
+5. **A deposed leader confirmed `member add`** (seed 4401) for a member that had since been removed. An answer that needs
+   no new entry is a read, and now waits for a quorum's heartbeat. Scenario `deposed_leader_answers_admin`.
+6. **A subscription skipped events without a gap notice** (seed 41780, once in 100,000). A slow connection joined a room
+   that it was already in. The notice overtook `joined`, so only the older subscription got it. The gateway now repeats
+   it after `joined`. Test in the gateway's scenarios.
+7. **One wrong clock made fresh calls expire** (seed 7464). A restarting node reports its own clock until it has an
+   estimate, and a gateway passed that to its clients. It took a new check to see this, because `call_expired` is always
+   a safe answer. Scenario `wrong_clock_during_restart`.
+8. **A recovery took writes on one copy although every member was up** (seed 93064). They had answered the operator's
+   node but not yet the founder. It showed as a wrong cluster time. The request now says how many members were silent.
+   Scenario `recovery_ahead_of_reports`.
+9. **Moving all directories undid an acknowledged `member add`** (seed 86911). The new epoch kept the entry, but took its
+   members from the last configuration known to be committed. Scenario `move_after_member_change`.
+
+Three kinds of failure were the simulator's own. Its operator expected a member whose addition a forced recovery had
+rightly lost. Its gateway host did not allow, as the real one does, that both ends close a socket in one step. And it
+took it for a bug when a checkpoint file rotted between its check and its load: the node stops, and repairs itself at
+its next start. Only a node with injected disk damage may stop in that way.
+
+Left open, from reading and not from a seed:
+
+- A node that is rolled back without a trace to a configuration in which it is a majority by itself (a cluster that has
+  since grown from one node) does not know whom to ask. A founder in that state takes part after 3 s if no peer answers.
+- The fix of bug 9 does not apply when the log's last configuration removes the founder itself.
+
+## Planted bugs
+
+`curlew-sim plant`, at commit `c416b80`. All 20 are caught.
+
+| Bug | First seed | Caught by |
+|---|---|---|
+| `acknowledge-before-sync` | 63 | Another entry took a committed one's index |
+| `emit-before-commit` | 1 | A read missed a record that had been handed to an applier |
+| `trust-wiped-disk` | 107 | A listener got an event that is not the committed one |
+| `rename-before-sync` | 2 | A new epoch started without cause |
+| `keep-overlay` | 4 | A committed batch was executed on another state |
+| `execute-before-log-is-applied` | 0 | The same |
+| `forget-outcomes-in-checkpoint` | 0 | A state hash differed from the log's replay |
+| `skip-read-barrier` | 1 | A stale read |
+| `ignore-read-cursor` | 1 | A read missed what its client had seen |
+| `run-key-twice` | 0 | A call committed twice |
+| `reorder-session` | 8 | A call committed out of its session's order |
+| `refuse-forwarded-call` | 8 | A committed call was reported as not executed |
+| `fire-task-twice` | 0 | A task ran that was not scheduled |
+| `drift-interval` | 0 | An interval lost its phase |
+| `follow-fastest-clock` | 12 | Cluster time was ahead |
+| `omit-gap-notice` | 1 | An event was skipped without a notice |
+| `resume-after-whole-record` | 0 | The same |
+| `join-ahead-of-stream` | 1 | A cursor passed an undelivered event |
+| `serve-without-majority` | 2 | A cut-off node served |
+| `never-compact-log` | 116 | The log exceeded its bound |
+
+Before the focused seeds were added, `acknowledge-before-sync` needed 523 seeds and `never-compact-log` 24. Each is one
+draw, so neither difference shows much.
