@@ -12,6 +12,7 @@ export {
   seedZones,
   setRetention,
 } from "./admin";
+export { announce, channel } from "./announcements";
 export { getBoard, listZones } from "./board";
 export { getDriver, updateLocation } from "./drivers";
 export { acceptJob, completeJob, createJob, expireJob, getJob, listDriverJobs, listOpenJobs } from "./jobs";

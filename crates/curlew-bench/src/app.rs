@@ -14,8 +14,16 @@ macro_rules! embed_sources {
     };
 }
 
-const SOURCES: &[(&str, &str)] =
-    embed_sources!("app.ts", "admin.ts", "board.ts", "drivers.ts", "jobs.ts", "rooms.ts", "tables.ts");
+const SOURCES: &[(&str, &str)] = embed_sources!(
+    "app.ts",
+    "admin.ts",
+    "announcements.ts",
+    "board.ts",
+    "drivers.ts",
+    "jobs.ts",
+    "rooms.ts",
+    "tables.ts"
+);
 
 /// The number of rows that `listOpenJobs` returns at most.
 pub const OPEN_JOBS_PAGE_SIZE: usize = 20;

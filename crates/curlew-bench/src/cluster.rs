@@ -31,7 +31,19 @@ pub struct ClusterAccess {
 impl ClusterAccess {
     /// Prepares access to the nodes or gateways at `urls`. Nothing is contacted yet.
     pub fn new(urls: &[String], secret: &ClusterSecret) -> Result<Self, BenchError> {
-        let endpoints = Endpoints::parse(urls)?;
+        Self::with_certificate(urls, secret, None)
+    }
+
+    /// As [`Self::new`], but TLS trusts only `certificate_der` if there is one.
+    pub(crate) fn with_certificate(
+        urls: &[String],
+        secret: &ClusterSecret,
+        certificate_der: Option<&[u8]>,
+    ) -> Result<Self, BenchError> {
+        let endpoints = match certificate_der {
+            Some(_) => Endpoints::parse_with_roots(urls, crate::tls::build_roots(certificate_der))?,
+            None => Endpoints::parse(urls)?,
+        };
         let token_key = TokenKey::new(secret);
         let admin_token = mint_token(&token_key, "bench", ADMIN_ROLE);
         let http = HttpClient::new(endpoints.clone(), Some(&admin_token))?;

@@ -36,7 +36,15 @@ pub enum BenchError {
     /// A worker failed, with this description.
     #[error("a worker failed: {0}")]
     Worker(String),
+    /// The peer could not be installed or started, for this reason.
+    #[error("the peer failed: {0}")]
+    Peer(String),
     /// A file, pipe or process operation failed.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+/// Refuses the options with `message`, unless `is_valid`.
+pub(crate) fn require_option(is_valid: bool, message: String) -> Result<(), BenchError> {
+    is_valid.then_some(()).ok_or(BenchError::InvalidOptions(message))
 }

@@ -38,13 +38,14 @@ impl Latencies {
 
     /// Records failures as very slow samples, so that failing does not improve a percentile.
     pub fn record_failures(&mut self, count: u64) {
-        if count > 0 {
-            self.record_many(FAILURE_LATENCY_US, count);
-        }
+        self.record_many(FAILURE_LATENCY_US, count);
     }
 
-    fn record_many(&mut self, duration_us: u64, count: u64) {
-        self.0.record_n(duration_us.min(u64::MAX >> 2), count).expect("the histogram grows as needed");
+    #[inline]
+    pub fn record_many(&mut self, duration_us: u64, count: u64) {
+        if count > 0 {
+            self.0.record_n(duration_us.min(u64::MAX >> 2), count).expect("the histogram grows as needed");
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -5,30 +5,37 @@
 //! [`History`](history::History), which [`check_history`] checks. `docs/benchmark.md` describes the method.
 
 pub mod app;
+mod broadcast;
 mod check;
 mod clock;
 mod cluster;
 mod dataset;
 pub mod demo;
 mod error;
+mod fan_out;
 pub mod history;
 mod latency;
 mod measure;
+mod pool;
 mod profile;
 mod run;
 mod summary;
 mod timeline;
+mod tls;
+mod usage;
 mod worker;
 mod workload;
 
+pub use broadcast::{BroadcastSpec, Transport};
 pub use check::{Verdict, ViolationKind, Violations, check_history};
 pub use clock::Clock;
 pub use cluster::ClusterAccess;
 pub use dataset::{Dataset, DatasetSpec};
 pub use error::BenchError;
+pub use fan_out::{BunOptions, FanOut, FanOutSummary};
+pub use pool::{PoolOptions, WORKER_SUBCOMMAND, serve_worker};
 pub use profile::{LocalOptions, Profile, kill_and_restart_leader};
 pub use run::{run_on_cluster, run_on_urls};
-pub use summary::{StepSummary, Summary};
+pub use summary::{BroadcastSummary, StepSummary, Summary, format_fields};
 pub use timeline::Timeline;
-pub use worker::pool::{WORKER_SUBCOMMAND, serve_worker};
 pub use workload::{LoadShape, Workload};

@@ -5,21 +5,51 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use clap::Parser;
-use curlew_bench::{LocalOptions, Profile, Summary, WORKER_SUBCOMMAND, Workload, run_on_urls, serve_worker};
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use clap::{Parser, ValueEnum};
+use curlew_bench::{
+    BroadcastSpec, BunOptions, FanOut, LocalOptions, PoolOptions, Profile, Transport, Violations,
+    WORKER_SUBCOMMAND, Workload, format_fields, run_on_urls, serve_worker,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::{Map, Value};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The exit status of a run that ended without a result. A violation exits with 1.
 const ERROR_EXIT_STATUS: u8 = 2;
+const FAN_OUT_NAME: &str = "fan-out";
+const FAN_OUT_LISTENER_COUNT: f64 = 10_000.0;
+const FAN_OUT_DURATION_S: f64 = 30.0;
+
+/// A profile of the dispatch workload, or `fan-out`, which has none of it.
+#[derive(Clone, Copy)]
+enum ProfileName {
+    Dispatch(Profile),
+    FanOut,
+}
+
+fn build_profile_parser() -> impl TypedValueParser<Value = ProfileName> {
+    let fan_out = PossibleValue::new(FAN_OUT_NAME)
+        .help("One server process, and 10,000 listeners of 500 events a second");
+    let names = Profile::value_variants().iter().filter_map(Profile::to_possible_value).chain([fan_out]);
+    PossibleValuesParser::new(names)
+        .map(|name| Profile::from_str(&name, false).map_or(ProfileName::FanOut, ProfileName::Dispatch))
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Peer {
+    /// Bun's WebSocket publish/subscribe. npm installs it beside this program if it is missing.
+    Bun,
+}
 
 /// Runs the dispatch workload against a Curlew cluster, and checks every answer.
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
-    profile: Profile,
+    #[arg(value_parser = build_profile_parser())]
+    profile: ProfileName,
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
@@ -68,6 +98,68 @@ struct Arguments {
     /// Runs each worker as a process instead of a thread [default: above 18,000 connections].
     #[arg(long)]
     worker_processes: bool,
+    #[command(flatten)]
+    broadcast: BroadcastArguments,
+    #[command(flatten)]
+    fan_out: FanOutArguments,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Options of fan-out and hot-room")]
+struct BroadcastArguments {
+    /// The listeners [default: 10,000 x scale for fan-out, and 50,000 x scale for hot-room].
+    #[arg(long, value_name = "N")]
+    listeners: Option<u32>,
+    /// The events a second, over all rooms [default: 500].
+    #[arg(long, value_name = "N", value_parser = parse_positive)]
+    events_per_s: Option<f64>,
+    /// The size of an event's data [default: 100].
+    #[arg(long, value_name = "N")]
+    event_bytes: Option<u32>,
+    /// The rooms, which share the listeners and the events [default: --rooms-per-listener].
+    #[arg(long, value_name = "N")]
+    rooms: Option<u32>,
+    /// The rooms that each listener joins [default: 1].
+    #[arg(long, value_name = "N")]
+    rooms_per_listener: Option<u32>,
+    /// The share of the listeners that repeatedly stop reading [default: 0.1 for hot-room, else 0].
+    #[arg(long, value_name = "F")]
+    stalled_share: Option<f64>,
+    /// How the listeners receive events [default: msgpack].
+    #[arg(long)]
+    transport: Option<Transport>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of fan-out")]
+struct FanOutArguments {
+    /// Connects the clients over TLS, with a self-signed certificate.
+    #[arg(long, conflicts_with = "url")]
+    tls: bool,
+    /// Then runs the same load on this server, and reports it in the fields that start with peer_.
+    #[arg(long, conflicts_with = "url")]
+    peer: Option<Peer>,
+    /// The peer's processes, each of which has one thread.
+    #[arg(long, value_name = "N", default_value_t = 3, requires = "peer", value_parser = clap::value_parser!(u32).range(1..=256))]
+    peer_processes: u32,
+    /// How long the peer collects events before it publishes them together.
+    #[arg(long, value_name = "MS", default_value_t = 50, requires = "peer")]
+    peer_batch_ms: u32,
+}
+
+impl BroadcastArguments {
+    fn build_spec(&self, default: &BroadcastSpec) -> BroadcastSpec {
+        let rooms_per_listener = self.rooms_per_listener.unwrap_or(default.rooms_per_listener);
+        BroadcastSpec {
+            listener_count: self.listeners.unwrap_or(default.listener_count),
+            room_count: self.rooms.unwrap_or(rooms_per_listener),
+            rooms_per_listener,
+            events_per_s: self.events_per_s.unwrap_or(default.events_per_s),
+            event_bytes: self.event_bytes.unwrap_or(default.event_bytes),
+            stalled_share: self.stalled_share.unwrap_or(default.stalled_share),
+            transport: self.transport.unwrap_or(default.transport),
+        }
+    }
 }
 
 fn parse_positive(text: &str) -> Result<f64, &'static str> {
@@ -78,8 +170,40 @@ fn parse_positive(text: &str) -> Result<f64, &'static str> {
 }
 
 impl Arguments {
-    fn build_workload(&self) -> anyhow::Result<Workload> {
-        let scaled = self.profile.build_workload(self.scale);
+    /// Returns the program of the workers' processes, or `None` if threads can hold the connections.
+    fn find_worker_program(&self, connection_count: u32) -> anyhow::Result<Option<PathBuf>> {
+        let uses_processes = self.worker_processes || PoolOptions::needs_processes(connection_count);
+        uses_processes.then(std::env::current_exe).transpose().context("locating this program")
+    }
+
+    fn build_fan_out(&self) -> anyhow::Result<FanOut> {
+        let dispatch_flags = [self.rows, self.tasks, self.connections, self.kills];
+        anyhow::ensure!(
+            dispatch_flags == [None; 4] && self.calls_per_s.is_none(),
+            "fan-out has no dispatch workload, so it takes none of --rows, --tasks, --connections, --calls-per-s and --kills"
+        );
+        let default = BroadcastSpec::with_listeners((FAN_OUT_LISTENER_COUNT * self.scale).round() as u32);
+        let spec = self.broadcast.build_spec(&default);
+        let duration = Duration::from_secs_f64(self.duration_s.unwrap_or(FAN_OUT_DURATION_S));
+        let install_directory =
+            std::env::current_exe().context("locating this program")?.with_file_name("bun");
+        let FanOutArguments { tls, peer, peer_processes: process_count, peer_batch_ms: batch_ms } =
+            self.fan_out;
+        let pool = PoolOptions {
+            worker_count: self.workers.unwrap_or(FanOut::count_needed_workers(&spec, duration)?),
+            program: self.find_worker_program(spec.listener_count)?,
+            shows_progress: true,
+        };
+        let peer = peer.map(|Peer::Bun| BunOptions { install_directory, process_count, batch_ms });
+        Ok(FanOut { seed: self.seed, duration, spec, uses_tls: tls, peer, pool })
+    }
+
+    fn build_workload(&self, profile: Profile) -> anyhow::Result<Workload> {
+        anyhow::ensure!(
+            !self.fan_out.tls && self.fan_out.peer.is_none(),
+            "only fan-out takes --tls and --peer"
+        );
+        let scaled = profile.build_workload(self.scale);
         let mut workload = Workload {
             seed: self.seed,
             row_count: self.rows.unwrap_or(scaled.row_count),
@@ -91,24 +215,32 @@ impl Arguments {
             shows_progress: true,
             ..scaled
         };
-        if self.worker_processes || workload.needs_worker_processes() {
-            workload.worker_program = Some(std::env::current_exe().context("locating this program")?);
-        }
+        workload.worker_program = self.find_worker_program(workload.connection_count)?;
         Ok(workload)
     }
 
-    async fn run_profile(&self) -> anyhow::Result<Summary> {
-        let workload = self.build_workload()?;
+    /// Returns the profile's name, the summary's fields and the violations.
+    async fn run_profile(&self) -> anyhow::Result<(Value, Map<String, Value>, Violations)> {
         let binary = self.curlew_binary.clone().map_or_else(curlew_launcher::find_curlew_binary, Ok)?;
         let options = LocalOptions {
             kill_count: self.kills,
             gateway_count: self.gateways,
             data_directory: self.data_dir.clone(),
         };
-        Ok(match &self.secret_file {
+        let ProfileName::Dispatch(profile) = self.profile else {
+            let fan_out = self.build_fan_out()?;
+            let summary = match &self.secret_file {
+                Some(secret_file) => fan_out.run_on_urls(&self.url, secret_file, &binary).await?,
+                None => fan_out.run_locally(&binary, &options).await?,
+            };
+            return Ok((FAN_OUT_NAME.into(), summary.fields, summary.violations));
+        };
+        let workload = self.build_workload(profile)?;
+        let summary = match &self.secret_file {
             Some(secret_file) => run_on_urls(&workload, &self.url, secret_file, &binary).await?,
-            None => self.profile.run_locally(&workload, &binary, &options).await?,
-        })
+            None => profile.run_locally(&workload, &binary, &options).await?,
+        };
+        Ok((serde_json::to_value(profile)?, summary.list_fields(), summary.violations))
     }
 }
 
@@ -123,22 +255,21 @@ fn run_program() -> anyhow::Result<ExitCode> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let summary = runtime.block_on(async {
+    let (profile_name, mut fields, violations) = runtime.block_on(async {
         tokio::select! {
             result = arguments.run_profile() => result,
             // Dropping the run ends its nodes and deletes their data.
             _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
         }
     })?;
-    eprint!("{}", summary.violations);
+    eprint!("{}", violations);
     if arguments.json {
-        let mut fields = summary.list_fields();
-        fields.shift_insert(0, "profile".to_owned(), serde_json::to_value(arguments.profile)?);
-        println!("{}", serde_json::Value::Object(fields));
+        fields.shift_insert(0, "profile".to_owned(), profile_name);
+        println!("{}", Value::Object(fields));
     } else {
-        print!("{summary}");
+        print!("{}", format_fields(&fields));
     }
-    Ok(if summary.violation_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if violations.count_all() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn main() -> ExitCode {

@@ -10,19 +10,24 @@ use crate::history::{Change, ClientId, History, Listener, OutageCause, Outcome, 
 use crate::latency::Latencies;
 
 /// A delivery is late if it arrives more than this long after its call's scheduled send time.
-const LATE_THRESHOLD_US: u64 = 100_000;
+pub const LATE_THRESHOLD_US: u64 = 100_000;
 /// A stall that begins this long after a crash is no longer attributed to it.
 const CRASH_STALL_WINDOW_US: u64 = 5_000_000;
 
 /// Owed deliveries, and those among them that were late or never came.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct LateCount {
     pub owed: u64,
     pub late: u64,
 }
 
 impl LateCount {
-    fn add(&mut self, is_late: bool) {
+    pub fn merge(&mut self, other: Self) {
+        self.owed += other.owed;
+        self.late += other.late;
+    }
+
+    pub fn add(&mut self, is_late: bool) {
         self.owed += 1;
         self.late += u64::from(is_late);
     }

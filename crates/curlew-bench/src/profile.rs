@@ -10,7 +10,7 @@ use crate::run::watch_for_exits;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
 use crate::{BenchError, LoadShape, Summary, Timeline, Workload, run_on_cluster};
 
-const NODE_COUNT: usize = 5;
+const CLUSTER_SIZE: usize = 5;
 /// How long a killed node stays down.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// The parts of `catch-up`'s duration at which a follower is paused and resumed, and one is wiped.
@@ -72,7 +72,7 @@ impl Profile {
                 "catch-up and timer-burst schedule their own faults, so they take no number of kills";
             return Err(BenchError::InvalidOptions(message.to_owned()));
         }
-        let mut config = ClusterConfig::new(curlew_binary, NODE_COUNT);
+        let mut config = ClusterConfig::new(curlew_binary, CLUSTER_SIZE);
         config.directory.clone_from(&options.data_directory);
         if self == Self::CatchUp {
             let pause_s = workload.duration.as_secs_f64() * (PAUSE_FRACTIONS[1] - PAUSE_FRACTIONS[0]);
@@ -81,7 +81,9 @@ impl Profile {
             config.node_arguments = vec![format!("--log-retention={retention_bytes}").into()];
         }
         let mut cluster = LocalCluster::start(config)?;
-        for _ in 0..options.gateway_count.unwrap_or(count_needed_gateways(workload.connection_count)) {
+        for _ in
+            0..options.gateway_count.unwrap_or(count_needed_gateways(workload.connection_count, CLUSTER_SIZE))
+        {
             cluster.add_gateway(Vec::new())?;
         }
         cluster.wait_until_ready()?;
@@ -95,10 +97,11 @@ impl Profile {
     }
 }
 
-/// Leaves room for the clients of one failed server.
-fn count_needed_gateways(connection_count: u32) -> u32 {
-    let server_count = connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS) + 1;
-    if server_count <= NODE_COUNT as u32 { 0 } else { server_count }
+/// Returns 0 if `node_count` nodes can hold all connections. Unless there is only one server, it leaves
+/// room for the clients of one that fails.
+pub(crate) fn count_needed_gateways(connection_count: u32, node_count: usize) -> u32 {
+    let server_count = connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
+    if server_count < node_count.max(2) as u32 { 0 } else { server_count + 1 }
 }
 
 /// Kills the leader with SIGKILL, restarts it, and waits until it has caught up.
@@ -143,7 +146,11 @@ async fn kill_leaders(
 
 async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
     let find_follower = async |offset: usize| {
-        timeline.access.wait_for_leader().await.map(|(leader_index, _)| (leader_index + offset) % NODE_COUNT)
+        timeline
+            .access
+            .wait_for_leader()
+            .await
+            .map(|(leader_index, _)| (leader_index + offset) % CLUSTER_SIZE)
     };
     timeline.sleep_until_fraction(PAUSE_FRACTIONS[0]).await;
     let index = find_follower(1).await?;

@@ -9,13 +9,13 @@ use serde_json::json;
 use crate::app::encode_arguments;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
+use crate::pool::WorkerPool;
 use crate::timeline::{Observations, Timeline};
-use crate::worker::pool::WorkerPool;
-use crate::worker::{Command, LoadPlan, Partition, WorkerSetup};
+use crate::worker::{Command, LoadPlan, Worker, WorkerResults};
 use crate::{BenchError, Clock, Summary, Workload, check_history};
 
 /// Gives every worker time to receive the plan before its first call is due.
-const START_DELAY_US: u64 = 100_000;
+pub(crate) const START_DELAY_US: u64 = 100_000;
 /// A timer burst's due time is in the seeded rows, so it is chosen before they are seeded. It allows
 /// each live job this multiple of the time that a finished one took, and at least the minimum.
 const LIVE_SEEDING_COST_FACTOR: u64 = 3;
@@ -36,8 +36,7 @@ pub async fn run_on_cluster<E: From<BenchError>>(
     inject_faults: impl AsyncFnOnce(&mut LocalCluster, &Timeline) -> Result<(), E>,
 ) -> Result<Summary, E> {
     let access = ClusterAccess::new(&cluster.urls(), &read_secret(cluster.secret_file())?)?;
-    let gateway_urls: Vec<String> = cluster.gateways().iter().map(ServerProcess::url).collect();
-    let client_urls = if gateway_urls.is_empty() { cluster.urls() } else { gateway_urls };
+    let client_urls = list_client_servers(cluster).iter().map(ServerProcess::url).collect();
     let curlew_binary = cluster.create_command().get_program().to_owned();
     let mut run =
         watch_for_exits(cluster, Run::prepare(workload, access, client_urls, curlew_binary.as_ref())).await?;
@@ -63,7 +62,12 @@ pub async fn run_on_urls(
     run.finish(observations).await
 }
 
-fn read_secret(path: &Path) -> Result<ClusterSecret, BenchError> {
+/// Returns the standalone gateways if there are any, and else the nodes.
+pub(crate) fn list_client_servers(cluster: &LocalCluster) -> &[ServerProcess] {
+    if cluster.gateways().is_empty() { cluster.nodes() } else { cluster.gateways() }
+}
+
+pub(crate) fn read_secret(path: &Path) -> Result<ClusterSecret, BenchError> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
     text.and_then(|text| ClusterSecret::parse(&text).map_err(|error| error.to_string()))
         .map_err(|error| BenchError::InvalidOptions(format!("secret file {}: {error}", path.display())))
@@ -90,7 +94,7 @@ struct Run<'a> {
     clock: Clock,
     dataset: Dataset,
     plan: LoadPlan,
-    workers: WorkerPool,
+    workers: WorkerPool<Worker>,
 }
 
 impl<'a> Run<'a> {
@@ -112,17 +116,8 @@ impl<'a> Run<'a> {
             ));
         }
 
-        let count = workload.count_workers();
-        let build_setup = |index| WorkerSetup {
-            urls: client_urls.clone(),
-            secret_text: access.secret.expose_text().to_owned(),
-            clock,
-            partition: Partition { index, count },
-            spec: spec.clone(),
-        };
-        let program = workload.worker_program.as_deref();
         let mut workers =
-            WorkerPool::start(clock, (0..count).map(build_setup), program, workload.shows_progress)?;
+            WorkerPool::start(clock, &access.secret, &client_urls, &spec, &workload.build_pool_options())?;
         let seeding_start_us = clock.read_us();
         workers.run_phase("seeding", Command::SeedStaticRows).await?;
         let row_cost_us =
@@ -184,7 +179,8 @@ impl<'a> Run<'a> {
         let read_command = Command::ReadFinalState { end_job_id };
         let final_seq = self.workers.run_phase("reading the final state", read_command).await?.final_seq;
         self.workers.run_phase("collecting the histories", Command::Finish { final_seq }).await?;
-        let mut results = self.workers.into_results();
+        let mut results =
+            self.workers.into_results().into_iter().fold(WorkerResults::default(), WorkerResults::merge);
         results.history.isolations.clone_from(&observations.isolations);
         results.history.state_hashes = self.access.read_state_hashes().await?;
         if self.workload.shows_progress {

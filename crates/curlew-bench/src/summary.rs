@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use crate::Workload;
+use crate::broadcast::ListenerResults;
 use crate::check::{Verdict, Violations};
 use crate::latency::Latencies;
 use crate::measure::{Measurer, WriteMetrics};
@@ -17,6 +18,31 @@ use crate::worker::{LoadPlan, WorkerResults};
 const MAX_RAMP_P99_MS: f64 = 25.0;
 /// The p99 of the generator's own delay in sending, past which it counts as saturated.
 const MAX_SEND_LAG_P99_MS: f64 = 5.0;
+/// The same for its delay in reading a broadcast: a tenth of the time that a delivery may take.
+const MAX_READ_LAG_P99_MS: f64 = 10.0;
+
+/// What `fan-out` and `hot-room` report of their listeners. `docs/benchmark.md` defines each field.
+#[derive(Clone, Debug, Default, Serialize)]
+#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+pub struct BroadcastSummary {
+    pub bytes_per_delivery: Option<u64>,
+    pub listener_reconnect_count: u64,
+    pub stall_count: u64,
+    pub stalled_complete_count: u64,
+    pub stalled_gap_count: u64,
+}
+
+impl BroadcastSummary {
+    pub(crate) fn new(results: &ListenerResults) -> Self {
+        Self {
+            bytes_per_delivery: results.delivered_bytes.checked_div(results.delivery_count),
+            listener_reconnect_count: results.reconnect_count,
+            stall_count: results.stall_count,
+            stalled_complete_count: results.stalled_complete_count,
+            stalled_gap_count: results.stalled_gap_count,
+        }
+    }
+}
 
 /// One step of a write ramp.
 #[derive(Clone, Debug, Serialize)]
@@ -76,7 +102,7 @@ fn convert_to_ms(duration_us: u64) -> f64 {
     duration_us as f64 / 1_000.0
 }
 
-fn compute_rate(count: u64, interval_us: &Range<u64>) -> f64 {
+pub(crate) fn compute_rate(count: u64, interval_us: &Range<u64>) -> f64 {
     (count as f64 * 1e6 / (interval_us.end - interval_us.start).max(1) as f64).round()
 }
 
@@ -170,7 +196,7 @@ impl Summary {
             server_cores: observations.servers.compute_core_count(&interval_us),
             max_rss_bytes: observations.servers.max_rss_bytes,
             generator_cores: observations.generator.compute_core_count(&interval_us),
-            generator_saturated: writes.send_lags.get_quantile_ms(0.99) > Some(MAX_SEND_LAG_P99_MS),
+            generator_saturated: is_generator_saturated(&writes.send_lags, None),
             steps,
             violations: verdict.violations.clone(),
         }
@@ -178,15 +204,25 @@ impl Summary {
 
     /// Returns the fields that apply, as a JSON object's entries.
     pub fn list_fields(&self) -> Map<String, Value> {
-        let Ok(Value::Object(mut fields)) = serde_json::to_value(self) else {
-            unreachable!("a struct of numbers serializes as an object")
-        };
-        fields.retain(|_, value| !value.is_null() && value.as_array().is_none_or(|items| !items.is_empty()));
-        fields
+        list_fields(self)
     }
 }
 
-fn list_percentiles<const N: usize>(histograms: [(&str, &Latencies); N]) -> Map<String, Value> {
+/// Returns the fields of `summary` that are neither null nor empty.
+pub(crate) fn list_fields(summary: &impl Serialize) -> Map<String, Value> {
+    let Ok(Value::Object(mut fields)) = serde_json::to_value(summary) else {
+        unreachable!("a struct of numbers serializes as an object")
+    };
+    fields.retain(|_, value| !value.is_null() && value.as_array().is_none_or(|items| !items.is_empty()));
+    fields
+}
+
+pub(crate) fn is_generator_saturated(send_lags: &Latencies, read_lags: Option<&Latencies>) -> bool {
+    send_lags.get_quantile_ms(0.99) > Some(MAX_SEND_LAG_P99_MS)
+        || read_lags.and_then(|lags| lags.get_quantile_ms(0.99)) > Some(MAX_READ_LAG_P99_MS)
+}
+
+pub(crate) fn list_percentiles<const N: usize>(histograms: [(&str, &Latencies); N]) -> Map<String, Value> {
     let mut fields = Map::new();
     for (name, latencies) in histograms {
         for (suffix, quantile) in [("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("max", 1.0)] {
@@ -198,13 +234,19 @@ fn list_percentiles<const N: usize>(histograms: [(&str, &Latencies); N]) -> Map<
     fields
 }
 
+/// Returns a summary's `fields` as text, one to a line.
+pub fn format_fields(fields: &Map<String, Value>) -> String {
+    let format_field = |(name, value): (&String, &Value)| match value.as_array() {
+        Some(items) if items.iter().all(Value::is_object) => {
+            items.iter().map(|item| format!("{name:<32} {item}\n")).collect()
+        }
+        _ => format!("{name:<32} {value}\n"),
+    };
+    fields.iter().map(format_field).collect()
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.list_fields().iter().try_for_each(|(name, value)| match value.as_array() {
-            Some(items) if items.iter().all(Value::is_object) => {
-                items.iter().try_for_each(|item| writeln!(formatter, "{name:<28} {item}"))
-            }
-            _ => writeln!(formatter, "{name:<28} {value}"),
-        })
+        formatter.write_str(&format_fields(&self.list_fields()))
     }
 }

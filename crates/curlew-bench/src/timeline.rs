@@ -2,9 +2,8 @@
 //! the machine.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
 use curlew_launcher::{LocalCluster, ServerProcess};
 use curlew_protocol::link::NodeStatus;
@@ -12,8 +11,7 @@ use curlew_protocol::link::NodeStatus;
 use crate::Clock;
 use crate::cluster::ClusterAccess;
 use crate::history::{Isolation, NodeIndex};
-
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+use crate::usage::{ProcessUsage, SAMPLE_INTERVAL};
 
 #[derive(Default)]
 pub(crate) struct Observations {
@@ -24,37 +22,6 @@ pub(crate) struct Observations {
     pub leader_terms: BTreeSet<u64>,
     pub servers: ProcessUsage,
     pub generator: ProcessUsage,
-}
-
-/// Samples of the CPU time and memory of some processes.
-#[derive(Default)]
-pub(crate) struct ProcessUsage {
-    pub process_ids: Vec<u32>,
-    /// The most that one of them held, or `None` if none could be sampled.
-    pub max_rss_bytes: Option<u64>,
-    /// Each process's CPU time when it was last sampled.
-    cpu_times_s: HashMap<u32, f64>,
-    /// The sum of those times at each sample.
-    cpu_samples: Vec<(u64, f64)>,
-}
-
-impl ProcessUsage {
-    fn record_sample(&mut self, now_us: u64) {
-        for &process_id in &self.process_ids {
-            let Some((cpu_time_s, rss_bytes)) = read_process_usage(process_id) else { continue };
-            self.cpu_times_s.insert(process_id, cpu_time_s);
-            self.max_rss_bytes = self.max_rss_bytes.max(Some(rss_bytes));
-        }
-        self.cpu_samples.push((now_us, self.cpu_times_s.values().sum()));
-    }
-
-    /// Returns the cores that the processes used during `interval_us`, to two decimals.
-    pub fn compute_core_count(&self, interval_us: &Range<u64>) -> Option<f64> {
-        let mut samples = self.cpu_samples.iter().filter(|(time_us, _)| interval_us.contains(time_us));
-        let ((first_us, first_s), (last_us, last_s)) = (samples.next()?, samples.next_back()?);
-        let core_count = (last_s - first_s) * 1e6 / (last_us - first_us) as f64;
-        self.max_rss_bytes.map(|_| (core_count * 100.0).round() / 100.0)
-    }
 }
 
 /// Tells a fault injector when the load runs, and records what the injector does.
@@ -126,15 +93,4 @@ impl Timeline {
         observations.servers.record_sample(self.clock.read_us());
         observations.generator.record_sample(self.clock.read_us());
     }
-}
-
-/// Returns a process's CPU time in seconds and its resident bytes, where `/proc` has them.
-fn read_process_usage(process_id: u32) -> Option<(f64, u64)> {
-    let text = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
-    // proc_pid_stat(5) numbers the fields from 1, and the command name, which ends at `)`, is the second.
-    let parse_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    let cpu_time_s =
-        (parse_field(14)? + parse_field(15)?) as f64 / rustix::param::clock_ticks_per_second() as f64;
-    Some((cpu_time_s, parse_field(24)? * rustix::param::page_size() as u64))
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use crate::BenchError;
 use crate::dataset::DatasetSpec;
+use crate::error::require_option;
+use crate::pool::PoolOptions;
 use crate::worker::LoadPlan;
 use crate::worker::traffic::{CREATE_SHARE, LoadStep};
 
@@ -26,7 +28,7 @@ const MAX_CONNECTION_COUNT: u32 = 9_000_000;
 const MAX_ROW_COUNT: u32 = u32::MAX / 2;
 /// A job's timeout is up to two lifetimes away, and the application allows a day.
 const MAX_LIFETIME_MS: f64 = 8.0 * 3_600_000.0;
-const WARM_UP_US: u64 = 3_000_000;
+pub(crate) const WARM_UP_US: u64 = 3_000_000;
 const RAMP_STEP_COUNT: u64 = 20;
 const RAMP_FACTOR: f64 = 1.25;
 /// The share of the duration after which a mass disconnection happens.
@@ -112,34 +114,24 @@ impl Workload {
         self.worker_count.unwrap_or(for_rate.max(for_sockets)).clamp(1, self.count_dashboards().max(1))
     }
 
-    /// Returns whether one process cannot hold all connections.
-    pub fn needs_worker_processes(&self) -> bool {
-        self.connection_count > MAX_SOCKETS_PER_PROCESS
+    pub(crate) fn build_pool_options(&self) -> PoolOptions {
+        let (program, shows_progress) = (self.worker_program.clone(), self.shows_progress);
+        PoolOptions { worker_count: self.count_workers(), program, shows_progress }
     }
 
     /// Checks the parameters, and returns the dataset's for a run that is seeded at `now_ms`.
     pub(crate) fn build_dataset_spec(&self, now_ms: u64) -> Result<DatasetSpec, BenchError> {
         let Self { row_count, task_count, connection_count, calls_per_s, .. } = *self;
-        let require = |is_valid: bool, message: String| {
-            is_valid.then_some(()).ok_or(BenchError::InvalidOptions(message))
-        };
-        require(
+        require_option(
             (MIN_CONNECTION_COUNT..=MAX_CONNECTION_COUNT).contains(&connection_count),
             format!(
                 "connections is {connection_count}, expected {MIN_CONNECTION_COUNT} to {MAX_CONNECTION_COUNT}"
             ),
         )?;
-        let sockets_per_process =
-            connection_count / self.worker_program.as_ref().map_or(1, |_| self.count_workers());
-        require(
-            sockets_per_process <= MAX_SOCKETS_PER_PROCESS,
-            format!(
-                "a load process would hold {sockets_per_process} sockets, expected at most {MAX_SOCKETS_PER_PROCESS}"
-            ),
-        )?;
-        require(!self.duration.is_zero(), "the duration is 0, expected more".to_owned())?;
+        self.build_pool_options().check_socket_count(connection_count)?;
+        require_option(!self.duration.is_zero(), "the duration is 0, expected more".to_owned())?;
         let lifetime_ms = f64::from(task_count) / self.get_creation_rate() * 1_000.0;
-        require(
+        require_option(
             (1.0..=MAX_LIFETIME_MS).contains(&lifetime_ms),
             format!(
                 "{task_count} tasks at {calls_per_s} calls/s make jobs live {lifetime_ms} ms, expected 1 ms to 8 h"
@@ -159,7 +151,7 @@ impl Workload {
         };
         let zone_count = crate::Dataset::new(spec.clone()).get_zone_count();
         let min_row_count = task_count.saturating_add(spec.driver_count + zone_count);
-        require(
+        require_option(
             (min_row_count..=MAX_ROW_COUNT).contains(&row_count),
             format!(
                 "rows is {row_count}, expected {min_row_count} (live jobs, drivers and zones) to {MAX_ROW_COUNT}"

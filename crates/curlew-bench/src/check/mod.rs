@@ -14,7 +14,7 @@ pub(crate) mod tests;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::replay::{CommittedEvent, EventLog};
 use crate::dataset::Dataset;
@@ -24,7 +24,7 @@ use crate::history::History;
 const MAX_EXAMPLES_PER_KIND: u64 = 5;
 
 /// A way to break a promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
     /// P1: an acknowledged write, or the cause of a delivered event, is not in the final state.
@@ -71,7 +71,7 @@ pub enum ViolationKind {
 }
 
 /// The violations in one history.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Violations {
     /// The number of violations of each kind.
     pub counts: BTreeMap<ViolationKind, u64>,
@@ -85,7 +85,15 @@ impl Violations {
         self.counts.values().sum()
     }
 
-    fn add(&mut self, kind: ViolationKind, description: fmt::Arguments<'_>) {
+    pub(crate) fn merge(&mut self, other: Self) {
+        for (kind, description) in other.examples {
+            let example_count = self.examples.iter().filter(|example| example.0 == kind).count() as u64;
+            self.examples.extend((example_count < MAX_EXAMPLES_PER_KIND).then_some((kind, description)));
+        }
+        other.counts.into_iter().for_each(|(kind, count)| *self.counts.entry(kind).or_default() += count);
+    }
+
+    pub(crate) fn add(&mut self, kind: ViolationKind, description: fmt::Arguments<'_>) {
         let count = self.counts.entry(kind).or_default();
         *count += 1;
         if *count <= MAX_EXAMPLES_PER_KIND {

@@ -51,7 +51,7 @@ pub fn encode_read(target: ReadTarget) -> (&'static str, Payload) {
 }
 
 /// Returns whether load or a fault can cause `error`. A paused node passes a call's time limit.
-fn is_caused_by_fault(error: &CallError) -> bool {
+pub fn is_caused_by_fault(error: &CallError) -> bool {
     use SystemCode::{CallExpired, OutcomeUnknown, Overloaded, TimeLimitExceeded, Unavailable};
     matches!(
         error.system_code(),

@@ -3,9 +3,8 @@
 //! Workers share nothing but the clock. Each owns every `count`th client and job, and exchanges only
 //! serializable messages with the coordinator, so it can as well be a process of its own.
 
-mod calls;
+pub(crate) mod calls;
 mod clients;
-pub(crate) mod pool;
 pub(crate) mod tables;
 pub(crate) mod traffic;
 
@@ -16,7 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{ADMIN_ROLE, ClusterSecret, Seq};
+use curlew_types::{ADMIN_ROLE, Seq};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -30,12 +29,12 @@ use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::{ClientId, History, Outcome};
 use crate::latency::Latencies;
+use crate::pool::{Assignment, PROGRESS_INTERVAL_US, Report, WorkerContext, WorkerKind};
 
 /// The most arrivals or connections that are handled in one turn, so that neither starves the other.
 const TURN_SIZE: usize = 64;
 /// The connections that may be opening at once, which keeps the nodes' listen queues short.
-const MAX_OPENING_COUNT: usize = 200;
-const PROGRESS_INTERVAL_US: u64 = 1_000_000;
+pub(crate) const MAX_OPENING_COUNT: usize = 200;
 /// How long no overdue timeout must have fired before the backlog of tasks counts as empty.
 const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
 /// A ramp stops when this much of its load is unanswered, because no later step can do better.
@@ -65,16 +64,6 @@ impl Partition {
     pub fn get_offset(self, id: u32) -> usize {
         (id / self.count) as usize
     }
-}
-
-/// What a worker needs to start.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct WorkerSetup {
-    pub urls: Vec<String>,
-    pub secret_text: String,
-    pub clock: Clock,
-    pub partition: Partition,
-    pub spec: DatasetSpec,
 }
 
 /// When the load runs.
@@ -134,15 +123,16 @@ pub(crate) struct WorkerResults {
     pub failed_read_count: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Report {
-    Progress(Counters),
-    Done(Watermarks),
-    Results(Box<WorkerResults>),
-    Failed(String),
+impl WorkerResults {
+    pub fn merge(mut self, other: Self) -> Self {
+        self.history.merge(other.history);
+        self.read_latencies.merge(&other.read_latencies);
+        self.failed_read_count += other.failed_read_count;
+        self
+    }
 }
 
-struct Worker {
+pub(crate) struct Worker {
     clock: Clock,
     partition: Partition,
     access: ClusterAccess,
@@ -156,49 +146,56 @@ struct Worker {
     mass_disconnect_us: Option<u64>,
     next_progress_us: u64,
     timer: SendTimer,
-    send_report: Box<dyn Fn(Report)>,
+    send_report: Box<dyn Fn(Report<WorkerResults>)>,
     action_buffer: Vec<ScheduledAction>,
 }
 
-/// Runs a worker on the calling thread, until it has sent its results or `commands` is closed.
-pub(crate) fn run_worker(
-    setup: WorkerSetup,
-    mut commands: mpsc::Receiver<Command>,
-    send_report: impl Fn(Report) + Clone + 'static,
-) {
-    let run = async {
-        let mut worker = Worker::new(setup, Box::new(send_report.clone()))?;
-        while let Some(command) = worker.run_until(commands.recv()).await? {
-            let is_last = matches!(command, Command::Finish { .. });
-            tokio::select! {
-                result = worker.run_command(command) => result?,
-                // No command is sent before the last one was answered, so the coordinator has ended.
-                _ = commands.recv() => break,
+impl WorkerKind for Worker {
+    type Setup = DatasetSpec;
+    type Command = Command;
+    type Results = WorkerResults;
+
+    fn build_assignment(spec: DatasetSpec) -> Assignment {
+        Assignment::Dispatch(spec)
+    }
+
+    fn run_worker(
+        context: WorkerContext,
+        spec: DatasetSpec,
+        mut commands: mpsc::Receiver<Command>,
+        send_report: impl Fn(Report<WorkerResults>) + Clone + 'static,
+    ) -> Result<(), BenchError> {
+        let run = async {
+            let mut worker = Worker::new(&context, spec, Box::new(send_report.clone()))?;
+            while let Some(command) = worker.run_until(commands.recv()).await? {
+                let is_last = matches!(command, Command::Finish { .. });
+                tokio::select! {
+                    result = worker.run_command(command) => result?,
+                    // No command is sent before the last one was answered, so the coordinator has ended.
+                    _ = commands.recv() => break,
+                }
+                if is_last {
+                    send_report(Report::Results(Box::new(worker.clients.finish())));
+                    break;
+                }
+                send_report(Report::Done(worker.get_watermarks()));
             }
-            if is_last {
-                send_report(Report::Results(Box::new(worker.clients.finish())));
-                break;
-            }
-            send_report(Report::Done(worker.get_watermarks()));
-        }
-        Ok::<(), BenchError>(())
-    };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    // The worker bounds its own turns. Tokio's budget would only cause spurious polls of its connections.
-    let result = runtime
-        .map_err(BenchError::from)
-        .and_then(|runtime| runtime.block_on(tokio::task::unconstrained(run)));
-    if let Err(error) = result {
-        send_report(Report::Failed(error.to_string()));
+            Ok::<(), BenchError>(())
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        // The worker bounds its own turns. Tokio's budget would only cause spurious polls of its connections.
+        runtime?.block_on(tokio::task::unconstrained(run))
     }
 }
 
 impl Worker {
-    fn new(setup: WorkerSetup, send_report: Box<dyn Fn(Report)>) -> Result<Self, BenchError> {
-        let WorkerSetup { urls, secret_text, clock, partition, spec } = setup;
-        let secret =
-            ClusterSecret::parse(&secret_text).map_err(|error| BenchError::Worker(error.to_string()))?;
-        let access = ClusterAccess::new(&urls, &secret)?;
+    fn new(
+        context: &WorkerContext,
+        spec: DatasetSpec,
+        send_report: Box<dyn Fn(Report<WorkerResults>)>,
+    ) -> Result<Self, BenchError> {
+        let WorkerContext { clock, partition, .. } = *context;
+        let access = context.create_access(None)?;
         let (clients, ready_indexes) = Clients::new(clock, partition, access.endpoints.clone());
         Ok(Self {
             clock,
