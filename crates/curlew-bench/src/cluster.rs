@@ -23,6 +23,7 @@ const TOKEN_TTL: Duration = Duration::from_secs(30 * 24 * 3_600);
 pub struct ClusterAccess {
     pub(crate) endpoints: Endpoints,
     pub(crate) secret: ClusterSecret,
+    pub(crate) ca_file: Option<std::path::PathBuf>,
     token_key: std::sync::Arc<TokenKey>,
     admin_token: String,
     http: HttpClient,
@@ -31,23 +32,27 @@ pub struct ClusterAccess {
 impl ClusterAccess {
     /// Prepares access to the nodes or gateways at `urls`. Nothing is contacted yet.
     pub fn new(urls: &[String], secret: &ClusterSecret) -> Result<Self, BenchError> {
-        Self::with_certificate(urls, secret, None)
+        Self::with_ca_file(urls, secret, None)
     }
 
-    /// As [`Self::new`], but TLS trusts only `certificate_der` if there is one.
-    pub(crate) fn with_certificate(
+    /// As [`Self::new`], but TLS trusts only the certificates in `ca_file` if there is one.
+    pub(crate) fn with_ca_file(
         urls: &[String],
         secret: &ClusterSecret,
-        certificate_der: Option<&[u8]>,
+        ca_file: Option<&Path>,
     ) -> Result<Self, BenchError> {
-        let endpoints = match certificate_der {
-            Some(_) => Endpoints::parse_with_roots(urls, crate::tls::build_roots(certificate_der))?,
-            None => Endpoints::parse(urls)?,
-        };
+        let endpoints = Endpoints::parse_with_ca_file(urls, ca_file)?;
         let token_key = TokenKey::new(secret);
         let admin_token = mint_token(&token_key, "bench", ADMIN_ROLE);
         let http = HttpClient::new(endpoints.clone(), Some(&admin_token))?;
-        Ok(Self { endpoints, secret: secret.clone(), token_key: token_key.into(), admin_token, http })
+        Ok(Self {
+            endpoints,
+            ca_file: ca_file.map(Into::into),
+            secret: secret.clone(),
+            token_key: token_key.into(),
+            admin_token,
+            http,
+        })
     }
 
     pub(crate) fn list_urls(&self) -> Vec<String> {
@@ -71,6 +76,7 @@ impl ClusterAccess {
         app::write_sources(directory.path())?;
         let mut command = tokio::process::Command::new(curlew_binary);
         command.arg("deploy").arg(directory.path()).args(["--url", &self.list_urls().join(",")]);
+        command.envs(self.ca_file.iter().map(|path| ("CURLEW_CA_FILE", path)));
         let output = command.env("CURLEW_TOKEN", &self.admin_token).kill_on_drop(true).output().await;
         match output {
             Ok(output) if output.status.success() => Ok(()),

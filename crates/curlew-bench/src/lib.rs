@@ -21,7 +21,6 @@ mod profile;
 mod run;
 mod summary;
 mod timeline;
-mod tls;
 mod usage;
 mod worker;
 mod workload;

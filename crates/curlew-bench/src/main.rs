@@ -53,7 +53,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover and catch-up, else 60].
+    /// The measured time [default: 600 for failover, catch-up and hot-room, 30 for fan-out, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -204,7 +204,12 @@ impl Arguments {
             "only fan-out takes --tls and --peer"
         );
         let scaled = profile.build_workload(self.scale);
+        anyhow::ensure!(
+            scaled.hot_room.is_some() || self.broadcast == BroadcastArguments::default(),
+            "only fan-out and hot-room take options for listeners and events"
+        );
         let mut workload = Workload {
+            hot_room: scaled.hot_room.as_ref().map(|default| self.broadcast.build_spec(default)),
             seed: self.seed,
             row_count: self.rows.unwrap_or(scaled.row_count),
             task_count: self.tasks.unwrap_or(scaled.task_count),
@@ -215,7 +220,7 @@ impl Arguments {
             shows_progress: true,
             ..scaled
         };
-        workload.worker_program = self.find_worker_program(workload.connection_count)?;
+        workload.worker_program = self.find_worker_program(workload.count_sockets())?;
         Ok(workload)
     }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use curlew_launcher::{ClusterConfig, LocalCluster};
 
 use crate::cluster::find_leader;
+use crate::error::require_option;
 use crate::run::watch_for_exits;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
-use crate::{BenchError, LoadShape, Summary, Timeline, Workload, run_on_cluster};
+use crate::{BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
 
 const CLUSTER_SIZE: usize = 5;
 /// How long a killed node stays down.
@@ -18,6 +19,10 @@ const PAUSE_FRACTIONS: [f64; 2] = [0.05, 0.3];
 const WIPE_FRACTION: f64 = 0.6;
 /// Far below the size of a write's record, so that the pause outlasts a log of this much per write.
 const RETAINED_BYTES_PER_PAUSED_WRITE: f64 = 40.0;
+const HOT_LISTENER_COUNT: f64 = 50_000.0;
+const HOT_STALLED_SHARE: f64 = 0.1;
+/// What a node logs when it has fetched a checkpoint from another.
+const CHECKPOINT_INSTALL_MESSAGE: &str = "installing a checkpoint";
 
 /// A benchmark of `docs/benchmark.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -33,6 +38,8 @@ pub enum Profile {
     CatchUp,
     /// The peak load while all timeouts fall due at once, and the leader is killed midway.
     TimerBurst,
+    /// The peak load, and one room with 50,000 listeners of 500 events a second, a tenth of them stalled.
+    HotRoom,
 }
 
 /// How to run a profile's own cluster. The defaults suit the profile and the workload.
@@ -53,10 +60,15 @@ impl Profile {
             Self::Peak => (LoadShape::Steady, 60),
             Self::Failover => (LoadShape::MassDisconnect, 600),
             Self::MaxWrites => (LoadShape::WriteRamp, 60),
-            Self::CatchUp => (LoadShape::Steady, 600),
+            Self::CatchUp | Self::HotRoom => (LoadShape::Steady, 600),
             Self::TimerBurst => (LoadShape::TimerBurst, 60),
         };
-        Workload { shape, ..Workload::at_scale(scale, Duration::from_secs(duration_s)) }
+        let listener_count = (HOT_LISTENER_COUNT * scale).round() as u32;
+        let hot_room = (self == Self::HotRoom).then(|| BroadcastSpec {
+            stalled_share: HOT_STALLED_SHARE,
+            ..BroadcastSpec::with_listeners(listener_count)
+        });
+        Workload { shape, hot_room, ..Workload::at_scale(scale, Duration::from_secs(duration_s)) }
     }
 
     /// Starts five nodes of `curlew_binary`, and runs `workload` on them with the profile's faults.
@@ -82,7 +94,7 @@ impl Profile {
         }
         let mut cluster = LocalCluster::start(config)?;
         for _ in
-            0..options.gateway_count.unwrap_or(count_needed_gateways(workload.connection_count, CLUSTER_SIZE))
+            0..options.gateway_count.unwrap_or(count_needed_gateways(workload.count_sockets(), CLUSTER_SIZE))
         {
             cluster.add_gateway(Vec::new())?;
         }
@@ -154,15 +166,40 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     };
     timeline.sleep_until_fraction(PAUSE_FRACTIONS[0]).await;
     let index = find_follower(1).await?;
+    let install_count = count_checkpoint_installs(cluster, index)?;
     cluster.nodes_mut()[index].pause()?;
     timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]).await;
     cluster.nodes_mut()[index].resume()?;
     watch_for_exits(cluster, timeline.measure_catch_up(index)).await?;
+    require_checkpoint_install(cluster, timeline, index, install_count)?;
 
     timeline.sleep_until_fraction(WIPE_FRACTION).await;
     let index = find_follower(2).await?;
+    let install_count = count_checkpoint_installs(cluster, index)?;
     cluster.wipe_node(index)?;
-    start_and_catch_up(cluster, timeline, index).await
+    start_and_catch_up(cluster, timeline, index).await?;
+    require_checkpoint_install(cluster, timeline, index, install_count)
+}
+
+fn count_checkpoint_installs(cluster: &LocalCluster, index: usize) -> std::io::Result<usize> {
+    let log = std::fs::read(cluster.nodes()[index].log_file())?;
+    Ok(String::from_utf8_lossy(&log).matches(CHECKPOINT_INSTALL_MESSAGE).count())
+}
+
+/// Records the installs of the node at `index` beyond `earlier_count`. Without one, the run shows nothing.
+fn require_checkpoint_install(
+    cluster: &LocalCluster,
+    timeline: &Timeline,
+    index: usize,
+    earlier_count: usize,
+) -> Result<(), BenchError> {
+    let install_count = count_checkpoint_installs(cluster, index)? - earlier_count;
+    timeline.observations.borrow_mut().checkpoint_install_counts.push(install_count);
+    let name = cluster.nodes()[index].name();
+    require_option(
+        install_count > 0,
+        format!("{name} caught up without a checkpoint transfer, expected one: raise --duration-s"),
+    )
 }
 
 /// Kills the leader once it has committed as many records since the burst as half of the tasks.

@@ -4,13 +4,19 @@ use std::path::Path;
 
 use curlew_launcher::{LocalCluster, ServerProcess};
 use curlew_types::{ADMIN_ROLE, ClusterSecret};
+use futures_util::future::OptionFuture;
 use serde_json::json;
 
 use crate::app::encode_arguments;
+use crate::broadcast::Broadcast;
+use crate::broadcast::publisher::Destination;
+use crate::broadcast::wire::Protocol;
+use crate::broadcast::worker::ListenSetup;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
-use crate::pool::WorkerPool;
+use crate::pool::{PoolOptions, WorkerPool};
 use crate::timeline::{Observations, Timeline};
+use crate::usage::MemoryGrowth;
 use crate::worker::{Command, LoadPlan, Worker, WorkerResults};
 use crate::{BenchError, Clock, Summary, Workload, check_history};
 
@@ -35,11 +41,16 @@ pub async fn run_on_cluster<E: From<BenchError>>(
     cluster: &mut LocalCluster,
     inject_faults: impl AsyncFnOnce(&mut LocalCluster, &Timeline) -> Result<(), E>,
 ) -> Result<Summary, E> {
-    let access = ClusterAccess::new(&cluster.urls(), &read_secret(cluster.secret_file())?)?;
+    let access = ClusterAccess::with_ca_file(
+        &cluster.urls(),
+        &read_secret(cluster.secret_file())?,
+        cluster.ca_file(),
+    )?;
     let client_urls = list_client_servers(cluster).iter().map(ServerProcess::url).collect();
     let curlew_binary = cluster.create_command().get_program().to_owned();
-    let mut run =
-        watch_for_exits(cluster, Run::prepare(workload, access, client_urls, curlew_binary.as_ref())).await?;
+    let process_ids = list_client_servers(cluster).iter().filter_map(ServerProcess::pid).collect();
+    let preparation = Run::prepare(workload, access, client_urls, curlew_binary.as_ref(), process_ids);
+    let mut run = watch_for_exits(cluster, preparation).await?;
     let observations = run
         .run_load(async |timeline| {
             timeline.watch_processes(cluster);
@@ -57,7 +68,7 @@ pub async fn run_on_urls(
     curlew_binary: &Path,
 ) -> Result<Summary, BenchError> {
     let access = ClusterAccess::new(urls, &read_secret(secret_file)?)?;
-    let mut run = Run::prepare(workload, access, urls.to_vec(), curlew_binary).await?;
+    let mut run = Run::prepare(workload, access, urls.to_vec(), curlew_binary, Vec::new()).await?;
     let observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
     run.finish(observations).await
 }
@@ -88,6 +99,19 @@ pub(crate) async fn watch_for_exits<T>(
     }
 }
 
+async fn connect_hot_room(
+    workload: &Workload,
+    clock: Clock,
+    access: &ClusterAccess,
+    urls: &[String],
+) -> Result<Option<Broadcast>, BenchError> {
+    let Some(spec) = workload.hot_room.clone() else { return Ok(None) };
+    let options = PoolOptions { worker_count: spec.count_workers(), ..workload.build_pool_options() };
+    let protocol = Protocol { transport: spec.transport, is_peer: false };
+    let setup = ListenSetup { seed: workload.seed, spec, duration: workload.duration, protocol };
+    Ok(Some(Broadcast::connect_listeners(clock, access, urls, setup, &options).await?))
+}
+
 struct Run<'a> {
     workload: &'a Workload,
     access: ClusterAccess,
@@ -95,14 +119,18 @@ struct Run<'a> {
     dataset: Dataset,
     plan: LoadPlan,
     workers: WorkerPool<Worker>,
+    hot_room: Option<Broadcast>,
+    rss_bytes_per_connection: Option<u64>,
 }
 
 impl<'a> Run<'a> {
+    /// `client_process_ids` are the local processes behind `client_urls`.
     async fn prepare(
         workload: &'a Workload,
         access: ClusterAccess,
         client_urls: Vec<String>,
         curlew_binary: &Path,
+        client_process_ids: Vec<u32>,
     ) -> Result<Self, BenchError> {
         let clock = Clock::start();
         let spec = workload.build_dataset_spec(clock.read_ms())?;
@@ -117,13 +145,16 @@ impl<'a> Run<'a> {
         }
 
         let mut workers =
-            WorkerPool::start(clock, &access.secret, &client_urls, &spec, &workload.build_pool_options())?;
+            WorkerPool::start(clock, &access, &client_urls, &spec, &workload.build_pool_options())?;
         let seeding_start_us = clock.read_us();
         workers.run_phase("seeding", Command::SeedStaticRows).await?;
         let row_cost_us =
             (clock.read_us() - seeding_start_us) / u64::from(workload.row_count - workload.task_count);
         // The listeners join before any timeout exists, so that every one that fires is seen.
+        let growth = MemoryGrowth::start(client_process_ids);
         workers.run_phase("connecting", Command::Connect).await?;
+        let hot_room = connect_hot_room(workload, clock, &access, &client_urls).await?;
+        let rss_bytes_per_connection = growth.measure_bytes_per_connection(workload.count_sockets());
 
         let live_cost_us = (row_cost_us * LIVE_SEEDING_COST_FACTOR).max(MIN_LIVE_SEEDING_COST_US);
         let burst_start_us = clock.read_us() + live_cost_us * u64::from(workload.task_count) + START_DELAY_US;
@@ -147,7 +178,7 @@ impl<'a> Run<'a> {
         if spec.has_timer_burst && burst_us < plan.measured_us.start {
             return Err(BenchError::Timeout("the seeding to end before the timer burst".to_owned()));
         }
-        Ok(Self { workload, access, clock, dataset, plan, workers })
+        Ok(Self { workload, access, clock, dataset, plan, workers, hot_room, rss_bytes_per_connection })
     }
 
     async fn run_load<E: From<BenchError>>(
@@ -162,19 +193,31 @@ impl<'a> Run<'a> {
             burst_us: spec.has_timer_burst.then_some(spec.live_origin_ms * 1_000),
             observations: Default::default(),
         };
-        timeline.observations.borrow_mut().generator.process_ids = self.workers.list_process_ids();
+        let hot_process_ids = self.hot_room.iter().flat_map(|hot_room| hot_room.workers.list_process_ids());
+        timeline.observations.borrow_mut().generator.process_ids =
+            hot_process_ids.chain(self.workers.list_process_ids()).collect();
+        let broadcast = async {
+            let Some(hot_room) = &mut self.hot_room else { return Ok(()) };
+            Ok(hot_room
+                .run_load(Destination::Cluster(self.access.clone()), self.plan.measured_us.start)
+                .await?)
+        };
         let load = async { Ok(self.workers.run_phase("load", Command::RunLoad(self.plan.clone())).await?) };
         tokio::select! {
-            result = futures_util::future::try_join(load, inject_faults(&timeline)) => drop(result?),
+            result = futures_util::future::try_join3(load, broadcast, inject_faults(&timeline)) => drop(result?),
             never = timeline.monitor_cluster() => match never {},
         }
         if self.plan.ends_with_faults {
             self.plan.measured_us.end = self.clock.read_us().max(self.plan.measured_us.start);
         }
-        Ok(timeline.observations.into_inner())
+        Ok(Observations {
+            rss_bytes_per_connection: self.rss_bytes_per_connection,
+            ..timeline.observations.into_inner()
+        })
     }
 
     async fn finish(mut self, observations: Observations) -> Result<Summary, BenchError> {
+        let hot_results = OptionFuture::from(self.hot_room.map(Broadcast::finish)).await.transpose()?;
         let end_job_id = self.workers.run_phase("draining", Command::Drain).await?.next_job_id;
         let read_command = Command::ReadFinalState { end_job_id };
         let final_seq = self.workers.run_phase("reading the final state", read_command).await?.final_seq;
@@ -187,7 +230,8 @@ impl<'a> Run<'a> {
             let history = &results.history;
             eprintln!("checking {} writes and {} reads", history.writes.len(), history.reads.len());
         }
-        let verdict = check_history(&self.dataset, &results.history);
-        Ok(Summary::new(self.workload, &self.plan, &results, verdict, &observations))
+        let mut verdict = check_history(&self.dataset, &results.history);
+        hot_results.iter().for_each(|hot| verdict.violations.merge(hot.listeners.violations.clone()));
+        Ok(Summary::new(self.workload, &self.plan, &results, hot_results.as_ref(), verdict, &observations))
     }
 }

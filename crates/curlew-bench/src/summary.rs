@@ -7,11 +7,12 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use crate::Workload;
-use crate::broadcast::ListenerResults;
+use crate::broadcast::{BroadcastResults, ListenerResults};
 use crate::check::{Verdict, Violations};
 use crate::latency::Latencies;
-use crate::measure::{Measurer, WriteMetrics};
+use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
 use crate::timeline::Observations;
+use crate::usage::compute_trend;
 use crate::worker::{LoadPlan, WorkerResults};
 
 /// The write p99 up to which a step of a ramp counts as sustained.
@@ -70,6 +71,7 @@ pub struct Summary {
     pub late_share: Option<f64>,
     pub late_share_zone: Option<f64>,
     pub late_share_driver: Option<f64>,
+    pub late_share_hot: Option<f64>,
     pub late_share_surviving: Option<f64>,
     pub writes_per_s: f64,
     pub commits_per_s: f64,
@@ -86,11 +88,19 @@ pub struct Summary {
     pub crash_write_stalls_ms: Vec<f64>,
     pub median_crash_write_stall_ms: Option<f64>,
     pub catch_up_times_ms: Vec<f64>,
+    pub checkpoint_install_counts: Vec<usize>,
     pub mass_resume_ms: Option<f64>,
     pub election_count: usize,
     pub gap_count: usize,
     pub server_cores: Option<f64>,
     pub max_rss_bytes: Option<u64>,
+    pub rss_bytes_per_connection: Option<u64>,
+    /// `NAME_first_minute_bytes`, `NAME_last_minute_bytes` and `NAME_slope_bytes_per_minute`.
+    #[serde(flatten)]
+    pub memory_trends: Map<String, Value>,
+    pub hot_listener_count: Option<u32>,
+    #[serde(flatten)]
+    pub hot_room: Option<BroadcastSummary>,
     pub generator_cores: Option<f64>,
     pub generator_saturated: bool,
     pub steps: Vec<StepSummary>,
@@ -137,6 +147,7 @@ impl Summary {
         workload: &Workload,
         plan: &LoadPlan,
         results: &WorkerResults,
+        hot_results: Option<&BroadcastResults>,
         verdict: Verdict,
         observations: &Observations,
     ) -> Self {
@@ -155,7 +166,7 @@ impl Summary {
             measurer.measure_stalls_us(&interval_us, &observations.crashes_us);
         let mut sorted_stalls_us = crash_stalls_us.clone();
         sorted_stalls_us.sort_unstable();
-        Self {
+        let mut summary = Self {
             seed: workload.seed,
             duration_s: workload.duration.as_secs_f64(),
             row_count: workload.row_count,
@@ -167,6 +178,7 @@ impl Summary {
             late_share: deliveries.all.compute_share(),
             late_share_zone: deliveries.zone.compute_share(),
             late_share_driver: deliveries.driver.compute_share(),
+            late_share_hot: None,
             late_share_surviving: deliveries.surviving.compute_share(),
             writes_per_s: compute_write_rate(&writes, &interval_us),
             commits_per_s: compute_rate(writes.committed_count, &interval_us),
@@ -190,16 +202,56 @@ impl Summary {
                 .copied()
                 .map(convert_to_ms),
             catch_up_times_ms: observations.catch_ups_us.iter().copied().map(convert_to_ms).collect(),
+            checkpoint_install_counts: observations.checkpoint_install_counts.clone(),
             mass_resume_ms: measurer.measure_mass_resume_us().map(convert_to_ms),
             election_count: observations.leader_terms.len().saturating_sub(1),
             gap_count: results.history.listeners.iter().map(|listener| listener.gaps.len()).sum(),
             server_cores: observations.servers.compute_core_count(&interval_us),
             max_rss_bytes: observations.servers.max_rss_bytes,
+            rss_bytes_per_connection: observations.rss_bytes_per_connection,
+            memory_trends: list_memory_trends(observations, &interval_us),
+            hot_listener_count: workload.hot_room.as_ref().map(|spec| spec.listener_count),
+            hot_room: None,
             generator_cores: observations.generator.compute_core_count(&interval_us),
             generator_saturated: is_generator_saturated(&writes.send_lags, None),
             steps,
             violations: verdict.violations.clone(),
+        };
+        if let Some((hot_results, baseline_us)) = hot_results.zip(plan.baseline_us.as_ref()) {
+            summary.add_hot_room(hot_results, deliveries, &interval_us);
+            summary.percentiles.extend(list_percentiles([
+                ("baseline_write", &measurer.measure_writes(baseline_us).latencies),
+                ("baseline_delivery", &measurer.measure_deliveries(baseline_us).latencies),
+            ]));
         }
+        summary
+    }
+
+    /// Counts the hot room's deliveries towards the totals, and lists both classes' latencies apart.
+    fn add_hot_room(
+        &mut self,
+        results: &BroadcastResults,
+        mut deliveries: DeliveryMetrics,
+        interval_us: &Range<u64>,
+    ) {
+        let BroadcastResults { publisher, listeners } = results;
+        self.percentiles.extend(list_percentiles([
+            ("ordinary_delivery", &deliveries.latencies),
+            ("hot_delivery", &listeners.latencies),
+            ("hot_write", &publisher.writes.latencies),
+            ("read_lag", &listeners.read_lags),
+        ]));
+        deliveries.latencies.merge(&listeners.latencies);
+        deliveries.all.merge(listeners.late_count);
+        self.percentiles.extend(list_percentiles([("delivery", &deliveries.latencies)]));
+        self.late_share = deliveries.all.compute_share();
+        self.late_share_hot = listeners.late_count.compute_share();
+        self.deliveries_per_s += compute_rate(listeners.delivery_count, interval_us);
+        self.failed_write_count += publisher.writes.failed_count;
+        self.gap_count += listeners.gap_count;
+        self.hot_room = Some(BroadcastSummary::new(listeners));
+        self.generator_saturated |=
+            is_generator_saturated(&publisher.writes.send_lags, Some(&listeners.read_lags));
     }
 
     /// Returns the fields that apply, as a JSON object's entries.
@@ -230,6 +282,17 @@ pub(crate) fn list_percentiles<const N: usize>(histograms: [(&str, &Latencies); 
                 latencies.get_quantile_ms(quantile).map(|ms| (format!("{name}_{suffix}_ms"), ms.into())),
             );
         }
+    }
+    fields
+}
+
+fn list_memory_trends(observations: &Observations, interval_us: &Range<u64>) -> Map<String, Value> {
+    let rss_samples = observations.servers.list_rss_samples();
+    let mut fields = Map::new();
+    for (name, samples) in [("total_rss", &rss_samples), ("tcp_memory", &observations.tcp_memory_samples)] {
+        let suffixes = ["first_minute_bytes", "last_minute_bytes", "slope_bytes_per_minute"];
+        let values = compute_trend(samples, interval_us).into_iter().flatten().zip(suffixes);
+        fields.extend(values.map(|(value, suffix)| (format!("{name}_{suffix}"), value.into())));
     }
     fields
 }

@@ -11,7 +11,7 @@ use curlew_protocol::link::NodeStatus;
 use crate::Clock;
 use crate::cluster::ClusterAccess;
 use crate::history::{Isolation, NodeIndex};
-use crate::usage::{ProcessUsage, SAMPLE_INTERVAL};
+use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes};
 
 #[derive(Default)]
 pub(crate) struct Observations {
@@ -22,6 +22,11 @@ pub(crate) struct Observations {
     pub leader_terms: BTreeSet<u64>,
     pub servers: ProcessUsage,
     pub generator: ProcessUsage,
+    /// The times and sizes of the samples of the kernel's TCP memory.
+    pub tcp_memory_samples: Vec<(u64, u64)>,
+    pub rss_bytes_per_connection: Option<u64>,
+    /// For each node that had to catch up in `catch-up`, the checkpoints that it installed.
+    pub checkpoint_install_counts: Vec<usize>,
 }
 
 /// Tells a fault injector when the load runs, and records what the injector does.
@@ -91,6 +96,9 @@ impl Timeline {
         let with_leader = statuses.iter().flatten().filter(|status| status.leader.is_some());
         observations.leader_terms.extend(with_leader.map(|status| status.term));
         observations.servers.record_sample(self.clock.read_us());
+        observations
+            .tcp_memory_samples
+            .extend(read_tcp_memory_bytes().map(|bytes| (self.clock.read_us(), bytes)));
         observations.generator.record_sample(self.clock.read_us());
     }
 }

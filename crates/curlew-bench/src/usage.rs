@@ -1,10 +1,11 @@
 //! Samples of the CPU time and memory of processes, and of the kernel's TCP memory. Only Linux has them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const MINUTE_US: u64 = 60_000_000;
 
 /// The totals of some processes at one time.
 struct Sample {
@@ -16,7 +17,7 @@ struct Sample {
 /// Samples of the CPU time and memory of some processes.
 #[derive(Default)]
 pub(crate) struct ProcessUsage {
-    pub process_ids: Vec<u32>,
+    pub process_ids: BTreeSet<u32>,
     /// The most that one of them held, or `None` if none could be sampled.
     pub max_rss_bytes: Option<u64>,
     /// Each process's CPU time when it was last sampled.
@@ -26,7 +27,7 @@ pub(crate) struct ProcessUsage {
 
 impl ProcessUsage {
     pub fn new(process_ids: Vec<u32>) -> Self {
-        Self { process_ids, ..Self::default() }
+        Self { process_ids: process_ids.into_iter().collect(), ..Self::default() }
     }
 
     pub fn record_sample(&mut self, time_us: u64) {
@@ -93,4 +94,47 @@ fn read_process_usage(process_id: u32) -> Option<(f64, u64)> {
     let cpu_time_s =
         (parse_field(14)? + parse_field(15)?) as f64 / rustix::param::clock_ticks_per_second() as f64;
     Some((cpu_time_s, parse_field(24)? * rustix::param::page_size() as u64))
+}
+
+/// Returns the memory of all TCP sockets of the machine, the clients' and other programs' included.
+pub(crate) fn read_tcp_memory_bytes() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/net/sockstat").ok()?;
+    let page_count = text.lines().find(|line| line.starts_with("TCP:"))?.rsplit_once(" mem ")?.1;
+    Some(page_count.trim().parse::<u64>().ok()? * rustix::param::page_size() as u64)
+}
+
+/// Returns the mean of the `(time_us, bytes)` samples in the first and in the last minute of `interval_us`,
+/// or in its halves if it is shorter, and their least-squares slope in bytes a minute.
+pub(crate) fn compute_trend(samples: &[(u64, u64)], interval_us: &Range<u64>) -> Option<[i64; 3]> {
+    let select_points = |range_us: Range<u64>| -> Vec<(f64, f64)> {
+        let selected = samples.iter().filter(|(time_us, _)| range_us.contains(time_us));
+        selected
+            .map(|(time_us, bytes)| ((time_us - range_us.start) as f64 / MINUTE_US as f64, *bytes as f64))
+            .collect()
+    };
+    let compute_mean = |points: &[(f64, f64)], get_value: &dyn Fn(&(f64, f64)) -> f64| {
+        points.iter().map(get_value).sum::<f64>() / points.len() as f64
+    };
+    let Range { start, end } = *interval_us;
+    let window_us = MINUTE_US.min((end - start) / 2);
+    let [first, last] = [start..start + window_us, end - window_us..end]
+        .map(|range_us| compute_mean(&select_points(range_us), &|(_, bytes)| *bytes));
+    let points = select_points(start..end);
+    let mean_minutes = compute_mean(&points, &|(minutes, _)| *minutes);
+    let slope = compute_mean(&points, &|(minutes, bytes)| (minutes - mean_minutes) * bytes)
+        / compute_mean(&points, &|(minutes, _)| (minutes - mean_minutes).powi(2));
+    let trend = [first, last, slope];
+    trend.iter().all(|value| value.is_finite()).then(|| trend.map(|value| value.round() as i64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trend_has_the_first_and_last_minute_and_the_slope() {
+        let samples: Vec<_> = (0..700).map(|second| (second * 1_000_000, 5_000 + second * 2)).collect();
+        assert_eq!(compute_trend(&samples, &(MINUTE_US..11 * MINUTE_US)), Some([5_179, 6_259, 120]));
+        assert_eq!(compute_trend(&[], &(0..MINUTE_US)), None);
+    }
 }

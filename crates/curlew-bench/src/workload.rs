@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::BenchError;
 use crate::dataset::DatasetSpec;
 use crate::error::require_option;
 use crate::pool::PoolOptions;
 use crate::worker::LoadPlan;
 use crate::worker::traffic::{CREATE_SHARE, LoadStep};
+use crate::{BenchError, BroadcastSpec};
 
 const FULL_ROW_COUNT: f64 = 60e6;
 const FULL_TASK_COUNT: f64 = 400e3;
@@ -29,6 +29,8 @@ const MAX_ROW_COUNT: u32 = u32::MAX / 2;
 /// A job's timeout is up to two lifetimes away, and the application allows a day.
 const MAX_LIFETIME_MS: f64 = 8.0 * 3_600_000.0;
 pub(crate) const WARM_UP_US: u64 = 3_000_000;
+/// One period of the city burst, so that the baseline has the same share of it as the measured time.
+const MAX_BASELINE_US: u64 = 60_000_000;
 const RAMP_STEP_COUNT: u64 = 20;
 const RAMP_FACTOR: f64 = 1.25;
 /// The share of the duration after which a mass disconnection happens.
@@ -66,6 +68,8 @@ pub struct Workload {
     pub duration: Duration,
     /// How the load varies.
     pub shape: LoadShape,
+    /// A broadcast that runs beside the measured load, after a baseline without it.
+    pub hot_room: Option<BroadcastSpec>,
     /// The number of workers, or `None` for as many as the rate and the connections need.
     pub worker_count: Option<u32>,
     /// The `curlew-bench` binary, to run each worker as a process of it. `None` runs them as threads.
@@ -86,6 +90,7 @@ impl Workload {
             calls_per_s: FULL_CALLS_PER_S * scale,
             duration,
             shape: LoadShape::Steady,
+            hot_room: None,
             worker_count: None,
             worker_program: None,
             shows_progress: false,
@@ -119,6 +124,11 @@ impl Workload {
         PoolOptions { worker_count: self.count_workers(), program, shows_progress }
     }
 
+    /// Returns the sockets of all clients, the hot room's listeners included.
+    pub fn count_sockets(&self) -> u32 {
+        self.connection_count.saturating_add(self.hot_room.as_ref().map_or(0, |spec| spec.listener_count))
+    }
+
     /// Checks the parameters, and returns the dataset's for a run that is seeded at `now_ms`.
     pub(crate) fn build_dataset_spec(&self, now_ms: u64) -> Result<DatasetSpec, BenchError> {
         let Self { row_count, task_count, connection_count, calls_per_s, .. } = *self;
@@ -129,6 +139,7 @@ impl Workload {
             ),
         )?;
         self.build_pool_options().check_socket_count(connection_count)?;
+        self.hot_room.iter().try_for_each(|spec| spec.check_limits(self.duration))?;
         require_option(!self.duration.is_zero(), "the duration is 0, expected more".to_owned())?;
         let lifetime_ms = f64::from(task_count) / self.get_creation_rate() * 1_000.0;
         require_option(
@@ -181,6 +192,10 @@ impl Workload {
         let ends_with_faults = self.shape == LoadShape::UntilFaultsEnd;
         let start_us = warm_up_start_us + if ends_with_faults { 0 } else { WARM_UP_US };
         let duration_us = self.duration.as_micros() as u64;
+        let baseline_us =
+            self.hot_room.as_ref().map(|_| start_us..start_us + duration_us.min(MAX_BASELINE_US));
+        // The hot room has a warm-up of its own.
+        let start_us = baseline_us.as_ref().map_or(start_us, |baseline_us| baseline_us.end + WARM_UP_US);
         let step_count = self.list_rates().count() as u64;
         let build_step = |(index, (writes_per_s, reads_per_s)): (u64, (f64, f64))| {
             let [start_us, end_us] =
@@ -193,6 +208,7 @@ impl Workload {
         LoadPlan {
             steps,
             measured_us: start_us..start_us + duration_us,
+            baseline_us,
             is_ramp: self.shape == LoadShape::WriteRamp,
             ends_with_faults,
             mass_disconnect_us: (self.shape == LoadShape::MassDisconnect).then_some(disconnect_us),

@@ -79,7 +79,8 @@ impl Endpoints {
         &self.urls
     }
 
-    pub(crate) fn tls_config(&self) -> &Arc<ClientConfig> {
+    /// Returns the TLS settings for the `https` URLs.
+    pub fn tls_config(&self) -> &Arc<ClientConfig> {
         &self.tls_config
     }
 

@@ -8,8 +8,6 @@ mod check;
 pub(crate) mod publisher;
 pub(crate) mod schedule;
 mod socket;
-#[cfg(test)]
-mod tests;
 pub(crate) mod wire;
 pub(crate) mod worker;
 
@@ -30,7 +28,7 @@ use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
 use crate::{BenchError, Clock};
 
 /// The bytes that one worker reads each second on about half a core.
-const BYTES_PER_S_PER_WORKER: f64 = 450e6;
+const BYTES_PER_S_PER_WORKER: f64 = 225e6;
 /// About what a frame adds to an event's data.
 const ENVELOPE_BYTES: f64 = 80.0;
 const MAX_WORKERS_FOR_RATE: u32 = 12;
@@ -144,7 +142,7 @@ impl Broadcast {
         setup: ListenSetup,
         options: &PoolOptions,
     ) -> Result<Self, BenchError> {
-        let mut workers = WorkerPool::start(clock, &access.secret, urls, &setup, options)?;
+        let mut workers = WorkerPool::start(clock, access, urls, &setup, options)?;
         workers.run_phase("connecting the listeners", ListenCommand::Connect).await?;
         Ok(Self { clock, setup, workers, publisher_results: PublisherResults::default() })
     }

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::frame::ClientFrame;
@@ -22,7 +21,7 @@ use crate::cluster::{ClusterAccess, RECOVERY_TIMEOUT};
 use crate::pool::{Assignment, PROGRESS_INTERVAL_US, Report, WorkerContext, WorkerKind};
 use crate::worker::{Counters, MAX_OPENING_COUNT, Partition};
 use crate::workload::WARM_UP_US;
-use crate::{BenchError, Clock, tls};
+use crate::{BenchError, Clock};
 
 const MAX_POLL_DURATION: Duration = Duration::from_millis(20);
 /// The pause after a turn with few reads. On loopback the server's write would pay for waking a worker that
@@ -47,8 +46,6 @@ pub struct ListenSetup {
     /// The measured time, which follows the warm-up.
     pub duration: Duration,
     pub protocol: Protocol,
-    /// The certificate to trust at `https` URLs, instead of the system's roots.
-    pub certificate_der: Option<Vec<u8>>,
 }
 
 /// A phase of the load, in the order in which the coordinator sends them.
@@ -175,15 +172,14 @@ impl WorkerKind for ListenWorker {
 
 impl ListenWorker {
     fn new(context: &WorkerContext, setup: &ListenSetup) -> Result<Self, BenchError> {
-        let access = context.create_access(setup.certificate_der.as_deref())?;
-        let tls_config = Arc::new(tls::build_client_config(setup.certificate_der.as_deref())?);
+        let access = context.create_access()?;
         let mut servers = Vec::new();
         for url in access.endpoints.urls() {
             let address =
                 *url.socket_addrs(|| None)?.first().ok_or(io::Error::from(io::ErrorKind::NotFound))?;
             let name = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
             let name = name.try_into().map_err(io::Error::other)?;
-            let tls = (url.scheme() == "https").then(|| (tls_config.clone(), name));
+            let tls = (url.scheme() == "https").then(|| (access.endpoints.tls_config().clone(), name));
             servers.push(Server { address, host: url.authority().to_owned(), tls });
         }
         let socket_count = setup.spec.listener_count.div_ceil(context.partition.count) as usize;

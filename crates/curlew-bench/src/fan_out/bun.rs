@@ -4,11 +4,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use curlew_launcher::TlsFiles;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::tls::Certificate;
 use crate::{BenchError, Transport};
 
 const PACKAGE: &str = "bun@1.5.0";
@@ -55,7 +55,7 @@ impl BunOptions {
         &self,
         program: &Path,
         transport: Transport,
-        certificate: Option<&Certificate>,
+        certificate: Option<&TlsFiles>,
     ) -> Result<BunProcess, BenchError> {
         let script = tempfile::Builder::new().suffix(".js").tempfile()?;
         std::fs::write(&script, SERVER_SCRIPT)?;

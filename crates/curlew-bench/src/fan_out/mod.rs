@@ -5,7 +5,8 @@ mod bun;
 use std::path::Path;
 use std::time::Duration;
 
-use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
+use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess, TlsFiles};
+use curlew_types::ClusterSecret;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
@@ -20,7 +21,6 @@ use crate::pool::PoolOptions;
 use crate::profile::count_needed_gateways;
 use crate::run::{START_DELAY_US, list_client_servers, read_secret, watch_for_exits};
 use crate::summary::{BroadcastSummary, compute_rate, is_generator_saturated, list_fields, list_percentiles};
-use crate::tls::Certificate;
 use crate::usage::{MemoryGrowth, ProcessUsage, SAMPLE_INTERVAL};
 use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
 use crate::{BenchError, BroadcastSpec, Clock, LocalOptions, Transport, Violations};
@@ -79,7 +79,6 @@ struct Servers<'a> {
     access: &'a ClusterAccess,
     listener_urls: Vec<String>,
     destination: Destination,
-    certificate: Option<&'a Certificate>,
     process_ids: Vec<u32>,
     /// Those that hold the listeners' connections.
     listener_process_ids: Vec<u32>,
@@ -112,30 +111,26 @@ impl FanOut {
             Some(peer) => Some((peer, peer.install_program().await?)),
             None => None,
         };
-        let directory = tempfile::tempdir()?;
-        let certificate = self.uses_tls.then(|| Certificate::generate(directory.path())).transpose()?;
-        let certificate = certificate.as_ref();
         let mut config = ClusterConfig::new(curlew_binary, 1);
         config.directory.clone_from(&options.data_directory);
+        config.has_tls = self.uses_tls;
         let mut cluster = LocalCluster::start(config)?;
-        let secret = read_secret(cluster.secret_file())?;
-        ClusterAccess::new(&cluster.urls(), &secret)?.deploy_app(curlew_binary).await?;
         for _ in 0..options.gateway_count.unwrap_or(count_needed_gateways(self.spec.listener_count, 1)) {
             cluster.add_gateway(Vec::new())?;
         }
         cluster.wait_until_ready()?;
-        certificate.map_or(Ok(()), |certificate| restart_with_tls(&mut cluster, certificate))?;
-
         let listener_servers = list_client_servers(&cluster);
-        let listener_urls: Vec<_> =
-            listener_servers.iter().map(|server| self.format_url(server.address())).collect();
-        let certificate_der = certificate.map(|certificate| &certificate.der[..]);
-        let access = ClusterAccess::with_certificate(&listener_urls, &secret, certificate_der)?;
+        let listener_urls: Vec<_> = listener_servers.iter().map(ServerProcess::url).collect();
+        let access = ClusterAccess::with_ca_file(
+            &listener_urls,
+            &read_secret(cluster.secret_file())?,
+            cluster.ca_file(),
+        )?;
+        access.deploy_app(curlew_binary).await?;
         let servers = Servers {
             access: &access,
             listener_urls,
             destination: Destination::Cluster(access.clone()),
-            certificate,
             process_ids: cluster
                 .nodes()
                 .iter()
@@ -145,10 +140,10 @@ impl FanOut {
             listener_process_ids: listener_servers.iter().filter_map(ServerProcess::pid).collect(),
         };
         let mut summary =
-            self.build_summary(watch_for_exits(&mut cluster, self.measure_cluster(servers)).await?);
+            self.build_summary(watch_for_exits(&mut cluster, self.measure_servers(servers)).await?);
         drop(cluster);
         if let Some((peer, program)) = bun_program {
-            let peer_summary = self.measure_peer(peer, &program, &access, certificate).await?;
+            let peer_summary = self.measure_peer(peer, &program, &access.secret).await?;
             let fields = list_fields(&peer_summary).into_iter();
             summary.fields.extend(fields.map(|(name, value)| (format!("peer_{name}"), value)));
         }
@@ -169,48 +164,35 @@ impl FanOut {
             access: &access,
             listener_urls: urls.to_vec(),
             destination: Destination::Cluster(access.clone()),
-            certificate: None,
             process_ids: Vec::new(),
             listener_process_ids: Vec::new(),
         };
-        Ok(self.build_summary(self.measure_cluster(servers).await?))
-    }
-
-    fn format_url(&self, address: std::net::SocketAddr) -> String {
-        format!("{}://{address}", if self.uses_tls { "https" } else { "http" })
-    }
-
-    async fn measure_cluster(&self, servers: Servers<'_>) -> Result<ServerSummary, BenchError> {
-        let is_ready = |statuses: &[Option<_>]| {
-            let is_ready = |status: &curlew_protocol::link::NodeStatus| status.ready;
-            statuses.iter().all(|status| status.as_ref().is_some_and(is_ready)).then_some(())
-        };
-        servers.access.wait_for_statuses("every server to be ready", is_ready).await?;
-        self.measure_servers(servers).await
+        Ok(self.build_summary(self.measure_servers(servers).await?))
     }
 
     async fn measure_peer(
         &self,
         peer: &BunOptions,
         program: &Path,
-        access: &ClusterAccess,
-        certificate: Option<&Certificate>,
+        secret: &ClusterSecret,
     ) -> Result<ServerSummary, BenchError> {
+        let directory = tempfile::tempdir()?;
+        let tls_files = self.uses_tls.then(|| TlsFiles::generate(directory.path())).transpose()?;
         let mut processes = Vec::new();
         for _ in 0..peer.process_count.max(self.spec.listener_count.div_ceil(MAX_SOCKETS_PER_PROCESS)) {
-            processes.push(peer.start_process(program, self.spec.transport, certificate).await?);
+            processes.push(peer.start_process(program, self.spec.transport, tls_files.as_ref()).await?);
         }
         let process_ids: Vec<u32> = processes.iter().filter_map(|process| process.child.id()).collect();
+        let scheme = if self.uses_tls { "https" } else { "http" };
+        let listener_urls: Vec<_> =
+            processes.iter().map(|process| format!("{scheme}://{}", process.listener_address)).collect();
+        let ca_file = tls_files.as_ref().map(|files| files.certificate_file.as_path());
         self.measure_servers(Servers {
-            access,
-            listener_urls: processes
-                .iter()
-                .map(|process| self.format_url(process.listener_address))
-                .collect(),
+            access: &ClusterAccess::with_ca_file(&listener_urls, secret, ca_file)?,
+            listener_urls,
             destination: Destination::Peer(
                 processes.iter().map(|process| process.publisher_address).collect(),
             ),
-            certificate,
             listener_process_ids: process_ids.clone(),
             process_ids,
         })
@@ -224,7 +206,6 @@ impl FanOut {
             spec: self.spec.clone(),
             duration: self.duration,
             protocol: Protocol { transport: self.spec.transport, is_peer },
-            certificate_der: servers.certificate.map(|certificate| certificate.der.clone()),
         };
         let growth = MemoryGrowth::start(servers.listener_process_ids);
         let mut broadcast =
@@ -281,16 +262,4 @@ impl FanOut {
         fields.extend(list_fields(&self.spec).into_iter().chain(list_fields(&server)));
         FanOutSummary { fields, violations: server.violations }
     }
-}
-
-/// The launcher and `curlew deploy` reach the servers in plain text, so TLS starts after them.
-fn restart_with_tls(cluster: &mut LocalCluster, certificate: &Certificate) -> Result<(), BenchError> {
-    let servers = if cluster.gateways().is_empty() { cluster.nodes_mut() } else { cluster.gateways_mut() };
-    for server in servers {
-        let Certificate { certificate_file, key_file, .. } = certificate;
-        server.extra_arguments =
-            vec!["--tls-cert".into(), certificate_file.into(), "--tls-key".into(), key_file.into()];
-        server.restart()?;
-    }
-    Ok(())
 }

@@ -58,15 +58,16 @@ impl PoolOptions {
 pub(crate) struct WorkerContext {
     pub urls: Vec<String>,
     pub secret_text: String,
+    pub ca_file: Option<PathBuf>,
     pub clock: Clock,
     pub partition: Partition,
 }
 
 impl WorkerContext {
-    pub fn create_access(&self, certificate_der: Option<&[u8]>) -> Result<ClusterAccess, BenchError> {
+    pub fn create_access(&self) -> Result<ClusterAccess, BenchError> {
         let secret =
             ClusterSecret::parse(&self.secret_text).map_err(|error| BenchError::Worker(error.to_string()))?;
-        ClusterAccess::with_certificate(&self.urls, &secret, certificate_der)
+        ClusterAccess::with_ca_file(&self.urls, &secret, self.ca_file.as_deref())
     }
 }
 
@@ -203,7 +204,7 @@ impl<K: WorkerKind> WorkerPool<K> {
     /// Starts the workers, whose clients connect to `urls`.
     pub fn start(
         clock: Clock,
-        secret: &ClusterSecret,
+        access: &ClusterAccess,
         urls: &[String],
         setup: &K::Setup,
         options: &PoolOptions,
@@ -217,8 +218,8 @@ impl<K: WorkerKind> WorkerPool<K> {
             pool.commands.push(command_sender);
             pool.counters.push(Counters::default());
             let partition = Partition { index: index as u32, count: options.worker_count };
-            let secret_text = secret.expose_text().to_owned();
-            let context = WorkerContext { urls: urls.to_vec(), secret_text, clock, partition };
+            let (secret_text, ca_file) = (access.secret.expose_text().to_owned(), access.ca_file.clone());
+            let context = WorkerContext { urls: urls.to_vec(), secret_text, ca_file, clock, partition };
             let (setup, reports) = (setup.clone(), report_sender.clone());
             if let Some(program) = &options.program {
                 let mut child = spawn_process(program, context, K::build_assignment(setup))?;

@@ -71,6 +71,8 @@ impl Partition {
 pub(crate) struct LoadPlan {
     pub steps: Vec<LoadStep>,
     pub measured_us: Range<u64>,
+    /// The time before a hot room starts, with which the measured time is compared.
+    pub baseline_us: Option<Range<u64>>,
     pub is_ramp: bool,
     /// Whether [`Command::RunLoad`] is answered at once, and the load goes on until [`Command::Drain`].
     pub ends_with_faults: bool,
@@ -195,7 +197,7 @@ impl Worker {
         send_report: Box<dyn Fn(Report<WorkerResults>)>,
     ) -> Result<Self, BenchError> {
         let WorkerContext { clock, partition, .. } = *context;
-        let access = context.create_access(None)?;
+        let access = context.create_access()?;
         let (clients, ready_indexes) = Clients::new(clock, partition, access.endpoints.clone());
         Ok(Self {
             clock,
