@@ -233,7 +233,7 @@ impl Memory {
                 self.heap_bytes -= compute_allocated_bytes(&header);
                 dealloc(pointer.0.as_ptr(), compute_heap_layout(size_bytes));
             } else {
-                self.slab.free_slot(pointer, header.page);
+                self.slab.free_slot(pointer, header.page, size_bytes);
             }
             compute_allocated_bytes(&header)
         }

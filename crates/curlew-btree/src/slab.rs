@@ -18,6 +18,8 @@ const CLASS_COUNT: usize = MAX_NODE_BYTES / CACHE_LINE_BYTES + 1;
 const EMPTY_CLASS: usize = 0;
 /// An empty segment is unmapped only above this many empty pages, so that it is not mapped again at once.
 const MAX_SPARE_PAGES: usize = 2 * PAGES_PER_SEGMENT as usize;
+/// Covers the nodes that a large batch copies.
+const MAX_CACHED_SLOTS_PER_CLASS: usize = 512;
 const NO_SLOT: u32 = u32::MAX;
 
 /// One aligned anonymous mapping of [`SEGMENT_BYTES`].
@@ -93,6 +95,10 @@ pub(crate) struct Slab {
     unused_segment_ids: Vec<u32>,
     /// For each class, the pages that have a free slot. The last is used first, as it is likely cached.
     available: [Vec<u32>; CLASS_COUNT],
+    /// For each class, the latest freed slots with their pages, which still count them as used. A node is
+    /// read just before it is retired, so these slots are likely in the processor's cache.
+    cached_slots: [Vec<(NodePointer, u32)>; CLASS_COUNT],
+    /// Excludes `cached_slots`.
     pub(crate) used_bytes: usize,
     pub(crate) mapped_bytes: usize,
     evacuating_count: usize,
@@ -119,7 +125,7 @@ impl Slab {
         Self { next_segment_id: self.next_segment_id.clone(), ..Self::default() }
     }
 
-    /// Takes over the segments of `sibling`.
+    /// Takes over the segments of `sibling`, which has freed no slot.
     pub(crate) fn merge(&mut self, sibling: Self) {
         assert!(Arc::ptr_eq(&self.next_segment_id, &sibling.next_segment_id), "only sibling slabs merge");
         for (id, segment) in (0..).zip(sibling.segments) {
@@ -137,12 +143,16 @@ impl Slab {
     #[inline]
     pub(crate) fn allocate_slot(&mut self, size_bytes: usize) -> (NodePointer, u32) {
         let slot_bytes = compute_slot_bytes(size_bytes);
+        self.used_bytes += slot_bytes;
+        self.cached_slots[slot_bytes / CACHE_LINE_BYTES].pop().unwrap_or_else(|| self.take_page_slot(slot_bytes))
+    }
+
+    fn take_page_slot(&mut self, slot_bytes: usize) -> (NodePointer, u32) {
         let class = slot_bytes / CACHE_LINE_BYTES;
         let page_id = match self.available[class].last() {
             Some(page_id) => *page_id,
             None => self.assign_page(class),
         };
-        self.used_bytes += slot_bytes;
         let segment = self.get_segment(page_id);
         segment.used_bytes += slot_bytes;
         let page = &mut segment.pages[get_page_index(page_id)];
@@ -154,7 +164,7 @@ impl Slab {
         if is_fresh {
             page.fresh_offset += slot_bytes as u32;
         } else {
-            // SAFETY: `free_slot` wrote the next offset there, and nothing else refers to a freed slot.
+            // SAFETY: `return_page_slot` wrote the next offset there, and nothing else refers to a freed slot.
             page.free_offset = unsafe { slot.cast::<u32>().read() };
         }
         if (usize::from(page.used_count) + 1) * slot_bytes > PAGE_BYTES {
@@ -165,9 +175,24 @@ impl Slab {
     }
 
     /// # Safety
-    /// `slot` and `page_id` must be a result of `allocate_slot`, and the slot must not be used again.
+    /// `slot` and `page_id` must be a result of `allocate_slot(size_bytes)`, and the slot must not be used again.
     #[inline]
-    pub(crate) unsafe fn free_slot(&mut self, slot: NodePointer, page_id: u32) {
+    pub(crate) unsafe fn free_slot(&mut self, slot: NodePointer, page_id: u32, size_bytes: usize) {
+        let slot_bytes = compute_slot_bytes(size_bytes);
+        self.used_bytes -= slot_bytes;
+        let is_evacuating = self.evacuating_count > 0 && self.is_evacuating(page_id);
+        let cache = &mut self.cached_slots[slot_bytes / CACHE_LINE_BYTES];
+        if is_evacuating || cache.len() == MAX_CACHED_SLOTS_PER_CLASS {
+            // SAFETY: The caller gives up the slot.
+            unsafe { self.return_page_slot(slot, page_id) };
+        } else {
+            cache.push((slot, page_id));
+        }
+    }
+
+    /// # Safety
+    /// `slot` and `page_id` must be a result of `take_page_slot`, and the slot must not be used again.
+    unsafe fn return_page_slot(&mut self, slot: NodePointer, page_id: u32) {
         let segment = self.get_segment(page_id);
         let page = &mut segment.pages[get_page_index(page_id)];
         // SAFETY: The caller gives up the slot, which is aligned to a cache line.
@@ -177,7 +202,6 @@ impl Slab {
         let slot_bytes = usize::from(page.class) * CACHE_LINE_BYTES;
         segment.used_bytes -= slot_bytes;
         let (is_empty, needs_link) = (page.used_count == 0, !page.is_listed && !segment.is_evacuating);
-        self.used_bytes -= slot_bytes;
         if is_empty {
             self.release_page(page_id);
         } else if needs_link {
@@ -188,11 +212,15 @@ impl Slab {
     /// Stops allocating in the sparsest segments, if more than a tenth of the used size and `slack_bytes`
     /// are free. Returns whether the caller must now move their nodes.
     pub(crate) fn start_evacuation(&mut self, slack_bytes: usize) -> bool {
-        let free_bytes = self.mapped_bytes - self.used_bytes;
         // A snapshot can hold on to evacuated segments, and more copies would then only add to the total.
-        if self.evacuating_count > 0 || free_bytes <= self.used_bytes / 10 + slack_bytes {
+        if self.evacuating_count > 0 || self.mapped_bytes <= self.used_bytes + self.used_bytes / 10 + slack_bytes {
             return false;
         }
+        for (slot, page_id) in std::mem::take(&mut self.cached_slots).into_iter().flatten() {
+            // SAFETY: A cached slot is free, and has just left the cache.
+            unsafe { self.return_page_slot(slot, page_id) };
+        }
+        let free_bytes = self.mapped_bytes - self.used_bytes;
         let mut candidates: Vec<_> = (0..)
             .zip(&self.segments)
             .filter_map(|(id, segment)| Some((segment.as_ref()?.used_bytes, id)))
