@@ -144,7 +144,9 @@ impl Slab {
     pub(crate) fn allocate_slot(&mut self, size_bytes: usize) -> (NodePointer, u32) {
         let slot_bytes = compute_slot_bytes(size_bytes);
         self.used_bytes += slot_bytes;
-        self.cached_slots[slot_bytes / CACHE_LINE_BYTES].pop().unwrap_or_else(|| self.take_page_slot(slot_bytes))
+        self.cached_slots[slot_bytes / CACHE_LINE_BYTES]
+            .pop()
+            .unwrap_or_else(|| self.take_page_slot(slot_bytes))
     }
 
     fn take_page_slot(&mut self, slot_bytes: usize) -> (NodePointer, u32) {
@@ -213,7 +215,9 @@ impl Slab {
     /// are free. Returns whether the caller must now move their nodes.
     pub(crate) fn start_evacuation(&mut self, slack_bytes: usize) -> bool {
         // A snapshot can hold on to evacuated segments, and more copies would then only add to the total.
-        if self.evacuating_count > 0 || self.mapped_bytes <= self.used_bytes + self.used_bytes / 10 + slack_bytes {
+        if self.evacuating_count > 0
+            || self.mapped_bytes <= self.used_bytes + self.used_bytes / 10 + slack_bytes
+        {
             return false;
         }
         for (slot, page_id) in std::mem::take(&mut self.cached_slots).into_iter().flatten() {

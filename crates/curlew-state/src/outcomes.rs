@@ -15,7 +15,7 @@ use crate::encoding::{
     Key, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
 use crate::record::CallOrigin;
-use crate::store::{OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
+use crate::store::{KeyList, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
 
 const SESSION_KIND: u8 = 0;
 const KEY_KIND: u8 = 1;
@@ -156,6 +156,11 @@ pub(crate) fn admit_call(
     }
     let is_too_old_or_early = call.first_sent_ms.abs_diff(time_ms) > get_max_age_ms(config, &call.call_id);
     if is_too_old_or_early { Admission::Expired } else { admission }
+}
+
+/// Adds the keys that storing the outcome of `call` searches for first.
+pub(crate) fn list_outcome_keys(call: &CallOrigin, keys: &mut KeyList) {
+    keys.push_key(OUTCOMES_TREE, &build_root_key(call.subject.as_deref(), &call.call_id), ());
 }
 
 /// What [`store_outcome`] changed, for [`OutcomeAccounting::add_outcome`].

@@ -104,10 +104,10 @@ pub(crate) fn write_row(
     }
     for change in &index_changes.changes {
         if let Some(removed_key) = index_changes.get_key(&change.removed_key) {
-            store.delete(get_index_tree(change.index), removed_key);
+            store.write_index_key(get_index_tree(change.index), removed_key, false);
         }
         if let Some(added_key) = index_changes.get_key(&change.added_key) {
-            store.put(get_index_tree(change.index), added_key, &[]);
+            store.write_index_key(get_index_tree(change.index), added_key, true);
         }
     }
 }

@@ -7,11 +7,11 @@ use curlew_types::{CallId, Epoch, Event, Payload, Position, Seq};
 
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
-use crate::history::HistoryWriter;
+use crate::history::{HistoryWriter, list_event_keys};
 use crate::metadata::Metadata;
-use crate::outcomes::{OutcomeAccounting, store_outcome};
+use crate::outcomes::{OutcomeAccounting, list_outcome_keys, store_outcome};
 use crate::rows::IndexChanges;
-use crate::store::{METADATA_TREE, WriteStore};
+use crate::store::{DeferringStore, KeyList, METADATA_TREE, TASKS_TREE, WriteStore};
 use crate::tasks::write_task;
 use crate::{Batch, BatchError, BatchId, Effect, Origin, Outcome, Record, StateConfig, Version, rows};
 
@@ -20,6 +20,8 @@ use crate::{Batch, BatchError, BatchId, Effect, Origin, Outcome, Record, StateCo
 const EXPIRY_STEPS_PER_ITEM: usize = 16;
 /// The same for a time record, which an idle leader commits for no other purpose.
 const EXPIRY_STEPS_PER_TIME_RECORD: usize = 2048;
+/// The records whose leaves are prefetched together.
+const PREFETCH_RECORD_COUNT: usize = 4;
 
 /// What applying a batch did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +65,9 @@ pub struct State {
     metadata: Metadata,
     deployment: Deployment,
     index_changes: IndexChanges,
+    prefetched_keys: KeyList,
+    /// Empty between batches.
+    index_writes: KeyList<bool>,
 }
 
 impl State {
@@ -72,7 +77,7 @@ impl State {
     }
 
     pub(crate) fn from_parts(trees: Forest, metadata: Metadata, deployment: Deployment) -> Self {
-        Self { trees, metadata, deployment, index_changes: IndexChanges::default() }
+        Self { trees, metadata, deployment, ..Self::default() }
     }
 
     /// Starts `epoch` with `config`, and drops every session and the history. It does nothing if
@@ -98,7 +103,7 @@ impl State {
             return Ok(Applied { batch_id, is_skipped: true, records: Vec::new() });
         }
         let time_record_count = records.iter().filter(|record| record.origin == Origin::Time).count();
-        let records: Vec<_> = records.into_iter().map(|record| self.apply_record(record)).collect();
+        let records = self.apply_records(records);
         self.metadata.last_batch_id = batch_id;
 
         // Batches are the same on every node, so their records can pool their expiry work.
@@ -119,6 +124,41 @@ impl State {
     /// Returns the memory of the trees, with what older versions pin.
     pub fn get_memory_usage(&self) -> MemoryUsage {
         self.trees.get_memory_usage()
+    }
+
+    fn apply_records(&mut self, records: Vec<Record<'_>>) -> Vec<AppliedRecord> {
+        let mut applied = Vec::with_capacity(records.len());
+        let mut records = records.into_iter();
+        while !records.as_slice().is_empty() {
+            records
+                .as_slice()
+                .iter()
+                .take(PREFETCH_RECORD_COUNT)
+                .for_each(|record| self.list_record_keys(record));
+            self.prefetched_keys.drain_prefetched(&mut self.trees, |_, _, _, ()| {});
+            applied
+                .extend(records.by_ref().take(PREFETCH_RECORD_COUNT).map(|record| self.apply_record(record)));
+            self.get_deferring_store().flush_index_writes();
+        }
+        applied
+    }
+
+    /// Lists the keys that applying `record` searches for, as far as they are known without a read.
+    fn list_record_keys(&mut self, record: &Record<'_>) {
+        // A record with more effects is a bulk write, whose keys are usually adjacent.
+        const MAX_EFFECT_COUNT: usize = 32;
+        let keys = &mut self.prefetched_keys;
+        for effect in record.effects.iter().take(MAX_EFFECT_COUNT) {
+            match effect {
+                Effect::WriteRow { table, key, .. } => keys.push_key(rows::get_table_tree(*table), key, ()),
+                Effect::Emit { room, .. } => list_event_keys(room, keys),
+                Effect::WriteTask { key, .. } => keys.push_key(TASKS_TREE, &encode_value(key), ()),
+                Effect::AdvanceSerial { .. } | Effect::Deploy { .. } => {}
+            }
+        }
+        if let Origin::Call(call) = &record.origin {
+            list_outcome_keys(call, keys);
+        }
     }
 
     fn apply_record(&mut self, record: Record<'_>) -> AppliedRecord {
@@ -161,7 +201,9 @@ impl State {
                 self.index_changes
                     .compute(schema, old_row, row)
                     .expect("the executor checked the row's keys");
-                rows::write_row(&mut self.trees, table, key, row, &self.index_changes);
+                let mut store =
+                    DeferringStore { trees: &mut self.trees, index_writes: &mut self.index_writes };
+                rows::write_row(&mut store, table, key, row, &self.index_changes);
             }
             Effect::AdvanceSerial { table, serial } => rows::write_serial(&mut self.trees, table, serial),
             Effect::Emit { room, name, data } => {
@@ -176,11 +218,18 @@ impl State {
                 self.get_history_writer().append_event(&event, time_ms);
                 applied.events.push(event);
             }
-            Effect::WriteTask { key, task } => write_task(&mut self.trees, &key, task.as_ref()),
+            Effect::WriteTask { key, task } => {
+                write_task(&mut self.get_deferring_store(), &key, task.as_ref())
+            }
             Effect::Deploy { catalog, code, source_map } => {
+                self.get_deferring_store().flush_index_writes();
                 self.deployment.apply_deploy(&mut self.trees, applied.seq, catalog, code, source_map);
             }
         }
+    }
+
+    fn get_deferring_store(&mut self) -> DeferringStore<'_> {
+        DeferringStore { trees: &mut self.trees, index_writes: &mut self.index_writes }
     }
 
     fn get_outcome_accounting(&mut self) -> OutcomeAccounting<'_> {

@@ -128,7 +128,7 @@ pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Optio
     let key = encode_value(key);
     let old_run_at_ms: Option<Option<u64>> = store.get(TASKS_TREE, &key).map(decode_value);
     if let Some(Some(run_at_ms)) = old_run_at_ms {
-        store.delete(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key));
+        store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), false);
     }
     match task {
         Some(task) => store.put(TASKS_TREE, &key, &encode_value(task)),
@@ -136,6 +136,6 @@ pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Optio
         None => {}
     }
     if let Some(run_at_ms) = task.and_then(|task| task.run_at_ms) {
-        store.put(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), &[]);
+        store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), true);
     }
 }

@@ -13,7 +13,7 @@ use curlew_types::{Position, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use read::HistoryPage;
-pub(crate) use write::HistoryWriter;
+pub(crate) use write::{HistoryWriter, list_event_keys};
 
 use crate::StateConfig;
 use crate::encoding::{Key, append_encoded, decode_value};

@@ -11,7 +11,7 @@ use super::{
 use crate::StateConfig;
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::store::{
-    EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE,
+    EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, KeyList, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE,
     ReadStore, WriteStore,
 };
 
@@ -30,6 +30,12 @@ pub(crate) struct HistoryWriter<'a> {
 
 fn compute_entry_bytes(room: &str, value: &[u8]) -> i64 {
     (room.len() + value.len() + ENTRY_OVERHEAD_BYTES) as i64
+}
+
+/// Adds the keys that appending an event to `room` searches for, apart from the end of the history.
+pub(crate) fn list_event_keys(room: &str, keys: &mut KeyList) {
+    keys.push_key(HISTORY_BY_ROOM_TREE, &build_room_key(room, &[u8::MAX]), ());
+    keys.push_key(ROOM_BYTES_TREE, room.as_bytes(), ());
 }
 
 impl HistoryWriter<'_> {

@@ -2,12 +2,14 @@
 
 mod committed;
 mod pending;
+mod prefetch;
 
 pub use curlew_btree::TreeId;
 use curlew_btree::{Cursor, Direction, KeyRange};
 
 use pending::PendingCursor;
 pub(crate) use pending::PendingStore;
+pub(crate) use prefetch::{DeferringStore, KeyList};
 
 use crate::encoding::Key;
 
@@ -59,6 +61,11 @@ pub(crate) trait WriteStore: ReadStore {
     fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]);
 
     fn delete(&mut self, tree: TreeId, key: &[u8]);
+
+    /// Adds or removes a key of an index, whose values are empty.
+    fn write_index_key(&mut self, tree: TreeId, key: &[u8], is_added: bool) {
+        if is_added { self.put(tree, key, &[]) } else { self.delete(tree, key) }
+    }
 }
 
 /// A position in a range of committed entries, merged with the pending writes to that range.

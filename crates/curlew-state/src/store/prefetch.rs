@@ -1,0 +1,82 @@
+//! Overlaps the cache misses of applying records, by searching for many keys at once.
+
+use std::ops::Range;
+
+use curlew_btree::{Direction, Forest, KeyRange, prefetch_keys};
+
+use super::{ReadStore, StoreCursor, TreeId, WriteStore};
+
+/// Keys of any trees, each with a `T`. Its buffers are reused.
+#[derive(Default)]
+pub(crate) struct KeyList<T = ()> {
+    bytes: Vec<u8>,
+    keys: Vec<(TreeId, Range<usize>, T)>,
+}
+
+impl<T> KeyList<T> {
+    pub(crate) fn push_key(&mut self, tree: TreeId, key: &[u8], item: T) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        self.keys.push((tree, start..self.bytes.len(), item));
+    }
+
+    /// Prefetches the keys' leaves, calls `visit` with each key in order, and empties the list.
+    pub(crate) fn drain_prefetched(
+        &mut self,
+        trees: &mut Forest,
+        mut visit: impl FnMut(&mut Forest, TreeId, &[u8], &T),
+    ) {
+        // More leaves than this would evict each other from the cache before they are used.
+        const CHUNK_LENGTH: usize = 64;
+        for chunk in self.keys.chunks(CHUNK_LENGTH) {
+            prefetch_keys(
+                chunk.iter().map(|(tree, key, _)| (trees.get_tree(*tree), &self.bytes[key.clone()])),
+            );
+            for (tree, key, item) in chunk {
+                visit(trees, *tree, &self.bytes[key.clone()], item);
+            }
+        }
+        self.bytes.clear();
+        self.keys.clear();
+    }
+}
+
+/// The committed trees, with writes to indexes held back so that they can be prefetched together.
+/// Nothing may read an index until [`DeferringStore::flush_index_writes`] has run.
+pub(crate) struct DeferringStore<'a> {
+    pub(crate) trees: &'a mut Forest,
+    /// Each with whether the key is added.
+    pub(crate) index_writes: &'a mut KeyList<bool>,
+}
+
+impl DeferringStore<'_> {
+    pub(crate) fn flush_index_writes(&mut self) {
+        self.index_writes.drain_prefetched(self.trees, |trees, tree, key, is_added| {
+            trees.write_index_key(tree, key, *is_added)
+        });
+    }
+}
+
+impl ReadStore for DeferringStore<'_> {
+    fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
+        self.trees.get(tree, key)
+    }
+
+    fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
+        self.trees.range(tree, range, direction)
+    }
+}
+
+impl WriteStore for DeferringStore<'_> {
+    fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) {
+        self.trees.put(tree, key, value);
+    }
+
+    fn delete(&mut self, tree: TreeId, key: &[u8]) {
+        self.trees.delete(tree, key);
+    }
+
+    fn write_index_key(&mut self, tree: TreeId, key: &[u8], is_added: bool) {
+        self.index_writes.push_key(tree, key, is_added);
+    }
+}
