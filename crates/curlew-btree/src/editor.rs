@@ -22,6 +22,13 @@ pub enum Change<V> {
     Remove,
 }
 
+impl<V> From<Option<V>> for Change<V> {
+    /// Sets the value, or removes the entry for `None`.
+    fn from(value: Option<V>) -> Self {
+        value.map_or(Self::Remove, Self::Put)
+    }
+}
+
 /// How a node's entries have changed, which decides how it is rebuilt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Growth {

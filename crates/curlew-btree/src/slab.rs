@@ -78,6 +78,12 @@ struct Page {
     used_count: u16,
 }
 
+impl Page {
+    fn get_next_offset(&self) -> usize {
+        (if self.free_offset == NO_SLOT { self.fresh_offset } else { self.free_offset }) as usize
+    }
+}
+
 struct Segment {
     mapping: Mapping,
     used_bytes: usize,
@@ -159,16 +165,17 @@ impl Slab {
         segment.used_bytes += slot_bytes;
         let page = &mut segment.pages[get_page_index(page_id)];
         page.used_count += 1;
-        let is_fresh = page.free_offset == NO_SLOT;
-        let offset = if is_fresh { page.fresh_offset } else { page.free_offset };
         // SAFETY: An available page has a freed or a fresh slot, and both lie within the mapping.
-        let slot = unsafe { segment.mapping.0.0.add(offset as usize) };
-        if is_fresh {
+        let slot = unsafe { segment.mapping.0.0.add(page.get_next_offset()) };
+        if page.free_offset == NO_SLOT {
             page.fresh_offset += slot_bytes as u32;
         } else {
             // SAFETY: `return_page_slot` wrote the next offset there, and nothing else refers to a freed slot.
             page.free_offset = unsafe { slot.cast::<u32>().read() };
         }
+        // The next slot is probably not cached, and is written as soon as it is allocated.
+        let next_offset = page.get_next_offset();
+        segment.mapping.0.prefetch(next_offset..next_offset + slot_bytes);
         if (usize::from(page.used_count) + 1) * slot_bytes > PAGE_BYTES {
             page.is_listed = false;
             self.available[class].pop();

@@ -5,14 +5,14 @@
 //! expiry time, and admission ignores an entry from that time on. So when an entry is actually
 //! removed affects no decision, and the executor's overlay never has to remove any.
 
-use curlew_btree::{Direction, Forest, KeyRange, MAX_KEY_BYTES};
+use curlew_btree::{Change, Direction, Forest, KeyRange, MAX_KEY_BYTES};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{CallId, CallResult, Seq, SessionCall};
 use serde::{Deserialize, Serialize};
 
 use crate::StateConfig;
 use crate::encoding::{
-    Key, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
+    Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
 use crate::record::CallOrigin;
 use crate::store::{KeyList, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
@@ -190,28 +190,34 @@ pub(crate) fn store_outcome(
     let expires_ms = compute_expiry_ms(config, &call.call_id, time_ms);
     let outcome_value = encode_value(&(expires_ms, seq, call.fingerprint, result));
 
-    let old_root = store.get(OUTCOMES_TREE, &root_key);
-    let is_root_new = old_root.is_none();
-    let mut added_bytes = compute_entry_bytes(&outcome_key, &outcome_value)
-        - old_root.map_or(0, |value| compute_entry_bytes(&root_key, value));
+    let mut added_bytes = 0;
+    let mut replace_entry = |key: &[u8], old_value: Option<&[u8]>, value: Value| {
+        added_bytes +=
+            compute_entry_bytes(key, &value) - old_value.map_or(0, |old| compute_entry_bytes(key, old));
+        Change::Put(value)
+    };
+    // A session that once expired may still hold an outcome with this number.
+    let mut is_root_new = false;
+    store.update(OUTCOMES_TREE, &outcome_key, |old_outcome| {
+        is_root_new = old_outcome.is_none();
+        replace_entry(&outcome_key, old_outcome, outcome_value)
+    });
     let mut low_mark = None;
     if let CallId::Session { number, .. } = call.call_id {
-        // A mark above the call itself would free the outcome before the client can get it.
-        let mut mark = call.order.map_or(0, |order| order.lowest.min(number));
-        if let Some((old_expires_ms, session)) = old_root.map(decode_value::<(u64, Session)>) {
-            if old_expires_ms > time_ms {
+        store.update(OUTCOMES_TREE, &root_key, |old_root| {
+            // A mark above the call itself would free the outcome before the client can get it.
+            let mut mark = call.order.map_or(0, |order| order.lowest.min(number));
+            if let Some((old_expires_ms, session)) = old_root.map(decode_value::<(u64, Session)>)
+                && old_expires_ms > time_ms
+            {
                 mark = mark.max(session.low_mark);
             }
-            // A session that once expired may still hold an outcome with this number.
-            let replaced = store.get(OUTCOMES_TREE, &outcome_key);
-            added_bytes -= replaced.map_or(0, |value| compute_entry_bytes(&outcome_key, value));
-        }
-        let session_value = encode_value(&(expires_ms, Session { highest_executed: number, low_mark: mark }));
-        added_bytes += compute_entry_bytes(&root_key, &session_value);
-        store.put(OUTCOMES_TREE, &root_key, &session_value);
-        low_mark = (!is_root_new).then_some(mark);
+            is_root_new = old_root.is_none();
+            low_mark = old_root.map(|_| mark);
+            let session = Session { highest_executed: number, low_mark: mark };
+            replace_entry(&root_key, old_root, encode_value(&(expires_ms, session)))
+        });
     }
-    store.put(OUTCOMES_TREE, &outcome_key, &outcome_value);
     OutcomeWrite { root_key, is_root_new, expires_ms, added_bytes, low_mark }
 }
 
@@ -327,11 +333,10 @@ impl OutcomeAccounting<'_> {
         let add = |bytes: u64| bytes.checked_add_signed(added_bytes).expect("only counted bytes are removed");
         *self.total_bytes = add(*self.total_bytes);
         let (_kind, subject): (u8, Option<&str>) = decode_value(root_key);
-        let subject_key = encode_value(&subject);
-        match add(get_subject_bytes(self.trees, subject)) {
-            0 => self.trees.delete(SUBJECT_BYTES_TREE, &subject_key),
-            bytes => self.trees.put(SUBJECT_BYTES_TREE, &subject_key, &encode_value(&bytes)),
-        }
+        self.trees.update(SUBJECT_BYTES_TREE, &encode_value(&subject), |value| {
+            let bytes = add(value.map_or(0, decode_value));
+            (bytes > 0).then(|| encode_value(&bytes)).into()
+        });
     }
 }
 

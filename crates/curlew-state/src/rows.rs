@@ -102,6 +102,25 @@ pub(crate) fn write_row(
         Some(row) => store.put(get_table_tree(table), key, row),
         None => store.delete(get_table_tree(table), key),
     }
+    write_index_changes(store, index_changes);
+}
+
+/// Like [`write_row`], but computes `index_changes` from the row that the write itself finds.
+pub(crate) fn replace_row(
+    store: &mut impl WriteStore,
+    schema: &TableSchema,
+    key: &[u8],
+    row: Option<&[u8]>,
+    index_changes: &mut IndexChanges,
+) {
+    store.update(get_table_tree(schema.id), key, |old_row| {
+        index_changes.compute(schema, old_row, row).expect("the executor checked the row's keys");
+        row.into()
+    });
+    write_index_changes(store, index_changes);
+}
+
+fn write_index_changes(store: &mut impl WriteStore, index_changes: &IndexChanges) {
     for change in &index_changes.changes {
         if let Some(removed_key) = index_changes.get_key(&change.removed_key) {
             store.write_index_key(get_index_tree(change.index), removed_key, false);

@@ -196,14 +196,9 @@ impl State {
                     .catalog
                     .get_table_by_id(table)
                     .expect("a record writes only existing tables");
-                let old_row =
-                    if schema.indexes.is_empty() { None } else { rows::read_row(&self.trees, table, key) };
-                self.index_changes
-                    .compute(schema, old_row, row)
-                    .expect("the executor checked the row's keys");
                 let mut store =
                     DeferringStore { trees: &mut self.trees, index_writes: &mut self.index_writes };
-                rows::write_row(&mut store, table, key, row, &self.index_changes);
+                rows::replace_row(&mut store, schema, key, row, &mut self.index_changes);
             }
             Effect::AdvanceSerial { table, serial } => rows::write_serial(&mut self.trees, table, serial),
             Effect::Emit { room, name, data } => {

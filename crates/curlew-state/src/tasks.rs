@@ -126,14 +126,13 @@ pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_k
 /// Replaces or removes a task and its time index entry.
 pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) {
     let key = encode_value(key);
-    let old_run_at_ms: Option<Option<u64>> = store.get(TASKS_TREE, &key).map(decode_value);
-    if let Some(Some(run_at_ms)) = old_run_at_ms {
+    let mut old_run_at_ms: Option<u64> = None;
+    store.update(TASKS_TREE, &key, |old_task| {
+        old_run_at_ms = old_task.and_then(decode_value);
+        task.map(encode_value).into()
+    });
+    if let Some(run_at_ms) = old_run_at_ms {
         store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), false);
-    }
-    match task {
-        Some(task) => store.put(TASKS_TREE, &key, &encode_value(task)),
-        None if old_run_at_ms.is_some() => store.delete(TASKS_TREE, &key),
-        None => {}
     }
     if let Some(run_at_ms) = task.and_then(|task| task.run_at_ms) {
         store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), true);

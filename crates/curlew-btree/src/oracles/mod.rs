@@ -117,7 +117,7 @@ impl Checker<'_> {
         };
         let was_present = self.forest.update(tree as TreeId, &key, |old_value| {
             assert_eq!(old_value, expected.as_deref());
-            value.map_or(Change::Remove, Change::Put)
+            Change::from(value)
         });
         assert_eq!(was_present, expected.is_some());
     }

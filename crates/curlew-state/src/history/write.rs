@@ -139,13 +139,13 @@ impl HistoryWriter<'_> {
 
     fn add_room_bytes(&mut self, room: &str, added_bytes: i64) {
         let room = room.as_bytes();
-        let old_bytes: u64 = self.trees.get(ROOM_BYTES_TREE, room).map_or(0, decode_value);
-        let new_bytes = old_bytes.checked_add_signed(added_bytes).expect("a room loses only counted bytes");
+        let (mut old_bytes, mut new_bytes) = (0u64, 0);
+        self.trees.update(ROOM_BYTES_TREE, room, |value| {
+            old_bytes = value.map_or(0, decode_value);
+            new_bytes = old_bytes.checked_add_signed(added_bytes).expect("a room loses only counted bytes");
+            (new_bytes > 0).then(|| encode_value(&new_bytes)).into()
+        });
         self.summary.total_bytes = self.summary.total_bytes - old_bytes + new_bytes;
-        match new_bytes {
-            0 => self.trees.delete(ROOM_BYTES_TREE, room),
-            _ => self.trees.put(ROOM_BYTES_TREE, room, &encode_value(&new_bytes)),
-        }
         let class_bytes = (self.config.max_history_bytes / SIZE_CLASS_COUNT).max(1);
         let (old_class, new_class) = (old_bytes / class_bytes, new_bytes / class_bytes);
         if old_class != new_class {

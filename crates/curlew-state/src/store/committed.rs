@@ -1,6 +1,6 @@
 //! The committed trees: the applier's writer, or one version's snapshot.
 
-use curlew_btree::{Direction, Forest, KeyRange, Snapshot};
+use curlew_btree::{Change, Direction, Forest, KeyRange, Snapshot};
 
 use super::{ReadStore, StoreCursor, TreeId, WriteStore};
 
@@ -30,5 +30,14 @@ impl WriteStore for Forest {
 
     fn delete(&mut self, tree: TreeId, key: &[u8]) {
         self.remove(tree, key);
+    }
+
+    fn update<V: AsRef<[u8]>>(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
+    ) {
+        Forest::update(self, tree, key, decide);
     }
 }

@@ -5,7 +5,7 @@ mod pending;
 mod prefetch;
 
 pub use curlew_btree::TreeId;
-use curlew_btree::{Cursor, Direction, KeyRange};
+use curlew_btree::{Change, Cursor, Direction, KeyRange};
 
 use pending::PendingCursor;
 pub(crate) use pending::PendingStore;
@@ -61,6 +61,21 @@ pub(crate) trait WriteStore: ReadStore {
     fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]);
 
     fn delete(&mut self, tree: TreeId, key: &[u8]);
+
+    /// Makes the change that `decide` returns for the value of `key`. The committed trees search once.
+    fn update<V: AsRef<[u8]>>(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
+    ) {
+        let old_value = self.get(tree, key);
+        match decide(old_value) {
+            Change::Put(value) => self.put(tree, key, value.as_ref()),
+            Change::Remove if old_value.is_some() => self.delete(tree, key),
+            Change::Remove | Change::Keep => {}
+        }
+    }
 
     /// Adds or removes a key of an index, whose values are empty.
     fn write_index_key(&mut self, tree: TreeId, key: &[u8], is_added: bool) {

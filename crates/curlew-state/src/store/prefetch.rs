@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use curlew_btree::{Direction, Forest, KeyRange, prefetch_keys};
+use curlew_btree::{Change, Direction, Forest, KeyRange, prefetch_keys};
 
 use super::{ReadStore, StoreCursor, TreeId, WriteStore};
 
@@ -74,6 +74,15 @@ impl WriteStore for DeferringStore<'_> {
 
     fn delete(&mut self, tree: TreeId, key: &[u8]) {
         self.trees.delete(tree, key);
+    }
+
+    fn update<V: AsRef<[u8]>>(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
+    ) {
+        self.trees.update(tree, key, decide);
     }
 
     fn write_index_key(&mut self, tree: TreeId, key: &[u8], is_added: bool) {
