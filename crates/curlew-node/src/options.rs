@@ -101,6 +101,7 @@ impl NodeOptions {
         Ok(ReplicaConfig {
             timeouts: Timeouts::with_election_timeout(Duration::from_millis(self.election_timeout_ms)),
             log_retention_bytes: self.log_retention.as_u64(),
+            query_worker_count: self.get_query_thread_count(),
             ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
         })
     }

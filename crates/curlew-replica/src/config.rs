@@ -6,6 +6,7 @@ use curlew_consensus::Timeouts;
 use curlew_state::StateConfig;
 use curlew_storage::{CheckpointConfig, WalConfig};
 use curlew_types::NodeName;
+use curlew_types::limits::MAX_PENDING_MUTATIONS;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +32,31 @@ pub struct ReplicaConfig {
     pub checkpoint: CheckpointConfig,
     /// The limits that a new epoch starts with. They must be the same on every node.
     pub state: StateConfig,
+    /// The number of query workers that the host runs.
+    pub query_worker_count: usize,
+    /// The limits on the mutations that the node accepts.
+    pub admission: AdmissionConfig,
+}
+
+/// The limits on the mutations that a node accepts. The simulator lowers them to reach them.
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionConfig {
+    /// The mutations that may await their outcome.
+    pub max_pending_mutations: usize,
+    /// Overload lowers that limit no further than this, or a quarter of it if calls are slow.
+    pub min_pending_mutations: usize,
+    /// The largest arguments that the router checks itself. A query worker checks larger ones.
+    pub max_inline_check_bytes: usize,
+}
+
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        Self {
+            max_pending_mutations: MAX_PENDING_MUTATIONS,
+            min_pending_mutations: 256,
+            max_inline_check_bytes: 4 << 10,
+        }
+    }
 }
 
 impl ReplicaConfig {
@@ -46,6 +72,8 @@ impl ReplicaConfig {
             wal: WalConfig::default(),
             checkpoint: CheckpointConfig::default(),
             state: StateConfig::default(),
+            query_worker_count: 2,
+            admission: AdmissionConfig::default(),
         }
     }
 

@@ -13,6 +13,8 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
 const FORMAT_VERSION: u8 = 1;
+/// The largest forwarded call that shares a connection with Raft.
+const MAX_CONTROL_CALL_BYTES: usize = 64 << 10;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,7 +100,11 @@ impl PeerMessage {
 
     /// Returns whether the message belongs on a connection of its own, where it cannot delay Raft.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_))
+        match self {
+            // A later call of the session may overtake it on the other connection, and then waits for it.
+            Self::Forward(calls) => calls.iter().any(|call| call.size_bytes() > MAX_CONTROL_CALL_BYTES),
+            _ => matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_)),
+        }
     }
 
     /// Turns a message that the member `from` sent into the input of the machine that handles it.

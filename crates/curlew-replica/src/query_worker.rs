@@ -1,4 +1,4 @@
-//! Runs queries and rooms' access rules, each against one published version.
+//! Runs queries, rooms' access rules and the checks of large mutations, each against one published version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,27 +6,24 @@ use std::time::Duration;
 use curlew_protocol::link::{Authorization, LinkResponse};
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
-use curlew_types::{
-    AccessDecision, Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAddress, SystemCode,
-};
+use curlew_types::{AccessDecision, Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAddress};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::call::{check_call, create_abandoned_error};
-use crate::{Activity, Now, Outbox, Output, ReplyAddress, SharedInterpreter, StateMachine};
-
-/// The jobs that may be queued or running.
-const MAX_JOBS: usize = 65_536;
-/// A job that has waited this long is refused, which also bounds how long it pins its version.
-const MAX_QUEUE_WAIT: Duration = Duration::from_secs(2);
+use crate::query_queue::{QueryJob, QueryQueue};
+use crate::router::{UncheckedCall, Verdict};
+use crate::{Activity, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine};
 
 /// The request that a job answers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum QueryWork {
     /// A link's `Call`.
     Call(ReplyAddress),
     /// A link's `Authorize`.
     Authorize(ReplyAddress),
+    /// A link's `Call` of a mutation, which goes back to the router once it is checked.
+    Check(Box<UncheckedCall>),
 }
 
 impl QueryWork {
@@ -35,10 +32,11 @@ impl QueryWork {
         self.refuse(create_abandoned_error(), outbox);
     }
 
-    fn refuse(self, error: CallError, outbox: &mut Outbox) {
+    pub(crate) fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self {
             Self::Call(address) => outbox.refuse(address, error),
             Self::Authorize(address) => outbox.refuse_authorization(address, error),
+            Self::Check(unchecked) => outbox.refuse(unchecked.address, error),
         }
     }
 }
@@ -50,32 +48,8 @@ pub(crate) struct QueryRequest {
     pub time_ms: u64,
     pub auth: Arc<Auth>,
     pub rooms: Vec<RoomAddress>,
-    pub query: Option<(Arc<str>, Arguments)>,
-}
-
-/// The input of a [`QueryWorker`].
-pub struct QueryJob {
-    request: QueryRequest,
-    deadline: Duration,
-    _slot: Arc<()>,
-}
-
-/// The router's end of the workers' queue. Each job holds a reference that counts it.
-#[derive(Default)]
-pub(crate) struct QueryQueue(Arc<()>);
-
-impl QueryQueue {
-    pub fn submit(&self, now: Duration, request: QueryRequest, outbox: &mut Outbox) {
-        if Arc::strong_count(&self.0) > MAX_JOBS {
-            return request.work.refuse(create_overloaded_error(), outbox);
-        }
-        let job = QueryJob { request, deadline: now + MAX_QUEUE_WAIT, _slot: Arc::clone(&self.0) };
-        outbox.push(Output::QueryWorker(job));
-    }
-}
-
-fn create_overloaded_error() -> CallError {
-    CallError::system(SystemCode::Overloaded, "too many queries are waiting on this node")
+    /// The procedure and its arguments.
+    pub call: Option<(Arc<str>, Arguments)>,
 }
 
 /// The state machine that runs queries. Several share one queue, so the host passes one job at a time.
@@ -83,12 +57,46 @@ pub struct QueryWorker {
     interpreter: SharedInterpreter,
     activity: Activity<QueryWork>,
     random: ChaCha8Rng,
+    /// The last job, until the host passes a time that is later than its end.
+    last_job: Option<(QueryQueue, u64)>,
+    /// Whether the time that the host passes was read before the last job ran.
+    is_time_stale: bool,
 }
 
 impl QueryWorker {
     /// Creates a worker. `seed` must be secret, and never be used again.
     pub fn new(interpreter: SharedInterpreter, activity: Activity<QueryWork>, seed: [u8; 32]) -> Self {
-        Self { interpreter, activity, random: ChaCha8Rng::from_seed(seed) }
+        Self {
+            interpreter,
+            activity,
+            random: ChaCha8Rng::from_seed(seed),
+            last_job: None,
+            is_time_stale: false,
+        }
+    }
+
+    fn finish_last_job(&mut self, now: Now, outbox: &mut Outbox) {
+        if let Some((queue, id)) = self.last_job.take() {
+            queue.finish_job(now.monotonic, id, outbox);
+        }
+    }
+
+    fn run_job(&mut self, request: QueryRequest, outbox: &mut Outbox) {
+        let address = match request.work {
+            QueryWork::Call(address) | QueryWork::Authorize(address) => address,
+            QueryWork::Check(unchecked) => {
+                let verdict = Verdict::compute(request.version.catalog(), &unchecked.call);
+                return outbox.push(Output::Router(RouterInput::CallChecked(unchecked, verdict)));
+            }
+        };
+        let evaluate = || request.evaluate(&mut self.interpreter.borrow_mut(), &mut self.random);
+        let Some(evaluation) = self.activity.run(request.work.clone(), evaluate) else { return };
+        if matches!(request.work, QueryWork::Call(_)) {
+            let result = evaluation.query_result.expect("a call has a query and no rooms");
+            outbox.reply(address, result, Some(evaluation.cursor));
+        } else {
+            outbox.respond(address.link, LinkResponse::Authorized { id: address.id, result: Ok(evaluation) });
+        }
     }
 }
 
@@ -97,7 +105,7 @@ impl QueryRequest {
         let mut check_room =
             |room: &RoomAddress| Some((room.clone(), self.check_room(room, interpreter, random).err()?));
         let refused: Vec<_> = self.rooms.iter().filter_map(&mut check_room).collect();
-        let query = self.query.as_ref().filter(|_| refused.is_empty());
+        let query = self.call.as_ref().filter(|_| refused.is_empty());
         let query_result =
             query.map(|(name, arguments)| self.run_query(name, arguments, interpreter, random));
         Authorization { cursor: self.version.cursor(), refused, query_result }
@@ -136,20 +144,19 @@ impl QueryRequest {
 impl StateMachine for QueryWorker {
     type Input = QueryJob;
 
-    fn handle_input(&mut self, now: Now, QueryJob { request, deadline, .. }: QueryJob, outbox: &mut Outbox) {
-        if now.monotonic >= deadline {
-            return request.work.refuse(create_overloaded_error(), outbox);
+    fn handle_input(&mut self, now: Now, QueryJob(queue): QueryJob, outbox: &mut Outbox) {
+        self.finish_last_job(now, outbox);
+        if let Some((id, request)) = queue.start_job(now.monotonic, outbox) {
+            self.run_job(request, outbox);
+            (self.last_job, self.is_time_stale) = (Some((queue, id)), true);
         }
-        let evaluate = || request.evaluate(&mut self.interpreter.borrow_mut(), &mut self.random);
-        let Some(evaluation) = self.activity.run(request.work, evaluate) else { return };
-        match request.work {
-            QueryWork::Call(address) => {
-                let result = evaluation.query_result.expect("a call has a query and no rooms");
-                outbox.reply(address, result, Some(evaluation.cursor));
-            }
-            QueryWork::Authorize(ReplyAddress { link, id }) => {
-                outbox.respond(link, LinkResponse::Authorized { id, result: Ok(evaluation) });
-            }
+    }
+
+    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        if std::mem::take(&mut self.is_time_stale) {
+            return Some(now.monotonic);
         }
+        self.finish_last_job(now, outbox);
+        None
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_consensus::Timeouts;
+use curlew_replica::AdmissionConfig;
 use curlew_state::StateConfig;
 use curlew_storage::{CheckpointConfig, WalConfig};
 use rand::Rng;
@@ -47,6 +48,7 @@ pub(crate) struct Config {
     pub wal: WalConfig,
     pub checkpoint: CheckpointConfig,
     pub state: StateConfig,
+    pub admission: AdmissionConfig,
     pub heartbeat_interval: Duration,
     pub stall_timeout: Duration,
     pub room_buffer_bytes: usize,
@@ -92,6 +94,11 @@ impl Config {
                 target_range_bytes: random.draw_scaled(1 << 10, 64 << 10) as usize,
             },
             state: draw_state_config(random),
+            admission: AdmissionConfig {
+                max_pending_mutations: random.draw_item(&[8, 1 << 15, 1 << 15]),
+                min_pending_mutations: random.draw_item(&[2, 256]),
+                max_inline_check_bytes: random.draw_item(&[0, 4 << 10]),
+            },
             heartbeat_interval: random.draw_millis(400, 3000),
             stall_timeout: random.draw_item(&[Duration::from_millis(500), Duration::from_secs(30)]),
             room_buffer_bytes: random.draw_item(&[256, 4 << 10, 256 << 20]),

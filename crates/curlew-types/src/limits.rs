@@ -76,6 +76,23 @@ pub const MAX_OUTCOME_TABLE_BYTES: u64 = 2 << 30;
 /// The size of one subject's outcomes at which nodes refuse its new mutations.
 pub const MAX_OUTCOME_BYTES_PER_SUBJECT: u64 = 1 << 30;
 
+/// The calls that one subject, or one anonymous address, makes through one gateway in a second, by default.
+pub const DEFAULT_MAX_CALLS_PER_S: u32 = 200_000;
+/// The same for joins, resumes and token refreshes.
+pub const DEFAULT_MAX_JOINS_PER_S: u32 = 50_000;
+/// The mutations that await their outcome on one node.
+pub const MAX_PENDING_MUTATIONS: usize = 32_768;
+/// The queries and joins that wait for one node's workers.
+pub const MAX_WAITING_QUERIES: usize = 65_536;
+/// The size of the arguments in each of those two queues.
+pub const MAX_PENDING_BYTES: usize = 64 * MIB;
+/// How long a query waits for a worker, which also bounds how long it pins its version.
+pub const MAX_QUERY_WAIT_MS: u64 = 2_000;
+/// How long a backlog lasts before it counts as overload.
+pub const OVERLOAD_GRACE_MS: u64 = 1_000;
+/// The time that an admitted call spends in queues during overload.
+pub const TARGET_QUEUE_DELAY_MS: u64 = 50;
+
 /// How long events stay in the history.
 pub const HISTORY_RETENTION_MS: u64 = 10 * 60_000;
 /// The size of the history.

@@ -359,7 +359,7 @@ impl StateMachine for Executor {
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         let now = now.monotonic;
-        self.turns.finish_work(now);
+        self.calls.charge_caller(now, self.turns.finish_work(now));
         // Outputs leave when the step ends, so a batch that is due takes a step in which no code runs.
         if let Phase::Running(pipeline) = &mut self.phase
             && pipeline.batch_started_at.is_some_and(|started_at| now >= started_at + MAX_BATCH_AGE)

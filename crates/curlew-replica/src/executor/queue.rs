@@ -2,19 +2,19 @@
 //!
 //! Dropping one is always safe: the node that accepted it forwards it again until it has an outcome.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::limits::CALL_TIMEOUT_MS;
+use curlew_types::limits::{CALL_TIMEOUT_MS, MAX_PENDING_BYTES, MAX_PENDING_MUTATIONS};
 use curlew_types::{CallId, SessionId};
 
 use crate::ForwardedCall;
-use crate::router::{MAX_PENDING_MUTATION_BYTES, MAX_PENDING_MUTATIONS};
+use crate::fair_queue::{Caller, FAIRNESS_DELAY, FairQueue, QueueItem};
 
 /// Room for everything that the nodes of a typical cluster hold, and for their repeats.
 const MAX_CALLS: usize = 8 * MAX_PENDING_MUTATIONS;
-const MAX_BYTES: usize = 8 * MAX_PENDING_MUTATION_BYTES;
+const MAX_BYTES: usize = 8 * MAX_PENDING_BYTES;
 /// After this time nobody waits for the call any more.
 const MAX_WAIT: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
 
@@ -22,10 +22,12 @@ type SessionKey = (SessionId, Option<Arc<str>>);
 
 #[derive(Default)]
 pub(super) struct CallQueue {
-    ready: VecDeque<QueuedCall>,
+    ready: FairQueue<QueuedCall>,
+    /// The caller of the last popped call, until it is charged.
+    running: Option<Caller>,
     /// Calls that arrived ahead of an earlier call of their session, by session and number.
     parked: BTreeMap<(SessionKey, u64), QueuedCall>,
-    size_bytes: usize,
+    parked_bytes: usize,
 }
 
 pub(super) struct QueuedCall {
@@ -36,6 +38,12 @@ pub(super) struct QueuedCall {
 impl QueuedCall {
     pub fn new(now: Duration, call: Arc<ForwardedCall>) -> Self {
         Self { call, deadline: now + MAX_WAIT }
+    }
+}
+
+impl QueueItem for QueuedCall {
+    fn get_caller(&self) -> &Caller {
+        &self.call.auth.subject
     }
 
     fn size_bytes(&self) -> usize {
@@ -50,48 +58,59 @@ fn get_session_position(call: &ForwardedCall) -> Option<(SessionKey, u64)> {
 
 impl CallQueue {
     pub fn push(&mut self, queued: QueuedCall) {
-        if self.ready.len() + self.parked.len() < MAX_CALLS && self.size_bytes < MAX_BYTES {
-            self.size_bytes += queued.size_bytes();
+        let (max_count, max_bytes) =
+            (MAX_CALLS.saturating_sub(self.parked.len()), MAX_BYTES.saturating_sub(self.parked_bytes));
+        if self.ready.has_capacity_for(queued.get_caller(), max_count, max_bytes) {
             self.ready.push_back(queued);
         }
     }
 
     pub fn peek(&self) -> Option<&ForwardedCall> {
-        self.ready.front().map(|queued| &*queued.call)
+        self.ready.peek().map(|queued| &*queued.call)
     }
 
     pub fn pop(&mut self) -> Option<QueuedCall> {
-        let queued = self.ready.pop_front()?;
-        self.size_bytes -= queued.size_bytes();
+        let queued = self.ready.pop(|_| true)?;
+        self.running = Some(queued.get_caller().clone());
         Some(queued)
+    }
+
+    /// Records that the work that ended at `now` took `run_time`, if it was a call.
+    pub fn charge_caller(&mut self, now: Duration, run_time: Duration) {
+        let Some(caller) = self.running.take() else { return };
+        if self.ready.peek().is_some_and(|next| now + MAX_WAIT >= next.deadline + FAIRNESS_DELAY) {
+            self.ready.enable_fairness();
+        }
+        self.ready.charge(&caller, run_time);
     }
 
     /// Holds a call until `release_successor` is called for an earlier call of its session.
     pub fn park(&mut self, queued: QueuedCall) {
         let position = get_session_position(&queued.call).expect("only a session's call waits for another");
-        self.size_bytes += queued.size_bytes();
+        self.parked_bytes += queued.size_bytes();
         if let Some(replaced) = self.parked.insert(position, queued) {
-            self.size_bytes -= replaced.size_bytes();
+            self.parked_bytes -= replaced.size_bytes();
         }
     }
 
-    /// Makes the parked call that follows `call` in its session the next to be popped.
+    /// Makes the parked call that follows `call` in its session the next of its caller to be popped.
     pub fn release_successor(&mut self, call: &ForwardedCall) {
         let Some(position) = (!self.parked.is_empty()).then(|| get_session_position(call)).flatten() else {
             return;
         };
         let end = (position.0.clone(), u64::MAX);
         if let Some((_, successor)) = self.parked.extract_if(position..=end, |_, _| true).next() {
+            self.parked_bytes -= successor.size_bytes();
             self.ready.push_front(successor);
         }
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
-        while self.ready.front().is_some_and(|queued| queued.deadline <= now) {
-            self.pop();
+        while self.ready.peek().is_some_and(|queued| queued.deadline <= now) {
+            self.ready.pop(|_| true);
         }
         for (_, expired) in self.parked.extract_if(.., |_, queued| queued.deadline <= now) {
-            self.size_bytes -= expired.size_bytes();
+            self.parked_bytes -= expired.size_bytes();
         }
     }
 }

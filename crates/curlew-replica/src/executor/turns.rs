@@ -45,14 +45,15 @@ impl Turns {
         self.running = Some((kind, now));
     }
 
-    /// Charges the time since `start_work`, which is at least 1 µs even on a simulated clock.
-    pub fn finish_work(&mut self, now: Duration) {
-        let Some((kind, started_at)) = self.running.take() else { return };
+    /// Charges and returns the time since `start_work`, which is at least 1 µs even on a simulated clock.
+    pub fn finish_work(&mut self, now: Duration) -> Duration {
+        let Some((kind, started_at)) = self.running.take() else { return Duration::ZERO };
         let elapsed_us = (now.saturating_sub(started_at).as_micros() as i64).max(1);
         let lead_us = match kind {
             WorkKind::Call => self.task_lead_us - elapsed_us,
             WorkKind::Task => self.task_lead_us + elapsed_us,
         };
         self.task_lead_us = lead_us.clamp(-MAX_CALL_LEAD_US, MAX_TASK_LEAD_US);
+        Duration::from_micros(elapsed_us as u64)
     }
 }

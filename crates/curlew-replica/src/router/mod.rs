@@ -2,6 +2,7 @@
 //!
 //! This file holds the inputs and the node's availability. `requests` decides where a request goes.
 
+mod admission;
 mod barriers;
 mod fingerprint;
 mod lag;
@@ -9,6 +10,7 @@ mod members;
 mod mutations;
 mod requests;
 mod streams;
+mod verdict;
 mod verification;
 
 use std::sync::Arc;
@@ -27,13 +29,13 @@ use rand_chacha::ChaCha8Rng;
 use self::barriers::Barriers;
 use self::lag::LagMonitor;
 use self::members::Members;
-pub(crate) use self::mutations::{MAX_PENDING_MUTATION_BYTES, MAX_PENDING_MUTATIONS};
 use self::mutations::{PendingMutations, Resolution};
 use self::requests::Request;
 use self::streams::{HistoryRequest, Streams};
+pub(crate) use self::verdict::{UncheckedCall, Verdict};
 use self::verification::Verifications;
 use crate::peer_message::{MemberReport, StateHash};
-use crate::query_worker::QueryQueue;
+use crate::query_queue::QueryQueue;
 use crate::{
     ApplierInput, DriverInput, ExecutorInput, LinkId, Now, Outbox, Output, PeerMessage, ReplicaConfig,
     StateMachine,
@@ -49,6 +51,8 @@ pub enum RouterInput {
     LinkRequests(LinkId, Vec<LinkRequest>),
     /// A gateway has disconnected.
     LinkClosed(LinkId),
+    /// A query worker has checked a large mutation.
+    CallChecked(Box<UncheckedCall>, Verdict),
     /// The process is about to exit, so gateways should move to other nodes.
     BeginShutdown,
     /// The driver's periodic view of consensus.
@@ -107,6 +111,7 @@ pub struct Router {
     barriers: Barriers<Request>,
     mutations: PendingMutations,
     queries: QueryQueue,
+    max_inline_check_bytes: usize,
     streams: Streams,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
@@ -149,8 +154,9 @@ impl Router {
             lag: LagMonitor::default(),
             members: Members::default(),
             barriers: Barriers::new(),
-            mutations: PendingMutations::default(),
-            queries: QueryQueue::default(),
+            mutations: PendingMutations::new(config.admission),
+            queries: QueryQueue::new(config.query_worker_count),
+            max_inline_check_bytes: config.admission.max_inline_check_bytes,
             streams: Streams::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
@@ -191,7 +197,7 @@ impl Router {
             }
             if let Some(call) = record.call.filter(|_| !self.mutations.is_empty()) {
                 let resolve = || Resolution::from_outcome(end.epoch, call.outcome);
-                self.mutations.resolve(&(call.subject, call.call_id), resolve, outbox);
+                self.mutations.resolve(now.monotonic, &(call.subject, call.call_id), resolve, outbox);
             }
         }
     }
@@ -237,7 +243,7 @@ impl Router {
         self.unavailable = unavailable;
         self.send_reports(now, outbox);
         if unavailable == Some(UnavailableReason::NoMajority) {
-            self.abandon_requests(outbox);
+            self.abandon_requests(now, outbox);
         }
     }
 
@@ -296,6 +302,7 @@ impl Router {
         self.next_tick_at = now.monotonic + TICK_INTERVAL;
         self.send_reports(now, outbox);
         self.expire_requests(now, outbox);
+        self.queries.tick(now.monotonic, outbox);
         let leader = self.consensus.leader.as_ref();
         self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
         // A node that is catching up would load every deploy in the log that it replays.
@@ -332,6 +339,10 @@ impl StateMachine for Router {
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
                 self.deferred_history.retain(|request| request.link != link);
+            }
+            RouterInput::CallChecked(unchecked, verdict) => {
+                self.update_availability(now, outbox);
+                self.handle_verdict(now, *unchecked, verdict, outbox);
             }
             RouterInput::BeginShutdown => {
                 self.is_shutting_down = true;

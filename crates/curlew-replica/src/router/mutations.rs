@@ -3,7 +3,7 @@
 //! The leader never replies. The outcome is in the call's record, so the node that accepted the call
 //! answers when it applies that record, and forwards the call again until then.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,25 +11,25 @@ use curlew_state::Outcome;
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, CallId, CallResult, Cursor, Epoch, SystemCode};
 
+use super::admission::AdmissionControl;
+use crate::AdmissionConfig;
 use crate::call::{ForwardedCall, create_key_reused_error};
 use crate::message::{Outbox, ReplyAddress};
 
-/// Past either limit the node refuses mutations. They also bound the leader's queue.
-pub(crate) const MAX_PENDING_MUTATIONS: usize = 32_768;
-pub(crate) const MAX_PENDING_MUTATION_BYTES: usize = 64 << 20;
 /// The wait before a call is forwarded again to the same leader. It doubles each time.
 const FIRST_RESEND_DELAY: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
 
 type CallKey = (Option<Arc<str>>, CallId);
 
-#[derive(Default)]
 pub(super) struct PendingMutations {
     /// By arrival number, so that a session's calls are forwarded again in their order.
     by_arrival: BTreeMap<u64, Pending>,
     arrivals: HashMap<CallKey, u64>,
     last_arrival: u64,
-    waiter_count: usize,
-    argument_bytes: usize,
+    admission: AdmissionControl,
+    /// The calls that a pending call names as its previous one, and that were not pending at its arrival.
+    awaited: HashSet<CallKey>,
     /// The arrival numbers to forward at the next flush.
     unsent: Vec<u64>,
 }
@@ -44,7 +44,8 @@ struct Pending {
 struct Waiter {
     address: ReplyAddress,
     fingerprint: u128,
-    deadline: Duration,
+    size_bytes: usize,
+    accepted_at: Duration,
 }
 
 /// How to answer a pending mutation.
@@ -75,42 +76,76 @@ impl Resolution {
 }
 
 impl PendingMutations {
+    pub fn new(config: AdmissionConfig) -> Self {
+        let (by_arrival, arrivals, last_arrival, awaited, unsent) = Default::default();
+        Self { by_arrival, arrivals, last_arrival, admission: AdmissionControl::new(config), awaited, unsent }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_arrival.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.waiter_count >= MAX_PENDING_MUTATIONS || self.argument_bytes >= MAX_PENDING_MUTATION_BYTES
+    /// Returns why `call` is refused, if it is. `is_blocked` tells whether its previous call lacks an outcome.
+    pub fn check_admission(
+        &mut self,
+        now: Duration,
+        call: &ForwardedCall,
+        is_deploy: bool,
+        is_blocked: impl FnOnce() -> bool,
+    ) -> Result<(), &'static str> {
+        if self.admission.is_full() {
+            return Err("too many mutations are pending on this node");
+        }
+        // Refusing a call that pending ones wait for would keep the queue that refuses it from draining.
+        let is_awaited = |key| self.awaited.contains(&key) && !self.arrivals.contains_key(&key);
+        if !self.awaited.is_empty() && is_awaited(get_call_key(call)) {
+            return self.admission.check_awaited_call(&call.auth.subject);
+        }
+        // It would only hold a slot until its client has sent the previous call again.
+        if self.admission.is_shedding(now)
+            && get_previous_key(call).is_some_and(|key| !self.arrivals.contains_key(&key))
+            && is_blocked()
+        {
+            return Err("the node is overloaded, and has not accepted the session's previous mutation");
+        }
+        if is_deploy { Ok(()) } else { self.admission.check_caller(now, &call.auth.subject) }
     }
 
     pub fn insert(&mut self, now: Duration, address: ReplyAddress, call: ForwardedCall) {
-        let deadline = now + Duration::from_millis(CALL_TIMEOUT_MS);
-        let waiter = Waiter { address, fingerprint: call.fingerprint, deadline };
+        let size_bytes = call.size_bytes();
+        let waiter = Waiter { address, fingerprint: call.fingerprint, size_bytes, accepted_at: now };
         let arrival = *self.arrivals.entry(get_call_key(&call)).or_insert(self.last_arrival + 1);
         self.last_arrival = self.last_arrival.max(arrival);
-        self.waiter_count += 1;
-        self.argument_bytes += call.arguments.payload.0.len();
+        self.admission.add_call(&call.auth.subject, size_bytes);
         // The newest attempt replaces an older one, since it may await fewer earlier calls.
         let mut waiters = self.by_arrival.remove(&arrival).map_or_else(Vec::new, |older| {
-            self.argument_bytes -= older.call.arguments.payload.0.len();
+            self.forget_previous(&older.call);
             older.waiters
         });
         waiters.push(waiter);
+        self.awaited.extend(get_previous_key(&call).filter(|key| !self.arrivals.contains_key(key)));
         let (resend_at, resend_delay) = (now + FIRST_RESEND_DELAY, FIRST_RESEND_DELAY);
         self.by_arrival.insert(arrival, Pending { call: Arc::new(call), waiters, resend_at, resend_delay });
         self.unsent.push(arrival);
     }
 
     /// Answers the call `key`, if it is pending.
-    pub fn resolve(&mut self, key: &CallKey, resolve: impl FnOnce() -> Resolution, outbox: &mut Outbox) {
+    pub fn resolve(
+        &mut self,
+        now: Duration,
+        key: &CallKey,
+        resolve: impl FnOnce() -> Resolution,
+        outbox: &mut Outbox,
+    ) {
         if let Some(&arrival) = self.arrivals.get(key) {
-            self.answer(arrival, &resolve(), outbox);
+            self.answer(now, arrival, &resolve(), outbox);
         }
     }
 
     /// Answers each pending call for which `resolve` has an answer.
     pub fn resolve_each(
         &mut self,
+        now: Duration,
         mut resolve: impl FnMut(&ForwardedCall) -> Option<Resolution>,
         outbox: &mut Outbox,
     ) {
@@ -118,7 +153,7 @@ impl PendingMutations {
             .filter_map(|(&arrival, pending)| Some((arrival, resolve(&pending.call)?)))
             .collect();
         for (arrival, resolution) in resolved {
-            self.answer(arrival, &resolution, outbox);
+            self.answer(now, arrival, &resolution, outbox);
         }
     }
 
@@ -133,9 +168,14 @@ impl PendingMutations {
     ) {
         let mut finished = Vec::new();
         for (&arrival, pending) in &mut self.by_arrival {
-            for waiter in pending.waiters.extract_if(.., |waiter| waiter.deadline <= now) {
+            for waiter in pending.waiters.extract_if(.., |waiter| waiter.accepted_at + CALL_TIMEOUT <= now) {
                 timeout.send(waiter.address, waiter.fingerprint, outbox);
-                self.waiter_count -= 1;
+                self.admission.remove_call(
+                    now,
+                    &pending.call.auth.subject,
+                    waiter.size_bytes,
+                    waiter.accepted_at,
+                );
             }
             if pending.waiters.is_empty() {
                 finished.push((arrival, None));
@@ -149,12 +189,13 @@ impl PendingMutations {
             }
         }
         for (arrival, resolution) in finished {
-            self.answer(arrival, resolution.as_ref().unwrap_or(timeout), outbox);
+            self.answer(now, arrival, resolution.as_ref().unwrap_or(timeout), outbox);
         }
     }
 
     /// Schedules every call for the next flush, because the leader changed.
     pub fn resend_all(&mut self, now: Duration) {
+        self.admission.restart_measurement(now);
         self.unsent.clear();
         for (&arrival, pending) in &mut self.by_arrival {
             pending.resend_delay = FIRST_RESEND_DELAY;
@@ -168,12 +209,25 @@ impl PendingMutations {
         unsent.filter_map(|arrival| Some(Arc::clone(&self.by_arrival.get(&arrival)?.call))).collect()
     }
 
-    fn answer(&mut self, arrival: u64, resolution: &Resolution, outbox: &mut Outbox) {
+    fn forget_previous(&mut self, call: &ForwardedCall) {
+        if !self.awaited.is_empty()
+            && let Some(key) = get_previous_key(call)
+        {
+            self.awaited.remove(&key);
+        }
+    }
+
+    fn answer(&mut self, now: Duration, arrival: u64, resolution: &Resolution, outbox: &mut Outbox) {
         let pending = self.by_arrival.remove(&arrival).expect("the arrival number is pending");
         self.arrivals.remove(&get_call_key(&pending.call));
-        self.waiter_count -= pending.waiters.len();
-        self.argument_bytes -= pending.call.arguments.payload.0.len();
+        self.forget_previous(&pending.call);
         for waiter in pending.waiters {
+            self.admission.remove_call(
+                now,
+                &pending.call.auth.subject,
+                waiter.size_bytes,
+                waiter.accepted_at,
+            );
             resolution.send(waiter.address, waiter.fingerprint, outbox);
         }
     }
@@ -181,4 +235,10 @@ impl PendingMutations {
 
 fn get_call_key(call: &ForwardedCall) -> CallKey {
     (call.auth.subject.clone(), call.call_id.clone())
+}
+
+fn get_previous_key(call: &ForwardedCall) -> Option<CallKey> {
+    let CallId::Session { session, .. } = call.call_id else { return None };
+    let number = call.order.map(|order| order.previous).filter(|&previous| previous > 0)?;
+    Some((call.auth.subject.clone(), CallId::Session { session, number }))
 }

@@ -14,13 +14,10 @@ use curlew_types::{
 use rand::Rng;
 
 use super::barriers::Released;
-use super::fingerprint::compute_fingerprint;
 use super::mutations::Resolution;
 use super::streams::HistoryRequest;
-use super::{Router, describe_reason};
-use crate::call::check_call;
+use super::{Router, UncheckedCall, Verdict, describe_reason};
 use crate::driver::AdminOperation;
-use crate::executor::check_deploy_call;
 use crate::query_worker::{QueryRequest, QueryWork};
 use crate::{DriverInput, ForwardedCall, LinkId, Now, Outbox, Output, PeerMessage, ReplyAddress};
 
@@ -64,6 +61,8 @@ enum Route {
     Read,
     /// Wait for a read barrier, or until the node has applied the cursor.
     Wait(Option<Cursor>),
+    /// Have a query worker check it, and route it again.
+    Check,
     /// Forward it as a mutation, unless it has an outcome.
     Mutate(MutationId),
     Refuse(CallError),
@@ -74,6 +73,7 @@ struct MutationId {
     order: Option<SessionCall>,
     epoch: Epoch,
     first_sent_ms: u64,
+    fingerprint: u128,
 }
 
 impl Router {
@@ -146,10 +146,42 @@ impl Router {
 
     fn route_request(&mut self, now: Now, request: Request, passed_barrier: bool, outbox: &mut Outbox) {
         let route = match &request.kind {
-            RequestKind::Call(call) => self.choose_call_route(call, passed_barrier),
+            RequestKind::Call(call) => self.choose_call_route(call, passed_barrier, None),
             RequestKind::Authorize { after, .. } => self.choose_read_route(*after, passed_barrier),
             RequestKind::ReadLog { .. } => self.choose_read_route(None, passed_barrier),
         };
+        self.follow_route(now, route, request, passed_barrier, outbox);
+    }
+
+    pub(super) fn handle_verdict(
+        &mut self,
+        now: Now,
+        unchecked: UncheckedCall,
+        verdict: Verdict,
+        outbox: &mut Outbox,
+    ) {
+        let UncheckedCall { address, call, passed_barrier } = unchecked;
+        let route = match self.check_available() {
+            Ok(()) => self.choose_call_route(&call, passed_barrier, Some(verdict)),
+            Err(error) => Route::Refuse(error),
+        };
+        self.follow_route(
+            now,
+            route,
+            Request { address, kind: RequestKind::Call(call) },
+            passed_barrier,
+            outbox,
+        );
+    }
+
+    fn follow_route(
+        &mut self,
+        now: Now,
+        route: Route,
+        request: Request,
+        passed_barrier: bool,
+        outbox: &mut Outbox,
+    ) {
         match (route, request) {
             (Route::Refuse(error), request) => request.refuse(error, outbox),
             (Route::Wait(_), request) if self.barriers.len() >= MAX_WAITING_REQUESTS => {
@@ -159,7 +191,13 @@ impl Router {
             (Route::Mutate(id), Request { address, kind: RequestKind::Call(call) }) => {
                 self.accept_mutation(now, address, call, id, outbox);
             }
-            (Route::Mutate(_), _) => unreachable!("only a call is routed as a mutation"),
+            (Route::Check, Request { address, kind: RequestKind::Call(call) }) => {
+                let (auth, procedure) =
+                    (Arc::clone(&call.auth), (Arc::clone(&call.name), call.arguments.clone()));
+                let work = QueryWork::Check(Box::new(UncheckedCall { address, call, passed_barrier }));
+                self.submit_job(now, work, auth, Vec::new(), Some(procedure), outbox);
+            }
+            (Route::Mutate(_) | Route::Check, _) => unreachable!("only a call is routed as a mutation"),
             (Route::Read, request) => self.start_read(now, request, outbox),
         }
     }
@@ -171,7 +209,7 @@ impl Router {
         if passed_barrier || has_applied { Route::Read } else { Route::Wait(after) }
     }
 
-    fn choose_call_route(&self, call: &Call, passed_barrier: bool) -> Route {
+    fn choose_call_route(&self, call: &Call, passed_barrier: bool, verdict: Option<Verdict>) -> Route {
         let catalog = self.version.catalog();
         let is_query =
             || catalog.get_procedure(&call.name).is_some_and(|found| found.kind == ProcedureKind::Query);
@@ -186,6 +224,7 @@ impl Router {
                     order: Some(order),
                     epoch,
                     first_sent_ms,
+                    fingerprint: 0,
                 });
             }
             CallMode::Any { call_id, after, sent_ms } => (call_id, *after, *sent_ms),
@@ -196,12 +235,12 @@ impl Router {
         }
         // An invalid call is refused here, so that it neither loads the log nor uses up its key. But
         // a retry must get its stored outcome, and this node may lack that or the newest deploy.
-        let check = if &*call.name == DEPLOY_PROCEDURE {
-            check_deploy_call(&call.auth, &call.arguments).map(drop)
-        } else {
-            check_call(catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments).map(drop)
+        let Verdict { validity, fingerprint } = match verdict {
+            Some(verdict) => verdict,
+            None if call.arguments.payload.0.len() > self.max_inline_check_bytes => return Route::Check,
+            None => Verdict::compute(catalog, call),
         };
-        match check {
+        match validity {
             Err(error) if !has_outcome() => {
                 if passed_barrier {
                     Route::Refuse(error)
@@ -214,6 +253,7 @@ impl Router {
                 order: None,
                 epoch: self.version.epoch(),
                 first_sent_ms: sent_ms,
+                fingerprint,
             }),
         }
     }
@@ -226,14 +266,18 @@ impl Router {
         id: MutationId,
         outbox: &mut Outbox,
     ) {
-        let (Call { auth, name, arguments, .. }, MutationId { call_id, order, epoch, first_sent_ms }) =
-            (call, id);
-        let fingerprint = compute_fingerprint(&call_id, &name, &arguments.payload);
+        let Call { auth, name, arguments, .. } = call;
+        let MutationId { call_id, order, epoch, first_sent_ms, fingerprint } = id;
         let call = ForwardedCall { auth, name, arguments, call_id, order, epoch, first_sent_ms, fingerprint };
-        if let Some(resolution) = resolve_from_state(&self.version, &call, self.members.get_time_ms(now)) {
+        let time_ms = self.members.get_time_ms(now);
+        let is_blocked = || self.version.admit_call(&call.to_origin(), time_ms) == Admission::WaitForPrevious;
+        let is_deploy = &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin();
+        if let Some(resolution) = resolve_from_state(&self.version, &call, time_ms) {
             resolution.send(address, fingerprint, outbox);
-        } else if self.mutations.is_full() {
-            outbox.refuse(address, create_overloaded_error("too many mutations are pending on this node"));
+        } else if let Err(message) =
+            self.mutations.check_admission(now.monotonic, &call, is_deploy, is_blocked)
+        {
+            outbox.refuse(address, create_overloaded_error(message));
         } else if self.version.is_outcome_table_full(call.auth.subject.as_deref()) {
             outbox.refuse(address, create_overloaded_error("the table of call outcomes is full"));
         } else {
@@ -242,7 +286,6 @@ impl Router {
     }
 
     fn start_read(&mut self, now: Now, Request { address, kind }: Request, outbox: &mut Outbox) {
-        let version = self.version.clone();
         let (work, auth, rooms, query) = match kind {
             RequestKind::Call(Call { auth, name, arguments, .. }) => {
                 (QueryWork::Call(address), auth, Vec::new(), Some((name, arguments)))
@@ -253,13 +296,29 @@ impl Router {
                 (QueryWork::Authorize(address), auth, rooms, query)
             }
             RequestKind::ReadLog { from } => {
-                return outbox.push(Output::Driver(DriverInput::ReadLog(address, from, version)));
+                return outbox.push(Output::Driver(DriverInput::ReadLog(
+                    address,
+                    from,
+                    self.version.clone(),
+                )));
             }
         };
-        let time_ms = self.members.get_time_ms(now);
+        self.submit_job(now, work, auth, rooms, query, outbox);
+    }
+
+    fn submit_job(
+        &self,
+        now: Now,
+        work: QueryWork,
+        auth: Arc<Auth>,
+        rooms: Vec<RoomAddress>,
+        call: Option<(Arc<str>, Arguments)>,
+        outbox: &mut Outbox,
+    ) {
+        let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
         self.queries.submit(
             now.monotonic,
-            QueryRequest { work, version, time_ms, auth, rooms, query },
+            QueryRequest { work, version, time_ms, auth, rooms, call },
             outbox,
         );
     }
@@ -303,7 +362,11 @@ impl Router {
     /// Answers the pending mutations whose records the router never saw, as after a checkpoint install.
     pub(super) fn resolve_mutations_from_state(&mut self, now: Now, outbox: &mut Outbox) {
         let time_ms = self.members.get_time_ms(now);
-        self.mutations.resolve_each(|call| resolve_from_state(&self.version, call, time_ms), outbox);
+        self.mutations.resolve_each(
+            now.monotonic,
+            |call| resolve_from_state(&self.version, call, time_ms),
+            outbox,
+        );
     }
 
     pub(super) fn expire_requests(&mut self, now: Now, outbox: &mut Outbox) {
@@ -322,13 +385,16 @@ impl Router {
     }
 
     /// Answers everything that waits, because the majority is lost and callers should go elsewhere.
-    pub(super) fn abandon_requests(&mut self, outbox: &mut Outbox) {
+    pub(super) fn abandon_requests(&mut self, now: Now, outbox: &mut Outbox) {
         while let Some(request) = self.barriers.pop_expired(std::time::Duration::MAX) {
             request.refuse(self.check_available().expect_err("the node is unavailable"), outbox);
         }
         let message = "the node lost touch with the majority after it forwarded the call";
-        self.mutations
-            .resolve_each(|_| Some(Resolution::unknown(SystemCode::OutcomeUnknown, message)), outbox);
+        self.mutations.resolve_each(
+            now.monotonic,
+            |_| Some(Resolution::unknown(SystemCode::OutcomeUnknown, message)),
+            outbox,
+        );
     }
 }
 

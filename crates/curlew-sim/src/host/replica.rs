@@ -125,6 +125,7 @@ impl World {
             wal: self.config.wal,
             checkpoint: self.config.checkpoint,
             state: self.config.state,
+            admission: self.config.admission,
             ..ReplicaConfig::new(self.servers[host].name.clone(), peers.collect(), self.random.random())
         };
         Replica {

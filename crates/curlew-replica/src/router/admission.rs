@@ -1,0 +1,297 @@
+//! Decides whether the node takes another mutation, so that those it takes keep their latency.
+//!
+//! A forwarded mutation can no longer be refused, so the delay must be predicted. By Little's law it is
+//! the number pending divided by the rate at which they complete, and that rate shows the cluster's
+//! capacity only while calls queue. Until then only the fixed limits apply. See `journal/overload.md`.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use curlew_types::limits::{MAX_PENDING_BYTES, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS};
+
+use crate::AdmissionConfig;
+use crate::fair_queue::{Caller, is_within_share};
+
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
+/// The predicted delay that a burst may reach, and how long a queue may stand before that shrinks.
+const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
+/// The least time over which a rate is measured.
+const WINDOW: Duration = Duration::from_millis(100);
+/// A measurement is void after this long without a completion. It is longer than any one call runs.
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
+/// After a refusal the overload counts as continuing for this long, although the delay is on target.
+const SHEDDING_RETENTION: Duration = Duration::from_millis(500);
+/// How long the least delay is remembered.
+const BASE_DELAY_LIFETIME: Duration = Duration::from_secs(30);
+
+const CALLER_REFUSAL: &str = "this caller has too many mutations pending on this node";
+
+/// Measures the rate of completions while even the fastest of them is delayed.
+#[derive(Default)]
+struct BacklogMeter {
+    window_start: Duration,
+    window_count: u32,
+    window_min_delay: Duration,
+    /// When the run of delayed windows began.
+    backlog_since: Option<Duration>,
+    /// The completions per second in the last three windows of that run, newest first.
+    rates_per_s: [f64; 3],
+}
+
+impl BacklogMeter {
+    /// Records a completion. If it ends a window, returns the window's least delay.
+    fn record(&mut self, now: Duration, delay: Duration, threshold: Duration) -> Option<Duration> {
+        if now >= self.window_start + MEASUREMENT_LIFETIME {
+            *self = Self { window_start: now, ..Self::default() };
+        }
+        self.window_min_delay = if self.window_count == 0 { delay } else { self.window_min_delay.min(delay) };
+        self.window_count += 1;
+        let elapsed = now.checked_sub(self.window_start).filter(|&elapsed| elapsed >= WINDOW)?;
+        if self.window_min_delay >= threshold {
+            self.backlog_since.get_or_insert(now);
+            self.rates_per_s.rotate_right(1);
+            self.rates_per_s[0] = f64::from(self.window_count) / elapsed.as_secs_f64();
+        } else {
+            (self.backlog_since, self.rates_per_s) = Default::default();
+        }
+        (self.window_start, self.window_count) = (now, 0);
+        Some(self.window_min_delay)
+    }
+
+    /// Returns the calls that complete within `delay`, if there is a backlog. It takes the best of
+    /// three windows, because one that holds a stall says nothing about the capacity.
+    fn predict_count(&self, now: Duration, delay: Duration) -> Option<usize> {
+        let is_known = self.rates_per_s[2] > 0.0 && now < self.window_start + MEASUREMENT_LIFETIME;
+        is_known.then(|| (self.rates_per_s.into_iter().fold(0.0, f64::max) * delay.as_secs_f64()) as usize)
+    }
+}
+
+#[derive(Default)]
+struct Load {
+    count: usize,
+    size_bytes: usize,
+    meter: BacklogMeter,
+}
+
+pub(super) struct AdmissionControl {
+    config: AdmissionConfig,
+    node: Load,
+    /// The callers with a pending mutation. Never iterated, so its order cannot affect behaviour.
+    callers: HashMap<Caller, Load>,
+    /// The delay without queueing, which is that of the network and the disks, and when it expires.
+    base_delay: Option<(Duration, Duration)>,
+    shedding_until: Duration,
+    /// The meters take no completion of a call that was accepted before this time.
+    measured_from: Duration,
+}
+
+impl AdmissionControl {
+    pub fn new(config: AdmissionConfig) -> Self {
+        let (node, callers, base_delay, shedding_until, measured_from) = Default::default();
+        Self { config, node, callers, base_delay, shedding_until, measured_from }
+    }
+
+    /// Returns whether the node is at a limit that no mutation may pass.
+    pub fn is_full(&self) -> bool {
+        self.node.count >= self.config.max_pending_mutations || self.node.size_bytes >= MAX_PENDING_BYTES
+    }
+
+    /// Returns whether a mutation was lately refused because of the node's delay.
+    pub fn is_shedding(&self, now: Duration) -> bool {
+        now < self.shedding_until
+    }
+
+    /// Returns why another mutation of `caller` is refused, if it is.
+    pub fn check_caller(&mut self, now: Duration, caller: &Caller) -> Result<(), &'static str> {
+        let idle = Load::default();
+        let own = self.callers.get(caller).unwrap_or(&idle);
+        // The executor serves the others first, so this caller's backlog does not show in the node's meter.
+        let own_limit = own.meter.predict_count(now, GRACE).unwrap_or(usize::MAX);
+        if own.count >= own_limit.max(self.config.min_pending_mutations.div_ceil(4)) {
+            return Err(CALLER_REFUSAL);
+        }
+        self.check_share(own.count, own.size_bytes)?;
+        if self.compute_limit(now).is_some_and(|limit| !is_within_share(own.count, self.node.count, limit)) {
+            self.shedding_until = now + SHEDDING_RETENTION;
+            return Err("mutations arrive faster than the cluster commits them");
+        }
+        Ok(())
+    }
+
+    /// The same for a mutation that pending ones wait for. It may pass every limit but a larger share.
+    pub fn check_awaited_call(&self, caller: &Caller) -> Result<(), &'static str> {
+        let (count, size_bytes) = self.callers.get(caller).map_or((0, 0), |own| (own.count, own.size_bytes));
+        self.check_share(count / 4, size_bytes / 4)
+    }
+
+    fn check_share(&self, count: usize, size_bytes: usize) -> Result<(), &'static str> {
+        let is_allowed = is_within_share(count, self.node.count, self.config.max_pending_mutations)
+            && is_within_share(size_bytes, self.node.size_bytes, MAX_PENDING_BYTES);
+        if is_allowed { Ok(()) } else { Err(CALLER_REFUSAL) }
+    }
+
+    fn compute_limit(&self, now: Duration) -> Option<usize> {
+        let meter = &self.node.meter;
+        // At half the speed of time, so that half of the capacity serves new calls while the backlog drains.
+        let overdue = now.saturating_sub(meter.backlog_since? + GRACE);
+        let delay = GRACE.saturating_sub(overdue / 2).max(self.get_target_delay());
+        Some(meter.predict_count(now, delay)?.max(self.compute_min_limit(now)?))
+    }
+
+    fn compute_min_limit(&self, now: Duration) -> Option<usize> {
+        let min_count = self.config.min_pending_mutations;
+        Some(self.node.meter.predict_count(now, GRACE)?.clamp(min_count.div_ceil(4), min_count))
+    }
+
+    fn get_target_delay(&self) -> Duration {
+        (TARGET_QUEUE_DELAY + 2 * self.base_delay.map_or(Duration::ZERO, |(delay, _)| delay)).min(GRACE)
+    }
+
+    pub fn add_call(&mut self, caller: &Caller, size_bytes: usize) {
+        for load in [&mut self.node, self.callers.entry(caller.clone()).or_default()] {
+            load.count += 1;
+            load.size_bytes += size_bytes;
+        }
+    }
+
+    /// Removes a call that was accepted at `accepted_at`, and that has been answered.
+    pub fn remove_call(&mut self, now: Duration, caller: &Caller, size_bytes: usize, accepted_at: Duration) {
+        let (delay, target_delay) = (now.saturating_sub(accepted_at), self.get_target_delay());
+        let is_measured = accepted_at >= self.measured_from;
+        let own = self.callers.get_mut(caller).expect("the caller has a pending call");
+        for load in [&mut self.node, &mut *own] {
+            load.count -= 1;
+            load.size_bytes -= size_bytes;
+        }
+        if own.count == 0 {
+            self.callers.remove(caller);
+        } else if is_measured {
+            own.meter.record(now, delay, target_delay);
+        }
+        let threshold = if self.is_shedding(now) { Duration::ZERO } else { target_delay };
+        if is_measured && let Some(min_delay) = self.node.meter.record(now, delay, threshold) {
+            self.update_base_delay(now, min_delay);
+        }
+    }
+
+    fn update_base_delay(&mut self, now: Duration, min_delay: Duration) {
+        // A delay that remains at the least limit is not queueing: a disk or the network has slowed down.
+        let min_limit = self.compute_min_limit(now);
+        let is_at_min_limit =
+            min_limit.is_some_and(|limit| self.node.count <= limit) && self.compute_limit(now) == min_limit;
+        let is_replaced = |(delay, expires_at)| {
+            min_delay <= delay || is_at_min_limit || (now >= expires_at && !self.is_shedding(now))
+        };
+        if self.base_delay.is_none_or(is_replaced) {
+            self.base_delay = Some((min_delay, now + BASE_DELAY_LIFETIME));
+        }
+    }
+
+    /// Forgets the backlog, because the leader changed: the pending calls waited for that, not in a queue.
+    pub fn restart_measurement(&mut self, now: Duration) {
+        self.measured_from = now;
+        (self.node.meter, self.shedding_until) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// One millisecond of a cluster that executes calls in arrival order.
+    #[derive(Clone, Copy)]
+    struct Conditions {
+        arrival_count: u64,
+        capacity: usize,
+        commit_delay_ms: u64,
+    }
+
+    const NORMAL: Conditions = Conditions { arrival_count: 10, capacity: 20, commit_delay_ms: 2 };
+
+    #[derive(Debug, Default)]
+    struct Summary {
+        refused_count: u64,
+        completed_count: u64,
+        max_delay_ms: u64,
+    }
+
+    /// Runs 5 s of `NORMAL` and then `phases` of the given milliseconds. Returns each one's summary.
+    fn run_phases(caller_count: u64, phases: &[(u64, Conditions)]) -> Vec<Summary> {
+        let mut control = AdmissionControl::new(AdmissionConfig::default());
+        let (mut queued, mut executed) = (VecDeque::new(), VecDeque::new());
+        let (mut now_ms, mut call_count) = (0, 0);
+        let mut run_phase = |&(duration_ms, conditions): &(u64, Conditions)| {
+            let mut summary = Summary::default();
+            for _ in 0..duration_ms {
+                now_ms += 1;
+                let now = Duration::from_millis(now_ms);
+                for _ in 0..conditions.arrival_count {
+                    call_count += 1;
+                    let caller = Some((call_count % caller_count).to_string().into());
+                    if control.check_caller(now, &caller).is_ok() {
+                        control.add_call(&caller, 100);
+                        queued.push_back((caller, now_ms));
+                    } else {
+                        summary.refused_count += 1;
+                    }
+                }
+                let batch = queued.drain(..conditions.capacity.min(queued.len()));
+                executed.extend(batch.map(|call| (now_ms + conditions.commit_delay_ms, call)));
+                while let Some((_, (caller, accepted_ms))) =
+                    executed.pop_front_if(|(due_ms, _)| *due_ms <= now_ms)
+                {
+                    control.remove_call(now, &caller, 100, Duration::from_millis(accepted_ms));
+                    summary.completed_count += 1;
+                    summary.max_delay_ms = summary.max_delay_ms.max(now_ms - accepted_ms);
+                }
+            }
+            summary
+        };
+        run_phase(&(5_000, NORMAL));
+        phases.iter().map(run_phase).collect()
+    }
+
+    #[test]
+    fn lasting_overload_keeps_the_throughput_and_the_target_delay() {
+        for (caller_count, arrival_count) in [(1, 40), (1, 100), (5_000, 40), (5_000, 100)] {
+            let overload = Conditions { arrival_count, ..NORMAL };
+            let phases = [(4_000, overload), (40_000, overload), (100, NORMAL), (2_000, NORMAL)];
+            let [_, steady, _, after] = &run_phases(caller_count, &phases)[..] else { unreachable!() };
+            assert_eq!(steady.completed_count, 40_000 * 20, "{steady:?}");
+            assert!(steady.max_delay_ms <= TARGET_QUEUE_DELAY_MS + 10, "{steady:?}");
+            assert_eq!(after.refused_count, 0);
+        }
+    }
+
+    #[test]
+    fn a_stall_and_a_burst_refuse_nothing() {
+        let (stall, burst) =
+            (Conditions { capacity: 0, ..NORMAL }, Conditions { arrival_count: 900, ..NORMAL });
+        for caller_count in [1, 5_000] {
+            let summaries =
+                run_phases(caller_count, &[(800, stall), (3_000, NORMAL), (10, burst), (3_000, NORMAL)]);
+            assert!(summaries.iter().all(|summary| summary.refused_count == 0), "{summaries:?}");
+        }
+    }
+
+    #[test]
+    fn slow_commits_do_not_count_as_overload_for_long() {
+        let slow = Conditions { commit_delay_ms: 200, ..NORMAL };
+        for caller_count in [1, 5_000] {
+            let summaries = run_phases(caller_count, &[(10_000, slow), (10_000, slow)]);
+            assert_eq!(summaries[1].refused_count, 0, "{summaries:?}");
+        }
+    }
+
+    #[test]
+    fn one_caller_leaves_a_share_of_the_bytes_to_the_others() {
+        let mut control = AdmissionControl::new(AdmissionConfig::default());
+        while control.check_caller(Duration::ZERO, &None).is_ok() {
+            control.add_call(&None, 4 << 20);
+        }
+        assert_eq!(control.node.count, 12);
+        assert_eq!(control.check_caller(Duration::ZERO, &Some("ann".into())), Ok(()));
+    }
+}
