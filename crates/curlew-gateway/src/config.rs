@@ -60,6 +60,8 @@ pub struct GatewayConfig {
     /// The size of each of these pools: unanswered requests, partly received requests, and output
     /// that sockets have not accepted.
     pub queue_bytes: usize,
+    /// Each caller's calls and joins per second. The shards share it.
+    pub rate_limits: crate::RateLimits,
 }
 
 impl GatewayConfig {
@@ -85,6 +87,7 @@ impl GatewayConfig {
             history_bytes_per_s: 128 << 20,
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,
+            rate_limits: crate::RateLimits::default(),
         }
     }
 }

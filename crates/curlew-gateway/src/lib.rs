@@ -10,6 +10,7 @@ pub mod core;
 #[cfg(feature = "oracles")]
 pub mod oracles;
 mod query_string;
+mod rate_limits;
 mod response;
 mod server;
 mod sse;
@@ -21,5 +22,6 @@ mod wire;
 pub use certificate::{CertificateError, CertificateStore};
 pub use config::{GatewayConfig, Topology};
 pub use connector::{Connector, LinkSender, LinkSink, LinkTarget};
+pub use rate_limits::RateLimits;
 pub use server::{Gateway, GatewayHandle};
 pub use wire::FrameDecoder;

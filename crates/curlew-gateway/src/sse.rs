@@ -21,7 +21,7 @@ use crate::core::DisconnectReason;
 use crate::response;
 use crate::wire::Format;
 
-/// The delays before `EventSource` reconnects. The spread keeps clients from returning together.
+/// The delays before `EventSource` reconnects, and before a retry after `overloaded`. The spread keeps clients from returning together.
 pub(crate) const RETRY_RANGE_MS: Range<u32> = 250..2000;
 
 /// `X-Accel-Buffering` keeps nginx from holding events back.

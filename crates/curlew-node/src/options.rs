@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use curlew_consensus::Timeouts;
 use curlew_replica::ReplicaConfig;
 use curlew_types::NodeName;
-use curlew_types::limits::MAX_NAME_BYTES;
+use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX_NAME_BYTES};
 
 use crate::NodeError;
 
@@ -67,6 +67,14 @@ pub struct ServerOptions {
     /// The file that holds the output of `curlew secret`.
     #[arg(long, env = "CURLEW_SECRET_FILE", value_name = "FILE")]
     pub secret_file: PathBuf,
+    /// The calls a second that one subject, or one address without a token, may make here. Admins are exempt.
+    #[arg(long, env = "CURLEW_MAX_CALLS_PER_S", value_name = "COUNT", default_value_t = DEFAULT_MAX_CALLS_PER_S)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_calls_per_s: u32,
+    /// The same limit for joins, resumes and token refreshes.
+    #[arg(long, env = "CURLEW_MAX_JOINS_PER_S", value_name = "COUNT", default_value_t = DEFAULT_MAX_JOINS_PER_S)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_joins_per_s: u32,
     /// The flags that decide whether clients use TLS.
     #[command(flatten)]
     pub tls: TlsOptions,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use curlew_gateway::{CertificateError, Gateway, GatewayConfig, GatewayHandle, Topology};
+use curlew_gateway::{CertificateError, Gateway, GatewayConfig, GatewayHandle, RateLimits, Topology};
 use curlew_replica::{
     BootError, Inspector, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
 };
@@ -170,7 +170,8 @@ fn start_gateway(
     connector: NodeConnector,
 ) -> Result<GatewayHandle, NodeError> {
     let TransportConfig { name, secret, .. } = connector.transport_config.clone();
-    let config = GatewayConfig::new(name, secret, topology);
+    let rate_limits = RateLimits::new(options.max_calls_per_s, options.max_joins_per_s);
+    let config = GatewayConfig { rate_limits, ..GatewayConfig::new(name, secret, topology) };
     let listener = bind_socket(&options.listen)?;
     let config = GatewayConfig {
         certificates: prepare_tls(&options.tls, listener.local_addr()?)?,

@@ -53,7 +53,7 @@ impl Default for AdmissionConfig {
     fn default() -> Self {
         Self {
             max_pending_mutations: MAX_PENDING_MUTATIONS,
-            min_pending_mutations: 256,
+            min_pending_mutations: 64,
             max_inline_check_bytes: 4 << 10,
         }
     }

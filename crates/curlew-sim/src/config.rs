@@ -53,6 +53,7 @@ pub(crate) struct Config {
     pub stall_timeout: Duration,
     pub room_buffer_bytes: usize,
     pub history_bytes_per_s: u64,
+    pub max_requests_per_s: u32,
     pub token_lifetime: Duration,
     pub call_timeout: Duration,
 
@@ -96,13 +97,14 @@ impl Config {
             state: draw_state_config(random),
             admission: AdmissionConfig {
                 max_pending_mutations: random.draw_item(&[8, 1 << 15, 1 << 15]),
-                min_pending_mutations: random.draw_item(&[2, 256]),
+                min_pending_mutations: random.draw_item(&[2, 64]),
                 max_inline_check_bytes: random.draw_item(&[0, 4 << 10]),
             },
             heartbeat_interval: random.draw_millis(400, 3000),
             stall_timeout: random.draw_item(&[Duration::from_millis(500), Duration::from_secs(30)]),
             room_buffer_bytes: random.draw_item(&[256, 4 << 10, 256 << 20]),
             history_bytes_per_s: random.draw_item(&[64 << 10, 128 << 20]),
+            max_requests_per_s: random.draw_item(&[8, u32::MAX, u32::MAX]),
             token_lifetime: Duration::from_secs(random.draw_item(&[1, 3, 3600, 3600])),
             call_timeout: Duration::from_secs(random.draw_item(&[1, 300, 300])),
             max_network_delay_us: random.draw_scaled(200, 10_000),

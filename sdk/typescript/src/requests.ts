@@ -139,6 +139,10 @@ export class Requests {
     this.retrying.add(request);
     request.retryTimer.start(delayMs, () => {
       this.setReady(request, true);
+      // They run only in order, so a loaded node would refuse all but the first if they came singly.
+      if (request.body.kind === "mutation") {
+        for (const other of this.retrying) if (other.body.kind === "mutation") this.setReady(other, true);
+      }
       this.onReady();
     });
   }

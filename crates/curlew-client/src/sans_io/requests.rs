@@ -163,6 +163,11 @@ impl Requests {
     pub(super) fn release_due_retries(&mut self, now: Duration) {
         while let Some(&(_, id)) = self.retries.first().filter(|(retry_at, _)| now >= *retry_at) {
             self.mark_ready(id);
+            // They run only in order, so a loaded node would refuse all but the first if they came singly.
+            if self.mutation_ids.contains(&id) {
+                let ids = self.retries.iter().map(|&(_, id)| id).filter(|id| self.mutation_ids.contains(id));
+                ids.collect::<Vec<_>>().into_iter().for_each(|id| self.mark_ready(id));
+            }
         }
     }
 

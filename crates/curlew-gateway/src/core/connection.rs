@@ -1,5 +1,6 @@
 //! A connection's state and lifetime: opening, timeouts, heartbeats, draining and closing.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
@@ -39,6 +40,8 @@ pub(super) struct Connection {
     pub format: Format,
     pub phase: Phase,
     pub identity: Identity,
+    /// A WebSocket's remote address, by which the rate of an anonymous caller is limited.
+    pub address: IpAddr,
     pub listener: Listener,
     pub reader: MessageReader,
     /// Its own frames, and the rest of a partly written event.
@@ -83,8 +86,14 @@ pub struct EventStreamRequest {
 
 impl Core {
     /// Adds a WebSocket connection. `handshake_response` is written ahead of its frames.
-    pub fn open_websocket(&mut self, now: Duration, handshake_response: &[u8]) -> ConnectionId {
+    pub fn open_websocket(
+        &mut self,
+        now: Duration,
+        address: IpAddr,
+        handshake_response: &[u8],
+    ) -> ConnectionId {
         let id = self.open_connection(now, Format::WebSocket(Encoding::Json), self.anonymous.clone());
+        self.connections[id].address = address;
         self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(handshake_response));
         id
     }
@@ -107,6 +116,7 @@ impl Core {
             format,
             phase: Phase::AwaitingHello,
             identity,
+            address: Ipv4Addr::UNSPECIFIED.into(),
             listener: Listener::new(),
             reader: MessageReader::default(),
             outbox: ByteQueue::default(),

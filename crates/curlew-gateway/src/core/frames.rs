@@ -16,6 +16,7 @@ use super::output::DisconnectReason;
 use super::requests::Requester;
 use super::schedule::Priority;
 use super::{ConnectionId, Core};
+use crate::rate_limits::RequestClass;
 use crate::token::create_expiry_error;
 use crate::validation::{
     UNPOOLED_INPUT_BYTES, create_malformed_error, validate_procedure_name, validate_rooms,
@@ -184,7 +185,12 @@ impl Core {
         }
         connection.identity = identity;
         self.update_timer(id);
-        self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() });
+        match self.count_request(id, RequestClass::Join) {
+            Ok(()) => {
+                self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() })
+            }
+            Err(_) => self.disconnect(id, DisconnectReason::Overloaded),
+        }
         Ok(())
     }
 
@@ -195,7 +201,7 @@ impl Core {
         kind: OperationKind,
         rooms: Vec<RoomAddress>,
     ) {
-        match validate_rooms(&rooms) {
+        match validate_rooms(&rooms).and_then(|()| self.count_request(id, RequestClass::Join)) {
             Ok(()) => self.enqueue_operation(id, Operation { kind, rooms }),
             Err(error) => self.send_reply(id, frame_id, Err(error), None),
         }
@@ -209,7 +215,9 @@ impl Core {
         arguments: Arguments,
         mode: CallMode,
     ) {
-        let result = validate_procedure_name(&name).and_then(|()| self.admit_request(id)).and_then(|()| {
+        let result = validate_procedure_name(&name).and_then(|()| {
+            self.admit_request(id)?;
+            self.count_request(id, RequestClass::Call)?;
             let call = Call { auth: self.connections[id].identity.auth.clone(), name, arguments, mode };
             let request_id = self.requests.allocate_id();
             self.submit_request(
@@ -222,6 +230,16 @@ impl Core {
             Ok(()) => self.connections[id].call_count += 1,
             Err(error) => self.send_reply(id, frame_id, Err(error), None),
         }
+    }
+
+    fn count_request(&self, id: ConnectionId, class: RequestClass) -> Result<(), CallError> {
+        let connection = &self.connections[id];
+        self.config.rate_limits.count_request(
+            self.get_unix_time_ms(),
+            &connection.identity.auth,
+            connection.address,
+            class,
+        )
     }
 
     /// Checks that connection `id` may start another call or operation.

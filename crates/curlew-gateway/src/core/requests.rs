@@ -8,9 +8,12 @@ use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, CallResult, Cursor, ErrorOutcome, RoomAddress, SystemCode};
+use rand::Rng;
 
 use super::output::{DisconnectReason, Output};
 use super::{ConnectionId, Core};
+use crate::rate_limits::add_retry_hint;
+use crate::sse::RETRY_RANGE_MS;
 
 /// How long after its arrival a request may be sent. Nodes rely on it to deduplicate generated ids.
 const RESEND_WINDOW: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
@@ -255,7 +258,10 @@ impl Core {
     ) {
         let (result, error) = match result {
             Ok(payload) => (Some(payload), None),
-            Err(error) => (None, Some(self.connections[connection_id].describe_error(error))),
+            Err(error) => {
+                let error = add_retry_hint(error, || self.rng.random_range(RETRY_RANGE_MS));
+                (None, Some(self.connections[connection_id].describe_error(error)))
+            }
         };
         let seq = cursor.map(|cursor| cursor.position.seq);
         self.send_frame(connection_id, &ServerFrame::Reply { id, result, error, seq, cursor });

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -66,7 +67,7 @@ pub(super) async fn serve(
     let mut tasks = JoinSet::new();
     let mut accepted_count = 0usize;
     let deadline = loop {
-        let (stream, permit) = tokio::select! {
+        let (stream, address, permit) = tokio::select! {
             accepted = accept_connection(&listener, &permits) => accepted,
             Some(_) = tasks.join_next() => continue,
             deadline = wait_for_stop(&mut lifecycle) => break deadline,
@@ -74,6 +75,7 @@ pub(super) async fn serve(
         accepted_count = accepted_count.wrapping_add(1);
         let client = Client {
             shard_index: accepted_count,
+            address,
             is_spare: permits.available_permits() < spare_permit_count,
         };
         let (router, mut lifecycle) = (router.clone(), lifecycle.clone());
@@ -99,11 +101,13 @@ pub(super) async fn serve(
 async fn accept_connection(
     listener: &TcpListener,
     permits: &Arc<Semaphore>,
-) -> (TcpStream, OwnedSemaphorePermit) {
+) -> (TcpStream, IpAddr, OwnedSemaphorePermit) {
     let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
     loop {
         match listener.accept().await {
-            Ok((stream, _)) if stream.set_nodelay(true).is_ok() => return (stream, permit),
+            Ok((stream, address)) if stream.set_nodelay(true).is_ok() => {
+                return (stream, address.ip(), permit);
+            }
             // In these two cases the client has already gone.
             Ok(_) => {}
             Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
@@ -120,6 +124,7 @@ async fn accept_connection(
 pub(super) struct Client {
     /// Taken modulo the number of shards.
     pub shard_index: usize,
+    pub address: IpAddr,
     /// Whether the gateway is too full to keep the connection open.
     pub is_spare: bool,
 }

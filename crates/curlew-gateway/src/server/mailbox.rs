@@ -19,7 +19,7 @@ use crate::core::{EventStreamRequest, LinkId};
 
 /// What an HTTP connection becomes when a shard takes it.
 pub(super) enum Handover {
-    WebSocket { handshake_response: Vec<u8> },
+    WebSocket { handshake_response: Vec<u8>, address: std::net::IpAddr },
     EventStream(EventStreamRequest),
 }
 

@@ -18,6 +18,7 @@ use super::body::{BodyReader, IncomingBody};
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use crate::core::EventStreamRequest;
 use crate::query_string::EventStreamQuery;
+use crate::rate_limits::{RateLimits, RequestClass, add_retry_hint};
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
 use crate::token::{Identity, TokenCache, TokenKey, create_invalid_token_error, read_unix_time_ms};
 use crate::validation::{check_limit, create_malformed_error, validate_procedure_name, validate_rooms};
@@ -37,6 +38,7 @@ pub(super) struct Router {
     tokens: TokenCache,
     anonymous: Identity,
     bodies: BodyReader,
+    rate_limits: RateLimits,
 }
 
 impl Router {
@@ -44,6 +46,7 @@ impl Router {
         Self {
             read_timeout: config.request_read_timeout,
             mailboxes,
+            rate_limits: config.rate_limits.clone(),
             tokens: TokenCache::new(TokenKey::new(&config.secret)),
             anonymous: Identity::create_anonymous(),
             bodies: BodyReader::new(config.queue_bytes, config.request_read_timeout),
@@ -72,7 +75,7 @@ impl Router {
         let mailbox = self.get_mailbox(client);
         let result = match (request.method(), request.uri().path()) {
             (&Method::POST, path) if path.starts_with(CALL_PATH_PREFIX) => {
-                self.call_procedure(request, mailbox).await.map(Routed::Response)
+                self.call_procedure(request, client).await.map(Routed::Response)
             }
             (&Method::POST, "/v1/admin") => {
                 self.send_admin_request(request, mailbox).await.map(Routed::Response)
@@ -101,7 +104,7 @@ impl Router {
                  and GET /v1/events, /v1/ws, /v1/status, /healthz and /readyz",
             )),
         };
-        result.unwrap_or_else(|error| Routed::Response(create_error_response(error)))
+        result.unwrap_or_else(|error| Routed::Response(create_error_response(add_random_retry_hint(error))))
     }
 
     /// Verifies the `Authorization` header, or else `query_token`. A caller with neither is anonymous.
@@ -126,10 +129,11 @@ impl Router {
     async fn call_procedure(
         &self,
         request: Request<&mut IncomingBody>,
-        mailbox: &Mailbox,
+        client: Client,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
         let auth = self.authenticate(&head.headers, None)?.auth;
+        self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call)?;
         let is_admin = auth.is_admin();
         let name =
             percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
@@ -157,8 +161,9 @@ impl Router {
         let arguments = Arguments { payload, dialect: Dialect::Json };
         let mode = CallMode::Any { call_id, after, sent_ms: 0 };
         let call = Call { auth, name: name.into(), arguments, mode };
-        let (result, cursor) = mailbox.request(|responder| ShardMessage::Call(call, responder)).await;
-        Ok(create_call_response(result, cursor, is_admin))
+        let (result, cursor) =
+            self.get_mailbox(client).request(|responder| ShardMessage::Call(call, responder)).await;
+        Ok(create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin))
     }
 
     async fn send_admin_request(
@@ -197,7 +202,15 @@ impl Router {
             Some(cursor) => Some(cursor),
             None => parse_cursor("after", after.as_deref())?,
         };
-        if client.is_spare {
+        let count = || {
+            self.rate_limits.count_request(
+                read_unix_time_ms(),
+                &identity.auth,
+                client.address,
+                RequestClass::Join,
+            )
+        };
+        if client.is_spare || count().is_err() {
             return Ok(Routed::Response(sse::create_overload_response(rand::random_range(
                 sse::RETRY_RANGE_MS,
             ))));
@@ -214,7 +227,14 @@ fn accept_websocket(request: &Request<&mut IncomingBody>, client: Client) -> Res
     if client.is_spare {
         return Err(CallError::system(SystemCode::Overloaded, "the gateway is at its limit of connections"));
     }
-    Ok(Routed::Handover(Handover::WebSocket { handshake_response: encode_head(&response) }))
+    Ok(Routed::Handover(Handover::WebSocket {
+        handshake_response: encode_head(&response),
+        address: client.address,
+    }))
+}
+
+fn add_random_retry_hint(error: CallError) -> CallError {
+    add_retry_hint(error, || rand::random_range(sse::RETRY_RANGE_MS))
 }
 
 fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, CallError> {

@@ -194,7 +194,9 @@ impl Shard {
         // An event stream's client sends nothing, so only unacknowledged heartbeats show that it is gone.
         let user_timeout = matches!(handover, Handover::EventStream(_)).then(|| 2 * self.heartbeat_interval);
         let id = match handover {
-            Handover::WebSocket { handshake_response } => self.core.open_websocket(now, &handshake_response),
+            Handover::WebSocket { handshake_response, address } => {
+                self.core.open_websocket(now, address, &handshake_response)
+            }
             Handover::EventStream(request) => self.core.open_event_stream(now, request),
         };
         let token = Token(id.data().as_ffi() as usize);

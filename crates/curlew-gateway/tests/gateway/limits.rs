@@ -1,10 +1,15 @@
 //! The limits on clients, over loopback.
 
 use std::io::{Read, Write};
+use std::time::{Duration, Instant};
 
-use curlew_types::limits::MAX_REQUEST_BYTES;
+use curlew_gateway::RateLimits;
+use curlew_types::limits::{
+    MAX_NESTING_DEPTH, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION, MAX_ROOMS_PER_CONNECTION,
+};
+use serde_json::{Value, json};
 
-use crate::loopback::{HttpResponse, TestGateway};
+use crate::loopback::{HttpResponse, TestGateway, TestSocket, create_token, wait_until};
 
 #[test]
 fn only_a_response_that_precedes_the_end_of_the_body_announces_a_close() {
@@ -30,4 +35,111 @@ fn only_a_response_that_precedes_the_end_of_the_body_announces_a_close() {
             assert!(text.contains("HTTP/1.1 200"), "{text}");
         }
     }
+}
+
+/// Sends `frame` until it is refused, and returns the error. The counts restart at each full second.
+fn repeat_until_refused(socket: &mut TestSocket, frame: &Value) -> Value {
+    let mut error = Value::Null;
+    wait_until(|| {
+        socket.send_json(frame.clone());
+        let answer: Value = serde_json::from_str(socket.0.read().unwrap().to_text().unwrap()).unwrap();
+        error = answer["reply"]["error"].clone();
+        !error.is_null()
+    });
+    error
+}
+
+#[test]
+fn a_caller_past_its_rate_is_refused_with_a_retry_hint_and_others_are_not() {
+    let gateway = TestGateway::start(|config| config.rate_limits = RateLimits::new(2, 1));
+    let mut socket = gateway.open_listener("a");
+    for (frame, noun) in [
+        (json!({ "query": { "id": 2, "name": "readSeq" } }), "2 calls"),
+        (json!({ "join": { "id": 3, "rooms": ["b"] } }), "1 joins"),
+    ] {
+        let error = repeat_until_refused(&mut socket, &frame);
+        assert_eq!(
+            (&error["code"], &error["data"]),
+            (&json!("overloaded"), &json!({ "retryAfterMs": 1000 }))
+        );
+        assert!(error["message"].as_str().unwrap().contains(noun), "{error}");
+    }
+    wait_until(|| {
+        gateway.send_request("GET /v1/events?room=a", &[], b"").read_event()[1] == "event: unavailable"
+    });
+
+    let send_call = |headers: &[(&str, &str)]| gateway.send_request("POST /v1/call/readSeq", headers, b"");
+    let [user, admin] = [&[][..], &["admin"]]
+        .map(|roles| format!("Bearer {}", create_token(roles, Duration::from_secs(600))));
+    wait_until(|| send_call(&[]).headers.contains(&"retry-after: 1".to_owned()));
+    assert_eq!(send_call(&[("Authorization", &user)]).status, 200);
+    wait_until(|| send_call(&[("Authorization", &user)]).status == 429);
+    (0..20).for_each(|_| assert_eq!(send_call(&[("Authorization", &admin)]).status, 200));
+    wait_until(|| send_call(&[]).status == 200);
+}
+
+#[test]
+fn a_connection_past_its_rooms_requests_or_nesting_is_refused() {
+    let gateway = TestGateway::start(|_| {});
+    let mut socket = gateway.open_listener("a");
+    let rooms: Vec<_> = (1..MAX_ROOMS_PER_CONNECTION).map(|index| format!("a{index}")).collect();
+    socket.send_json(json!({ "join": { "id": 2, "rooms": rooms } }));
+    socket.read_json("joined");
+    socket.send_json(json!({ "join": { "id": 3, "rooms": ["b"] } }));
+    assert_eq!(socket.read_json("reply")["error"]["code"], "request_too_large");
+
+    gateway.cluster.lock().nodes.iter_mut().for_each(|node| node.is_busy = true);
+    for id in 0..=MAX_REQUESTS_PER_CONNECTION {
+        let frame = json!({ "query": { "id": id, "name": "readSeq" } });
+        socket.0.write(frame.to_string().into()).unwrap();
+    }
+    socket.0.flush().unwrap();
+    let reply = socket.read_json("reply");
+    gateway.cluster.lock().nodes.iter_mut().for_each(|node| node.is_busy = false);
+    assert_eq!(
+        (&reply["id"], &reply["error"]["code"]),
+        (&json!(MAX_REQUESTS_PER_CONNECTION), &json!("overloaded"))
+    );
+    assert!((250..2000).contains(&reply["error"]["data"]["retryAfterMs"].as_u64().unwrap()));
+
+    let mut socket = gateway.open_listener("a");
+    let args = (0..=MAX_NESTING_DEPTH).fold(json!(1), |inner, _| json!({ "a": inner }));
+    socket.send_json(json!({ "query": { "id": 2, "name": "readSeq", "args": args } }));
+    assert_eq!(socket.read_json("closed")["error"]["code"], "malformed_request");
+}
+
+#[test]
+fn a_silent_websocket_is_told_and_closed() {
+    let gateway = TestGateway::start(|config| config.heartbeat_interval = Duration::from_secs(1));
+    let mut socket = gateway.open_listener("a");
+    assert_eq!(socket.read_json("unavailable")["reason"], "heartbeat_timeout");
+    assert_eq!(socket.read_close_code(), 1001);
+}
+
+#[test]
+fn a_listener_that_reads_nothing_is_reset() {
+    let gateway = TestGateway::start(|config| {
+        (config.stall_timeout, config.heartbeat_interval) =
+            (Duration::from_millis(200), Duration::from_secs(3600));
+    });
+    let socket = gateway.open_listener("a");
+    (0..200).for_each(|_| {
+        gateway.cluster.lock().commit(&["a"], &json!("x".repeat(50_000)));
+    });
+    wait_until(|| socket.0.get_ref().take_error().unwrap().is_some());
+}
+
+#[test]
+fn a_resume_reads_the_history_no_faster_than_the_configured_rate() {
+    let gateway =
+        TestGateway::start(|config| (config.shard_count, config.history_bytes_per_s) = (1, 1 << 20));
+    (0..200).for_each(|_| {
+        gateway.cluster.lock().commit(&["a"], &json!("x".repeat(10_000)));
+    });
+    let started_at = Instant::now();
+    let mut stream = gateway.send_request("GET /v1/events?room=a&after=1-0", &[], b"");
+    assert_eq!(stream.read_event()[1], "event: joined");
+    (1..=200).for_each(|seq| assert_eq!(stream.read_event()[1], format!("id: 1-{seq}-0")));
+    // A busy machine only makes it slower.
+    assert!(started_at.elapsed() > Duration::from_secs(1));
 }

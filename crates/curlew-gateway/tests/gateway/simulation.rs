@@ -152,7 +152,7 @@ impl Simulation {
         if let Some(connection) = client.connection {
             self.core.remove_connection(connection);
         }
-        client.attach(self.core.open_websocket(self.now, &[]));
+        client.attach(self.core.open_websocket(self.now, [127, 0, 0, 1].into(), &[]));
         let (rooms, cursor): (Vec<_>, _) = (client.rooms.iter().cloned().collect(), client.cursor);
         self.send(index, ClientFrame::Hello { version: PROTOCOL_VERSION, token });
         if let Some(cursor) = cursor.filter(|_| !rooms.is_empty()) {

@@ -24,7 +24,7 @@ const SHEDDING_RETENTION: Duration = Duration::from_millis(500);
 /// How long the least delay is remembered.
 const BASE_DELAY_LIFETIME: Duration = Duration::from_secs(30);
 
-const CALLER_REFUSAL: &str = "this caller has too many mutations pending on this node";
+const CALLER_REFUSAL: &str = "too many mutations are pending on this node for this caller to add one";
 
 /// Measures the rate of completions while even the fastest of them is delayed.
 #[derive(Default)]
@@ -91,9 +91,10 @@ impl AdmissionControl {
         Self { config, node, callers, base_delay, shedding_until, measured_from }
     }
 
-    /// Returns whether the node is at a limit that no mutation may pass.
-    pub fn is_full(&self) -> bool {
-        self.node.count >= self.config.max_pending_mutations || self.node.size_bytes >= MAX_PENDING_BYTES
+    /// Returns whether half of one of the fixed limits is in use.
+    pub fn is_half_full(&self) -> bool {
+        self.node.count >= self.config.max_pending_mutations / 2
+            || self.node.size_bytes >= MAX_PENDING_BYTES / 2
     }
 
     /// Returns whether a mutation was lately refused because of the node's delay.
@@ -103,14 +104,14 @@ impl AdmissionControl {
 
     /// Returns why another mutation of `caller` is refused, if it is.
     pub fn check_caller(&mut self, now: Duration, caller: &Caller) -> Result<(), &'static str> {
+        self.check_share(caller)?;
         let idle = Load::default();
         let own = self.callers.get(caller).unwrap_or(&idle);
         // The executor serves the others first, so this caller's backlog does not show in the node's meter.
         let own_limit = own.meter.predict_count(now, GRACE).unwrap_or(usize::MAX);
-        if own.count >= own_limit.max(self.config.min_pending_mutations.div_ceil(4)) {
+        if own.count >= own_limit.max(self.config.min_pending_mutations) {
             return Err(CALLER_REFUSAL);
         }
-        self.check_share(own.count, own.size_bytes)?;
         if self.compute_limit(now).is_some_and(|limit| !is_within_share(own.count, self.node.count, limit)) {
             self.shedding_until = now + SHEDDING_RETENTION;
             return Err("mutations arrive faster than the cluster commits them");
@@ -118,13 +119,9 @@ impl AdmissionControl {
         Ok(())
     }
 
-    /// The same for a mutation that pending ones wait for. It may pass every limit but a larger share.
-    pub fn check_awaited_call(&self, caller: &Caller) -> Result<(), &'static str> {
+    /// Returns why `caller` may hold no more of the fixed limits, if it may not.
+    pub fn check_share(&self, caller: &Caller) -> Result<(), &'static str> {
         let (count, size_bytes) = self.callers.get(caller).map_or((0, 0), |own| (own.count, own.size_bytes));
-        self.check_share(count / 4, size_bytes / 4)
-    }
-
-    fn check_share(&self, count: usize, size_bytes: usize) -> Result<(), &'static str> {
         let is_allowed = is_within_share(count, self.node.count, self.config.max_pending_mutations)
             && is_within_share(size_bytes, self.node.size_bytes, MAX_PENDING_BYTES);
         if is_allowed { Ok(()) } else { Err(CALLER_REFUSAL) }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_state::Outcome;
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, CallId, CallResult, Cursor, Epoch, SystemCode};
@@ -28,7 +29,7 @@ pub(super) struct PendingMutations {
     arrivals: HashMap<CallKey, u64>,
     last_arrival: u64,
     admission: AdmissionControl,
-    /// The calls that a pending call names as its previous one, and that were not pending at its arrival.
+    /// The previous calls of the blocked ones. Admitting one drains the queue, so no delay refuses it.
     awaited: HashSet<CallKey>,
     /// The arrival numbers to forward at the next flush.
     unsent: Vec<u64>,
@@ -39,6 +40,7 @@ struct Pending {
     waiters: Vec<Waiter>,
     resend_at: Duration,
     resend_delay: Duration,
+    was_blocked: bool,
 }
 
 struct Waiter {
@@ -85,33 +87,36 @@ impl PendingMutations {
         self.by_arrival.is_empty()
     }
 
-    /// Returns why `call` is refused, if it is. `is_blocked` tells whether its previous call lacks an outcome.
+    /// Returns whether `call` cannot run before its client sends an earlier call of its session again.
+    /// `lacks_previous_outcome` looks its previous call up in the state.
+    pub fn is_blocked(&self, call: &ForwardedCall, lacks_previous_outcome: impl FnOnce() -> bool) -> bool {
+        get_previous_key(call).is_some_and(|key| {
+            let previous = self.arrivals.get(&key).map(|arrival| &self.by_arrival[arrival]);
+            previous.map_or_else(lacks_previous_outcome, |previous| previous.was_blocked)
+        })
+    }
+
+    /// Returns why `call` is refused, if it is.
     pub fn check_admission(
         &mut self,
         now: Duration,
         call: &ForwardedCall,
-        is_deploy: bool,
-        is_blocked: impl FnOnce() -> bool,
+        is_blocked: bool,
     ) -> Result<(), &'static str> {
-        if self.admission.is_full() {
-            return Err("too many mutations are pending on this node");
-        }
-        // Refusing a call that pending ones wait for would keep the queue that refuses it from draining.
-        let is_awaited = |key| self.awaited.contains(&key) && !self.arrivals.contains_key(&key);
-        if !self.awaited.is_empty() && is_awaited(get_call_key(call)) {
-            return self.admission.check_awaited_call(&call.auth.subject);
-        }
-        // It would only hold a slot until its client has sent the previous call again.
-        if self.admission.is_shedding(now)
-            && get_previous_key(call).is_some_and(|key| !self.arrivals.contains_key(&key))
-            && is_blocked()
-        {
+        // Blocked calls must never take the capacity that the calls which they wait for need.
+        if is_blocked && (self.admission.is_half_full() || self.admission.is_shedding(now)) {
             return Err("the node is overloaded, and has not accepted the session's previous mutation");
         }
-        if is_deploy { Ok(()) } else { self.admission.check_caller(now, &call.auth.subject) }
+        let is_awaited = |key| self.awaited.contains(&key) && !self.arrivals.contains_key(&key);
+        let is_deploy = &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin();
+        if is_deploy || (!self.awaited.is_empty() && is_awaited(get_call_key(call))) {
+            self.admission.check_share(&call.auth.subject)
+        } else {
+            self.admission.check_caller(now, &call.auth.subject)
+        }
     }
 
-    pub fn insert(&mut self, now: Duration, address: ReplyAddress, call: ForwardedCall) {
+    pub fn insert(&mut self, now: Duration, address: ReplyAddress, call: ForwardedCall, is_blocked: bool) {
         let size_bytes = call.size_bytes();
         let waiter = Waiter { address, fingerprint: call.fingerprint, size_bytes, accepted_at: now };
         let arrival = *self.arrivals.entry(get_call_key(&call)).or_insert(self.last_arrival + 1);
@@ -123,9 +128,12 @@ impl PendingMutations {
             older.waiters
         });
         waiters.push(waiter);
-        self.awaited.extend(get_previous_key(&call).filter(|key| !self.arrivals.contains_key(key)));
+        self.awaited.extend(is_blocked.then(|| get_previous_key(&call)).flatten());
         let (resend_at, resend_delay) = (now + FIRST_RESEND_DELAY, FIRST_RESEND_DELAY);
-        self.by_arrival.insert(arrival, Pending { call: Arc::new(call), waiters, resend_at, resend_delay });
+        self.by_arrival.insert(
+            arrival,
+            Pending { call: Arc::new(call), waiters, resend_at, resend_delay, was_blocked: is_blocked },
+        );
         self.unsent.push(arrival);
     }
 

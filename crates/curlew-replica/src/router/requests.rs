@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
+use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_state::{Admission, Version};
 use curlew_types::limits::CALL_TIMEOUT_MS;
@@ -270,18 +270,17 @@ impl Router {
         let MutationId { call_id, order, epoch, first_sent_ms, fingerprint } = id;
         let call = ForwardedCall { auth, name, arguments, call_id, order, epoch, first_sent_ms, fingerprint };
         let time_ms = self.members.get_time_ms(now);
-        let is_blocked = || self.version.admit_call(&call.to_origin(), time_ms) == Admission::WaitForPrevious;
-        let is_deploy = &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin();
+        let lacks_previous_outcome =
+            || self.version.admit_call(&call.to_origin(), time_ms) == Admission::WaitForPrevious;
+        let is_blocked = self.mutations.is_blocked(&call, lacks_previous_outcome);
         if let Some(resolution) = resolve_from_state(&self.version, &call, time_ms) {
             resolution.send(address, fingerprint, outbox);
-        } else if let Err(message) =
-            self.mutations.check_admission(now.monotonic, &call, is_deploy, is_blocked)
-        {
+        } else if let Err(message) = self.mutations.check_admission(now.monotonic, &call, is_blocked) {
             outbox.refuse(address, create_overloaded_error(message));
         } else if self.version.is_outcome_table_full(call.auth.subject.as_deref()) {
             outbox.refuse(address, create_overloaded_error("the table of call outcomes is full"));
         } else {
-            self.mutations.insert(now.monotonic, address, call);
+            self.mutations.insert(now.monotonic, address, call, is_blocked);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Tests that drive one state machine by hand, over a state with a small application.
 
 mod executor;
+mod query_queue;
 mod router;
 
 use std::sync::Arc;

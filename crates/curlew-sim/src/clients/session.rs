@@ -192,7 +192,9 @@ impl World {
                 session.decoder = None;
                 let socket = self.create_socket(SocketOwner::Session(index), client, gateway);
                 self.clients.sessions[index].socket = Some(socket);
-                self.open_socket(socket, |core, now| core.open_websocket(now, HANDSHAKE_RESPONSE));
+                self.open_socket(socket, |core, now| {
+                    core.open_websocket(now, [127, 0, 0, 1].into(), HANDSHAKE_RESPONSE)
+                });
             }
             Command::Send(frame) => {
                 if let ClientFrame::Mutate { id: number, session: session_id, .. } = frame

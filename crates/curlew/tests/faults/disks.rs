@@ -101,6 +101,30 @@ fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
 }
 
 #[test]
+fn a_node_with_a_damaged_checkpoint_and_its_whole_log_keeps_its_id() {
+    let summary = Setup::default().run_under_load(async |cluster, _| {
+        let victim = cluster.list_leader_first()?[1];
+        let list_paths =
+            |cluster: &Cluster<'_>, prefix| list_files(&cluster.data_directory(victim), prefix).unwrap();
+        let first_segment = list_paths(cluster, "wal-0").into_iter().min();
+        wait_until("the follower has a checkpoint", async || {
+            cluster.write_filler().await;
+            cluster.data_directory(victim).join("checkpoint-manifest").exists()
+        })
+        .await;
+        cluster.kill_nodes(&[victim])?;
+        assert_eq!(list_paths(cluster, "wal-0").into_iter().min(), first_segment);
+        list_paths(cluster, "checkpoint-").iter().try_for_each(|path| flip_bits(path))?;
+        let join_count = cluster.count_log_messages(victim, NEW_ID_MESSAGE);
+        cluster.start_all()?;
+        assert_eq!(cluster.count_log_messages(victim, NEW_ID_MESSAGE), join_count);
+        assert_eq!(cluster.count_log_messages(victim, "the checkpoint is damaged"), 1);
+        Ok(())
+    });
+    assert_eq!(summary.gap_count, 0);
+}
+
+#[test]
 fn flipped_bits_on_two_nodes_are_repaired() {
     check_damage_is_repaired(flip_bits);
 }

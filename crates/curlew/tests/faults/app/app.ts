@@ -88,3 +88,19 @@ export const scheduleHang = mutation({
   args: { kind: hangKind },
   handler: (ctx, { kind }) => ctx.tasks.schedule(hangInTask, { kind }, { key: kind, delayMs: 0 }),
 });
+
+export const bulk = room({ key: null, access: "public", events: { sent: t.string() } });
+
+export const emitBulk = mutation({
+  args: { text: t.string() },
+  handler: (ctx, { text }) => ctx.emit(bulk, null, "sent", text),
+});
+
+const spinArgs = { stepCount: t.int(), values: t.array(t.int()).default([]) };
+
+function spin(_ctx: unknown, { stepCount }: { stepCount: number }) {
+  for (let step = 0; step < stepCount; step++) {}
+}
+
+export const spinInQuery = query({ args: spinArgs, access: "public", handler: spin });
+export const spinInMutation = mutation({ args: spinArgs, access: "public", handler: spin });

@@ -62,6 +62,12 @@ impl<'a> Cluster<'a> {
         connect_client(self.local, &self.token, indexes)
     }
 
+    /// Returns a client that uses only the standalone gateways at `indexes`, and starts with the first.
+    pub fn connect_to_gateways(&self, indexes: &[usize]) -> Client {
+        let urls = indexes.iter().map(|&index| self.local.gateways()[index].url());
+        create_client(Endpoints::parse(urls).unwrap(), &self.token)
+    }
+
     /// Returns an HTTP client of one node, which retries a request until `timeout`.
     pub fn create_http_client(&self, index: usize, timeout: Duration) -> HttpClient {
         HttpClient::new(list_endpoints(self.local, &[index]), Some(&self.token))
@@ -185,9 +191,13 @@ fn list_endpoints(local: &LocalCluster, indexes: &[usize]) -> Endpoints {
 }
 
 fn connect_client(local: &LocalCluster, token: &str, indexes: &[usize]) -> Client {
+    create_client(list_endpoints(local, indexes), token)
+}
+
+fn create_client(endpoints: Endpoints, token: &str) -> Client {
     let core = CoreConfig { first_endpoint_index: Some(0), call_timeout: TIMEOUT, ..CoreConfig::default() };
     let options = ClientOptions { token: TokenSource::Fixed(token.to_owned()), core, ..Default::default() };
-    Client::new(list_endpoints(local, indexes), options)
+    Client::new(endpoints, options)
 }
 
 pub fn encode_arguments(args: &Value) -> Payload {
