@@ -28,8 +28,7 @@ pub trait LinkSender: Send {
 
 /// Receives a link's responses. It is callable from any thread, never blocks, and wakes the gateway.
 pub trait LinkSink: Send + Sync {
-    /// Passes the next responses to the gateway. For a [`LinkTarget::Remote`], the calling thread may do the
-    /// resulting work, which includes using the [`LinkSender`], so it must hold no lock that this takes.
+    /// Passes the next responses to the gateway.
     fn deliver(&self, responses: Vec<LinkResponse>);
 
     /// Reports that the link has closed or could not be opened. Later calls have no effect.

@@ -3,7 +3,7 @@
 //! The senders bound it: a link's events by its window, its other responses by the shard's pending
 //! requests, and HTTP requests by the limit on connections.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::socket::ClientSocket;
+use crate::LinkSink;
 use crate::core::{EventStreamRequest, LinkId};
 
 /// What an HTTP connection becomes when a shard takes it.
@@ -48,51 +49,46 @@ pub(super) enum ShardMessage {
     },
 }
 
-pub(super) struct Mailbox {
-    messages: Mutex<Vec<ShardMessage>>,
+#[derive(Default)]
+struct MailboxState {
+    messages: Vec<ShardMessage>,
     /// Whether the shard may be asleep. A busy one finds its messages without a system call.
-    needs_wakeup: AtomicBool,
+    needs_wakeup: bool,
+}
+
+pub(super) struct Mailbox {
+    state: Mutex<MailboxState>,
     waker: mio::Waker,
 }
 
 impl Mailbox {
     pub fn new(waker: mio::Waker) -> Self {
-        Self { messages: Mutex::default(), needs_wakeup: AtomicBool::new(false), waker }
+        Self { state: Mutex::default(), waker }
     }
 
     pub fn push(&self, message: ShardMessage) {
-        self.push_silently(message);
-        self.wake_shard();
-    }
-
-    /// Adds a message that the caller either handles itself or follows with [`Self::wake_shard`].
-    pub fn push_silently(&self, message: ShardMessage) {
-        self.messages.lock().push(message);
-    }
-
-    pub fn wake_shard(&self) {
-        // If the wake-up fails, the shard's next tick finds the work.
-        if self.needs_wakeup.swap(false, Ordering::SeqCst)
-            && let Err(error) = self.waker.wake()
-        {
+        let mut state = self.state.lock();
+        state.messages.push(message);
+        let needs_wakeup = std::mem::take(&mut state.needs_wakeup);
+        drop(state);
+        // If the wake-up fails, the shard's next tick finds the message.
+        if needs_wakeup && let Err(error) = self.waker.wake() {
             tracing::warn!(%error, "cannot wake a gateway shard");
         }
     }
 
     /// Returns whether the shard may sleep because no message waits. If so, the next one wakes it.
     pub fn request_wakeup(&self) -> bool {
-        self.needs_wakeup.store(true, Ordering::SeqCst);
-        self.messages.lock().is_empty()
-    }
-
-    /// Records that the shard is awake, and will call [`Self::request_wakeup`] before it sleeps again.
-    pub fn cancel_wakeup(&self) {
-        self.needs_wakeup.store(false, Ordering::SeqCst);
+        let mut state = self.state.lock();
+        state.needs_wakeup = state.messages.is_empty();
+        state.needs_wakeup
     }
 
     /// Exchanges the waiting messages for the empty `messages`, whose capacity is then reused.
     pub fn swap(&self, messages: &mut Vec<ShardMessage>) {
-        std::mem::swap(&mut *self.messages.lock(), messages);
+        let mut state = self.state.lock();
+        state.needs_wakeup = false;
+        std::mem::swap(&mut state.messages, messages);
     }
 
     /// Sends the message that `create_message` makes, and awaits its answer.
@@ -100,5 +96,20 @@ impl Mailbox {
         let (sender, receiver) = oneshot::channel();
         self.push(create_message(sender));
         receiver.await.expect("a shard answers every request, and outlives the HTTP server")
+    }
+}
+
+pub(super) struct MailboxSink {
+    pub mailbox: Arc<Mailbox>,
+    pub link: LinkId,
+}
+
+impl LinkSink for MailboxSink {
+    fn deliver(&self, responses: Vec<LinkResponse>) {
+        self.mailbox.push(ShardMessage::LinkResponses(self.link, responses));
+    }
+
+    fn close(&self) {
+        self.mailbox.push(ShardMessage::LinkClosed(self.link));
     }
 }

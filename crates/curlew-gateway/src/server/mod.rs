@@ -25,7 +25,7 @@ use tokio::sync::watch;
 use self::accept::Lifecycle;
 use self::mailbox::{Mailbox, ShardMessage};
 use self::routes::Router;
-use self::shard::ShardLoop;
+use self::shard::Shard;
 use self::tls::Handshaker;
 use crate::{Connector, GatewayConfig};
 
@@ -60,7 +60,7 @@ impl Gateway {
             shards: Vec::new(),
         };
         for index in 0..config.shard_count {
-            let shard = ShardLoop::new(config.clone(), connector.clone())?;
+            let shard = Shard::new(config.clone(), connector.clone())?;
             handle
                 .shards
                 .push((shard.get_mailbox(), spawn_thread(format!("gateway-{index}"), move || shard.run())?));

@@ -47,7 +47,7 @@ impl SendRing {
             .build()
             .user_data(pending_count as u64);
             // SAFETY: `socket` and `bytes` are borrowed for this whole call, which returns only after the
-            // entry's completion. A panic aborts a server's process.
+            // entry's completion. A panic on a shard's thread aborts the process.
             unsafe { self.0.submission().push(&entry) }.expect("a batch fits in the ring");
             pending_count += 1;
         }

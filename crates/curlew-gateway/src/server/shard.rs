@@ -2,22 +2,23 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use curlew_protocol::link::{LinkResponse, RequestId};
-use mio::{Events, Poll, Registry, Token};
-use parking_lot::{Mutex, MutexGuard};
+use curlew_protocol::link::RequestId;
+use mio::{Events, Poll, Token};
 use slotmap::{Key, KeyData, SecondaryMap};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::accept::LINGER_TIMEOUT;
-use super::mailbox::{AdminResponder, CallResponder, Handover, Mailbox, NewConnection, ShardMessage};
+use super::mailbox::{
+    AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
+};
 use super::socket::{ClientSocket, InputState, ReadBuffers};
 use super::writer::Writer;
 use crate::core::{ConnectionId, Core, LinkId, Output};
 use crate::token::read_unix_time_ms;
-use crate::{Connector, GatewayConfig, LinkSender, LinkSink, LinkTarget};
+use crate::{Connector, GatewayConfig, LinkSender};
 
 /// No connection's token is 0, because a key's version is odd.
 const WAKER_TOKEN: Token = Token(0);
@@ -32,22 +33,11 @@ pub(super) struct Socket {
     _permit: OwnedSemaphorePermit,
 }
 
-/// The thread's part of a shard. It holds the lock of the rest except while it sleeps.
-pub(super) struct ShardLoop {
-    poll: Poll,
-    shard: Arc<Mutex<Shard>>,
-    allows_io_uring: bool,
-}
-
-struct Shard {
-    this: Weak<Mutex<Shard>>,
+pub(super) struct Shard {
     core: Core,
     started_at: Instant,
-    registry: Registry,
+    poll: Poll,
     mailbox: Arc<Mailbox>,
-    messages: Vec<ShardMessage>,
-    /// When the shard's thread wakes by itself.
-    wake_at: Duration,
     connector: Arc<dyn Connector>,
     heartbeat_interval: Duration,
     stall_timeout: Duration,
@@ -66,52 +56,20 @@ struct Shard {
     /// The sockets that may have input.
     readable: VecDeque<ConnectionId>,
     read_buffers: ReadBuffers,
-    writer: Writer,
+    allows_io_uring: bool,
 }
 
-struct ShardSink {
-    mailbox: Arc<Mailbox>,
-    link: LinkId,
-    /// Set for a remote link, whose thread runs the shard's turn itself and so saves a wake-up. A local
-    /// link's responses come from the node's threads, which must not wait for clients' sockets.
-    shard: Weak<Mutex<Shard>>,
-}
-
-impl LinkSink for ShardSink {
-    fn deliver(&self, responses: Vec<LinkResponse>) {
-        self.mailbox.push_silently(ShardMessage::LinkResponses(self.link, responses));
-        let is_handled = self.shard.upgrade().is_some_and(|shard| {
-            shard.try_lock().is_some_and(|mut shard| {
-                shard.run_turn(None);
-                shard.get_next_time() >= shard.wake_at
-            })
-        });
-        if !is_handled {
-            self.mailbox.wake_shard();
-        }
-    }
-
-    fn close(&self) {
-        self.mailbox.push(ShardMessage::LinkClosed(self.link));
-    }
-}
-
-impl ShardLoop {
+impl Shard {
     pub fn new(config: GatewayConfig, connector: Arc<dyn Connector>) -> io::Result<Self> {
         let poll = Poll::new()?;
-        let (registry, allows_io_uring) = (poll.registry().try_clone()?, config.allows_io_uring);
-        let mailbox = Arc::new(Mailbox::new(mio::Waker::new(&registry, WAKER_TOKEN)?));
-        let create_shard = |this: &Weak<_>| Shard {
-            this: this.clone(),
+        Ok(Self {
             heartbeat_interval: config.heartbeat_interval,
             stall_timeout: config.stall_timeout,
-            writer: Writer::new(false),
+            allows_io_uring: config.allows_io_uring,
             core: Core::new(Duration::ZERO, read_unix_time_ms(), config, rand::random()),
             started_at: Instant::now(),
-            registry,
-            mailbox,
-            messages: Vec::new(),
-            wake_at: Duration::ZERO,
+            mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
+            poll,
             connector,
             stop_deadline: None,
             links: HashMap::new(),
@@ -122,64 +80,47 @@ impl ShardLoop {
             linger_deadlines: VecDeque::new(),
             readable: VecDeque::new(),
             read_buffers: ReadBuffers::new(),
-        };
-        Ok(Self { poll, shard: Arc::new_cyclic(|this| Mutex::new(create_shard(this))), allows_io_uring })
+        })
     }
 
     pub fn get_mailbox(&self) -> Arc<Mailbox> {
-        self.shard.lock().mailbox.clone()
+        self.mailbox.clone()
     }
 
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
-        let mut shard = self.shard.lock();
+        let mut messages = Vec::new();
         // A ring is created on this thread, because closing it interrupts the thread that created it.
-        shard.writer = Writer::new(self.allows_io_uring);
-        while !shard.should_stop() {
-            shard.wake_at = shard.get_next_time();
-            let timeout = shard.wake_at.saturating_sub(shard.started_at.elapsed());
-            let result = if !timeout.is_zero() && shard.mailbox.request_wakeup() {
-                MutexGuard::unlocked(&mut shard, || self.poll.poll(&mut events, Some(timeout)))
-            } else {
-                self.poll.poll(&mut events, Some(Duration::ZERO))
-            };
-            shard.mailbox.cancel_wakeup();
-            if let Err(error) = result {
+        let mut writer = Writer::new(self.allows_io_uring);
+        while !self.should_stop() {
+            let mut timeout = self.core.poll_timeout().saturating_sub(self.started_at.elapsed());
+            if timeout.is_zero() || !self.readable.is_empty() || !self.mailbox.request_wakeup() {
+                timeout = Duration::ZERO;
+            }
+            if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
                 assert_eq!(
                     error.kind(),
                     ErrorKind::Interrupted,
                     "cannot poll a gateway shard's sockets: {error}"
                 );
             }
-            shard.run_turn(Some(&events));
+            self.mailbox.swap(&mut messages);
+            let now = self.started_at.elapsed();
+            self.core.set_unix_time(now, read_unix_time_ms());
+            for event in &events {
+                self.handle_event(now, event);
+            }
+            for message in messages.drain(..) {
+                self.handle_message(now, message);
+            }
+            self.read_sockets(now);
+            self.core.handle_timeout(now);
+            // Calls go to the node before the writes to clients, which take much longer.
+            self.dispatch_outputs(now);
+            self.write_sockets(now, &mut writer);
+            self.dispatch_outputs(now);
+            self.expire_lingering_sockets(now);
         }
-    }
-}
-
-impl Shard {
-    fn get_next_time(&self) -> Duration {
-        if self.readable.is_empty() { self.core.poll_timeout() } else { Duration::ZERO }
-    }
-
-    fn run_turn(&mut self, events: Option<&Events>) {
-        let mut messages = std::mem::take(&mut self.messages);
-        self.mailbox.swap(&mut messages);
-        let now = self.started_at.elapsed();
-        self.core.set_unix_time(now, read_unix_time_ms());
-        for event in events.into_iter().flatten() {
-            self.handle_event(now, event);
-        }
-        for message in messages.drain(..) {
-            self.handle_message(now, message);
-        }
-        self.messages = messages;
-        self.read_sockets(now);
-        self.core.handle_timeout(now);
-        // Calls go to the node before the writes to clients, which take much longer.
-        self.dispatch_outputs(now);
-        self.write_sockets(now);
-        self.dispatch_outputs(now);
-        self.expire_lingering_sockets(now);
     }
 
     fn expire_lingering_sockets(&mut self, now: Duration) {
@@ -259,7 +200,7 @@ impl Shard {
             Handover::EventStream(request) => self.core.open_event_stream(now, request),
         };
         let token = Token(id.data().as_ffi() as usize);
-        if let Err(error) = stream.register(&self.registry, token, user_timeout) {
+        if let Err(error) = stream.register(self.poll.registry(), token, user_timeout) {
             tracing::warn!(%error, "cannot serve a client's socket");
             return self.core.remove_connection(id);
         }
@@ -288,9 +229,9 @@ impl Shard {
         }
     }
 
-    fn write_sockets(&mut self, now: Duration) {
-        self.core.flush(now, |id, bytes| self.writer.write(&mut self.sockets, id, bytes));
-        for id in self.writer.finish(&mut self.sockets) {
+    fn write_sockets(&mut self, now: Duration, writer: &mut Writer) {
+        self.core.flush(now, |id, bytes| writer.write(&mut self.sockets, id, bytes));
+        for id in writer.finish(&mut self.sockets) {
             self.remove_socket(id);
         }
     }
@@ -305,8 +246,7 @@ impl Shard {
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Connect { link, target } => {
-                    let shard = if target == LinkTarget::Local { Weak::new() } else { self.this.clone() };
-                    let sink = Arc::new(ShardSink { mailbox: self.mailbox.clone(), link, shard });
+                    let sink = Arc::new(MailboxSink { mailbox: self.mailbox.clone(), link });
                     self.links.insert(link, self.connector.connect(target, sink));
                 }
                 Output::Send { link, requests } => {
