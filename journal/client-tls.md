@@ -1,0 +1,24 @@
+# TLS for clients
+
+## The problem
+
+A shard writes to thousands of non-blocking sockets on one thread. A handshake costs far more than a write and must not
+run there, and a stalled or idle TLS listener must not hold much memory. The options were compared by reading rustls,
+not by measurement.
+
+| Option | Verdict |
+|---|---|
+| tokio-rustls for the handshake and HTTP, then the shard takes the socket and the session | Built. An idle session keeps a 4 KiB read buffer. |
+| rustls's unbuffered API | Saves that buffer and one copy, but hyper would need a stream adapter of our own. |
+| Kernel TLS | Needs a kernel module, and handling of key updates and alerts outside rustls. |
+
+An idle TLS WebSocket costs 6.8 KB, against 1.6 KB in plain text. `fan-out.md` has the runs, and the CPU cost.
+
+A record that is encrypted must be sent, so a TLS socket accepts up to 64 KiB that the kernel may refuse, and nothing more
+until that is sent. A closing socket with such bytes stays open for the stall timeout, rather than for a second.
+
+## Reload
+
+The files are read once a second rather than watched, which also follows replaced symbolic links. A chain that is cut
+between two certificates is valid PEM, so new contents are installed only when two consecutive readings agree. A
+certificate that is replaced before its key fails the check that they match, and the previous pair stays in use.
