@@ -20,10 +20,10 @@ These are prototype figures, from short runs on a shared 32-core machine; repeat
 | Packed copy-on-write B+tree with `Arc` children | 178 | 1,700 | 28,000 | 370 ms |
 | The same with birth versions and dead lists | 178 | 1,500 | 65,000 to 88,000 | 5 to 20 ms |
 
-## Decision
+## The first version
 
-Start on `imbl`, which is safe code and enough for 5,000 writes a second, behind an API that the
-packed tree can implement unchanged. It misses the memory and throughput targets at full scale.
+It started on `imbl`, which is safe code and enough for 5,000 writes a second, behind an API that the
+packed tree was meant to implement unchanged. It missed the memory and throughput targets at full scale.
 
 What the API therefore rules out:
 
@@ -35,10 +35,7 @@ What the API therefore rules out:
 - **Loading by `insert`.** Sorted runs are built on any thread and handed over whole. On `imbl` only
   the allocation runs in parallel, because it has no bulk constructor.
 
-Keys and values of up to 22 bytes are stored inside the node. Integer keys and most index entries
-then need no allocation, and comparing them follows no pointer. Its gain was not measured separately.
-
-## What it costs on `imbl`
+### What it cost on `imbl`
 
 Measured with a throwaway single-threaded release program with `mimalloc`, on the shared 32-core
 machine while it was busy with builds. The state had 1 million small rows with two indexes, and 400,000
@@ -55,3 +52,99 @@ So the applier is the limit, at 13,000 to 18,000 such records a second, which ag
 prototype. Small batches were expected to cost much more, since each copies the upper levels again.
 They did not, probably because uniform keys share few lower nodes even in a batch of 64. Whichever
 thread drops a version last pays the third column. A record took about 390 bytes.
+
+## The packed tree
+
+- **One forest, not one tree.** Keeping the API unchanged was a wrong guess. A snapshot for each tree costs an
+  allocation or a contended reference count per tree in every publish, and a slab for each tree costs megabytes. So all
+  trees share one slab and one version counter, and a snapshot is one array of roots.
+- **Nodes** have at most 1,536 bytes, and 64 entries or 32 children, in slots of whole cache lines. Each stores its
+  keys' common prefix once. Inner nodes also hold four bytes of each key in a fixed array, which vector compares
+  search. Values above 768 bytes are separate allocations.
+- **Writes.** A child pointer, or a value of the same length, is overwritten in place in a node that was born since
+  the last snapshot. Any other edit splices the leaf into a new slot, and an unshared old slot is free at once. Splits
+  and merges decode to whole keys, which is slower and keeps that logic in one place. An append at the end of the tree
+  leaves the old node full.
+- **Reclamation** uses birth versions and dead lists (`memory.rs`). Dropping a snapshot pushes one number to a list.
+  Each publish then handles 128 dead nodes, plus twice what the writes retired. A dropped table is freed the same way.
+- **The slab** starts after 4 MiB of ordinary allocations, so a simulated state maps nothing.
+- **Compaction** starts when a tenth of the slab, plus 16 MiB, is free. It closes the sparsest 2 MiB segments, and each
+  publish walks a few inner nodes and copies what lies in them. Empty segments are unmapped.
+- **The pin limit** is a quarter of the live size, and at least 256 MiB. It is soft: readers hold plain slices, so a
+  snapshot cannot be revoked. Past it, a running checkpoint stops throttling. Abandoning the checkpoint was rejected,
+  because under steady load none would ever finish. The hard bound is that a snapshot pins no more than its own size.
+- **Unchanged ranges.** A node's key range never widens without a new node, so its birth bounds the last change in that
+  range, deletions included. Versions come from one counter for the process, so a reloaded state never looks unchanged.
+- **Loading.** Each loading thread packs leaves into its own slab. The slabs are merged without copying.
+
+Reclamation and compaction advance only when a version is published, so an idle node keeps its free slab space.
+
+## Results
+
+All figures are from a 32-core AMD EPYC virtual machine that was shared and overloaded (load average 30 to 80), with no
+hardware counters. Repeats differ by up to 60%. No run on a quiet machine has been made.
+
+`cargo run --release -p curlew-state --example apply_cost -- 1000000 24000`, alternately on `baseline` and on the
+packed tree with all the changes below, in µs per `acceptJob` record for each of three runs. Both end with the same
+state hash.
+
+| Map | Records per batch | Execute | Apply and publish | Advance the overlay and drop a version |
+|---|--:|--:|--:|--:|
+| `imbl` | 2 | 20.5, 24.3, 23.8 | 84.9, 97.2, 102.7 | 19.6, 24.1, 25.7 |
+| Packed | 2 | 9.9, 15.7, 12.0 | 15.6, 24.9, 19.6 | 0.5, 0.9, 0.6 |
+| `imbl` | 64 | 20.2, 28.1, 30.4 | 69.4, 105.4, 110.2 | 22.5, 36.3, 37.5 |
+| Packed | 64 | 12.7, 16.8, 20.6 | 21.1, 28.7, 37.5 | 1.8, 2.4, 3.3 |
+
+**The goal of 10 µs for applying, publishing and dropping was missed.** A record makes about 20 tree operations in
+ten trees, and the profile is flat. Before the last change below, `memmove` had 9.5% of the whole example, `memcmp`
+3.6%, slot allocation 3.2%, and no other function of the write path had more. What is left to try is fewer
+operations (a session's outcome takes three edits of one leaf, and a cursor), and applying trees on several threads.
+
+The process holds 220 MB with 1 million jobs (657 MB on `imbl`) and 1,566 MB with 10 million. That is 150 bytes for
+each further job with its two index entries, which extrapolates to 9.0 GB for 60 million. Hashing the state of 10
+million jobs took 0.8 s, so `compute_hash` was left as it is.
+
+### Each change by itself
+
+Five builds ran side by side, three times, with 1 million jobs and 48,000 records. The load moved the times more than
+the changes did, so the table also divides each by the same run's time to execute, which the changes hardly touch.
+
+| Build, each on top of the previous | Apply and publish in batches of 2, µs | Ratio to execute | The ratio in batches of 64 |
+|---|--:|--:|--:|
+| The packed tree | 29.9, 24.0, 30.1 | 2.12, 2.01, 2.19 | 2.51, 2.03, 2.35 |
+| Reuse the latest freed slots first | 24.5, 27.8, 22.6 | 2.05, 1.93, 2.01 | 2.25, 2.22, 2.20 |
+| Prefetch the keys of four records together, and then their index keys | 25.5, 19.4, 20.7 | 1.80, 1.82, 1.76 | 1.91, 1.92, 1.92 |
+| Read and replace in one search, and prefetch the next slot | 21.3, 23.4, 27.7 | 1.68, 1.78, 1.75 | 1.88, 1.64, 1.93 |
+| Nodes of 1,024 bytes (not kept) | 25.3, 24.3, 21.1 | 1.68, 1.70, 1.65 | 1.89, 1.90, 1.87 |
+
+Only prefetching, at about 10%, is clearly outside the noise. Large batches were expected to be cheaper per record than
+small ones, and are not. They also run last in the example, on a larger history, which was not separated out.
+
+### At full size
+
+A throwaway program used the tree alone, once, with 60 million synthetic rows (8-byte keys, values of 90 to 149 bytes)
+and two indexes of 16-byte keys:
+
+| | |
+|---|--:|
+| Live and reserved memory after loading | 8.99 and 9.11 GB |
+| Building the leaves on 8 threads, and linking them | 17.3 and 0.95 s |
+| Scanning all 180 million entries | 2.9 s |
+| A uniform read | 0.96 µs |
+| A uniform write that resizes its row, with a snapshot after every four | 3.2 µs |
+| Live and reserved memory after 8 million such writes | 9.09 and 9.98 GB |
+| Dropping the forest | 1.2 s |
+
+Compaction lags behind a mass deletion. With 10 million rows, deleting half left 0.67 GB live in 1.32 GB. That fell to
+0.69 GB over the next 75,000 publishes, which took under 3 µs each on average.
+
+## How it was checked
+
+One model check (`src/oracles`) serves the seeded tests and the `btree` fuzz target. It compares reads, snapshots and
+unchanged ranges with `BTreeMap`, checks the structure, and accounts for every allocated byte. Half of its modes make
+each node one allocation, which a memory checker can follow. The others use a slab that compacts all the time, and
+debug builds overwrite freed nodes.
+
+The first version passed 2,000 seeds, all tests under valgrind, 8,156 fuzz inputs under AddressSanitizer and 2,000
+simulator seeds. The final one passed 1,000 seeds, 3,662 fuzz inputs and 1,000 simulator seeds. The fuzzer is slow, at
+about 30 inputs a second, because one input makes thousands of writes.
