@@ -81,7 +81,7 @@ Reclamation and compaction advance only when a version is published, so an idle 
 
 ## Results
 
-All figures are from a 32-core AMD EPYC virtual machine that was shared and overloaded (load average 30 to 80), with no
+All figures are from a 32-core AMD EPYC virtual machine that was shared and overloaded (load average 30 to 170), with no
 hardware counters. Repeats differ by up to 60%. No run on a quiet machine has been made.
 
 `cargo run --release -p curlew-state --example apply_cost -- 1000000 24000`, alternately on `baseline` and on the
@@ -97,7 +97,8 @@ state hash.
 
 **The goal of 10 µs for applying, publishing and dropping was missed.** A record makes about 20 tree operations in
 ten trees, and the profile is flat. Before the last change below, `memmove` had 9.5% of the whole example, `memcmp`
-3.6%, slot allocation 3.2%, and no other function of the write path had more. What is left to try is fewer
+3.6%, slot allocation 3.2%, the writer's descent 3.1%, and point reads (the executor's included) 8.2%.
+What is left to try is fewer
 operations (a session's outcome takes three edits of one leaf, and a cursor), and applying trees on several threads.
 
 The process holds 220 MB with 1 million jobs (657 MB on `imbl`) and 1,566 MB with 10 million. That is 150 bytes for
