@@ -21,9 +21,10 @@ use crate::{Outbox, Output};
 const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
 /// A queue this short is not overload, however slow its jobs are.
 const MIN_OVERLOAD_JOB_COUNT: usize = 64;
-/// A caller with a job that runs this long counts as slow for `SLOW_CALLER_RETENTION`.
+/// A caller with a job that runs this long counts as slow.
 const SLOW_RUN_TIME: Duration = Duration::from_millis(50);
-const SLOW_CALLER_RETENTION: Duration = Duration::from_secs(5);
+/// It does so for this many times the run time, so that a worker that merely lost its core costs little.
+const SLOW_RETENTION_FACTOR: u32 = 4;
 /// A job that has not finished by then belongs to an abandoned worker.
 const MAX_RUN_TIME: Duration = Duration::from_millis(2 * MAX_CALL_DURATION_MS);
 
@@ -151,7 +152,8 @@ impl QueryQueue {
 impl QueueState {
     fn mark_slow_callers(&mut self, now: Duration) {
         for job in self.running.iter().filter(|job| now >= job.started_at + SLOW_RUN_TIME) {
-            self.slow_callers.insert(job.caller.clone(), now + SLOW_CALLER_RETENTION);
+            let slow_until = self.slow_callers.entry(job.caller.clone()).or_default();
+            *slow_until = (*slow_until).max(now + (now - job.started_at) * SLOW_RETENTION_FACTOR);
         }
     }
 

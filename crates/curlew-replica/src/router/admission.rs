@@ -80,6 +80,8 @@ pub(super) struct AdmissionControl {
     callers: HashMap<Caller, Load>,
     /// The delay without queueing, which is that of the network and the disks, and when it expires.
     base_delay: Option<(Duration, Duration)>,
+    /// Since when every window has ended at the least limit.
+    min_limit_since: Option<Duration>,
     shedding_until: Duration,
     /// The meters take no completion of a call that was accepted before this time.
     measured_from: Duration,
@@ -88,7 +90,7 @@ pub(super) struct AdmissionControl {
 impl AdmissionControl {
     pub fn new(config: AdmissionConfig) -> Self {
         let (node, callers, base_delay, shedding_until, measured_from) = Default::default();
-        Self { config, node, callers, base_delay, shedding_until, measured_from }
+        Self { config, node, callers, base_delay, min_limit_since: None, shedding_until, measured_from }
     }
 
     /// Returns whether half of one of the fixed limits is in use.
@@ -176,8 +178,11 @@ impl AdmissionControl {
         let min_limit = self.compute_min_limit(now);
         let is_at_min_limit =
             min_limit.is_some_and(|limit| self.node.count <= limit) && self.compute_limit(now) == min_limit;
+        self.min_limit_since = is_at_min_limit.then(|| self.min_limit_since.unwrap_or(now));
+        // Calls that were admitted under a higher limit, and single stalls, say nothing about that.
+        let is_proven = self.min_limit_since.is_some_and(|since| now >= since + min_delay + GRACE);
         let is_replaced = |(delay, expires_at)| {
-            min_delay <= delay || is_at_min_limit || (now >= expires_at && !self.is_shedding(now))
+            min_delay <= delay || is_proven || (now >= expires_at && !self.is_shedding(now))
         };
         if self.base_delay.is_none_or(is_replaced) {
             self.base_delay = Some((min_delay, now + BASE_DELAY_LIFETIME));
@@ -260,6 +265,13 @@ mod tests {
             assert!(steady.max_delay_ms <= TARGET_QUEUE_DELAY_MS + 10, "{steady:?}");
             assert_eq!(after.refused_count, 0);
         }
+    }
+
+    #[test]
+    fn the_backlog_of_the_onset_is_not_taken_for_the_base_delay() {
+        let overload = Conditions { arrival_count: 12, capacity: 1, commit_delay_ms: 2 };
+        let summaries = run_phases(5_000, &[(10_000, overload), (10_000, overload)]);
+        assert!(summaries[1].max_delay_ms <= 250, "{summaries:?}");
     }
 
     #[test]
