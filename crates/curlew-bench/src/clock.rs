@@ -23,6 +23,11 @@ impl Clock {
         Self { offset_us: unix_us.saturating_sub(read_monotonic_us()) }
     }
 
+    /// Returns a clock that is `shift_us` ahead of this one.
+    pub fn shift_by(self, shift_us: i64) -> Self {
+        Self { offset_us: self.offset_us.saturating_add_signed(shift_us) }
+    }
+
     /// Returns the time in microseconds.
     pub fn read_us(self) -> u64 {
         self.offset_us + read_monotonic_us()

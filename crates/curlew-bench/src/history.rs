@@ -305,6 +305,8 @@ pub struct History {
     pub seeded_seq: Seq,
     /// Every timeout due by this cluster time had time to run before the final read.
     pub due_by_ms: u64,
+    /// With workers on other machines, how far a recorded time can be from the coordinator's clock.
+    pub clock_error_us: Option<u64>,
     /// The intervals in which nodes were cut off.
     pub isolations: Vec<Isolation>,
     /// Each member's state hash at one sequence number, or `None` if it reported none.
@@ -328,6 +330,11 @@ impl History {
         self.state_hashes.append(&mut other.state_hashes);
         self.seeded_seq = self.seeded_seq.max(other.seeded_seq);
         self.due_by_ms = self.due_by_ms.max(other.due_by_ms);
+    }
+
+    /// Returns whether `first_us` certainly precedes `second_us`, although two workers may have read them.
+    pub fn is_before(&self, first_us: u64, second_us: u64) -> bool {
+        first_us.saturating_add(2 * self.clock_error_us.unwrap_or(0)) < second_us
     }
 
     /// Returns the last record that the final read saw. Listeners were read up to it.

@@ -1,5 +1,6 @@
 //! The command line of `curlew-bench`.
 
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -8,8 +9,8 @@ use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Parser, ValueEnum};
 use curlew_bench::{
-    BroadcastSpec, BunOptions, FanOut, LocalOptions, PoolOptions, Profile, Transport, Violations,
-    WORKER_SUBCOMMAND, Workload, format_fields, run_on_urls, serve_worker,
+    BroadcastSpec, BunOptions, Clock, FanOut, LocalOptions, PoolOptions, Profile, Transport, Violations,
+    WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields, read_secret, run_on_urls, serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -98,6 +99,9 @@ struct Arguments {
     /// Runs each worker as a process instead of a thread [default: above 18,000 connections].
     #[arg(long)]
     worker_processes: bool,
+    /// Runs the workers on these hosts, each of which runs `curlew-bench worker --listen`.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "url")]
+    remote_workers: Vec<String>,
     #[command(flatten)]
     broadcast: BroadcastArguments,
     #[command(flatten)]
@@ -162,6 +166,29 @@ impl BroadcastArguments {
     }
 }
 
+/// Runs workers for the coordinators that hold the cluster's secret and a copy of this program.
+#[derive(Parser)]
+#[command(bin_name = "curlew-bench worker")]
+struct HostArguments {
+    /// The address on which coordinators connect.
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// The secret of the cluster under test.
+    #[arg(long, value_name = "FILE")]
+    secret_file: PathBuf,
+}
+
+impl HostArguments {
+    fn serve_coordinators(&self) -> anyhow::Result<std::convert::Infallible> {
+        let listener =
+            TcpListener::bind(&self.listen).with_context(|| format!("listening on {}", self.listen))?;
+        let program = std::env::current_exe().context("locating this program")?;
+        let host = WorkerHost { secret: read_secret(&self.secret_file)?, program, clock: Clock::start() };
+        eprintln!("listening on {}", listener.local_addr()?);
+        Ok(host.serve_coordinators(&listener)?)
+    }
+}
+
 fn parse_positive(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()
@@ -172,7 +199,9 @@ fn parse_positive(text: &str) -> Result<f64, &'static str> {
 impl Arguments {
     /// Returns the program of the workers' processes, or `None` if threads can hold the connections.
     fn find_worker_program(&self, connection_count: u32) -> anyhow::Result<Option<PathBuf>> {
-        let uses_processes = self.worker_processes || PoolOptions::needs_processes(connection_count);
+        let uses_processes = self.worker_processes
+            || !self.remote_workers.is_empty()
+            || PoolOptions::needs_processes(connection_count);
         uses_processes.then(std::env::current_exe).transpose().context("locating this program")
     }
 
@@ -190,8 +219,11 @@ impl Arguments {
         let FanOutArguments { tls, peer, peer_processes: process_count, peer_batch_ms: batch_ms } =
             self.fan_out;
         let pool = PoolOptions {
-            worker_count: self.workers.unwrap_or(FanOut::count_needed_workers(&spec, duration)?),
+            worker_count: self.workers.unwrap_or(
+                FanOut::count_needed_workers(&spec, duration)?.max(self.remote_workers.len() as u32),
+            ),
             program: self.find_worker_program(spec.listener_count)?,
+            host_addresses: self.remote_workers.clone(),
             shows_progress: true,
         };
         let peer = peer.map(|Peer::Bun| BunOptions { install_directory, process_count, batch_ms });
@@ -217,6 +249,7 @@ impl Arguments {
             calls_per_s: self.calls_per_s.unwrap_or(scaled.calls_per_s),
             duration: self.duration_s.map_or(scaled.duration, Duration::from_secs_f64),
             worker_count: self.workers,
+            host_addresses: self.remote_workers.clone(),
             shows_progress: true,
             ..scaled
         };
@@ -250,15 +283,17 @@ impl Arguments {
 }
 
 fn run_program() -> anyhow::Result<ExitCode> {
+    // A shell's soft limit is often 1,024 descriptors. If it cannot be lifted to the hard one, small runs still work.
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     if std::env::args_os().nth(1).is_some_and(|argument| argument == WORKER_SUBCOMMAND) {
+        if std::env::args_os().len() > 2 {
+            match HostArguments::parse_from(std::env::args_os().skip(1)).serve_coordinators()? {}
+        }
         serve_worker()?;
         return Ok(ExitCode::SUCCESS);
     }
     let arguments = Arguments::parse();
-    // A shell's soft limit is often 1,024 descriptors. If it cannot be lifted to the hard one, small runs still work.
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (profile_name, mut fields, violations) = runtime.block_on(async {
         tokio::select! {

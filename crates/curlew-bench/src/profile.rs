@@ -12,6 +12,9 @@ use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
 use crate::{BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
 
 const CLUSTER_SIZE: usize = 5;
+/// Linux's `connect` searches the 14,116 even source ports before the odd ones, so it is slow once one
+/// destination has more connections than that. This leaves room for those that were just closed.
+const CONNECTIONS_PER_GATEWAY: u32 = 12_000;
 /// How long a killed node stays down.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// The parts of `catch-up`'s duration at which a follower is paused and resumed, and one is wiped.
@@ -112,8 +115,8 @@ impl Profile {
 /// Returns 0 if `node_count` nodes can hold all connections. Unless there is only one server, it leaves
 /// room for the clients of one that fails.
 pub(crate) fn count_needed_gateways(connection_count: u32, node_count: usize) -> u32 {
-    let server_count = connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
-    if server_count < node_count.max(2) as u32 { 0 } else { server_count + 1 }
+    let fits_on_nodes = connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS) < node_count.max(2) as u32;
+    if fits_on_nodes { 0 } else { connection_count.div_ceil(CONNECTIONS_PER_GATEWAY) + 1 }
 }
 
 /// Kills the leader with SIGKILL, restarts it, and waits until it has caught up.

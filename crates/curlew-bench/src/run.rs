@@ -78,7 +78,8 @@ pub(crate) fn list_client_servers(cluster: &LocalCluster) -> &[ServerProcess] {
     if cluster.gateways().is_empty() { cluster.nodes() } else { cluster.gateways() }
 }
 
-pub(crate) fn read_secret(path: &Path) -> Result<ClusterSecret, BenchError> {
+/// Reads the cluster secret in the file at `path`.
+pub fn read_secret(path: &Path) -> Result<ClusterSecret, BenchError> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
     text.and_then(|text| ClusterSecret::parse(&text).map_err(|error| error.to_string()))
         .map_err(|error| BenchError::InvalidOptions(format!("secret file {}: {error}", path.display())))
@@ -106,7 +107,10 @@ async fn connect_hot_room(
     urls: &[String],
 ) -> Result<Option<Broadcast>, BenchError> {
     let Some(spec) = workload.hot_room.clone() else { return Ok(None) };
-    let options = PoolOptions { worker_count: spec.count_workers(), ..workload.build_pool_options() };
+    let options = PoolOptions {
+        worker_count: spec.count_workers().max(workload.host_addresses.len() as u32),
+        ..workload.build_pool_options()
+    };
     let protocol = Protocol { transport: spec.transport, is_peer: false };
     let setup = ListenSetup { seed: workload.seed, spec, duration: workload.duration, protocol };
     Ok(Some(Broadcast::connect_listeners(clock, access, urls, setup, &options).await?))
@@ -222,8 +226,11 @@ impl<'a> Run<'a> {
         let read_command = Command::ReadFinalState { end_job_id };
         let final_seq = self.workers.run_phase("reading the final state", read_command).await?.final_seq;
         self.workers.run_phase("collecting the histories", Command::Finish { final_seq }).await?;
+        let hot_error_us = hot_results.as_ref().and_then(|hot| hot.clock_error_us);
+        let clock_error_us = self.workers.measure_clock_error_us()?.max(hot_error_us);
         let mut results =
             self.workers.into_results().into_iter().fold(WorkerResults::default(), WorkerResults::merge);
+        results.history.clock_error_us = clock_error_us;
         results.history.isolations.clone_from(&observations.isolations);
         results.history.state_hashes = self.access.read_state_hashes().await?;
         if self.workload.shows_progress {

@@ -103,12 +103,13 @@ pub struct Summary {
     pub hot_room: Option<BroadcastSummary>,
     pub generator_cores: Option<f64>,
     pub generator_saturated: bool,
+    pub clock_error_bound_ms: Option<f64>,
     pub steps: Vec<StepSummary>,
     #[serde(skip)]
     pub violations: Violations,
 }
 
-fn convert_to_ms(duration_us: u64) -> f64 {
+pub(crate) fn convert_to_ms(duration_us: u64) -> f64 {
     duration_us as f64 / 1_000.0
 }
 
@@ -214,6 +215,7 @@ impl Summary {
             hot_room: None,
             generator_cores: observations.generator.compute_core_count(&interval_us),
             generator_saturated: is_generator_saturated(&writes.send_lags, None),
+            clock_error_bound_ms: results.history.clock_error_us.map(convert_to_ms),
             steps,
             violations: verdict.violations.clone(),
         };
@@ -234,7 +236,7 @@ impl Summary {
         mut deliveries: DeliveryMetrics,
         interval_us: &Range<u64>,
     ) {
-        let BroadcastResults { publisher, listeners } = results;
+        let BroadcastResults { publisher, listeners, .. } = results;
         self.percentiles.extend(list_percentiles([
             ("ordinary_delivery", &deliveries.latencies),
             ("hot_delivery", &listeners.latencies),

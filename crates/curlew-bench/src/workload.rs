@@ -74,6 +74,8 @@ pub struct Workload {
     pub worker_count: Option<u32>,
     /// The `curlew-bench` binary, to run each worker as a process of it. `None` runs them as threads.
     pub worker_program: Option<PathBuf>,
+    /// The addresses of the worker hosts on which the workers run instead, as copies of `worker_program`.
+    pub host_addresses: Vec<String>,
     /// Whether to print progress to standard error.
     pub shows_progress: bool,
 }
@@ -93,6 +95,7 @@ impl Workload {
             hot_room: None,
             worker_count: None,
             worker_program: None,
+            host_addresses: Vec::new(),
             shows_progress: false,
         }
     }
@@ -116,12 +119,19 @@ impl Workload {
         let peak_calls_per_s = self.list_rates().map(|(writes, reads)| writes + reads).fold(0.0, f64::max);
         let for_rate = ((peak_calls_per_s / CALLS_PER_S_PER_WORKER).ceil() as u32).min(MAX_WORKERS_FOR_RATE);
         let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
-        self.worker_count.unwrap_or(for_rate.max(for_sockets)).clamp(1, self.count_dashboards().max(1))
+        self.worker_count
+            .unwrap_or(for_rate.max(for_sockets).max(self.host_addresses.len() as u32))
+            .clamp(1, self.count_dashboards().max(1))
     }
 
     pub(crate) fn build_pool_options(&self) -> PoolOptions {
         let (program, shows_progress) = (self.worker_program.clone(), self.shows_progress);
-        PoolOptions { worker_count: self.count_workers(), program, shows_progress }
+        PoolOptions {
+            worker_count: self.count_workers(),
+            program,
+            host_addresses: self.host_addresses.clone(),
+            shows_progress,
+        }
     }
 
     /// Returns the sockets of all clients, the hot room's listeners included.

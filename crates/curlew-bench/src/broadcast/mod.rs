@@ -8,6 +8,8 @@ mod check;
 pub(crate) mod publisher;
 pub(crate) mod schedule;
 mod socket;
+#[cfg(test)]
+mod tests;
 pub(crate) mod wire;
 pub(crate) mod worker;
 
@@ -123,6 +125,7 @@ impl BroadcastSpec {
 pub(crate) struct BroadcastResults {
     pub publisher: PublisherResults,
     pub listeners: ListenerResults,
+    pub clock_error_us: Option<u64>,
 }
 
 /// The coordinator's side of a broadcast load.
@@ -164,8 +167,9 @@ impl Broadcast {
     pub async fn finish(mut self) -> Result<BroadcastResults, BenchError> {
         let command = ListenCommand::Finish { outcomes: self.publisher_results.outcomes.clone() };
         self.workers.run_phase("draining the listeners", command).await?;
+        let clock_error_us = self.workers.measure_clock_error_us()?;
         let mut listeners = ListenerResults::default();
         self.workers.into_results().into_iter().for_each(|results| listeners.merge(results));
-        Ok(BroadcastResults { publisher: self.publisher_results, listeners })
+        Ok(BroadcastResults { publisher: self.publisher_results, listeners, clock_error_us })
     }
 }

@@ -79,7 +79,7 @@ pub fn check_write_order(history: &History, violations: &mut Violations) {
     answered.sort_unstable_by_key(|(seq, _)| *seq);
     let mut last_sent: Option<&Write> = None;
     for (_, write) in &answered {
-        if let Some(later) = last_sent.filter(|later| later.sent_us > write.received_us) {
+        if let Some(later) = last_sent.filter(|later| history.is_before(write.received_us, later.sent_us)) {
             let description = format_args!("{later:?} precedes {write:?}, but was sent after its answer");
             violations.add(ViolationKind::WriteOrder, description);
         }
@@ -91,7 +91,7 @@ pub fn check_write_order(history: &History, violations: &mut Violations) {
     let newest_seen_seq = deliveries
         .map(|delivery| (history.events[delivery.event_index as usize].position.seq, delivery.received_us))
         .chain(answered.iter().map(|(seq, write)| (*seq, write.received_us)))
-        .filter_map(|(seq, received_us)| (received_us < oldest_page.sent_us).then_some(seq))
+        .filter_map(|(seq, received_us)| history.is_before(received_us, oldest_page.sent_us).then_some(seq))
         .max();
     if let Some(seq) = newest_seen_seq.filter(|seq| *seq > oldest_page.seq) {
         let final_seq = oldest_page.seq;

@@ -20,7 +20,9 @@ use crate::error::require_option;
 use crate::pool::PoolOptions;
 use crate::profile::count_needed_gateways;
 use crate::run::{START_DELAY_US, list_client_servers, read_secret, watch_for_exits};
-use crate::summary::{BroadcastSummary, compute_rate, is_generator_saturated, list_fields, list_percentiles};
+use crate::summary::{
+    BroadcastSummary, compute_rate, convert_to_ms, is_generator_saturated, list_fields, list_percentiles,
+};
 use crate::usage::{MemoryGrowth, ProcessUsage, SAMPLE_INTERVAL};
 use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
 use crate::{BenchError, BroadcastSpec, Clock, LocalOptions, Transport, Violations};
@@ -61,6 +63,7 @@ struct ServerSummary {
     rss_bytes_per_connection: Option<u64>,
     generator_cores: Option<f64>,
     generator_saturated: bool,
+    clock_error_bound_ms: Option<f64>,
     #[serde(skip)]
     violations: Violations,
 }
@@ -226,7 +229,7 @@ impl FanOut {
             result = broadcast.run_load(servers.destination, start_us) => result?,
             () = sample_usages => {}
         }
-        let BroadcastResults { publisher, listeners } = broadcast.finish().await?;
+        let BroadcastResults { publisher, listeners, clock_error_us } = broadcast.finish().await?;
         let ([server_usage, generator_usage], writes) = (usages, publisher.writes);
         Ok(ServerSummary {
             violation_count: listeners.violations.count_all(),
@@ -248,6 +251,7 @@ impl FanOut {
             rss_bytes_per_connection,
             generator_cores: generator_usage.compute_core_count(&measured_us),
             generator_saturated: is_generator_saturated(&writes.send_lags, Some(&listeners.read_lags)),
+            clock_error_bound_ms: clock_error_us.map(convert_to_ms),
             violations: listeners.violations,
         })
     }

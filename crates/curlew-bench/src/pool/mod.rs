@@ -1,4 +1,7 @@
-//! Starts the workers, as threads or as processes, and takes them through the phases together.
+//! Starts the workers, as threads, as processes or on other machines, and takes them through the phases together.
+
+mod channel;
+mod remote;
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
@@ -10,6 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use self::remote::RemoteHost;
+pub use self::remote::WorkerHost;
 use crate::broadcast::worker::{ListenSetup, ListenWorker};
 use crate::cluster::ClusterAccess;
 use crate::error::require_option;
@@ -31,6 +36,9 @@ pub struct PoolOptions {
     pub worker_count: u32,
     /// The `curlew-bench` binary, to run each worker as a process of it. `None` runs them as threads.
     pub program: Option<PathBuf>,
+    /// The addresses of the worker hosts that share the workers, if they do not run here. Each must run a copy
+    /// of `program`.
+    pub host_addresses: Vec<String>,
     /// Whether to print progress to standard error.
     pub shows_progress: bool,
 }
@@ -112,7 +120,7 @@ fn write_message(output: impl Write, message: &impl Serialize) -> io::Result<()>
     output.flush()
 }
 
-/// Both ends of a pipe are one binary, so the messages need no version.
+/// Both ends run one program, so the messages need no version.
 fn read_message<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
     let mut length_bytes = [0; 8];
     input.read_exact(&mut length_bytes)?;
@@ -195,6 +203,7 @@ pub(crate) struct WorkerPool<K: WorkerKind> {
     /// A worker adds one report a second, and the queue is read in every phase.
     reports: mpsc::UnboundedReceiver<(usize, Report<K::Results>)>,
     processes: Vec<Child>,
+    hosts: Vec<RemoteHost>,
     counters: Vec<Counters>,
     shows_progress: bool,
     results: Vec<K::Results>,
@@ -211,8 +220,14 @@ impl<K: WorkerKind> WorkerPool<K> {
     ) -> io::Result<Self> {
         let (report_sender, reports) = mpsc::unbounded_channel();
         let (commands, processes, counters, results) = Default::default();
+        let connect_host = |address: &String| {
+            let program =
+                options.program.as_ref().ok_or_else(|| io::Error::other("worker hosts need a program"))?;
+            RemoteHost::connect(address, &access.secret, program, clock)
+        };
+        let hosts = options.host_addresses.iter().map(connect_host).collect::<io::Result<_>>()?;
         let shows_progress = options.shows_progress;
-        let mut pool = Self { clock, commands, reports, processes, counters, shows_progress, results };
+        let mut pool = Self { clock, commands, reports, processes, hosts, counters, shows_progress, results };
         for index in 0..options.worker_count as usize {
             let (command_sender, commands) = mpsc::channel(1);
             pool.commands.push(command_sender);
@@ -221,7 +236,10 @@ impl<K: WorkerKind> WorkerPool<K> {
             let (secret_text, ca_file) = (access.secret.expose_text().to_owned(), access.ca_file.clone());
             let context = WorkerContext { urls: urls.to_vec(), secret_text, ca_file, clock, partition };
             let (setup, reports) = (setup.clone(), report_sender.clone());
-            if let Some(program) = &options.program {
+            if let Some(host) = pool.hosts.iter().cycle().nth(index) {
+                let (input, output) = host.start_worker(urls, partition, K::build_assignment(setup))?;
+                relay_messages::<K>(input, output, index, commands, reports);
+            } else if let Some(program) = &options.program {
                 let mut child = spawn_process(program, context, K::build_assignment(setup))?;
                 let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
                 relay_messages::<K>(input, output, index, commands, reports);
@@ -280,6 +298,13 @@ impl<K: WorkerKind> WorkerPool<K> {
     /// Returns the ids of this process and of the workers' processes.
     pub fn list_process_ids(&self) -> Vec<u32> {
         self.processes.iter().map(Child::id).chain([std::process::id()]).collect()
+    }
+
+    /// Returns how far a remote worker's clock can have been from the coordinator's, if there is one.
+    pub fn measure_clock_error_us(&self) -> io::Result<Option<u64>> {
+        self.hosts
+            .iter()
+            .try_fold(None, |error_us, host| Ok(error_us.max(Some(host.measure_clock_error_us()?))))
     }
 
     fn sum_counters(&self) -> Counters {
