@@ -19,6 +19,8 @@ const CONNECTIONS_PER_GATEWAY: u32 = 12_000;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// The parts of `catch-up`'s duration at which a follower is paused and resumed, and one is wiped.
 const PAUSE_FRACTIONS: [f64; 2] = [0.05, 0.3];
+/// A leader keeps the log that a follower needs for 10 s after it last heard from it, whatever the retention.
+const MIN_PAUSE: Duration = Duration::from_secs(15);
 const WIPE_FRACTION: f64 = 0.6;
 /// Far below the size of a write's record, so that the pause outlasts a log of this much per write.
 const RETAINED_BYTES_PER_PAUSED_WRITE: f64 = 40.0;
@@ -171,7 +173,7 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     let index = find_follower(1).await?;
     let install_count = count_checkpoint_installs(cluster, index)?;
     cluster.nodes_mut()[index].pause()?;
-    timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]).await;
+    tokio::join!(timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]), tokio::time::sleep(MIN_PAUSE));
     cluster.nodes_mut()[index].resume()?;
     watch_for_exits(cluster, timeline.measure_catch_up(index)).await?;
     require_checkpoint_install(cluster, timeline, index, install_count)?;

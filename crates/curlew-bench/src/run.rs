@@ -16,7 +16,7 @@ use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::pool::{PoolOptions, WorkerPool};
 use crate::timeline::{Observations, Timeline};
-use crate::usage::MemoryGrowth;
+use crate::usage::{MemoryGrowth, sum_rss_bytes};
 use crate::worker::{Command, LoadPlan, Worker, WorkerResults};
 use crate::{BenchError, Clock, Summary, Workload, check_history};
 
@@ -51,12 +51,14 @@ pub async fn run_on_cluster<E: From<BenchError>>(
     let process_ids = list_client_servers(cluster).iter().filter_map(ServerProcess::pid).collect();
     let preparation = Run::prepare(workload, access, client_urls, curlew_binary.as_ref(), process_ids);
     let mut run = watch_for_exits(cluster, preparation).await?;
-    let observations = run
+    let mut observations = run
         .run_load(async |timeline| {
             timeline.watch_processes(cluster);
             inject_faults(cluster, timeline).await
         })
         .await?;
+    let gateway_process_ids: Vec<u32> = cluster.gateways().iter().filter_map(ServerProcess::pid).collect();
+    observations.gateway_rss_bytes = sum_rss_bytes(&gateway_process_ids);
     Ok(watch_for_exits(cluster, run.finish(observations)).await?)
 }
 

@@ -95,6 +95,7 @@ pub struct Summary {
     pub server_cores: Option<f64>,
     pub max_rss_bytes: Option<u64>,
     pub rss_bytes_per_connection: Option<u64>,
+    pub gateway_rss_bytes_per_connection: Option<u64>,
     /// `NAME_first_minute_bytes`, `NAME_last_minute_bytes` and `NAME_slope_bytes_per_minute`.
     #[serde(flatten)]
     pub memory_trends: Map<String, Value>,
@@ -210,6 +211,9 @@ impl Summary {
             server_cores: observations.servers.compute_core_count(&interval_us),
             max_rss_bytes: observations.servers.max_rss_bytes,
             rss_bytes_per_connection: observations.rss_bytes_per_connection,
+            gateway_rss_bytes_per_connection: observations
+                .gateway_rss_bytes
+                .map(|bytes| bytes / u64::from(workload.count_sockets())),
             memory_trends: list_memory_trends(observations, &interval_us),
             hot_listener_count: workload.hot_room.as_ref().map(|spec| spec.listener_count),
             hot_room: None,

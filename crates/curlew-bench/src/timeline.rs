@@ -25,6 +25,8 @@ pub(crate) struct Observations {
     /// The times and sizes of the samples of the kernel's TCP memory.
     pub tcp_memory_samples: Vec<(u64, u64)>,
     pub rss_bytes_per_connection: Option<u64>,
+    /// The memory of all standalone gateways at the end of the load.
+    pub gateway_rss_bytes: Option<u64>,
     /// For each node that had to catch up in `catch-up`, the checkpoints that it installed.
     pub checkpoint_install_counts: Vec<usize>,
 }

@@ -80,7 +80,8 @@ impl MemoryGrowth {
     }
 }
 
-fn sum_rss_bytes(process_ids: &[u32]) -> Option<u64> {
+/// Returns the resident bytes of all of `process_ids`, or `None` without a process.
+pub(crate) fn sum_rss_bytes(process_ids: &[u32]) -> Option<u64> {
     let sizes = process_ids.iter().map(|process_id| Some(read_process_usage(*process_id)?.1));
     sizes.sum::<Option<u64>>().filter(|rss_bytes| *rss_bytes > 0)
 }

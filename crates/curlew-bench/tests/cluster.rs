@@ -89,7 +89,7 @@ fn worker_processes_run_against_a_url_and_refuse_a_used_cluster() {
 #[tokio::test]
 async fn catch_up_needs_a_checkpoint_transfer_after_the_pause_and_after_the_wipe() {
     let workload = shrink_workload(Profile::CatchUp.build_workload(1.0));
-    let workload = Workload { duration: Duration::from_secs(16), ..workload };
+    let workload = Workload { duration: Duration::from_secs(20), ..workload };
     let binary = find_curlew_binary().unwrap();
     let summary = Profile::CatchUp.run_locally(&workload, &binary, &LocalOptions::default()).await.unwrap();
     assert_eq!(summary.violation_count, 0, "{}", summary.violations);

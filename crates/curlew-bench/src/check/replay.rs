@@ -10,7 +10,9 @@ use super::order::Record;
 use super::{ViolationKind, Violations};
 use crate::app::{DriverId, JobId, Room};
 use crate::dataset::Dataset;
-use crate::history::{Change, ClientId, FinalPage, History, Outcome, Read, ReadTarget, Table};
+use crate::history::{Change, ClientId, Digest, FinalPage, History, Outcome, Read, ReadTarget, Table};
+
+const MIN_PAGES_PER_THREAD: usize = 4;
 
 /// An event that the model emitted.
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +66,8 @@ pub fn replay_records(
         while let Some(read) = reads.next_if(|read| read.seq < next_seq) {
             replay.check_read(read, history.seeded_seq);
         }
-        while let Some(page) = pages.next_if(|page| page.seq < next_seq) {
+        let due_pages: Vec<_> = std::iter::from_fn(|| pages.next_if(|page| page.seq < next_seq)).collect();
+        for page in list_differing_pages(&replay.model, &due_pages) {
             replay.check_final_page(page);
         }
         record.inspect(|record| replay.apply_record(record));
@@ -82,6 +85,34 @@ fn find_unseen_rooms(history: &History) -> HashSet<Room> {
         }
     }
     is_seen.into_iter().filter_map(|(room, is_seen)| (!is_seen).then_some(room)).collect()
+}
+
+fn list_rows(page: &FinalPage) -> impl Iterator<Item = (ReadTarget, &Digest)> {
+    let get_target = |id| match page.table {
+        Table::Drivers => ReadTarget::Driver(DriverId(id)),
+        Table::Jobs => ReadTarget::Job(id),
+    };
+    (page.first_id..).map(get_target).zip(&page.rows)
+}
+
+/// Returns those of `pages` that differ from `model`. Rebuilding 60 million rows needs every core.
+fn list_differing_pages<'a>(model: &Model<'_>, pages: &[&'a FinalPage]) -> Vec<&'a FinalPage> {
+    if pages.is_empty() {
+        return Vec::new();
+    }
+    let differs =
+        |page: &&FinalPage| list_rows(page).any(|(target, actual)| model.read_target(target) != *actual);
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        let chunks = pages.chunks(pages.len().div_ceil(thread_count).max(MIN_PAGES_PER_THREAD));
+        let threads: Vec<_> = chunks
+            .map(|chunk| scope.spawn(move || chunk.iter().copied().filter(differs).collect::<Vec<_>>()))
+            .collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("reading the model does not panic"))
+            .collect()
+    })
 }
 
 fn get_changed_row(change: Change) -> ReadTarget {
@@ -137,11 +168,7 @@ impl Replay<'_> {
     }
 
     fn check_final_page(&mut self, page: &FinalPage) {
-        for (id, actual) in (page.first_id..).zip(&page.rows) {
-            let target = match page.table {
-                Table::Drivers => ReadTarget::Driver(DriverId(id)),
-                Table::Jobs => ReadTarget::Job(id),
-            };
+        for (target, actual) in list_rows(page) {
             let (expected, seq) = (self.model.read_target(target), page.seq);
             let description = format_args!("{target:?} is {actual:?} at seq {seq}, expected {expected:?}");
             // Unseen changes can only raise a revision, unless they delete the row.

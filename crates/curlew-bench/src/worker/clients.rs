@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use super::calls::{decode_event, decode_outcome, decode_read, encode_read, encode_write};
 use super::traffic::{Action, ScheduledAction};
-use super::{Counters, Partition, WorkerResults};
+use super::{Counters, MAX_OPENING_COUNT, Partition, WorkerResults};
 use crate::app::Room;
 use crate::clock::Clock;
 use crate::dataset::Dataset;
@@ -254,7 +254,8 @@ impl Clients {
             let cursor = connection.driver.core_mut().stream_cursor();
             if cursor.is_none_or(|cursor| cursor.position < curlew_types::Position::end_of(seq)) {
                 behind_count += 1;
-                if connection.probe.is_none() {
+                // All clients' joins at once would be a burst that no part of the workload has.
+                if connection.probe.is_none() && behind_count <= MAX_OPENING_COUNT {
                     connection.probe = connection.join_rooms(1).ok();
                 }
             }
