@@ -1,0 +1,70 @@
+# Overload and fairness
+
+## Problem
+
+A node limited only counts: 32,768 pending mutations and 65,536 waiting queries. Under overload the queues filled, so every
+call was slow, and many mutations ended as `unknown` after 10 s. One caller could also hold all 64 MiB of pending arguments,
+the executor or every query worker, and the router checked 4 MB arguments itself while its gateways took it for dead.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by argument.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where mutations are shed | At the origin, before the first forward | At the leader's queue: a refusal from there would have to be committed to be true. |
+| By what signal | Pending count ÷ measured completion rate, once even the fastest call of three 100 ms windows was delayed | The age of the oldest call: at five times the capacity, 50 ms of arrivals are 250 ms of work before it reacts. A lower fixed count: right for one procedure's cost only. |
+| Bursts and failovers | The allowed delay starts at 1 s, and shrinks after 1 s of backlog. A change of leader restarts the measurement. | The target from the start: a burst and the onset of overload look the same. |
+| Where queries are shed | When a worker takes them, since they have no effects | Prediction, which is less exact and not needed. |
+| Sharing the executor and the workers | Fair queueing by measured run time, switched on once a call has waited 10 ms | Round robin by call: a 1 s call would count like a 10 µs one. Always on: hashing for every call on the busiest thread. |
+| Slow queries | Their callers get three quarters of the workers | That cap for every caller: a backend with one subject would lose half of a two-worker node. |
+| Rate limits | One table per gateway, cleared each second | A bucket per shard: the limit would depend on where a caller's connections land. |
+
+The default rates are above what an honest backend sends through one gateway. So by default it is the fair shares that
+protect a node, and the rates are for operators who know their callers.
+
+## Measurements
+
+`scripts/measure-overload BINARY mutate 25000 RATE` and `query 50000 RATE`: five nodes in the dev profile, 100 subjects, open
+loop, no retries. Latencies are of admitted calls scheduled after the first 4 s, and include the generator's own stalls. The
+32-core machine was shared, with a load average of 60 to 240, so the capacity (about 2,200 calls a second) varied between runs.
+"Before" is the first complete system, so it lacks unrelated changes too. Its mutation runs lasted 8 s and were not
+alternated with the final ones, which lasted 14 s. The query runs lasted 8 s, and were alternated.
+
+| Load | Version | Completed/s | p50 ms | p99 ms | Excess |
+|---|---|---|---|---|---|
+| 5,000 mutations/s (2×) | before | 2,443, 2,128, 2,378 | 6,917, 7,688, 7,731 | 8,648, 10,083, 10,062 | None refused, up to 5,890 `unknown` |
+| | after | 1,938, 2,068 | 178, 188 | 494, 445 | Refused, none `unknown` |
+| 13,000 mutations/s (5× to 6×) | before | 2,221, 1,005, 2,022 | 10,110, 10,476, 10,056 | 10,296, 10,836, 10,220 | None refused, about 48,000 `unknown` |
+| | after | 1,974, 2,261 | 226, 231 | 650, 524 | Refused, none `unknown` |
+| 4,500 queries/s (2×) | before | 1,728 | 2,010 | 2,022 | Refused after 2 s |
+| | after | 1,776, 1,530 | 36, 39 | 155, 67 | Refused |
+| 11,000 queries/s (5×) | before | 2,214 | 2,005 | 2,034 | Refused after 2 s |
+| | after | 1,577, 2,253 | 63, 45 | 1,304, 72 | Refused |
+
+Mutations missed the 50 ms target. At this capacity the least limit, 64 calls on each of five nodes, is itself about 150 ms of
+work. A model with 20,000 completions a second stays within 60 ms (`lasting_overload_keeps_the_throughput_and_the_target_delay`),
+but no real run at that capacity was made. Calls admitted during the onset waited up to 3.6 s. The cost in throughput is within
+the noise of these runs, which is too large to exclude a loss of 10 to 15%.
+
+**A reconnect storm.** `curlew-bench failover --rows 100000 --tasks 10000 --connections 50000 --gateways 3 --calls-per-s 2000
+--kills 0 --duration-s 15` has the full workload's connections per gateway, on a quarter of the gateways. Its 10,000 dropped
+clients were back in 2.6 s, with no gap, election or violation. The write p99 was 1.7 s and the generator was saturated. An earlier
+run, at a load average of 240, still had 217 calls unanswered after 30 s of draining and was stopped; the cause was not found.
+40,000 clients on 12 gateways were not measured.
+
+## What failed
+
+- **A livelock that the simulator found** with a limit of 8. A session's later mutations were admitted after an earlier one was
+  refused, waited for it, and filled the node so that its retry was refused too. Such calls now get half of the limits at most.
+- **That fix made sessions crawl.** Clients retried each refused mutation on its own timer, so only the first in order was
+  admitted: one call per backoff, of up to 3 s. Clients now resend all refused mutations together.
+- **The onset was taken for the network's delay.** To tell a slow disk from a queue, a delay that remains at the least limit becomes
+  the new base. The first version took it from the onset's calls, which held the target at 1 s: p50 was 420 to 2,500 ms at 5×. The
+  limit must now have been at its least for longer than those calls waited.
+- **A least limit of 256** gave a p50 of 607 ms in one run at 2×. 64 is a compromise with bulk loaders, which have tens of calls in flight.
+- **A caller counted as slow for 5 s** after one query of 50 ms. On the busy machine preemption alone causes that, and four runs
+  completed only 439 to 1,109 queries a second where the old version did 1,168 to 1,981. The mark now lasts four times the run
+  time. The load average fell at the same time, so this cause is likely but not proven.
+- **Resident memory is a noisy test.** A gateway with no stalled listener varied from 146 to 200 MB, as much as a stalled tenth was
+  owed. The test therefore also stalls nine tenths.
