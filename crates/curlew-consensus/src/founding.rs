@@ -108,7 +108,7 @@ impl Consensus {
                     && self.list_silent_names(&views).len() <= silent_count
                     && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
                 {
-                    self.found_recovered_history(&views);
+                    self.found_recovered_history(&views, true);
                 }
             }
             None => self.recover_unaided(),
@@ -127,7 +127,7 @@ impl Consensus {
             // The wait lets every node finish its own checks, and outlasts every earlier report.
             let since = *self.founding.eligible_since.insert(eligible_since.unwrap_or(self.run_time));
             if self.run_time >= since + self.config.timeouts.quarantine {
-                self.found_recovered_history(&views);
+                self.found_recovered_history(&views, false);
             }
         }
     }
@@ -142,14 +142,18 @@ impl Consensus {
         );
     }
 
-    fn found_recovered_history(&mut self, views: &Views) {
+    fn found_recovered_history(&mut self, views: &Views, is_forced: bool) {
         // The recovery commits the whole log. Its last configuration may have been acknowledged, although
         // no node has recorded that it committed.
         let (newest, logged) = (&self.newest_membership, self.get_log_end_membership());
+        let name = &self.config.name;
+        // A forced recovery may lose the founder's removal, because the founder may be the only node left.
         let is_log_ahead = logged.history == newest.history
             && logged.position > newest.position
-            && logged.members.contains_key(&self.config.name);
+            && (logged.members.contains_key(name) || !is_forced);
         let mut membership = Membership::clone(if is_log_ahead { logged } else { newest });
+        // A removed founder stays in `removed_names`, so a leader removes it again once the others vote.
+        membership.members.entry(name.clone()).or_insert_with(|| newest.members[name].clone());
         membership.history.recovery_count += 1;
         membership.history.epoch = self.draw_epoch();
         membership.outgoing_voters.clear();

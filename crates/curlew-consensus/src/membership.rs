@@ -85,6 +85,7 @@ pub struct Membership {
     pub(crate) members: BTreeMap<NodeName, Member>,
     /// The previous voters during joint consensus, and otherwise empty.
     pub(crate) outgoing_voters: BTreeMap<RaftId, NodeName>,
+    /// A name that is also in `members` is a founder whose removal is pending.
     pub(crate) removed_names: BTreeSet<NodeName>,
     pub(crate) forks: Vec<Fork>,
 }

@@ -47,7 +47,7 @@ impl Consensus {
         }
     }
 
-    /// Takes the next step that needs no operator: leave joint consensus, admit, or promote.
+    /// Takes the next step that needs no operator: leave joint consensus, admit, promote, or remove.
     pub(crate) fn maintain_members(&mut self) {
         if !self.can_reconfigure() {
             return;
@@ -58,6 +58,7 @@ impl Consensus {
             self.admit_learners()
                 .or_else(|| self.promote_learners())
                 .or_else(|| self.drop_abandoned_learner())
+                .or_else(|| self.remove_removed_founder())
         };
         if let Some(next) = next {
             self.propose_membership(next);
@@ -91,6 +92,18 @@ impl Consensus {
         let mut next = Membership::clone(&self.membership);
         next.members.get_mut(name)?.learner_id = None;
         Some(next)
+    }
+
+    /// Removes a founder whose removal its recovery kept. A founder that still leads hands over first.
+    fn remove_removed_founder(&mut self) -> Option<Membership> {
+        let Membership { members, removed_names, .. } = &*self.membership;
+        let name = members.keys().find(|name| removed_names.contains(*name))?.clone();
+        let next = self.compute_changed_membership(&MemberChange::Remove { name }).ok()??;
+        if next.members.contains_key(&self.config.name) {
+            return Some(next);
+        }
+        self.start_handover();
+        None
     }
 
     fn promote_learners(&self) -> Option<Membership> {
@@ -153,7 +166,8 @@ impl Consensus {
             MemberChange::Add { name, address } => {
                 if let Some(member) = next.members.get(name) {
                     return if member.address == *address {
-                        Ok(None)
+                        // This cancels the pending removal of a founder.
+                        Ok(next.removed_names.remove(name).then_some(next))
                     } else {
                         Err(AdminError::NameTaken(name.clone()))
                     };

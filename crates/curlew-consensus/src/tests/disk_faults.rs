@@ -403,6 +403,40 @@ fn cluster_moved_to_new_disks_recovers_unaided_once_every_member_answers() {
 }
 
 #[test]
+fn moved_cluster_keeps_the_removal_of_its_founder() {
+    let (mut cluster, [leader, _, _]) = start_cluster();
+    // Of equal logs, the last name founds. It must not lead now, so that the removal is the only new entry.
+    let removed = 2;
+    if leader == removed {
+        cluster.restart(leader);
+        cluster.wait_until_converged();
+    }
+    let (leader, name) = (cluster.get_leader(), get_name(removed));
+    assert_ne!(leader, removed);
+    let epoch = cluster.get_epoch(leader);
+    // The removed node stores the entry, but does not learn that it commits.
+    cluster.blocked_links.extend(cluster.get_others(&[leader]).into_iter().map(|index| (index, leader)));
+    let id = cluster.start_admin(leader, |node, now, id| node.remove_member(now, id, get_name(removed)));
+    cluster.run_for(milliseconds(30));
+    cluster.heal();
+    cluster.isolate(&[removed]);
+    assert_eq!(cluster.wait_for_admin(id), Ok(()));
+    (0..3).for_each(|index| cluster.kill(index));
+    cluster.heal();
+    (0..3).for_each(|index| move_to_new_disk(&mut cluster, index));
+    let is_member = |cluster: &Cluster, index| {
+        cluster.get_status(index).membership.get_members().any(|member| *member.name == name)
+    };
+    cluster.run_for(seconds(1));
+    assert!((0..3).all(|index| is_member(&cluster, index)), "no node knows that the removal has committed");
+
+    cluster.run_for(seconds(20));
+    assert_ne!(cluster.get_epoch(leader), epoch);
+    assert!((0..2).all(|index| cluster.is_ready(index) && !is_member(&cluster, index)));
+    cluster.commit(3);
+}
+
+#[test]
 fn lost_majority_needs_recover_and_a_returning_node_discards_its_state() {
     let (mut cluster, [leader, wiped, survivor]) = start_cluster();
     assert_eq!(cluster.run_admin(wiped, Consensus::recover), Err(AdminError::RecoveryNotNeeded));
