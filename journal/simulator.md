@@ -69,11 +69,32 @@ rightly lost. Its gateway host did not allow, as the real one does, that both en
 took it for a bug when a checkpoint file rotted between its check and its load: the node stops, and repairs itself at
 its next start. Only a node with injected disk damage may stop in that way.
 
-Left open, from reading and not from a seed:
+## Independent check of those three changes
 
-- A node that is rolled back without a trace to a configuration in which it is a majority by itself (a cluster that has
-  since grown from one node) does not know whom to ask. A founder in that state takes part after 3 s if no peer answers.
-- The fix of bug 9 does not apply when the log's last configuration removes the founder itself.
+This is a model's check, by a model that wrote neither the simulator nor the changes. In each case the test was wrong and
+no product bug was hidden. Each replacement allowed more than its reason required, so each was narrowed.
+
+| Change | Why the test was wrong | What the replacement also allowed | Now |
+|---|---|---|---|
+| A node with a corrupted live checkpoint may stop | A file can be corrupted between its check and its load. Stopping is safe, and the run still requires the node to become ready with the right state hash. | Any fatal error on that node, until its next start | Only "cannot load the received checkpoint" |
+| The operator adopts a forced recovery's members | `--accept-data-loss` may lose any entry that the survivors lack, a membership change included. | Any member list, such as one without the wiped nodes. It also applied during every later rollback in the run. | Only a list that the cluster once had, and only during that recovery |
+| Both ends may close a socket in one step | The real server ignores a close of a socket that is gone, and connection ids have generations, so a new socket cannot be hit. | A repeated close, or a close of an unknown connection | Only a connection that its client closed in that step |
+
+## Two cases found by reading
+
+**A move of all directories undid an acknowledged `member remove`.** This is inside the fault model, and was a bug. The
+fix of bug 9 did not apply when the founder's log ended with its own removal. It needs a removed node that stored the
+entry but missed its commit, and has the newest log. Choosing another founder is not enough, because that node can hold
+the only whole copy of a committed entry. So it founds, stays among the removed names, and a leader removes it once the
+others vote. A forced recovery may still lose that removal: the founder may be the only node left. The test
+`moved_cluster_keeps_the_removal_of_its_founder` fails without the fix.
+
+**A rollback without a trace to an earlier set of voters can fork.** This is beyond any majority protocol. Take a node
+restored to the time when it was the only member, and cut off from the members added since. Its disk and its inputs equal
+those of a one-node cluster that restarts, which must serve. The same holds for any majority of an earlier set, such as
+two of three in a cluster that grew to five. Waiting for the names in `--peers` would narrow the window but not close it,
+and would delay every restart after a removal. The fault model wrongly included this case, and now excludes it. This is
+an argument from the code, and no test runs it.
 
 ## Planted bugs
 

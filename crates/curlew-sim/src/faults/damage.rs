@@ -3,6 +3,7 @@
 //! Fewer than half of the members are damaged at once. A node counts as damaged until a process
 //! that started after the damage is a settled voter.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use curlew_protocol::admin::AdminRequest;
@@ -26,6 +27,7 @@ impl World {
             !(is_restarted && is_settled && servers[host].is_ready())
         });
         self.faults.is_exclusive &= !self.faults.damaged_since.is_empty();
+        self.faults.is_recovering &= self.faults.is_exclusive;
         let has_rollbacks = [Fault::RollbackToCopy, Fault::RollbackWithIdentity]
             .iter()
             .any(|fault| self.config.faults.contains(fault));
@@ -37,11 +39,17 @@ impl World {
 
     /// A forced recovery may lose a membership change. The operator then goes by the members that it kept.
     fn adopt_recovered_members(&mut self) {
-        let is_recovering = self.faults.is_exclusive && self.checker.is_loss_accepted;
+        let is_recovering = self.faults.is_recovering;
         let leader = self.find_leader().filter(|&leader| is_recovering && self.servers[leader].is_ready());
         if let Some(status) = leader.and_then(|leader| self.servers[leader].get_status()) {
             let members: Vec<_> =
                 status.membership.get_members().map(|member| parse_host(member.name)).collect();
+            let member_set = BTreeSet::from_iter(members.iter().copied());
+            self.faults.member_sets.insert(self.faults.members.iter().copied().collect());
+            assert!(
+                self.faults.member_sets.contains(&member_set),
+                "the recovery has the members {member_set:?}, which the cluster never had"
+            );
             self.faults.damaged_since.retain(|host, _| members.contains(host));
             self.faults.members = members;
         }
@@ -54,7 +62,7 @@ impl World {
     }
 
     fn is_cluster_undisturbed(&self) -> bool {
-        let is_healthy = |server: &Server| !server.expects_disk_error;
+        let is_healthy = |server: &Server| !server.expects_disk_error && !server.expects_checkpoint_error;
         self.is_cluster_intact()
             && self.faults.active_count == 0
             && self.are_members_ready()
@@ -88,7 +96,7 @@ impl World {
         self.faults.damaged_since.insert(host, self.now);
         if fault == Fault::CorruptedLiveCheckpoint {
             // A file that rots between its check and its load stops the node, which repairs itself at its start.
-            self.servers[host].expects_disk_error = true;
+            self.servers[host].expects_checkpoint_error = true;
         } else {
             self.restart_process(host, Exit::PowerLoss, downtime);
         }
@@ -148,7 +156,7 @@ impl World {
             return false;
         }
         (self.checker.may_change_epoch, self.checker.is_loss_accepted) = (true, true);
-        self.faults.is_exclusive = true;
+        (self.faults.is_exclusive, self.faults.is_recovering) = (true, true);
         members.shuffle(&mut self.random);
         for &host in &members[..members.len() / 2 + 1] {
             trace!(self, "wiping n{host}");
@@ -176,6 +184,7 @@ impl World {
             return false;
         }
         self.faults.is_changing_members = true;
+        self.faults.member_sets.insert(self.faults.members.iter().copied().collect());
         let added = self.get_nodes().find(|host| !self.faults.members.contains(host));
         let name = self.servers[added.unwrap_or(member)].name.clone();
         if let Some(host) = added {

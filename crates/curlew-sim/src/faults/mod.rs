@@ -2,7 +2,7 @@
 
 mod damage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use curlew_storage::DiskImage;
@@ -25,6 +25,10 @@ pub(crate) struct FaultState {
     /// An old copy of each node's files.
     images: BTreeMap<HostId, DiskImage>,
     is_changing_members: bool,
+    /// The earlier values of `members`. A forced recovery may return to one of them.
+    member_sets: BTreeSet<BTreeSet<HostId>>,
+    /// Whether a majority was wiped, and has not yet recovered.
+    is_recovering: bool,
     /// Whether the fault model allows no other fault until the damaged nodes have recovered.
     is_exclusive: bool,
     /// The one node whose clock may be wrong.
@@ -39,6 +43,8 @@ impl FaultState {
             damaged_since: BTreeMap::new(),
             images: BTreeMap::new(),
             is_changing_members: false,
+            member_sets: BTreeSet::new(),
+            is_recovering: false,
             is_exclusive: false,
             wrong_clock_host: None,
         }

@@ -1,6 +1,6 @@
 //! Hosts a gateway's core: its links to nodes, its clients' sockets and their HTTP requests.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub(crate) struct Socket {
 pub(crate) struct Gateway {
     pub core: Core,
     pub sockets: BTreeMap<ConnectionId, Socket>,
+    /// The connections that their clients closed in the current step. The core may have closed them too.
+    closed_connections: BTreeSet<ConnectionId>,
     inbox: VecDeque<Input>,
     /// The node of each link, and the link's id there.
     links: BTreeMap<core::LinkId, (HostId, LinkId)>,
@@ -84,8 +86,8 @@ impl World {
             ..GatewayConfig::new(self.servers[host].name.clone(), SECRET.clone(), topology)
         };
         let core = Core::new(Duration::ZERO, self.read_clocks(host).wall_ms, config, self.random.random());
-        let (sockets, inbox, links, requests) = Default::default();
-        Gateway { core, sockets, inbox, links, requests }
+        let (sockets, closed_connections, inbox, links, requests) = Default::default();
+        Gateway { core, sockets, closed_connections, inbox, links, requests }
     }
 
     /// Queues `input` for the gateway's thread, if the process is running.
@@ -102,6 +104,7 @@ impl World {
         let process = self.servers[host].process.as_mut().expect("the process is running");
         let (process_id, gateway) = (process.id, &mut process.gateway);
         gateway.core.set_unix_time(now, clocks.wall_ms);
+        gateway.closed_connections.clear();
         while let Some(input) = gateway.inbox.pop_front() {
             input(gateway, now);
         }
@@ -167,9 +170,11 @@ impl World {
                 self.close_link_at_node(host, node, link_id);
             }
             core::Output::Close { connection, .. } => {
-                // The client may have closed it among the same step's inputs.
                 if let Some(socket) = gateway.sockets.remove(&connection) {
                     self.close_socket_at_client(socket.address);
+                } else {
+                    let is_closed_by_client = gateway.closed_connections.remove(&connection);
+                    assert!(is_closed_by_client, "the core closes {connection:?}, which is not open");
                 }
             }
             core::Output::CallReply { request, .. } | core::Output::AdminReply { request, .. } => {
@@ -282,6 +287,7 @@ impl World {
         self.send_on_socket(address, |gateway, _, connection| {
             gateway.core.remove_connection(connection);
             gateway.sockets.remove(&connection);
+            gateway.closed_connections.insert(connection);
         });
     }
 

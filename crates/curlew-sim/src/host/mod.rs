@@ -41,6 +41,8 @@ pub(crate) struct Server {
     pub crash_trigger: Option<Fault>,
     /// Whether an injected disk fault may stop the process with an error.
     pub expects_disk_error: bool,
+    /// Whether a checkpoint file was corrupted while the process ran, so that loading it may fail.
+    pub expects_checkpoint_error: bool,
     /// The faults that keep the disk full.
     pub full_disk_count: u32,
     is_node: bool,
@@ -75,6 +77,7 @@ impl Server {
             process: None,
             crash_trigger: None,
             expects_disk_error: false,
+            expects_checkpoint_error: false,
             full_disk_count: 0,
             is_node,
         }
@@ -160,7 +163,7 @@ impl World {
     pub fn stop_process(&mut self, host: HostId, exit: Exit) {
         trace!(self, "{} stops: {exit:?}", self.servers[host].name);
         let server = &mut self.servers[host];
-        server.expects_disk_error = false;
+        (server.expects_disk_error, server.expects_checkpoint_error) = (false, false);
         match exit {
             Exit::Kill => server.disk.restart_process(),
             Exit::PowerLoss => server.disk.crash(),

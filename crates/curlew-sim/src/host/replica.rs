@@ -294,7 +294,9 @@ impl World {
         if server.disk.has_failed() {
             return self.restart_soon(host, Exit::PowerLoss);
         }
-        assert!(server.expects_disk_error, "n{host} stopped without a disk error: {reason}");
+        let is_expected = server.expects_disk_error
+            || (server.expects_checkpoint_error && reason.starts_with("cannot load the received checkpoint"));
+        assert!(is_expected, "n{host} stopped without a disk error: {reason}");
         self.restart_soon(host, Exit::Kill);
     }
 }
