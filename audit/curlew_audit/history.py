@@ -37,6 +37,8 @@ class Attempt:
     @property
     def head(self) -> JsonObject | None:
         """The journal position and nonce that a result or an application's rejection reveals."""
+        if (self.error.get("source"), self.error.get("code")) == ("system", "overloaded"):
+            return None  # Its data is `retryAfterMs`.
         head: JsonObject | None = self.response.get("result") or self.error.get("data")
         return head
 

@@ -122,6 +122,13 @@ def test_lost_response_may_commit() -> None:
     assert check_history(history) == []
 
 
+def test_retry_delay_of_a_refusal_is_not_a_journal_position() -> None:
+    history = create_valid_history()
+    error = {"source": "system", "code": "overloaded", "outcome": "not_executed", "data": {"retryAfterMs": 1303}}
+    update_attempt(history, READ, response={"error": error}, http_status=429)
+    assert get_broken_promises(history) == set()
+
+
 def test_gap_notice_permits_missing_events() -> None:
     history = create_valid_history()
     replace_event_with_gap(history)
