@@ -7,7 +7,8 @@ were enough: the clients worked on their first run.
 **Result.** In 11 runs on b235992 and f8de0a5, with 421 faults, 425,706 commits, 375,125 reads and 2,325,429
 delivered events, all 25 promises that the harness checks held, and no deadline was missed. Four earlier runs exposed a
 defect in how gateways chose addresses (A4). Checks by hand found one bug in the HTTP server (A5) and three small
-differences from the documents. Power loss and scale were not audited.
+differences from the documents. Power loss and scale were not audited. [The repeat](#the-repeat) on 9c8ada0 held too, and
+found one weakness of overload control (A6).
 
 ## The problem
 
@@ -136,7 +137,44 @@ These were **not audited**:
 | A3 | The pages do not say that a refusal leaves an idempotency key unused | 403 under a key, then the same key with the role: 200 | Documented |
 | A4 | An isolated node's gateway kept serving, because it dialed the membership's addresses and not those in `--peers`, and so bypassed the blocked proxies. Its answers were right. | Promises 19 and 20 in any run on the first binary | Fixed separately in 882efcc |
 | A5 | A 413 for a large body lacks `Connection: close`, but the connection closes. A pooling client loses its next request: 10 of 20 with aiohttp. | On one socket, post 4 MiB + 8 bytes, read the 413, then `GET /healthz`: end of file | Fixed |
+| A6 | At the onset of one caller's overload, other callers' mutations are refused too. The admission limit shrinks below the backlog, so nobody has a share until that drains. | 700 concurrent callers of one subject, with a mutation of about 7 ms. A second subject, with one call at a time, got 429 for 33 and 44 of 60 calls in two runs, for about 4 s. | Open; documented in `docs/limits.md` |
 
 **H1, a fault of the harness.** In seed 4 on the first binary, another program on the machine took the port of a stopped
 node, which then failed to start 12 times. Each run now binds a random loopback address of its own. Seeds 1 to 4 on
 b235992 started before that change.
+
+## The repeat
+
+A second model, which had written none of the product, repeated the audit on 9c8ada0. That commit includes its own fix to
+the recovery of a moved cluster, which this harness does not exercise. Each seed ran for 200 s on its own 8-core virtual
+machine. All 25 promises held in all six runs, and no deadline was missed: 242 faults, 433,970 commits, 445,717 reads and
+2,420,142 events.
+
+| Seed | Faults | Attempts | Commits | Of tasks | Reads | Events | Checkpoint installs |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12 | 42 | 238,045 | 79,360 | 5,330 | 81,594 | 442,852 | 18 |
+| 13 | 40 | 199,025 | 66,256 | 4,456 | 67,621 | 368,853 | 17 |
+| 14 | 39 | 197,119 | 67,002 | 5,201 | 68,668 | 374,828 | 14 |
+| 15 | 41 | 237,159 | 78,558 | 5,009 | 79,889 | 436,230 | 25 |
+| 16 | 43 | 221,289 | 72,768 | 4,850 | 76,368 | 411,682 | 16 |
+| 17 | 37 | 214,929 | 70,026 | 4,465 | 71,577 | 385,697 | 20 |
+
+**H2, a fault of the harness.** The checker crashed on seed 16. One query, on a paused node, was refused with `overloaded`,
+and the checker took its documented `data.retryAfterMs` for a journal position. It now skips the data of that one code. The
+verdict is that of the corrected checker on the same recorded history; the seed was not run again. Nobody else has
+reviewed this correction.
+
+The newer promises and the earlier findings were tried by hand, in 33 checks on three nodes and three standalone gateways.
+
+| No. | Promise | Verdict |
+|--:|---|---|
+| 41 | TLS 1.2 and 1.3 for calls, streams and WebSockets; `--ca-file`; plain text is refused; handshakes end after 10 s | Held |
+| 42 | A certificate is renewed within 2 s or at `SIGHUP`; open streams continue; a mismatched pair is ignored | Held |
+| 43 | Rates are per subject or address, and admins are exempt; a refusal has a retry delay, no effect, and leaves its key unused | Held |
+| 44 | Overload is refused with `overloaded`, and refused calls have no effect | Held for 13,192 calls |
+| 45 | One caller's overload leaves the others served | **Not held**; see A6 |
+| 46 | A standalone gateway's stream survives the death of each node, and is told within 2 s of a lost majority | Held; told after 1.5 s |
+| | A1 and A5 are fixed, and A2 and A3 behave as documented | Confirmed; A5 in 20 of 20 tries, with and without TLS |
+| | A4 is fixed | Confirmed by promises 19 and 20 |
+
+The limit of 4,096 concurrent handshakes, the shedding of queries and IPv6 rate limits were not tried.

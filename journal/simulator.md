@@ -96,6 +96,18 @@ two of three in a cluster that grew to five. Waiting for the names in `--peers` 
 and would delay every restart after a removal. The fault model wrongly included this case, and now excludes it. This is
 an argument from the code, and no test runs it.
 
+## Open failures
+
+Seeds 0 to 99,999 ran once at `9c8ada0`, which has rate limits and overload control. Four failed. They were diagnosed from
+their traces. None is fixed, and no check or limit was changed for them.
+
+| Seed | Diagnosis | Possible fix |
+|--:|---|---|
+| 15279 | Product, availability. A node started on a full disk, after a move of its directory. Opening the log rewrites its tail, which needed space, so the node exited with "the disk is full". | Wait for space at boot, as a running node does |
+| 21322 | Product, throughput. The rate was 8 calls a second and the least admission limit 2. Each second a session resent all its refused calls. One was admitted, one was shed, and six were refused as blocked behind it, which used up the rate. So it committed one call a second, and missed the 60 s deadline. | Resend fewer calls after a refusal, or do not count refused calls against the rate |
+| 17757 | Probably the test's load. The rate was 8 calls a second, and a session was still getting 6 outcomes a second at the deadline. | Bound a simulated session's backlog by the drawn rate |
+| 29387 | The simulator left the fault model. A member was removed and added again at once, and still reported ready under its old id, as it can for 1 s. The operator took it for a voter, removed another member, and wiped one of the two voters. The cluster stopped, as documented. | End a membership change only when the leader lists every member as a voter |
+
 ## Planted bugs
 
 `curlew-sim plant`, at commit `c416b80`. All 20 are caught.
