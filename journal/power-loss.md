@@ -47,5 +47,5 @@ Each commit ran once.
 
 In the second run the paused node and the wiped node each installed a checkpoint, and all five state hashes were equal at
 the end. The longest write stall was 6.1 s, which matches the partition without a majority. The write p50 was 11 ms, the
-p99 5.1 s and the maximum 8.9 s, and the report's `timeout_count` was 6,507. These latencies include the outages, on a
+p99 5.1 s and the maximum 8.9 s. These latencies include the outages, on a
 tunnelled network with round trips of about 2 ms and processors of varying speed, so they are not speed figures.
