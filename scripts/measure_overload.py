@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the latency of admitted calls under open-loop overload. Refused calls are not sent again.
 
-Usage: scripts/measure-overload CURLEW_BINARY mutate|query STEP_COUNT CALLS_PER_S [DURATION_S]
+Usage: scripts/measure_overload.py CURLEW_BINARY mutate|query STEP_COUNT CALLS_PER_S [DURATION_S]
 
 It starts five nodes and connects 100 subjects. Each call spins for STEP_COUNT steps, which sets the
 capacity. Mutations go to all nodes and queries to the first, which has two query workers.
