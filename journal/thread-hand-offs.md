@@ -27,6 +27,32 @@ machine, the three builds in turn, three times (the second is commit `1a32379` w
 
 The mailboxes save 1.7 cores, and inline steps another 1.0.
 
+## Decision: reverted
+
+The write p99 was worse in all six runs. I first put that down to the disk and kept the change. Three later runs at a million
+rows gave 62, 74 and 48 ms against the baseline's 14 to 18, so I timed the same code with and without it, in turn
+(`peak --rows 300000 --tasks 40000 --connections 15000 --duration-s 18`):
+
+| | With mailboxes and inline steps | With channels |
+|---|---|---|
+| Server cores | 10.3, 10.5, 10.4 | 13.0, 13.3, 12.9 |
+| Write p50, ms | 2.1, 2.2, 2.2 | 2.4, 2.5, 2.3 |
+| Write p99, ms | 70, 20, 53 | 7.3, 13.3, 7.3 |
+| Write maximum, ms | 448, 84, 210 | 23, 63, 25 |
+| Longest time without any commit, ms | 14, 6, 4 | 6, 4, 4 |
+
+The tail is the target, so the design of `1a32379` was removed in `4c5f2ff`.
+
+The cause is not known. What narrows it down:
+
+- With the data directories on tmpfs, the removed design had a write p99 of 3.2 to 3.6 ms in three runs, against 6, 28 and
+  101 ms on the disk in the runs between them. The disk then took 12,000 to 19,000 writes and 4,000 to 6,500 flushes a second.
+- Commits never stopped for long, reads were unaffected, and no sync took 50 ms. So some writes waited in a queue for many
+  syncs, which suggests that one follower at a time fell behind.
+- The mailboxes alone show it, without inline steps.
+
+It is worth finding, because the design would free 2.6 cores and meets the 5 ms target when the disk is out of the way.
+
 ## Wrong guesses
 
 - I expected the hand-offs to be most of the CPU and of the latency. They were a fifth of the CPU, and the median did not

@@ -15,7 +15,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
+
+# A call's scheduled time, its latency and its error code.
+Answer = tuple[float, float, str | None]
 
 APP_DIRECTORY = Path(__file__).parent.parent / "crates/curlew/tests/faults/app"
 CONNECTION_COUNT = 100
@@ -29,7 +34,7 @@ HANDSHAKE = (
 class Connection:
     """A JSON WebSocket whose frames are all under 64 KiB."""
 
-    def __init__(self, port, token):
+    def __init__(self, port: int, token: str) -> None:
         self.socket = socket.create_connection(("127.0.0.1", port))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket.sendall(HANDSHAKE)
@@ -38,11 +43,11 @@ class Connection:
         self.send_frame({"hello": {"version": 1, "token": token}})
         self.welcome = next(self.read_frames())["welcome"]
 
-    def send_frame(self, frame):
+    def send_frame(self, frame: dict[str, Any]) -> None:
         text = json.dumps(frame).encode().ljust(126)
         self.socket.sendall(b"\x81\xfe" + len(text).to_bytes(2, "big") + bytes(4) + text)
 
-    def read_frames(self):
+    def read_frames(self) -> Iterator[dict[str, Any]]:
         self.buffer += self.socket.recv(1 << 16)
         while len(self.buffer) >= 4:
             is_long = self.buffer[1] == 126
@@ -54,18 +59,21 @@ class Connection:
             yield json.loads(text)
 
 
-def find_free_port():
+def find_free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+        return int(server.getsockname()[1])
 
 
-def run_load(connections, kind, step_count, calls_per_s, duration_s):
+def run_load(
+    connections: list[Connection], kind: str, step_count: int, calls_per_s: int, duration_s: int
+) -> list[Answer]:
     """Returns each answered call's scheduled time, latency and error code."""
     selector = selectors.DefaultSelector()
     for connection in connections:
         selector.register(connection.socket, selectors.EVENT_READ, connection)
     name = {"mutate": "spinInMutation", "query": "spinInQuery"}[kind]
-    call_count, sent_count, answers, start_s = calls_per_s * duration_s, 0, [], time.monotonic()
+    answers: list[Answer] = []
+    call_count, sent_count, start_s = calls_per_s * duration_s, 0, time.monotonic()
     while len(answers) < call_count and time.monotonic() < start_s + duration_s + 12:
         while sent_count < min(call_count, (time.monotonic() - start_s) * calls_per_s):
             sent_count += 1
@@ -83,8 +91,8 @@ def run_load(connections, kind, step_count, calls_per_s, duration_s):
     return answers
 
 
-def print_summary(answers, duration_s):
-    def format_latency(rows, share):
+def print_summary(answers: list[Answer], duration_s: int) -> None:
+    def format_latency(rows: list[Answer], share: float) -> str:
         latencies = sorted(row[1] for row in rows)
         return f"{latencies[int(share * (len(latencies) - 1))] * 1000:.0f}" if rows else "-"
 
@@ -101,7 +109,7 @@ def print_summary(answers, duration_s):
     )
 
 
-def main(binary, kind, step_count, calls_per_s, duration_s="10"):
+def main(binary: str, kind: str, step_count: str, calls_per_s: str, duration_s: str = "10") -> None:
     with tempfile.TemporaryDirectory() as directory:
         secret_file = Path(directory, "secret")
         secret_file.write_bytes(subprocess.check_output([binary, "secret"]))
@@ -109,11 +117,11 @@ def main(binary, kind, step_count, calls_per_s, duration_s="10"):
         peers = ",".join(f"n{index}=127.0.0.1:{port}" for index, port in enumerate(peer_ports))
         environment = os.environ | {"CURLEW_URL": f"http://127.0.0.1:{ports[0]}"}
 
-        def run_command(*arguments):
+        def run_command(*arguments: str) -> str:
             command = [binary, *arguments, f"--secret-file={secret_file}"]
             return subprocess.check_output(command, env=environment, text=True, stderr=subprocess.DEVNULL)
 
-        def start_node(index):
+        def start_node(index: int) -> subprocess.Popen[bytes]:
             command = [binary, "node", f"--name=n{index}", f"--data-dir={directory}/{index}"]
             command += [f"--listen=127.0.0.1:{ports[index]}", f"--peer-listen=127.0.0.1:{peer_ports[index]}"]
             command += [f"--peers={peers}", f"--secret-file={secret_file}", "--query-threads=2"]
@@ -122,7 +130,7 @@ def main(binary, kind, step_count, calls_per_s, duration_s="10"):
         nodes = [start_node(index) for index in range(5)]
         try:
             run_command("init")
-            run_command("deploy", APP_DIRECTORY)
+            run_command("deploy", str(APP_DIRECTORY))
             tokens = [run_command("token", f"--subject=s{index}").strip() for index in range(CONNECTION_COUNT)]
             node_count = 5 if kind == "mutate" else 1
             connections = [Connection(ports[index % node_count], token) for index, token in enumerate(tokens)]
