@@ -49,7 +49,7 @@ fn bundles_outside_files_and_packages_without_absolute_paths() {
     {
         assert!(map["sources"].as_array().unwrap().contains(&source.into()), "{}", map["sources"]);
     }
-    let expected_files = ["app/app.ts", "node_modules/double/lib.js", "common/base.ts"];
+    let expected_files = ["app/app.ts", "common/base.ts", "node_modules/double/lib.js"];
     assert_eq!(bundle.input_files, expected_files.map(|name| root.join(name)));
 
     let other_directory = write_files(APPLICATION);
