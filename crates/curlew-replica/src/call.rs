@@ -20,15 +20,22 @@ pub type SharedInterpreter = Rc<RefCell<Interpreter>>;
 /// A mutation on its way from the node that accepted it to the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardedCall {
-    pub(crate) auth: Arc<Auth>,
-    pub(crate) name: Arc<str>,
-    pub(crate) arguments: Arguments,
-    pub(crate) call_id: CallId,
-    pub(crate) order: Option<SessionCall>,
+    /// The caller.
+    pub auth: Arc<Auth>,
+    /// The procedure's name.
+    pub name: Arc<str>,
+    /// Its arguments, which the leader validates.
+    pub arguments: Arguments,
+    /// The call's id.
+    pub call_id: CallId,
+    /// See [`CallOrigin::order`].
+    pub order: Option<SessionCall>,
     /// The call runs only in this epoch.
-    pub(crate) epoch: Epoch,
-    pub(crate) first_sent_ms: u64,
-    pub(crate) fingerprint: u128,
+    pub epoch: Epoch,
+    /// See [`CallOrigin::first_sent_ms`].
+    pub first_sent_ms: u64,
+    /// See [`CallOrigin::fingerprint`].
+    pub fingerprint: u128,
 }
 
 impl ForwardedCall {

@@ -8,7 +8,7 @@ pub struct ClockOffset(i64);
 
 impl ClockOffset {
     /// Returns the offset of a clock that showed `wall_ms` at the monotonic time `now`.
-    pub(crate) fn new(wall_ms: u64, now: Duration) -> Self {
+    pub fn new(wall_ms: u64, now: Duration) -> Self {
         Self(i64::try_from(wall_ms).unwrap_or(i64::MAX) - now.as_millis() as i64)
     }
 

@@ -55,11 +55,12 @@ pub enum ExecutorInput {
 /// The driver's permission to execute. It ends when any of its batches is refused.
 #[derive(Clone, Copy, Debug)]
 pub struct Permit {
-    pub(crate) term: Term,
+    /// The leader's term.
+    pub term: Term,
     /// Unique within the process, and therefore within the term.
-    pub(crate) generation: u32,
+    pub generation: u32,
     /// The end of the log when the permit was issued. The overlay starts on the state at this index.
-    pub(crate) start_index: LogIndex,
+    pub start_index: LogIndex,
 }
 
 /// What an executor was running when it was abandoned.

@@ -3,13 +3,14 @@
 mod committed;
 mod pending;
 mod prefetch;
+mod write_log;
 
 pub use curlew_btree::TreeId;
 use curlew_btree::{Change, Cursor, Direction, KeyRange};
 
-use pending::PendingCursor;
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList};
+use write_log::PendingCursor;
 
 use crate::encoding::Key;
 

@@ -1,34 +1,17 @@
 //! The writes of records that are executed but not applied, layered over a committed version.
 
-use std::collections::btree_map::{Entry, Range};
-use std::collections::{BTreeMap, VecDeque};
-
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::Seq;
-use smallvec::SmallVec;
 
+use super::write_log::{Write, WriteLog};
 use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
 
-/// Shorter than [`Key`], because a map node holds its keys inline.
-type PendingKey = SmallVec<[u8; 32]>;
-
-/// The latest pending write to a key.
-struct PendingWrite {
-    seq: Seq,
-    /// `None` for a deletion.
-    value: Option<Box<[u8]>>,
-}
-
 /// A committed version with pending writes on top.
 pub(crate) struct PendingStore {
     base: Version,
-    trees: BTreeMap<TreeId, BTreeMap<PendingKey, PendingWrite>>,
-    /// Every pending write, oldest first, so that pruning visits only the applied ones.
-    write_log: VecDeque<(Seq, TreeId, PendingKey)>,
-    /// What each write of the open record replaced. It is parallel to the tail of `write_log`.
-    undo_log: Vec<Option<PendingWrite>>,
+    writes: WriteLog,
     /// The last finished record. The open record follows it.
     last_seq: Seq,
     /// No visible key of `TASKS_BY_TIME_TREE` is less. Without it, each search for a due task would
@@ -38,14 +21,7 @@ pub(crate) struct PendingStore {
 
 impl PendingStore {
     pub(crate) fn new(base: Version) -> Self {
-        Self {
-            last_seq: base.seq(),
-            base,
-            trees: BTreeMap::new(),
-            write_log: VecDeque::new(),
-            undo_log: Vec::new(),
-            task_search_start: Key::new(),
-        }
+        Self { last_seq: base.seq(), base, writes: WriteLog::default(), task_search_start: Key::new() }
     }
 
     pub(crate) fn base(&self) -> &Version {
@@ -58,32 +34,18 @@ impl PendingStore {
 
     /// Keeps the open record's writes, and opens the next record.
     pub(crate) fn finish_record(&mut self) {
-        self.undo_log.clear();
+        self.writes.keep_writes();
         self.last_seq = self.last_seq.next();
     }
 
     /// Undoes the open record's writes.
     pub(crate) fn roll_back(&mut self) {
-        while let Some(replaced) = self.undo_log.pop() {
-            let (_, tree, key) = self.write_log.pop_back().expect("each undo entry has a logged write");
-            let writes = self.trees.entry(tree).or_default();
-            match replaced {
-                Some(write) => writes.insert(key, write),
-                None => writes.remove(&key),
-            };
-        }
+        self.writes.roll_back();
     }
 
     /// Moves onto `base`, which must have applied a prefix of the finished records, and forgets their writes.
     pub(crate) fn rebase(&mut self, base: Version) {
-        let applied_seq = base.seq();
-        while let Some((_, tree, key)) = self.write_log.pop_front_if(|(seq, ..)| *seq <= applied_seq) {
-            if let Entry::Occupied(entry) = self.trees.entry(tree).or_default().entry(key)
-                && entry.get().seq <= applied_seq
-            {
-                entry.remove();
-            }
-        }
+        self.writes.remove_through(base.seq());
         self.base = base;
     }
 
@@ -94,60 +56,37 @@ impl PendingStore {
         key
     }
 
-    fn write(&mut self, tree: TreeId, key: &[u8], value: Option<Box<[u8]>>) {
-        let seq = self.last_seq.next();
-        let write = PendingWrite { seq, value };
-        self.undo_log.push(self.trees.entry(tree).or_default().insert(PendingKey::from_slice(key), write));
-        self.write_log.push_back((seq, tree, PendingKey::from_slice(key)));
+    fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) {
+        if tree == TASKS_BY_TIME_TREE && value.is_some() && key < self.task_search_start.as_slice() {
+            self.task_search_start = Key::from_slice(key);
+        }
+        self.writes.append(Write { seq: self.last_seq.next(), tree, key, value });
     }
 }
 
 impl ReadStore for PendingStore {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
-        match self.trees.get(&tree).and_then(|writes| writes.get(key)) {
-            Some(write) => write.value.as_deref(),
+        match self.writes.find_write(tree, key) {
+            Some(write) => write.value,
             None => self.base.store().get(tree, key),
         }
     }
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
         let cursor = self.base.store().range(tree, range, direction);
-        let Some(writes) = self.trees.get(&tree) else { return cursor };
-        let mut pending =
-            PendingCursor { writes: writes.range::<[u8], _>(range.to_bounds()), direction, current: None };
-        pending.advance();
-        cursor.merge_pending(pending)
+        match self.writes.scan(tree, range, direction) {
+            Some(pending) => cursor.merge_pending(pending),
+            None => cursor,
+        }
     }
 }
 
 impl WriteStore for PendingStore {
     fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) {
-        if tree == TASKS_BY_TIME_TREE && key < self.task_search_start.as_slice() {
-            self.task_search_start = Key::from_slice(key);
-        }
-        self.write(tree, key, Some(value.into()));
+        self.write(tree, key, Some(value));
     }
 
     fn delete(&mut self, tree: TreeId, key: &[u8]) {
         self.write(tree, key, None);
-    }
-}
-
-/// A position in a range of pending writes.
-pub(super) struct PendingCursor<'a> {
-    writes: Range<'a, PendingKey, PendingWrite>,
-    pub(super) direction: Direction,
-    current: Option<(&'a PendingKey, &'a PendingWrite)>,
-}
-
-impl<'a> PendingCursor<'a> {
-    /// Returns the key at the cursor, and its value unless it is deleted.
-    pub(super) fn get_entry(&self) -> Option<(&'a [u8], Option<&'a [u8]>)> {
-        self.current.map(|(key, write)| (key.as_slice(), write.value.as_deref()))
-    }
-
-    pub(super) fn advance(&mut self) {
-        let is_ascending = self.direction == Direction::Ascending;
-        self.current = if is_ascending { self.writes.next() } else { self.writes.next_back() };
     }
 }

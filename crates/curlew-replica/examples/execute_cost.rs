@@ -1,0 +1,302 @@
+//! Prints the executor's time for each call and task, with the production interpreter.
+//!
+//! `cargo run --release -p curlew-replica --example execute_cost -- [WORKER_COUNT [JOB_COUNT [WORKLOAD]]]`
+//!
+//! Work arrives in rounds. Only the executor's steps are timed, and a round is applied after the next one
+//! was executed, so one to two rounds are always pending.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
+use curlew_replica::{
+    Activity, ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Now, Outbox, Output, Permit,
+    SharedInterpreter, StateMachine,
+};
+use curlew_script::{Host, Interpreter, LogLevel};
+use curlew_state::{State, StateConfig};
+use curlew_types::{
+    Arguments, Auth, CallId, Dialect, Epoch, LogIndex, Payload, SessionCall, SessionId, Term,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EPOCH: Epoch = Epoch(1);
+const START_MS: u64 = 1_800_000_000_000;
+const ROUND_LENGTH: usize = 1_000;
+const ROUND_COUNT: usize = 200;
+const SESSION_COUNT: usize = 50_000;
+const ACCOUNT_COUNT: usize = 100_000;
+const ZONE_COUNT: usize = 12_000;
+const LIVE_JOB_COUNT: usize = 400_000;
+const ROWS_PER_SEED_CALL: usize = 500;
+const TIMEOUT_MS: u64 = 900_000;
+
+const TRANSFER_APPLICATION: &str = r#"
+    import { AppError, mutation, t, table } from "@curlew/server";
+    const fields = { id: t.int(), balance: t.int() };
+    export const accounts = table(fields, { primaryKey: "id" });
+    export const seed = mutation({
+      args: { rows: t.array(t.object(fields)) },
+      handler(ctx, { rows }) { for (const row of rows) ctx.db.insert(accounts, row); },
+    });
+    export const transfer = mutation({
+      args: { from: t.int(), to: t.int(), amount: t.int() },
+      access: ["driver"],
+      handler(ctx, { from, to, amount }) {
+        const { balance } = ctx.db.get(accounts, from);
+        if (balance < amount) throw new AppError("insufficient_funds", "the balance is too low");
+        ctx.db.update(accounts, from, { balance: balance - amount });
+        ctx.db.update(accounts, to, { balance: ctx.db.get(accounts, to).balance + amount });
+      },
+    });
+"#;
+
+struct SilentHost;
+
+impl Host for SilentHost {
+    fn read_clock(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn write_log(&self, _level: LogLevel, _source: &str, _message: &str) {}
+}
+
+fn create_interpreter() -> SharedInterpreter {
+    Rc::new(RefCell::new(Interpreter::new(SilentHost)))
+}
+
+struct Leader {
+    executor: Executor,
+    state: State,
+    random: ChaCha8Rng,
+    /// The time that the executor has run for, which is also its monotonic time.
+    busy_time: Duration,
+    clock_ms: u64,
+    /// The number of each session's last call.
+    call_numbers: Vec<u64>,
+    calls: Vec<Arc<ForwardedCall>>,
+    unapplied_batches: Vec<Bytes>,
+}
+
+fn format_driver_id(index: usize) -> String {
+    format!("d{index:06}")
+}
+
+impl Leader {
+    fn start(application: &Path) -> Self {
+        let mut leader = Self {
+            executor: Executor::new(create_interpreter(), Activity::default(), [0; 32]),
+            state: State::new(),
+            random: ChaCha8Rng::seed_from_u64(1),
+            busy_time: Duration::ZERO,
+            clock_ms: START_MS,
+            call_numbers: vec![0; SESSION_COUNT],
+            calls: Vec::new(),
+            unapplied_batches: Vec::new(),
+        };
+        leader.state.set_epoch(EPOCH, StateConfig::default());
+        let permit = Permit { term: Term(1), generation: 1, start_index: LogIndex(0) };
+        leader.run_executor(vec![ExecutorInput::SetPermit(Some(permit))]);
+        let curlew_bundler::Bundle { code, source_map, .. } =
+            curlew_bundler::bundle_application(application).unwrap();
+        let arguments = DeployArguments { code, source_map, allow_drop: Vec::new(), dry_run: false };
+        leader.add_call(0, "admin", DEPLOY_PROCEDURE, json!(arguments));
+        leader.run_until_idle();
+        leader
+    }
+
+    fn add_call(&mut self, session: usize, role: &str, name: &str, arguments: Value) {
+        self.call_numbers[session] += 1;
+        let (subject, number) = (Some(format_driver_id(session).into()), self.call_numbers[session]);
+        self.calls.push(Arc::new(ForwardedCall {
+            auth: Arc::new(Auth { subject, roles: vec![role.to_owned()], ..Auth::ANONYMOUS }),
+            name: name.into(),
+            arguments: Arguments {
+                payload: Payload::from_value(&arguments).unwrap(),
+                dialect: Dialect::Native,
+            },
+            call_id: CallId::Session { session: SessionId((session as u128).reverse_bits()), number },
+            order: Some(SessionCall { previous: 0, lowest: number }),
+            epoch: EPOCH,
+            first_sent_ms: self.clock_ms,
+            fingerprint: self.random.random(),
+        }));
+    }
+
+    /// Steps the executor until it has no work, and returns its batches.
+    fn run_executor(&mut self, mut inputs: Vec<ExecutorInput>) -> Vec<Bytes> {
+        let (mut outbox, mut batches) = (Outbox::new("n1".into()), Vec::new());
+        let started_at = Instant::now() - self.busy_time;
+        loop {
+            let now = Now { monotonic: started_at.elapsed(), wall_ms: 0 };
+            inputs.drain(..).for_each(|input| self.executor.handle_input(now, input, &mut outbox));
+            let wake_at = self.executor.run_step(now, &mut outbox);
+            for output in outbox.drain() {
+                match output {
+                    Output::Driver(DriverInput::Propose { batch, .. }) => batches.push(batch),
+                    _ => unreachable!("the executor keeps its permit"),
+                }
+            }
+            if wake_at.is_none_or(|wake_at| wake_at > now.monotonic) {
+                self.busy_time = started_at.elapsed();
+                return batches;
+            }
+        }
+    }
+
+    /// Executes the added calls and the due tasks, and then applies the previous round.
+    fn run_round(&mut self) {
+        // The applier and the router drop these last, so that is not the executor's time.
+        let (version, calls) = (self.state.publish(), std::mem::take(&mut self.calls));
+        let batches = self.run_executor(vec![
+            ExecutorInput::SetClock(ClockOffset::new(self.clock_ms, self.busy_time)),
+            ExecutorInput::Published(version.clone(), LogIndex(0)),
+            ExecutorInput::Calls(calls.clone()),
+        ]);
+        for batch in std::mem::replace(&mut self.unapplied_batches, batches) {
+            assert!(!self.state.apply_batch(&batch).unwrap().is_skipped);
+        }
+        self.clock_ms += 10;
+    }
+
+    fn run_until_idle(&mut self) {
+        let mut idle_round_count = 0;
+        while idle_round_count < 2 {
+            self.run_round();
+            idle_round_count = if self.unapplied_batches.is_empty() { idle_round_count + 1 } else { 0 };
+        }
+    }
+
+    fn seed_table(&mut self, name: &str, row_count: usize, create_row: impl Fn(&mut Self, usize) -> Value) {
+        for start in (0..row_count).step_by(ROWS_PER_SEED_CALL) {
+            let ids = start..row_count.min(start + ROWS_PER_SEED_CALL);
+            let rows = Vec::from_iter(ids.map(|id| create_row(self, id)));
+            self.add_call(0, "admin", name, json!({ "rows": rows }));
+            self.run_round();
+        }
+        self.run_until_idle();
+    }
+
+    /// Prints the executor's time for each record of `run`.
+    fn measure(&mut self, name: &str, run: impl FnOnce(&mut Self)) {
+        let (start_time, start_seq) = (self.busy_time, self.state.publish().seq().0);
+        run(self);
+        self.run_until_idle();
+        let record_count = self.state.publish().seq().0 - start_seq;
+        let record_ns = (self.busy_time - start_time).as_nanos() / u128::from(record_count);
+        println!("{name}: {record_ns} ns for each of {record_count} records");
+    }
+
+    fn measure_calls(&mut self, name: &str, mut add_calls: impl FnMut(&mut Self)) {
+        self.measure(name, |leader| {
+            for _ in 0..ROUND_COUNT {
+                while leader.calls.len() < ROUND_LENGTH {
+                    add_calls(leader);
+                }
+                leader.run_round();
+            }
+        });
+    }
+
+    fn draw_session(&mut self) -> usize {
+        self.random.random_range(0..SESSION_COUNT)
+    }
+
+    /// Draws an index below `count`. Index `i` has a probability proportional to about `1 / (i + 1)`.
+    fn draw_zipf(&mut self, count: usize) -> usize {
+        (count as f64).powf(self.random.random()) as usize - 1
+    }
+}
+
+fn measure_transfers() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("app.ts"), TRANSFER_APPLICATION).unwrap();
+    let mut leader = Leader::start(directory.path());
+    leader.seed_table("seed", ACCOUNT_COUNT, |_, id| json!({ "id": id, "balance": 1_000_000 }));
+    let draw_uniform = |leader: &mut Leader, count| leader.random.random_range(0..count);
+    type DrawIndex = fn(&mut Leader, usize) -> usize;
+    let distributions: [(_, DrawIndex); 3] =
+        [("uniform", draw_uniform), ("Zipf", Leader::draw_zipf), ("one account", |_, _| 0)];
+    for (name, draw_index) in distributions {
+        leader.measure_calls(&format!("transfer, {name}"), |leader| {
+            let [from, to] = [(); 2].map(|()| draw_index(leader, ACCOUNT_COUNT));
+            let session = leader.draw_session();
+            leader.add_call(session, "driver", "transfer", json!({ "from": from, "to": to, "amount": 1 }));
+        });
+    }
+}
+
+fn measure_dispatch(job_count: usize) {
+    let mut leader = Leader::start(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/dispatch"));
+    let (lat, lng, first_live_id) = (52.123, 4.567, job_count.saturating_sub(LIVE_JOB_COUNT));
+    let deadline_ms = START_MS + 10 * TIMEOUT_MS;
+    leader.seed_table(
+        "seedZones",
+        ZONE_COUNT,
+        |_, id| json!({ "id": id, "city": 1, "name": "Zone", "lat": lat, "lng": lng }),
+    );
+    leader.seed_table("seedDrivers", SESSION_COUNT, |leader, id| {
+        json!({
+            "id": format_driver_id(id), "name": "Firstname Lastname", "zone": leader.draw_zipf(ZONE_COUNT),
+            "revision": 1, "lat": lat, "lng": lng, "headingDegrees": 0, "speedKph": 0, "sampledAtMs": START_MS,
+            "acceptedCount": 0, "completedCount": 0, "expiredCount": 0, "updatedAtMs": START_MS,
+        })
+    });
+    let (address, note) = ("a".repeat(25), "n".repeat(20));
+    leader.seed_table("seedJobs", job_count, |leader, id| {
+        json!({
+            "id": id, "zone": leader.draw_zipf(ZONE_COUNT), "revision": 1, "address": address, "note": note,
+            "state": if id < first_live_id { "completed" } else if id % 2 == 0 { "open" } else { "assigned" },
+            "driverId": (id % 2 == 1).then(|| format_driver_id(id % SESSION_COUNT)), "lat": lat, "lng": lng,
+            "feeCents": 1250, "createdAtMs": START_MS, "updatedAtMs": START_MS, "deadlineMs": deadline_ms,
+        })
+    });
+
+    let mut live_ids = VecDeque::from_iter((first_live_id..job_count).filter(|id| id % 2 == 0));
+    let mut next_id = job_count;
+    leader.measure_calls("dispatch mix", |leader| {
+        let arguments = json!({
+            "id": next_id, "zone": leader.draw_zipf(ZONE_COUNT), "address": address, "note": note,
+            "lat": lat, "lng": lng, "feeCents": 1250,
+        });
+        leader.add_call(next_id % 1_000, "dispatcher", "createJob", arguments);
+        next_id += 1;
+        let open_id = live_ids.swap_remove_back(leader.random.random_range(0..live_ids.len())).unwrap();
+        for session in [(); 2].map(|()| leader.draw_session()) {
+            leader.add_call(session, "driver", "acceptJob", json!({ "jobId": open_id }));
+        }
+        leader.add_call(
+            (open_id + 1) % SESSION_COUNT,
+            "driver",
+            "completeJob",
+            json!({ "jobId": open_id + 1 }),
+        );
+        let location =
+            json!({ "lat": lat, "lng": lng, "headingDegrees": 90, "speedKph": 30, "sampledAtMs": 0 });
+        let session = leader.draw_session();
+        leader.add_call(session, "driver", "updateLocation", location);
+    });
+    leader.measure("timer burst", |leader| leader.clock_ms = deadline_ms);
+}
+
+fn main() {
+    let get_argument =
+        |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
+    let (job_count, workload) = (get_argument(2, 1_000_000), std::env::args().nth(3));
+    if workload.as_deref() != Some("dispatch") {
+        measure_transfers();
+    }
+    if workload.as_deref() != Some("transfer") {
+        measure_dispatch(job_count);
+    }
+}
