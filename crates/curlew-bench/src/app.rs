@@ -14,7 +14,7 @@ macro_rules! embed_sources {
     };
 }
 
-const SOURCES: &[(&str, &str)] = embed_sources!(
+pub(crate) const SOURCES: &[(&str, &str)] = embed_sources!(
     "app.ts",
     "admin.ts",
     "announcements.ts",
@@ -30,8 +30,13 @@ pub const OPEN_JOBS_PAGE_SIZE: usize = 20;
 
 /// Writes the application's source files, which are built into the binary, into `directory`.
 pub fn write_sources(directory: &Path) -> std::io::Result<()> {
+    write_files(directory, SOURCES)
+}
+
+/// Writes each `(name, text)` of `files` into `directory`.
+pub(crate) fn write_files(directory: &Path, files: &[(&str, &str)]) -> std::io::Result<()> {
     std::fs::create_dir_all(directory)?;
-    SOURCES.iter().try_for_each(|(name, text)| std::fs::write(directory.join(name), text))
+    files.iter().try_for_each(|(name, text)| std::fs::write(directory.join(name), text))
 }
 
 /// Returns a hash of `value` that is the same in every process of one binary.

@@ -65,15 +65,35 @@ impl ClusterAccess {
 
     /// Opens a connection whose calls outlast an outage. Its first query takes a read barrier.
     pub(crate) fn connect_client(&self, subject: &str, role: &str) -> Client {
-        let core = CoreConfig { call_timeout: RECOVERY_TIMEOUT, ..CoreConfig::default() };
+        self.connect_client_at(None, subject, role)
+    }
+
+    /// As [`Self::connect_client`], but it tries the URL at `first_endpoint_index` first, modulo their number.
+    pub(crate) fn connect_client_at(
+        &self,
+        first_endpoint_index: Option<usize>,
+        subject: &str,
+        role: &str,
+    ) -> Client {
+        let core =
+            CoreConfig { first_endpoint_index, call_timeout: RECOVERY_TIMEOUT, ..CoreConfig::default() };
         let token = TokenSource::Fixed(self.mint_token(subject, role));
         Client::new(self.endpoints.clone(), ClientOptions { token, core, ..ClientOptions::default() })
     }
 
     /// Deploys the dispatch application with `curlew_binary`.
     pub(crate) async fn deploy_app(&self, curlew_binary: &Path) -> Result<(), BenchError> {
+        self.deploy_sources(curlew_binary, app::SOURCES).await
+    }
+
+    /// Deploys the application whose files are the `(name, text)` pairs in `sources`.
+    pub(crate) async fn deploy_sources(
+        &self,
+        curlew_binary: &Path,
+        sources: &[(&str, &str)],
+    ) -> Result<(), BenchError> {
         let directory = tempfile::tempdir()?;
-        app::write_sources(directory.path())?;
+        app::write_files(directory.path(), sources)?;
         let mut command = tokio::process::Command::new(curlew_binary);
         command.arg("deploy").arg(directory.path()).args(["--url", &self.list_urls().join(",")]);
         command.envs(self.ca_file.iter().map(|path| ("CURLEW_CA_FILE", path)));

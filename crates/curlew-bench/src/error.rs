@@ -17,7 +17,7 @@ pub enum BenchError {
     #[error(transparent)]
     Launch(#[from] LaunchError),
     /// `curlew deploy` failed, with this output.
-    #[error("deploying the dispatch application failed: {0}")]
+    #[error("deploying the application failed: {0}")]
     Deploy(String),
     /// A call that prepares or ends the run failed.
     #[error("{name} failed: {error}")]

@@ -9,8 +9,9 @@ use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Parser, ValueEnum};
 use curlew_bench::{
-    BroadcastSpec, BunOptions, Clock, FanOut, LocalOptions, PoolOptions, Profile, Transport, Violations,
-    WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields, read_secret, run_on_urls, serve_worker,
+    BroadcastSpec, BunOptions, Clock, FanOut, LoadShape, LocalOptions, PoolOptions, Profile, Transfers,
+    Transport, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields, read_secret, run_on_urls,
+    serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -23,20 +24,33 @@ const ERROR_EXIT_STATUS: u8 = 2;
 const FAN_OUT_NAME: &str = "fan-out";
 const FAN_OUT_LISTENER_COUNT: f64 = 10_000.0;
 const FAN_OUT_DURATION_S: f64 = 30.0;
+const TRANSFER_NAME: &str = "transfer";
+const TRANSFER_ACCOUNT_COUNT: f64 = 100_000.0;
+const TRANSFER_DURATION_S: f64 = 30.0;
+const TRANSFER_CONNECTION_COUNT: u32 = 40;
+const TRANSFER_IN_FLIGHT_COUNT: u32 = 100;
+const TRANSFER_WORKER_COUNT: u32 = 4;
 
-/// A profile of the dispatch workload, or `fan-out`, which has none of it.
+/// A profile of the dispatch workload, or one that has none of it.
 #[derive(Clone, Copy)]
 enum ProfileName {
     Dispatch(Profile),
     FanOut,
+    Transfer,
 }
 
 fn build_profile_parser() -> impl TypedValueParser<Value = ProfileName> {
     let fan_out = PossibleValue::new(FAN_OUT_NAME)
         .help("One server process, and 10,000 listeners of 500 events a second");
-    let names = Profile::value_variants().iter().filter_map(Profile::to_possible_value).chain([fan_out]);
-    PossibleValuesParser::new(names)
-        .map(|name| Profile::from_str(&name, false).map_or(ProfileName::FanOut, ProfileName::Dispatch))
+    let transfer =
+        PossibleValue::new(TRANSFER_NAME).help("Transfers between 100,000 accounts, uniform and then Zipf");
+    let names =
+        Profile::value_variants().iter().filter_map(Profile::to_possible_value).chain([fan_out, transfer]);
+    PossibleValuesParser::new(names).map(|name| match Profile::from_str(&name, false) {
+        Ok(profile) => ProfileName::Dispatch(profile),
+        Err(_) if name == TRANSFER_NAME => ProfileName::Transfer,
+        Err(_) => ProfileName::FanOut,
+    })
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -54,7 +68,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up and hot-room, 30 for fan-out, else 60].
+    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 30 for fan-out and transfer, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -75,6 +89,12 @@ struct Arguments {
     /// The calls a second, a fifth of them writes [default: 25,000 x scale].
     #[arg(long, value_name = "N", value_parser = parse_positive)]
     calls_per_s: Option<f64>,
+    /// Makes max-writes hold this rate instead of searching.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    writes_per_s: Option<u32>,
+    /// The nodes to start [default: 5].
+    #[arg(long, value_name = "N", conflicts_with = "url")]
+    nodes: Option<usize>,
     /// How often the leader is killed and restarted [default: 1 for failover, else 0].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     kills: Option<u32>,
@@ -106,6 +126,19 @@ struct Arguments {
     broadcast: BroadcastArguments,
     #[command(flatten)]
     fan_out: FanOutArguments,
+    #[command(flatten)]
+    transfer: TransferArguments,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Options of transfer, which has 100,000 x scale --rows and 40 --connections")]
+struct TransferArguments {
+    /// The unanswered transfers of each connection [default: 100].
+    #[arg(long, value_name = "N")]
+    in_flight: Option<u32>,
+    /// The skew of the second half [default: 1].
+    #[arg(long, value_name = "F")]
+    zipf_exponent: Option<f64>,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
@@ -205,12 +238,51 @@ impl Arguments {
         uses_processes.then(std::env::current_exe).transpose().context("locating this program")
     }
 
+    /// Refuses the first flag that was given although the profile ignores it.
+    fn check_flags(&self) -> anyhow::Result<()> {
+        let profile = if let ProfileName::Dispatch(profile) = self.profile { Some(profile) } else { None };
+        let is_fan_out = matches!(self.profile, ProfileName::FanOut);
+        let is_transfer = matches!(self.profile, ProfileName::Transfer);
+        let uses_processes = self.worker_processes || !self.remote_workers.is_empty();
+        for (flags, is_given, is_used) in [
+            (
+                "--rows, --connections or --nodes",
+                self.rows.or(self.connections).is_some() || self.nodes.is_some(),
+                !is_fan_out,
+            ),
+            (
+                "--tasks, --kills or --calls-per-s",
+                self.tasks.or(self.kills).is_some() || self.calls_per_s.is_some(),
+                profile.is_some(),
+            ),
+            ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
+            ("--worker-processes or --remote-workers", uses_processes, !is_transfer),
+            ("--in-flight or --zipf-exponent", self.transfer != TransferArguments::default(), is_transfer),
+            ("--tls or --peer", self.fan_out.tls || self.fan_out.peer.is_some(), is_fan_out),
+            (
+                "options for listeners and events",
+                self.broadcast != BroadcastArguments::default(),
+                is_fan_out || profile == Some(Profile::HotRoom),
+            ),
+        ] {
+            anyhow::ensure!(is_used || !is_given, "this profile does not take {flags}");
+        }
+        Ok(())
+    }
+
+    fn build_transfers(&self) -> Transfers {
+        Transfers {
+            seed: self.seed,
+            duration: Duration::from_secs_f64(self.duration_s.unwrap_or(TRANSFER_DURATION_S)),
+            account_count: self.rows.unwrap_or((TRANSFER_ACCOUNT_COUNT * self.scale).round() as u32),
+            zipf_exponent: self.transfer.zipf_exponent.unwrap_or(1.0),
+            connection_count: self.connections.unwrap_or(TRANSFER_CONNECTION_COUNT),
+            in_flight_count: self.transfer.in_flight.unwrap_or(TRANSFER_IN_FLIGHT_COUNT),
+            worker_count: self.workers.unwrap_or(TRANSFER_WORKER_COUNT),
+        }
+    }
+
     fn build_fan_out(&self) -> anyhow::Result<FanOut> {
-        let dispatch_flags = [self.rows, self.tasks, self.connections, self.kills];
-        anyhow::ensure!(
-            dispatch_flags == [None; 4] && self.calls_per_s.is_none(),
-            "fan-out has no dispatch workload, so it takes none of --rows, --tasks, --connections, --calls-per-s and --kills"
-        );
         let default = BroadcastSpec::with_listeners((FAN_OUT_LISTENER_COUNT * self.scale).round() as u32);
         let spec = self.broadcast.build_spec(&default);
         let duration = Duration::from_secs_f64(self.duration_s.unwrap_or(FAN_OUT_DURATION_S));
@@ -231,15 +303,7 @@ impl Arguments {
     }
 
     fn build_workload(&self, profile: Profile) -> anyhow::Result<Workload> {
-        anyhow::ensure!(
-            !self.fan_out.tls && self.fan_out.peer.is_none(),
-            "only fan-out takes --tls and --peer"
-        );
         let scaled = profile.build_workload(self.scale);
-        anyhow::ensure!(
-            scaled.hot_room.is_some() || self.broadcast == BroadcastArguments::default(),
-            "only fan-out and hot-room take options for listeners and events"
-        );
         let mut workload = Workload {
             hot_room: scaled.hot_room.as_ref().map(|default| self.broadcast.build_spec(default)),
             seed: self.seed,
@@ -248,6 +312,7 @@ impl Arguments {
             connection_count: self.connections.unwrap_or(scaled.connection_count),
             calls_per_s: self.calls_per_s.unwrap_or(scaled.calls_per_s),
             duration: self.duration_s.map_or(scaled.duration, Duration::from_secs_f64),
+            shape: self.writes_per_s.map_or(scaled.shape, LoadShape::Writes),
             worker_count: self.workers,
             host_addresses: self.remote_workers.clone(),
             shows_progress: true,
@@ -259,12 +324,23 @@ impl Arguments {
 
     /// Returns the profile's name, the summary's fields and the violations.
     async fn run_profile(&self) -> anyhow::Result<(Value, Map<String, Value>, Violations)> {
+        self.check_flags()?;
         let binary = self.curlew_binary.clone().map_or_else(curlew_launcher::find_curlew_binary, Ok)?;
         let options = LocalOptions {
             kill_count: self.kills,
+            node_count: self.nodes,
             gateway_count: self.gateways,
             data_directory: self.data_dir.clone(),
         };
+        if let ProfileName::Transfer = self.profile {
+            let (fields, violations) = match &self.secret_file {
+                Some(secret_file) => {
+                    self.build_transfers().run_on_urls(&self.url, secret_file, &binary).await?
+                }
+                None => self.build_transfers().run_locally(&binary, &options).await?,
+            };
+            return Ok((TRANSFER_NAME.into(), fields, violations));
+        }
         let ProfileName::Dispatch(profile) = self.profile else {
             let fan_out = self.build_fan_out()?;
             let summary = match &self.secret_file {

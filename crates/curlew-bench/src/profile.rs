@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
 
-use crate::cluster::find_leader;
+use crate::cluster::{RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
 use crate::run::watch_for_exits;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
 use crate::{BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
 
 const CLUSTER_SIZE: usize = 5;
+const MIN_FAULT_TOLERANT_SIZE: usize = 3;
 /// Linux's `connect` searches the 14,116 even source ports before the odd ones, so it is slow once one
 /// destination has more connections than that. This leaves room for those that were just closed.
 const CONNECTIONS_PER_GATEWAY: u32 = 12_000;
@@ -37,8 +38,12 @@ pub enum Profile {
     Peak,
     /// The peak load while the leader is killed, and then a fifth of the clients are disconnected.
     Failover,
-    /// The writes alone, at a growing rate. Reports the best step with a write p99 within 25 ms.
+    /// The writes alone. Searches for the highest rate with a write p99 within 25 ms.
     MaxWrites,
+    /// Ten times the peak's calls, the added writes being location updates, while a follower is down.
+    Gps,
+    /// The peak load while each node in turn gets SIGTERM and is restarted.
+    RollingRestart,
     /// The peak load while one follower is paused past log retention, and then one is wiped.
     CatchUp,
     /// The peak load while all timeouts fall due at once, and the leader is killed midway.
@@ -52,10 +57,33 @@ pub enum Profile {
 pub struct LocalOptions {
     /// How often the leader is killed and restarted, at even intervals: once in `failover`, else never.
     pub kill_count: Option<u32>,
+    /// The nodes: five unless given.
+    pub node_count: Option<usize>,
     /// The standalone gateways. There are none while the nodes can hold all connections.
     pub gateway_count: Option<u32>,
     /// A new directory for the nodes' data and logs, which is kept. Otherwise a temporary one.
     pub data_directory: Option<PathBuf>,
+}
+
+impl LocalOptions {
+    pub(crate) fn build_cluster_config(&self, curlew_binary: &Path) -> ClusterConfig {
+        let config = ClusterConfig::new(curlew_binary, self.node_count.unwrap_or(CLUSTER_SIZE));
+        ClusterConfig { directory: self.data_directory.clone(), timeout: RECOVERY_TIMEOUT, ..config }
+    }
+
+    /// Starts the standalone gateways for `connection_count` connections, and waits until they are ready.
+    pub(crate) fn start_gateways(
+        &self,
+        cluster: &mut LocalCluster,
+        connection_count: u32,
+    ) -> Result<(), BenchError> {
+        for _ in
+            0..self.gateway_count.unwrap_or(count_needed_gateways(connection_count, cluster.nodes().len()))
+        {
+            cluster.add_gateway(Vec::new())?;
+        }
+        Ok(cluster.wait_until_ready()?)
+    }
 }
 
 impl Profile {
@@ -64,7 +92,9 @@ impl Profile {
         let (shape, duration_s) = match self {
             Self::Peak => (LoadShape::Steady, 60),
             Self::Failover => (LoadShape::MassDisconnect, 600),
-            Self::MaxWrites => (LoadShape::WriteRamp, 60),
+            Self::MaxWrites => (LoadShape::WriteSearch, 60),
+            Self::Gps => (LoadShape::Gps, 60),
+            Self::RollingRestart => (LoadShape::Steady, 300),
             Self::CatchUp | Self::HotRoom => (LoadShape::Steady, 600),
             Self::TimerBurst => (LoadShape::TimerBurst, 60),
         };
@@ -76,7 +106,7 @@ impl Profile {
         Workload { shape, hot_room, ..Workload::at_scale(scale, Duration::from_secs(duration_s)) }
     }
 
-    /// Starts five nodes of `curlew_binary`, and runs `workload` on them with the profile's faults.
+    /// Starts nodes of `curlew_binary`, and runs `workload` on them with the profile's faults.
     pub async fn run_locally(
         self,
         workload: &Workload,
@@ -84,13 +114,20 @@ impl Profile {
         options: &LocalOptions,
     ) -> Result<Summary, BenchError> {
         workload.build_dataset_spec(0)?;
-        if options.kill_count.is_some() && matches!(self, Self::CatchUp | Self::TimerBurst) {
-            let message =
-                "catch-up and timer-burst schedule their own faults, so they take no number of kills";
-            return Err(BenchError::InvalidOptions(message.to_owned()));
-        }
-        let mut config = ClusterConfig::new(curlew_binary, CLUSTER_SIZE);
-        config.directory.clone_from(&options.data_directory);
+        let has_own_faults =
+            matches!(self, Self::CatchUp | Self::TimerBurst | Self::Gps | Self::RollingRestart);
+        require_option(
+            options.kill_count.is_none() || !has_own_faults,
+            "the profile schedules its own faults, so it takes no number of kills".to_owned(),
+        )?;
+        let mut config = options.build_cluster_config(curlew_binary);
+        require_option(
+            config.node_count >= MIN_FAULT_TOLERANT_SIZE || !has_own_faults,
+            format!(
+                "nodes is {}, expected {MIN_FAULT_TOLERANT_SIZE} or more for the profile's faults",
+                config.node_count
+            ),
+        )?;
         if self == Self::CatchUp {
             let pause_s = workload.duration.as_secs_f64() * (PAUSE_FRACTIONS[1] - PAUSE_FRACTIONS[0]);
             let retention_bytes =
@@ -98,16 +135,13 @@ impl Profile {
             config.node_arguments = vec![format!("--log-retention={retention_bytes}").into()];
         }
         let mut cluster = LocalCluster::start(config)?;
-        for _ in
-            0..options.gateway_count.unwrap_or(count_needed_gateways(workload.count_sockets(), CLUSTER_SIZE))
-        {
-            cluster.add_gateway(Vec::new())?;
-        }
-        cluster.wait_until_ready()?;
+        options.start_gateways(&mut cluster, workload.count_sockets())?;
         let kill_count = options.kill_count.unwrap_or((self == Self::Failover).into());
         run_on_cluster(workload, &mut cluster, async |cluster, timeline| match self {
             Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
             Self::TimerBurst => kill_leader_during_burst(cluster, timeline, workload.task_count).await,
+            Self::Gps => keep_follower_down(cluster, timeline).await,
+            Self::RollingRestart => restart_nodes_in_turn(cluster, timeline).await,
             _ => kill_leaders(cluster, timeline, kill_count).await,
         })
         .await
@@ -161,16 +195,45 @@ async fn kill_leaders(
     Ok(())
 }
 
+/// Returns the index of the node `offset` after the leader.
+async fn find_follower(
+    cluster: &LocalCluster,
+    timeline: &Timeline,
+    offset: usize,
+) -> Result<usize, BenchError> {
+    let (leader_index, _) = timeline.access.wait_for_leader().await?;
+    Ok((leader_index + offset) % cluster.nodes().len())
+}
+
+/// Kills a follower as the warm-up starts, and restarts it after the load.
+async fn keep_follower_down(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+    let index = find_follower(cluster, timeline, 1).await?;
+    cluster.nodes_mut()[index].kill()?;
+    timeline.sleep_until_fraction(1.0).await;
+    start_and_catch_up(cluster, timeline, index).await
+}
+
+/// Restarts the leader first, so that later restarts may meet its successor. Each must fall within the load.
+async fn restart_nodes_in_turn(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+    let (first_index, _) = timeline.access.wait_for_leader().await?;
+    let node_count = cluster.nodes().len();
+    for turn in 0..node_count {
+        timeline.sleep_until_fraction((turn as f64 + 0.1) / node_count as f64).await;
+        require_option(
+            timeline.is_load_running(),
+            format!("the load ended after {turn} of {node_count} restarts: raise --duration-s"),
+        )?;
+        let index = (first_index + turn) % node_count;
+        timeline.record_crash();
+        cluster.nodes_mut()[index].terminate(RECOVERY_TIMEOUT)?;
+        start_and_catch_up(cluster, timeline, index).await?;
+    }
+    Ok(())
+}
+
 async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
-    let find_follower = async |offset: usize| {
-        timeline
-            .access
-            .wait_for_leader()
-            .await
-            .map(|(leader_index, _)| (leader_index + offset) % CLUSTER_SIZE)
-    };
     timeline.sleep_until_fraction(PAUSE_FRACTIONS[0]).await;
-    let index = find_follower(1).await?;
+    let index = find_follower(cluster, timeline, 1).await?;
     let install_count = count_checkpoint_installs(cluster, index)?;
     cluster.nodes_mut()[index].pause()?;
     tokio::join!(timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]), tokio::time::sleep(MIN_PAUSE));
@@ -179,7 +242,7 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     require_checkpoint_install(cluster, timeline, index, install_count)?;
 
     timeline.sleep_until_fraction(WIPE_FRACTION).await;
-    let index = find_follower(2).await?;
+    let index = find_follower(cluster, timeline, 2).await?;
     let install_count = count_checkpoint_installs(cluster, index)?;
     cluster.wipe_node(index)?;
     start_and_catch_up(cluster, timeline, index).await?;

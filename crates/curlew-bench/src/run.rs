@@ -15,8 +15,10 @@ use crate::broadcast::worker::ListenSetup;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::pool::{PoolOptions, WorkerPool};
+use crate::search::{RateSearch, STEP_COUNT};
 use crate::timeline::{Observations, Timeline};
 use crate::usage::{MemoryGrowth, sum_rss_bytes};
+use crate::worker::traffic::LoadStep;
 use crate::worker::{Command, LoadPlan, Worker, WorkerResults};
 use crate::{BenchError, Clock, Summary, Workload, check_history};
 
@@ -118,6 +120,29 @@ async fn connect_hot_room(
     Ok(Some(Broadcast::connect_listeners(clock, access, urls, setup, &options).await?))
 }
 
+/// Runs steps until the plan's measured time has passed, and returns each with whether it ended early.
+async fn search_maximum(
+    clock: Clock,
+    workers: &mut WorkerPool<Worker>,
+    plan: &LoadPlan,
+) -> Result<Vec<(LoadStep, bool)>, BenchError> {
+    let step_us = (plan.measured_us.end - plan.measured_us.start) / STEP_COUNT;
+    let (mut search, mut steps) = (RateSearch::new(plan.step.writes_per_s), Vec::new());
+    while steps.is_empty() || clock.read_us() < plan.measured_us.end {
+        let (start_us, writes_per_s) = (clock.read_us() + START_DELAY_US, search.writes_per_s);
+        let step = LoadStep { start_us, end_us: start_us + step_us, writes_per_s, ..plan.step };
+        let before = workers.sum_counters();
+        let command = Command::RunLoad(LoadPlan { step, ..plan.clone() });
+        let has_aborted =
+            workers.run_phase(&format!("{writes_per_s:.0} writes/s"), command).await?.has_aborted;
+        let after = workers.sum_counters();
+        let slow_count = after.slow_write_count - before.slow_write_count;
+        search.record_step(!has_aborted && slow_count * 100 <= after.write_count - before.write_count);
+        steps.push((LoadStep { end_us: step.end_us.min(clock.read_us()), ..step }, has_aborted));
+    }
+    Ok(steps)
+}
+
 struct Run<'a> {
     workload: &'a Workload,
     access: ClusterAccess,
@@ -208,7 +233,14 @@ impl<'a> Run<'a> {
                 .run_load(Destination::Cluster(self.access.clone()), self.plan.measured_us.start)
                 .await?)
         };
-        let load = async { Ok(self.workers.run_phase("load", Command::RunLoad(self.plan.clone())).await?) };
+        let load = async {
+            self.workers.run_phase("load", Command::RunLoad(self.plan.clone())).await?;
+            if self.plan.is_search {
+                let steps = search_maximum(self.clock, &mut self.workers, &self.plan).await?;
+                timeline.observations.borrow_mut().search_steps = steps;
+            }
+            Ok(())
+        };
         tokio::select! {
             result = futures_util::future::try_join3(load, broadcast, inject_faults(&timeline)) => drop(result?),
             never = timeline.monitor_cluster() => match never {},

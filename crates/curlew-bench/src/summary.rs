@@ -11,12 +11,12 @@ use crate::broadcast::{BroadcastResults, ListenerResults};
 use crate::check::{Verdict, Violations};
 use crate::latency::Latencies;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
+use crate::search::MAX_WRITE_P99_US;
 use crate::timeline::Observations;
 use crate::usage::compute_trend;
+use crate::worker::traffic::LoadStep;
 use crate::worker::{LoadPlan, WorkerResults};
 
-/// The write p99 up to which a step of a ramp counts as sustained.
-const MAX_RAMP_P99_MS: f64 = 25.0;
 /// The p99 of the generator's own delay in sending, past which it counts as saturated.
 const MAX_SEND_LAG_P99_MS: f64 = 5.0;
 /// The same for its delay in reading a broadcast: a tenth of the time that a delivery may take.
@@ -45,15 +45,23 @@ impl BroadcastSummary {
     }
 }
 
-/// One step of a write ramp.
+/// One step of a search for the highest write rate.
 #[derive(Clone, Debug, Serialize)]
 pub struct StepSummary {
     /// The rate that the step was to offer.
     pub target_writes_per_s: f64,
     /// The writes that were committed or rejected.
     pub writes_per_s: f64,
+    /// Their median latency.
+    pub write_p50_ms: f64,
     /// Their 99th percentile latency.
     pub write_p99_ms: f64,
+    /// The 99th percentile of the generator's own delay in sending them.
+    pub send_lag_p99_ms: f64,
+    /// The CPU use of the local servers.
+    pub server_cores: Option<f64>,
+    /// Whether the step ran to its end, with a write p99 within the limit.
+    pub is_sustained: bool,
 }
 
 /// The result of a run. `docs/benchmark.md` defines each field. Those that do not apply are omitted.
@@ -122,22 +130,25 @@ fn compute_write_rate(writes: &WriteMetrics, interval_us: &Range<u64>) -> f64 {
     compute_rate(writes.committed_count + writes.rejected_count, interval_us)
 }
 
-/// Returns the steps of a ramp that were reached, and the interval of the best sustained one.
-fn summarize_ramp(measurer: &Measurer<'_>, plan: &LoadPlan) -> (Vec<StepSummary>, Range<u64>) {
-    let measured_steps = plan.steps.iter().filter(|step| step.start_us >= plan.measured_us.start);
-    let steps: Vec<_> = measured_steps
-        .map_while(|step| {
-            let interval_us = step.start_us..step.end_us;
-            let writes = measurer.measure_writes(&interval_us);
-            let summary = StepSummary {
-                target_writes_per_s: step.writes_per_s.round(),
-                writes_per_s: compute_write_rate(&writes, &interval_us),
-                write_p99_ms: writes.latencies.get_quantile_ms(0.99)?,
-            };
-            Some((summary, interval_us))
-        })
-        .collect();
-    let sustained = steps.iter().filter(|(step, _)| step.write_p99_ms <= MAX_RAMP_P99_MS);
+/// Returns the steps of a search, and the interval of the best sustained one.
+fn summarize_search(measurer: &Measurer<'_>, observations: &Observations) -> (Vec<StepSummary>, Range<u64>) {
+    let summarize_step = |(step, has_aborted): &(LoadStep, bool)| {
+        let interval_us = step.start_us..step.end_us;
+        let writes = measurer.measure_writes(&interval_us);
+        let write_p99_ms = writes.latencies.get_quantile_ms(0.99)?;
+        let summary = StepSummary {
+            target_writes_per_s: step.writes_per_s.round(),
+            writes_per_s: compute_write_rate(&writes, &interval_us),
+            write_p50_ms: writes.latencies.get_quantile_ms(0.5)?,
+            write_p99_ms,
+            send_lag_p99_ms: writes.send_lags.get_quantile_ms(0.99)?,
+            server_cores: observations.servers.compute_core_count(&interval_us),
+            is_sustained: !has_aborted && write_p99_ms <= convert_to_ms(MAX_WRITE_P99_US),
+        };
+        Some((summary, interval_us))
+    };
+    let steps: Vec<_> = observations.search_steps.iter().filter_map(summarize_step).collect();
+    let sustained = steps.iter().filter(|(step, _)| step.is_sustained);
     let best = sustained.max_by(|(left, _), (right, _)| left.writes_per_s.total_cmp(&right.writes_per_s));
     // Without a sustained step, the empty interval makes every rate 0.
     let interval_us = best.map_or(0..0, |(_, interval_us)| interval_us.clone());
@@ -154,8 +165,8 @@ impl Summary {
         observations: &Observations,
     ) -> Self {
         let measurer = Measurer::new(&results.history, &verdict.event_log);
-        let (steps, interval_us) = if plan.is_ramp {
-            summarize_ramp(&measurer, plan)
+        let (steps, interval_us) = if plan.is_search {
+            summarize_search(&measurer, observations)
         } else {
             (Vec::new(), plan.measured_us.clone())
         };

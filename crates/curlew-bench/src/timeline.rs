@@ -12,6 +12,7 @@ use crate::Clock;
 use crate::cluster::ClusterAccess;
 use crate::history::{Isolation, NodeIndex};
 use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes};
+use crate::worker::traffic::LoadStep;
 
 #[derive(Default)]
 pub(crate) struct Observations {
@@ -29,6 +30,8 @@ pub(crate) struct Observations {
     pub gateway_rss_bytes: Option<u64>,
     /// For each node that had to catch up in `catch-up`, the checkpoints that it installed.
     pub checkpoint_install_counts: Vec<usize>,
+    /// The steps of a search, each with whether it ended early.
+    pub search_steps: Vec<(LoadStep, bool)>,
 }
 
 /// Tells a fault injector when the load runs, and records what the injector does.

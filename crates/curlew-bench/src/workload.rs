@@ -1,5 +1,6 @@
 //! The sizes and rates of a run, and the dataset and load schedule that follow from them.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -31,8 +32,9 @@ const MAX_LIFETIME_MS: f64 = 8.0 * 3_600_000.0;
 pub(crate) const WARM_UP_US: u64 = 3_000_000;
 /// One period of the city burst, so that the baseline has the same share of it as the measured time.
 const MAX_BASELINE_US: u64 = 60_000_000;
-const RAMP_STEP_COUNT: u64 = 20;
-const RAMP_FACTOR: f64 = 1.25;
+const GPS_FACTOR: f64 = 10.0;
+/// The rate for which a search has workers, as a multiple of the rate at which it starts.
+const SEARCH_CAPACITY_FACTOR: f64 = 60.0;
 /// The share of the duration after which a mass disconnection happens.
 pub(crate) const MASS_DISCONNECT_FRACTION: f64 = 0.85;
 
@@ -45,8 +47,12 @@ pub enum LoadShape {
     MassDisconnect,
     /// Every seeded timeout is due at one instant, a third into the run.
     TimerBurst,
-    /// Only the writes, at a rate that grows by a quarter in each of twenty steps.
-    WriteRamp,
+    /// Only the writes, in steps that search for the highest sustained rate.
+    WriteSearch,
+    /// Only the writes, at this many a second.
+    Writes(u32),
+    /// Ten times the calls. The added writes are location updates.
+    Gps,
     /// There is no warm-up, and the load ends when the fault injector returns, or else after the duration.
     UntilFaultsEnd,
 }
@@ -62,7 +68,7 @@ pub struct Workload {
     pub task_count: u32,
     /// The drivers and dashboards.
     pub connection_count: u32,
-    /// The calls a second, a fifth of them writes. A ramp starts at those writes.
+    /// The calls a second, a fifth of them writes. A search starts at those writes.
     pub calls_per_s: f64,
     /// The measured time, which follows a warm-up of 3 s.
     pub duration: Duration,
@@ -104,19 +110,21 @@ impl Workload {
         (f64::from(self.connection_count) * DASHBOARD_SHARE).ceil() as u32
     }
 
-    /// Returns the writes a second, before any ramp.
+    /// Returns the peak's writes a second.
     pub(crate) fn get_write_rate(&self) -> f64 {
         self.calls_per_s * WRITE_SHARE
     }
 
-    /// Returns the jobs that are created each second, before any ramp.
+    /// Returns the jobs that the peak creates each second.
     pub(crate) fn get_creation_rate(&self) -> f64 {
         self.get_write_rate() * CREATE_SHARE
     }
 
     /// Returns the number of workers. Each needs a dashboard, through which it creates jobs.
     pub(crate) fn count_workers(&self) -> u32 {
-        let peak_calls_per_s = self.list_rates().map(|(writes, reads)| writes + reads).fold(0.0, f64::max);
+        let LoadStep { writes_per_s, extra_moves_per_s, reads_per_s, .. } = self.build_step(0..0);
+        let factor = if self.shape == LoadShape::WriteSearch { SEARCH_CAPACITY_FACTOR } else { 1.0 };
+        let peak_calls_per_s = (writes_per_s + extra_moves_per_s + reads_per_s) * factor;
         let for_rate = ((peak_calls_per_s / CALLS_PER_S_PER_WORKER).ceil() as u32).min(MAX_WORKERS_FOR_RATE);
         let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
         self.worker_count
@@ -182,14 +190,22 @@ impl Workload {
         Ok(spec)
     }
 
-    /// Returns the writes and reads a second of each measured step.
-    fn list_rates(&self) -> impl Iterator<Item = (f64, f64)> {
-        let writes_per_s = self.get_write_rate();
-        let (step_count, reads_per_s) = match self.shape {
-            LoadShape::WriteRamp => (RAMP_STEP_COUNT, 0.0),
-            _ => (1, self.calls_per_s - writes_per_s),
+    /// Returns the load during `interval_us`, or that of a search's first step.
+    fn build_step(&self, interval_us: Range<u64>) -> LoadStep {
+        let (writes, reads) = (self.get_write_rate(), self.calls_per_s - self.get_write_rate());
+        let (writes_per_s, extra_moves_per_s, reads_per_s) = match self.shape {
+            LoadShape::WriteSearch => (writes, 0.0, 0.0),
+            LoadShape::Writes(writes_per_s) => (writes_per_s.into(), 0.0, 0.0),
+            LoadShape::Gps => (writes, writes * (GPS_FACTOR - 1.0), reads * GPS_FACTOR),
+            _ => (writes, 0.0, reads),
         };
-        (0..step_count).map(move |step| (writes_per_s * RAMP_FACTOR.powi(step as i32), reads_per_s))
+        LoadStep {
+            start_us: interval_us.start,
+            end_us: interval_us.end,
+            writes_per_s,
+            extra_moves_per_s,
+            reads_per_s,
+        }
     }
 
     /// Returns the time from the start of the warm-up to a timer burst.
@@ -206,20 +222,15 @@ impl Workload {
             self.hot_room.as_ref().map(|_| start_us..start_us + duration_us.min(MAX_BASELINE_US));
         // The hot room has a warm-up of its own.
         let start_us = baseline_us.as_ref().map_or(start_us, |baseline_us| baseline_us.end + WARM_UP_US);
-        let step_count = self.list_rates().count() as u64;
-        let build_step = |(index, (writes_per_s, reads_per_s)): (u64, (f64, f64))| {
-            let [start_us, end_us] =
-                [index, index + 1].map(|index| start_us + duration_us * index / step_count);
-            LoadStep { start_us, end_us, writes_per_s, reads_per_s }
-        };
-        let mut steps: Vec<LoadStep> = (0..).zip(self.list_rates()).map(build_step).collect();
-        steps.insert(0, LoadStep { start_us: warm_up_start_us, end_us: start_us, ..steps[0] });
+        let is_search = self.shape == LoadShape::WriteSearch;
+        // A search plans only its warm-up. Each further step depends on the last one's result.
+        let end_us = if is_search { start_us } else { start_us + duration_us };
         let disconnect_us = start_us + (duration_us as f64 * MASS_DISCONNECT_FRACTION) as u64;
         LoadPlan {
-            steps,
+            step: self.build_step(warm_up_start_us..end_us),
             measured_us: start_us..start_us + duration_us,
             baseline_us,
-            is_ramp: self.shape == LoadShape::WriteRamp,
+            is_search,
             ends_with_faults,
             mass_disconnect_us: (self.shape == LoadShape::MassDisconnect).then_some(disconnect_us),
         }

@@ -96,3 +96,48 @@ async fn catch_up_needs_a_checkpoint_transfer_after_the_pause_and_after_the_wipe
     let counts = &summary.checkpoint_install_counts;
     assert!(counts.len() == 2 && !counts.contains(&0), "{summary}");
 }
+
+/// Returns the summary of `curlew-bench` with `arguments`, which must find no violation.
+fn run_benchmark(arguments: &str) -> Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_curlew-bench"));
+    let output = command.args(arguments.split_whitespace()).arg("--json").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+const SMALL_SIZE: &str = "--rows 1000 --tasks 120 --connections 150 --workers 2";
+
+#[test]
+fn transfers_commit_in_both_distributions() {
+    let summary = run_benchmark("transfer --rows 50 --connections 3 --in-flight 8 --duration-s 3 --nodes 3");
+    for name in ["uniform_commits_per_s", "zipf_commits_per_s"] {
+        assert!(summary[name].as_f64() > Some(0.0), "{summary}");
+    }
+}
+
+#[test]
+fn max_writes_searches_or_holds_a_rate() {
+    let arguments = format!("max-writes {SMALL_SIZE} --calls-per-s 1000 --duration-s 2 --nodes 1");
+    let summary = run_benchmark(&arguments);
+    assert_eq!(summary["steps"][0]["target_writes_per_s"], 200.0, "{summary}");
+    let summary = run_benchmark(&format!("{arguments} --writes-per-s 500"));
+    assert!(summary["writes_per_s"].as_f64() > Some(300.0) && summary["reads_per_s"] == 0.0, "{summary}");
+}
+
+#[test]
+fn gps_multiplies_the_calls_while_a_node_is_down() {
+    let summary = run_benchmark(&format!("gps {SMALL_SIZE} --calls-per-s 100 --duration-s 3 --nodes 3"));
+    assert!(summary["writes_per_s"].as_f64() > Some(120.0), "{summary}");
+    assert!(summary["reads_per_s"].as_f64() > Some(600.0), "{summary}");
+    assert_eq!(summary["catch_up_times_ms"].as_array().map(Vec::len), Some(1), "{summary}");
+}
+
+#[test]
+fn a_rolling_restart_fails_no_call_and_leaves_no_gap() {
+    let summary =
+        run_benchmark(&format!("rolling-restart {SMALL_SIZE} --calls-per-s 500 --duration-s 15 --nodes 3"));
+    assert_eq!(summary["crash_count"], 3, "{summary}");
+    for name in ["failed_write_count", "failed_read_count", "gap_count"] {
+        assert_eq!(summary[name], 0, "{summary}");
+    }
+}

@@ -120,16 +120,20 @@ pub struct Verdict {
     pub(crate) event_log: EventLog,
 }
 
+/// Checks that every member reported the same hash.
+pub(crate) fn check_state_hashes(hashes: &[(String, Option<String>)], violations: &mut Violations) {
+    if hashes.iter().any(|(_, hash)| hash.is_none() || *hash != hashes[0].1) {
+        violations.add(ViolationKind::StateHashMismatch, format_args!("the hashes are {hashes:?}"));
+    }
+}
+
 /// Checks `history`, which was recorded on a cluster seeded with `dataset`.
 pub fn check_history(dataset: &Dataset, history: &History) -> Verdict {
     let mut violations = Violations::default();
     for anomaly in &history.anomalies {
         violations.add(ViolationKind::UnexpectedFrame, format_args!("{anomaly}"));
     }
-    let hashes = &history.state_hashes;
-    if hashes.iter().any(|(_, hash)| hash.is_none() || *hash != hashes[0].1) {
-        violations.add(ViolationKind::StateHashMismatch, format_args!("the hashes are {hashes:?}"));
-    }
+    check_state_hashes(&history.state_hashes, &mut violations);
     let records = order::rebuild_order(history, &mut violations);
     order::check_write_order(history, &mut violations);
     order::check_isolations(history, &records, &mut violations);

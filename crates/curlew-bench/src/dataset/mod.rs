@@ -109,7 +109,7 @@ pub struct Dataset {
     zone_distribution: WeightedIndex<f64>,
 }
 
-fn compute_zipf_weights(count: u32, exponent: f64) -> Vec<f64> {
+pub(crate) fn compute_zipf_weights(count: u32, exponent: f64) -> Vec<f64> {
     let weights = (1..=count).map(|rank| f64::from(rank).powf(-exponent));
     let total: f64 = weights.clone().sum();
     weights.map(|weight| weight / total).collect()

@@ -277,6 +277,7 @@ impl<K: WorkerKind> WorkerPool<K> {
                 Report::Done(marks) => {
                     maximum.next_job_id = maximum.next_job_id.max(marks.next_job_id);
                     maximum.final_seq = maximum.final_seq.max(marks.final_seq);
+                    maximum.has_aborted |= marks.has_aborted;
                 }
                 Report::Results(results) => self.results.push(*results),
                 Report::Failed(description) => return Err(BenchError::Worker(description)),
@@ -307,7 +308,8 @@ impl<K: WorkerKind> WorkerPool<K> {
             .try_fold(None, |error_us, host| Ok(error_us.max(Some(host.measure_clock_error_us()?))))
     }
 
-    fn sum_counters(&self) -> Counters {
+    /// Returns the workers' totals as last reported.
+    pub fn sum_counters(&self) -> Counters {
         let sum = |get_field: fn(&Counters) -> u64| self.counters.iter().map(get_field).sum();
         Counters {
             bulk_row_count: sum(|counters| counters.bulk_row_count),
@@ -315,6 +317,7 @@ impl<K: WorkerKind> WorkerPool<K> {
             read_count: sum(|counters| counters.read_count),
             delivery_count: sum(|counters| counters.delivery_count),
             pending_call_count: sum(|counters| counters.pending_call_count),
+            slow_write_count: sum(|counters| counters.slow_write_count),
         }
     }
 

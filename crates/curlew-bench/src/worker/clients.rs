@@ -26,6 +26,7 @@ use crate::history::{
     Change, ClientId, Delivery, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome, Read,
     ReadTarget, Write,
 };
+use crate::search::MAX_WRITE_P99_US;
 
 const MAX_ANOMALY_COUNT: usize = 1_000;
 /// The slots of the cache that lets the deliveries of one event share its record.
@@ -370,6 +371,8 @@ impl Clients {
                     Err(error) => return self.record_anomaly(index, format_args!("for {change:?}: {error}")),
                 }
                 self.counters.write_count += u64::from(write.outcome.get_seq().is_some());
+                let is_slow = received_us.saturating_sub(write.scheduled_us) > MAX_WRITE_P99_US;
+                self.counters.slow_write_count += u64::from(is_slow || write.outcome.get_seq().is_none());
                 self.new_answers.push(write_index);
             }
             PendingCall::Read { target, scheduled_us, known_seq } => {

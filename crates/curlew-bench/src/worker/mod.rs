@@ -37,8 +37,10 @@ const TURN_SIZE: usize = 64;
 pub(crate) const MAX_OPENING_COUNT: usize = 200;
 /// How long no overdue timeout must have fired before the backlog of tasks counts as empty.
 const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
-/// A ramp stops when this much of its load is unanswered, because no later step can do better.
-const MAX_RAMP_BACKLOG_S: f64 = 2.0;
+/// A search's step ends once this much of its load is unsent or unanswered, because it has failed.
+const MAX_SEARCH_BACKLOG_S: f64 = 0.3;
+/// Keeps a few slow calls from ending a step whose rate is low.
+const MIN_SEARCH_BACKLOG_COUNT: f64 = 20.0;
 /// Leaves room for bursts when the history's size is estimated from the rates.
 const HISTORY_RESERVE_FACTOR: f64 = 1.5;
 /// One in this many clients loses its connection in a mass disconnection.
@@ -69,11 +71,12 @@ impl Partition {
 /// When the load runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LoadPlan {
-    pub steps: Vec<LoadStep>,
+    pub step: LoadStep,
     pub measured_us: Range<u64>,
     /// The time before a hot room starts, with which the measured time is compared.
     pub baseline_us: Option<Range<u64>>,
-    pub is_ramp: bool,
+    /// Whether the step belongs to a search: it ends early if it fails, and waits for its answers.
+    pub is_search: bool,
     /// Whether [`Command::RunLoad`] is answered at once, and the load goes on until [`Command::Drain`].
     pub ends_with_faults: bool,
     /// When a fifth of the clients lose their connections.
@@ -108,6 +111,8 @@ pub(crate) struct Counters {
     pub read_count: u64,
     pub delivery_count: u64,
     pub pending_call_count: u64,
+    /// The writes that failed or passed a search's latency limit.
+    pub slow_write_count: u64,
 }
 
 /// What a worker knows at the end of a phase. The coordinator takes the maximum of each field.
@@ -115,6 +120,8 @@ pub(crate) struct Counters {
 pub(crate) struct Watermarks {
     pub next_job_id: JobId,
     pub final_seq: Seq,
+    /// Whether a search's step ended early.
+    pub has_aborted: bool,
 }
 
 /// Everything that a worker recorded.
@@ -146,6 +153,7 @@ pub(crate) struct Worker {
     /// When each vanished phone comes back.
     returns: BinaryHeap<Reverse<(u64, ClientId)>>,
     mass_disconnect_us: Option<u64>,
+    has_aborted: bool,
     next_progress_us: u64,
     timer: SendTimer,
     send_report: Box<dyn Fn(Report<WorkerResults>)>,
@@ -180,6 +188,7 @@ impl WorkerKind for Worker {
                     send_report(Report::Results(Box::new(worker.clients.finish())));
                     break;
                 }
+                worker.report_progress();
                 send_report(Report::Done(worker.get_watermarks()));
             }
             Ok::<(), BenchError>(())
@@ -210,6 +219,7 @@ impl Worker {
             traffic: None,
             returns: BinaryHeap::new(),
             mass_disconnect_us: None,
+            has_aborted: false,
             next_progress_us: 0,
             timer: SendTimer::new(clock)?,
             send_report,
@@ -219,7 +229,11 @@ impl Worker {
 
     fn get_watermarks(&self) -> Watermarks {
         let next_job_id = self.traffic.as_ref().map_or(0, Traffic::get_next_job_id);
-        Watermarks { next_job_id, final_seq: self.clients.results.history.get_final_seq() }
+        Watermarks {
+            next_job_id,
+            final_seq: self.clients.results.history.get_final_seq(),
+            has_aborted: self.has_aborted,
+        }
     }
 
     async fn run_command(&mut self, command: Command) -> Result<(), BenchError> {
@@ -289,34 +303,39 @@ impl Worker {
     }
 
     async fn run_load(&mut self, plan: LoadPlan) -> Result<(), BenchError> {
-        self.reserve_history(&plan.steps);
+        self.reserve_history(&plan.step);
         self.clients.measured_us = plan.measured_us;
         self.mass_disconnect_us = plan.mass_disconnect_us;
-        self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.steps);
+        self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.step);
         if plan.ends_with_faults {
             return Ok(());
         }
+        let writes_per_s = plan.step.writes_per_s / f64::from(self.partition.count);
         let has_ended = |worker: &mut Self| {
-            let Some(step) = worker.traffic.as_ref().and_then(Traffic::get_step) else { return true };
-            let writes_per_s = step.writes_per_s / f64::from(worker.partition.count);
-            let next_us = worker.traffic.as_ref().and_then(Traffic::get_next_time_us).unwrap_or(u64::MAX);
+            let Some(next_us) = worker.traffic.as_ref().and_then(Traffic::get_next_time_us) else {
+                return true;
+            };
             let unsent_s = worker.clock.read_us().saturating_sub(next_us) as f64 / 1e6;
-            let unanswered_s = worker.clients.counters.pending_call_count as f64 / writes_per_s;
-            plan.is_ramp && unsent_s + unanswered_s > MAX_RAMP_BACKLOG_S
+            let unanswered_count =
+                worker.clients.counters.pending_call_count as f64 - MIN_SEARCH_BACKLOG_COUNT;
+            worker.has_aborted =
+                plan.is_search && unsent_s + unanswered_count / writes_per_s > MAX_SEARCH_BACKLOG_S;
+            worker.has_aborted
         };
+        self.has_aborted = false;
         self.wait_until(Duration::MAX, has_ended).await?;
         self.traffic.iter_mut().for_each(Traffic::stop_load);
-        Ok(())
+        self.wait_until(RECOVERY_TIMEOUT, |worker| {
+            !plan.is_search || worker.clients.counters.pending_call_count == 0
+        })
+        .await
     }
 
     /// Growing a vector of hundreds of megabytes would stall the worker in the middle of the load.
-    fn reserve_history(&mut self, steps: &[LoadStep]) {
-        let estimate_count = |get_rate: fn(&LoadStep) -> f64| {
-            let counts = steps.iter().map(|step| get_rate(step) * (step.end_us - step.start_us) as f64 / 1e6);
-            (counts.sum::<f64>() * HISTORY_RESERVE_FACTOR) as usize
-        };
-        let (write_count, read_count) =
-            (estimate_count(|step| step.writes_per_s), estimate_count(|step| step.reads_per_s));
+    fn reserve_history(&mut self, step: &LoadStep) {
+        let duration_s = (step.end_us - step.start_us) as f64 / 1e6;
+        let [write_count, read_count] = [step.writes_per_s + step.extra_moves_per_s, step.reads_per_s]
+            .map(|rate_per_s| (rate_per_s * duration_s * HISTORY_RESERVE_FACTOR) as usize);
         let (history, worker_count) = (&mut self.clients.results.history, self.partition.count as usize);
         // A reservation that the system refuses only brings the stalls back.
         let _ = history.writes.try_reserve(write_count / worker_count);
@@ -374,13 +393,17 @@ impl Worker {
         }
     }
 
+    fn report_progress(&self) {
+        let bulk_row_count = self.tables.row_count.get();
+        (self.send_report)(Report::Progress(Counters { bulk_row_count, ..self.clients.counters }));
+    }
+
     /// Does what is due, and returns when something is next due.
     fn perform_due_actions(&mut self) -> u64 {
         let now_us = self.clock.read_us();
         if now_us >= self.next_progress_us {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
-            let bulk_row_count = self.tables.row_count.get();
-            (self.send_report)(Report::Progress(Counters { bulk_row_count, ..self.clients.counters }));
+            self.report_progress();
         }
         if self.mass_disconnect_us.take_if(|time_us| *time_us <= now_us).is_some() {
             self.clients.drop_connections(DROPPED_CLIENT_STRIDE);

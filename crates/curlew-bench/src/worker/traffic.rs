@@ -43,7 +43,10 @@ const MAX_DRAW_COUNT: usize = 16;
 pub struct LoadStep {
     pub start_us: u64,
     pub end_us: u64,
+    /// The writes of the usual mix.
     pub writes_per_s: f64,
+    /// The location updates on top of those.
+    pub extra_moves_per_s: f64,
     pub reads_per_s: f64,
 }
 
@@ -109,8 +112,9 @@ pub struct Traffic {
     dataset: Arc<Dataset>,
     partition: Partition,
     rng: SmallRng,
-    steps: Vec<LoadStep>,
-    step_index: usize,
+    step: Option<LoadStep>,
+    /// The start of the first step, from which the bursts' minutes count.
+    origin_us: Option<u64>,
     next_arrival_us: f64,
     drivers: Vec<DriverId>,
     dashboards: Vec<ClientId>,
@@ -127,8 +131,8 @@ impl Traffic {
         let mut traffic = Self {
             partition,
             rng: dataset.create_rng(Stream::Traffic, partition.index.into()),
-            steps: Vec::new(),
-            step_index: 0,
+            step: None,
+            origin_us: None,
             next_arrival_us: 0.0,
             drivers: partition.list_members(0..spec.driver_count).map(DriverId).collect(),
             dashboards: partition
@@ -153,20 +157,15 @@ impl Traffic {
         traffic
     }
 
-    /// Starts the load. `steps` follow each other without a pause.
-    pub fn start_load(&mut self, steps: Vec<LoadStep>) {
-        let start_us = steps.first().map_or(0, |step| step.start_us);
-        self.timeout_races.retain(|job| job.0.planned_us >= start_us);
-        (self.steps, self.step_index, self.next_arrival_us) = (steps, 0, start_us as f64);
+    /// Starts the load of `step`.
+    pub fn start_load(&mut self, step: LoadStep) {
+        self.timeout_races.retain(|job| job.0.planned_us >= step.start_us);
+        self.origin_us.get_or_insert(step.start_us);
+        (self.step, self.next_arrival_us) = (Some(step), step.start_us as f64);
     }
 
     pub fn stop_load(&mut self) {
-        self.step_index = self.steps.len();
-    }
-
-    /// Returns the current step, or `None` once the load has ended.
-    pub fn get_step(&self) -> Option<&LoadStep> {
-        self.steps.get(self.step_index)
+        self.step = None;
     }
 
     /// Returns an id above that of every job that this worker created.
@@ -177,7 +176,7 @@ impl Traffic {
     /// Returns when `generate_actions` is next due, or `None` once the load has ended.
     pub fn get_next_time_us(&self) -> Option<u64> {
         let race_us = self.timeout_races.peek().map_or(u64::MAX, |job| job.0.planned_us);
-        self.get_step().map(|_| race_us.min(self.next_arrival_us as u64))
+        self.step.map(|_| race_us.min(self.next_arrival_us as u64))
     }
 
     /// Reports a committed write, so that its job's next call can be planned.
@@ -213,7 +212,7 @@ impl Traffic {
 
     /// Appends the actions that are scheduled for `get_next_time_us`, and advances that time.
     pub fn generate_actions(&mut self, locate_driver: LocateDriver<'_>, output: &mut Vec<ScheduledAction>) {
-        let (Some(scheduled_us), Some(&step)) = (self.get_next_time_us(), self.get_step()) else { return };
+        let (Some(scheduled_us), Some(step)) = (self.get_next_time_us(), self.step) else { return };
         let mut emit = |client, action| output.push(ScheduledAction { client, scheduled_us, action });
         if let Some(&Reverse(job)) = self.timeout_races.peek().filter(|job| job.0.planned_us == scheduled_us)
         {
@@ -231,9 +230,7 @@ impl Traffic {
 
         let rate_per_s = arrivals.iter().map(|(_, rate)| rate).sum::<f64>() * (1.0 + extra_share);
         self.next_arrival_us -= (1.0 - self.rng.random::<f64>()).ln() * 1e6 / rate_per_s;
-        while self.get_step().is_some_and(|step| step.end_us <= self.next_arrival_us as u64) {
-            self.step_index += 1;
-        }
+        self.step.take_if(|step| step.end_us <= self.next_arrival_us as u64);
     }
 
     /// Returns this worker's arrivals per second, outside a burst.
@@ -244,7 +241,7 @@ impl Traffic {
             (Arrival::Create, writes * CREATE_SHARE),
             (Arrival::Race, writes * RACE_SHARE),
             (Arrival::Complete, writes * COMPLETE_SHARE),
-            (Arrival::Move, writes * MOVE_SHARE),
+            (Arrival::Move, writes * MOVE_SHARE + step.extra_moves_per_s / worker_count),
             (Arrival::GetAnyJob, reads * 0.20),
             (Arrival::GetRecentJob, reads * 0.40),
             (Arrival::GetDriver, reads * 0.25),
@@ -255,7 +252,7 @@ impl Traffic {
 
     /// Returns this minute's bursting city, and its added traffic now as a share of the usual total.
     fn get_burst(&self, time_us: u64) -> (usize, f64) {
-        let elapsed_us = time_us - self.steps[0].start_us;
+        let elapsed_us = time_us - self.origin_us.unwrap_or(time_us);
         if !BURST_OFFSETS_US.contains(&(elapsed_us % BURST_PERIOD_US)) {
             return (0, 0.0);
         }
@@ -404,7 +401,13 @@ mod tests {
         });
         let mut traffic = Traffic::new(Arc::new(dataset), Partition { index: 0, count: 1 });
         let (start_us, end_us) = (START_MS * 1_000, (START_MS + 15_000) * 1_000);
-        traffic.start_load(vec![LoadStep { start_us, end_us, writes_per_s: 5_000.0, reads_per_s: 20_000.0 }]);
+        traffic.start_load(LoadStep {
+            start_us,
+            end_us,
+            writes_per_s: 5_000.0,
+            extra_moves_per_s: 0.0,
+            reads_per_s: 20_000.0,
+        });
         let mut actions = Vec::new();
         while let Some(time_us) = traffic.get_next_time_us() {
             let first_index = actions.len();
