@@ -132,10 +132,12 @@ impl Replay {
         if !last_frame.is_empty() {
             self.open_segments.clear();
         }
-        // A crash can cut off the padding of a frame that extends the file.
-        let mut rewrite_bytes = bytes[last_frame.start..last_frame.end.min(bytes.len())].to_vec();
+        // A crash or a full disk can cut off the padding of a frame that extends the file. It stays cut
+        // off, so that opening the log needs no free space.
+        let frame_end = last_frame.end.min(bytes.len());
+        let mut rewrite_bytes = bytes[last_frame.start..frame_end].to_vec();
         let used_bytes = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |offset| offset + 1);
-        rewrite_bytes.resize(used_bytes.max(last_frame.end) - last_frame.start, 0);
+        rewrite_bytes.resize(used_bytes.max(frame_end) - last_frame.start, 0);
         let (rewrite_offset, next_offset) = (last_frame.start, last_frame.end);
         self.open_segments.push(OpenSegment { file, header, next_offset, rewrite_offset, rewrite_bytes });
         Ok(())

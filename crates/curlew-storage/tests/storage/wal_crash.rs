@@ -263,3 +263,24 @@ fn a_partly_written_frame_is_retried_in_place() {
     assert_eq!(wal.sync().unwrap(), 2);
     assert_eq!((disk.get_file_sizes().len(), read_contents(&disk).entries.len()), (file_count, 29));
 }
+
+#[test]
+fn the_log_opens_on_a_full_disk_wherever_its_last_write_was_cut_off() {
+    let mut large_batch = create_batch(2, 1);
+    large_batch.entries[0].data = vec![1; WAL_CONFIG.max_segment_bytes as usize + 1].into();
+    let mut unpadded_count = 0;
+    for free_bytes in 0.. {
+        let disk = MemoryDisk::new(1);
+        let mut wal = write_entries(&disk, 1);
+        disk.set_capacity_bytes(Some(disk.get_used_bytes() + free_bytes));
+        wal.append(&large_batch);
+        if wal.sync().is_ok() {
+            break;
+        }
+        drop(wal);
+        disk.restart_process();
+        disk.set_capacity_bytes(Some(0));
+        unpadded_count += usize::from(read_contents(&disk).entries.len() == 2);
+    }
+    assert!(unpadded_count > 0, "no write ended inside the frame's padding");
+}
