@@ -44,6 +44,8 @@ pub struct Consensus {
     pub(crate) membership: Arc<Membership>,
     /// The newest committed configuration that any node has reported. Never older than `membership`.
     pub(crate) newest_membership: Arc<Membership>,
+    /// When this boot learned of `newest_membership`, which had committed by then.
+    pub(crate) membership_learned_at: Duration,
     pub(crate) leadership: Option<Leadership>,
     pub(crate) writable_generation: u64,
     pub(crate) leader_commit_index: u64,
@@ -189,6 +191,7 @@ impl Consensus {
             identity: None,
             membership: Arc::default(),
             newest_membership: Arc::default(),
+            membership_learned_at: Duration::ZERO,
             leadership: None,
             writable_generation: 0,
             leader_commit_index: 0,

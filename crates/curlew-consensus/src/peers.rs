@@ -242,6 +242,7 @@ impl Consensus {
             };
         if is_newer {
             self.newest_membership = Arc::clone(membership);
+            self.membership_learned_at = self.now;
             self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
             for (id, _) in membership.get_ids() {
                 self.peers.sync_records.entry(id).or_default();

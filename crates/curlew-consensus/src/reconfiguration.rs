@@ -1,7 +1,9 @@
 //! How a leader changes the configuration: one entry at a time, each after the last has committed.
 
+use std::time::Duration;
+
 use curlew_types::NodeName;
-use curlew_types::limits::MAX_IDENTIFIER_BYTES;
+use curlew_types::limits::{MAJORITY_TIMEOUT_MS, MAX_IDENTIFIER_BYTES};
 
 use crate::api::AdminError;
 use crate::consensus::Consensus;
@@ -16,6 +18,9 @@ const MAX_REMOVED_NAME_COUNT: usize = 256;
 const MAX_REMEMBERED_CHANGE_COUNT: usize = 4096;
 /// How far a learner may be behind the commit index when it is promoted.
 const MAX_PROMOTION_LAG_BYTES: u64 = 4 << 20;
+/// How long a node that missed its removal can still report ready: its proof of a majority lasts one
+/// timeout, and a status that was taken from that proof another.
+const STALE_READINESS_DURATION: Duration = Duration::from_millis(2 * MAJORITY_TIMEOUT_MS);
 
 impl Consensus {
     /// Returns whether this node leads, and knows that no other configuration is pending.
@@ -143,10 +148,21 @@ impl Consensus {
         };
         if !next.members.contains_key(&self.config.name) {
             self.start_handover();
-        } else if version == self.membership.get_version() && !self.membership.is_joint() {
+        } else if version == self.membership.get_version()
+            && !self.membership.is_joint()
+            && !self.may_be_ready_under_old_id(change)
+        {
             self.propose_membership(next);
         }
         None
+    }
+
+    /// Returns whether `change` adds a name that was removed so lately that its node may still report
+    /// ready. The operator would take that for the end of its rejoin, and count on a vote that it lacks.
+    fn may_be_ready_under_old_id(&self, change: &MemberChange) -> bool {
+        matches!(change, MemberChange::Add { name, .. }
+            if self.membership.removed_names.contains(name) && !self.membership.members.contains_key(name))
+            && self.now < self.membership_learned_at + STALE_READINESS_DURATION
     }
 
     /// Returns whether a quorum has followed this leader since the request first arrived. An answer that

@@ -141,6 +141,20 @@ fn removed_leader_hands_over_and_stays_out_even_when_wiped() {
 }
 
 #[test]
+fn node_that_missed_its_removal_is_not_ready_once_it_is_added_again() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let follower = (leader + 1) % 3;
+    cluster.isolate(&[follower]);
+    assert_eq!(remove_member(&mut cluster, leader, follower), Ok(()));
+    assert!(cluster.is_ready(follower));
+    assert_eq!(add_member(&mut cluster, leader, follower), Ok(()));
+    assert!(!cluster.is_ready(follower));
+    cluster.heal();
+    cluster.wait_until("it is ready again", |cluster| cluster.is_ready(follower));
+}
+
+#[test]
 fn removal_that_would_stop_the_cluster_is_refused() {
     let mut cluster = Cluster::start(3, 1);
     let leader = cluster.get_leader();

@@ -77,7 +77,8 @@ impl Members {
         MemberStatus {
             role: report.map(|report| report.role),
             applied_seq: report.map(|report| report.applied_seq),
-            ready: report.is_some_and(|report| report.is_ready),
+            // A report can predate the removal or the replacement of the id that made it.
+            ready: member.voter && report.is_some_and(|report| report.is_ready),
             ..member.clone()
         }
     }
