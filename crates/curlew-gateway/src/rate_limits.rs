@@ -15,10 +15,18 @@ pub(crate) enum RequestClass {
     Join,
 }
 
-#[derive(PartialEq, Eq, Hash)]
-enum Caller {
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Caller {
     Subject(Arc<str>),
     Anonymous(IpAddr),
+}
+
+impl Caller {
+    /// Returns the caller whose limits apply, or `None` for an admin.
+    pub fn identify(auth: &Auth, address: IpAddr) -> Option<Self> {
+        let identify_network = || Self::Anonymous(get_network(address));
+        (!auth.is_admin()).then(|| auth.subject.clone().map_or_else(identify_network, Self::Subject))
+    }
 }
 
 /// The limits and the counts of the current second. A clone shares the counts.
@@ -34,7 +42,14 @@ pub struct RateLimits {
 struct Window {
     unix_time_s: u64,
     /// Never iterated, so its order cannot affect behaviour.
-    counts: HashMap<Caller, [u32; 2]>,
+    counts: HashMap<Caller, Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    /// By [`RequestClass`].
+    request_counts: [u32; 2],
+    refund_count: u32,
 }
 
 impl Default for RateLimits {
@@ -57,11 +72,7 @@ impl RateLimits {
         address: IpAddr,
         class: RequestClass,
     ) -> Result<(), CallError> {
-        if auth.is_admin() {
-            return Ok(());
-        }
-        let caller =
-            auth.subject.clone().map_or_else(|| Caller::Anonymous(get_network(address)), Caller::Subject);
+        let Some(caller) = Caller::identify(auth, address) else { return Ok(()) };
         let (time_s, limit) = (unix_time_ms / 1000, self.limits_per_s[class as usize]);
         let mut window = self.window.lock();
         // Another thread may have read the clock a moment later. A larger difference is a clock step.
@@ -69,7 +80,7 @@ impl RateLimits {
             window.unix_time_s = time_s;
             window.counts.clear();
         }
-        let count = &mut window.counts.entry(caller).or_default()[class as usize];
+        let count = &mut window.counts.entry(caller).or_default().request_counts[class as usize];
         if *count < limit {
             *count += 1;
             return Ok(());
@@ -82,6 +93,27 @@ impl RateLimits {
         let message = format!("a caller can make at most {limit} {noun} a second through one gateway");
         // The delay is constant, so the retries arrive as spread out as the refused requests did.
         Err(add_retry_hint(CallError::system(SystemCode::Overloaded, message), || 1000))
+    }
+
+    /// Takes back the call that was counted at `counted_at_ms` if a node shed it with `error`, so that
+    /// a caller's retries do not use up its rate. Refunds have the same limit as calls.
+    pub(crate) fn refund_shed_call(
+        &self,
+        counted_at_ms: u64,
+        auth: &Auth,
+        address: IpAddr,
+        error: &CallError,
+    ) {
+        let is_shed = error.system_code() == Some(SystemCode::Overloaded);
+        let Some(caller) = Caller::identify(auth, address).filter(|_| is_shed) else { return };
+        let (class, window) = (RequestClass::Call as usize, &mut *self.window.lock());
+        if window.unix_time_s == counted_at_ms / 1000
+            && let Some(counts) = window.counts.get_mut(&caller)
+            && counts.refund_count < self.limits_per_s[class]
+        {
+            counts.refund_count += 1;
+            counts.request_counts[class] = counts.request_counts[class].saturating_sub(1);
+        }
     }
 }
 
@@ -108,6 +140,28 @@ pub(crate) fn add_retry_hint(mut error: CallError, draw_delay_ms: impl FnOnce() 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shed_calls_are_refunded_within_their_second_and_up_to_the_limit() {
+        let address = IpAddr::from([10, 0, 0, 1]);
+        for (code, counted_at_ms, expected_count) in [
+            (SystemCode::Overloaded, 5_000, 6),
+            (SystemCode::Overloaded, 4_999, 3),
+            (SystemCode::InvalidArguments, 5_000, 3),
+        ] {
+            let (limits, mut forwarded_count) = (RateLimits::new(3, 1), 0);
+            while limits.count_request(5_000, &Auth::ANONYMOUS, address, RequestClass::Call).is_ok() {
+                forwarded_count += 1;
+                limits.refund_shed_call(
+                    counted_at_ms,
+                    &Auth::ANONYMOUS,
+                    address,
+                    &CallError::system(code, ""),
+                );
+            }
+            assert_eq!(forwarded_count, expected_count, "{code:?} at {counted_at_ms}");
+        }
+    }
 
     #[test]
     fn counts_are_per_network_and_per_second() {

@@ -239,8 +239,14 @@ impl Core {
             _ => error,
         });
         if let Requester::Frame(connection_id, frame_id) = pending.requester {
+            let age_ms = self.now.saturating_sub(pending.created_at).as_millis() as u64;
+            let counted_at_ms = self.get_unix_time_ms().saturating_sub(age_ms);
             if let Some(connection) = self.connections.get_mut(connection_id) {
                 connection.call_count -= 1;
+                if let Err(error) = &result {
+                    let (auth, address) = (&connection.identity.auth, connection.address);
+                    self.config.rate_limits.refund_shed_call(counted_at_ms, auth, address, error);
+                }
                 self.send_reply(connection_id, frame_id, result, cursor);
                 self.close_if_drained(connection_id);
             }

@@ -133,7 +133,8 @@ impl Router {
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
         let auth = self.authenticate(&head.headers, None)?.auth;
-        self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call)?;
+        let counted_at_ms = read_unix_time_ms();
+        self.rate_limits.count_request(counted_at_ms, &auth, client.address, RequestClass::Call)?;
         let is_admin = auth.is_admin();
         let name =
             percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
@@ -160,9 +161,12 @@ impl Router {
         drop(body);
         let arguments = Arguments { payload, dialect: Dialect::Json };
         let mode = CallMode::Any { call_id, after, sent_ms: 0 };
-        let call = Call { auth, name: name.into(), arguments, mode };
+        let call = Call { auth: auth.clone(), name: name.into(), arguments, mode };
         let (result, cursor) =
             self.get_mailbox(client).request(|responder| ShardMessage::Call(call, responder)).await;
+        if let Err(error) = &result {
+            self.rate_limits.refund_shed_call(counted_at_ms, &auth, client.address, error);
+        }
         Ok(create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin))
     }
 
