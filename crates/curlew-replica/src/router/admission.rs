@@ -23,6 +23,11 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
 const SHEDDING_RETENTION: Duration = Duration::from_millis(500);
 /// How long the least delay is remembered.
 const BASE_DELAY_LIFETIME: Duration = Duration::from_secs(30);
+/// A backlog that grows by this share of the completions is an overload, and not the rest of a burst.
+const OVERLOAD_GROWTH_SHARE: f64 = 0.1;
+/// The allowed delay shrinks this much slower than time passes, so that half of the capacity serves
+/// new calls while a backlog drains.
+const DRAIN_SLOWDOWN: u32 = 2;
 
 const CALLER_REFUSAL: &str = "too many mutations are pending on this node for this caller to add one";
 
@@ -32,37 +37,75 @@ struct BacklogMeter {
     window_start: Duration,
     window_count: u32,
     window_min_delay: Duration,
-    /// When the run of delayed windows began.
-    backlog_since: Option<Duration>,
-    /// The completions per second in the last three windows of that run, newest first.
-    rates_per_s: [f64; 3],
+    /// The part of the window in which nothing was pending. It says nothing about the capacity.
+    window_idle_time: Duration,
+    last_completed_at: Duration,
+    /// During a run of delayed windows, when the allowed delay will have shrunk to zero.
+    drained_at: Option<Duration>,
+    /// The last three windows of that run, newest first.
+    windows: [Window; 3],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Window {
+    rate_per_s: f64,
+    completed_count: u32,
+    /// The calls that were pending at its end.
+    pending_count: usize,
 }
 
 impl BacklogMeter {
     /// Records a completion. If it ends a window, returns the window's least delay.
-    fn record(&mut self, now: Duration, delay: Duration, threshold: Duration) -> Option<Duration> {
+    fn record(
+        &mut self,
+        now: Duration,
+        delay: Duration,
+        threshold: Duration,
+        pending_count: usize,
+    ) -> Option<Duration> {
         if now >= self.window_start + MEASUREMENT_LIFETIME {
             *self = Self { window_start: now, ..Self::default() };
         }
         self.window_min_delay = if self.window_count == 0 { delay } else { self.window_min_delay.min(delay) };
         self.window_count += 1;
+        self.last_completed_at = now;
         let elapsed = now.checked_sub(self.window_start).filter(|&elapsed| elapsed >= WINDOW)?;
         if self.window_min_delay >= threshold {
-            self.backlog_since.get_or_insert(now);
-            self.rates_per_s.rotate_right(1);
-            self.rates_per_s[0] = f64::from(self.window_count) / elapsed.as_secs_f64();
+            let busy_time = elapsed.saturating_sub(self.window_idle_time).max(Duration::from_millis(1));
+            let rate_per_s = f64::from(self.window_count) / busy_time.as_secs_f64();
+            self.windows.rotate_right(1);
+            self.windows[0] = Window { rate_per_s, completed_count: self.window_count, pending_count };
+            let drain_time = self
+                .predict_growing_delay()
+                .map_or(GRACE + GRACE * DRAIN_SLOWDOWN, |delay| delay * DRAIN_SLOWDOWN);
+            self.drained_at = Some(self.drained_at.unwrap_or(Duration::MAX).min(now + drain_time));
         } else {
-            (self.backlog_since, self.rates_per_s) = Default::default();
+            (self.drained_at, self.windows) = Default::default();
         }
-        (self.window_start, self.window_count) = (now, 0);
+        (self.window_start, self.window_count, self.window_idle_time) = (now, 0, Duration::ZERO);
         Some(self.window_min_delay)
     }
 
-    /// Returns the calls that complete within `delay`, if there is a backlog. It takes the best of
-    /// three windows, because one that holds a stall says nothing about the capacity.
+    /// Returns the delay of a new call, up to `GRACE`, if the backlog grew in each of the last two windows.
+    fn predict_growing_delay(&self) -> Option<Duration> {
+        let has_grown = |pair: &[Window]| {
+            let growth_count = pair[0].pending_count.saturating_sub(pair[1].pending_count);
+            growth_count as f64 > f64::from(pair[0].completed_count) * OVERLOAD_GROWTH_SHARE
+        };
+        let rate_per_s = self.get_rate_per_s().filter(|_| self.windows.windows(2).all(has_grown))?;
+        Some(Duration::from_secs_f64(self.windows[0].pending_count as f64 / rate_per_s).min(GRACE))
+    }
+
+    /// Returns the best of three windows, because one that holds a stall says nothing about the capacity.
+    fn get_rate_per_s(&self) -> Option<f64> {
+        let rates_per_s = self.windows.map(|window| window.rate_per_s);
+        (rates_per_s[2] > 0.0).then(|| rates_per_s.into_iter().fold(0.0, f64::max))
+    }
+
+    /// Returns the calls that complete within `delay`, if there is a backlog.
     fn predict_count(&self, now: Duration, delay: Duration) -> Option<usize> {
-        let is_known = self.rates_per_s[2] > 0.0 && now < self.window_start + MEASUREMENT_LIFETIME;
-        is_known.then(|| (self.rates_per_s.into_iter().fold(0.0, f64::max) * delay.as_secs_f64()) as usize)
+        let rate_per_s = self.get_rate_per_s().filter(|_| now < self.window_start + MEASUREMENT_LIFETIME)?;
+        Some((rate_per_s * delay.as_secs_f64()) as usize)
     }
 }
 
@@ -114,7 +157,9 @@ impl AdmissionControl {
         if own.count >= own_limit.max(self.config.min_pending_mutations) {
             return Err(CALLER_REFUSAL);
         }
-        if self.compute_limit(now).is_some_and(|limit| !is_within_share(own.count, self.node.count, limit)) {
+        // In fair order, the call waits for no more calls of each other caller than its own has pending.
+        let ahead_count = self.node.count.min(self.callers.len() * (own.count + 1));
+        if self.compute_limit(now).is_some_and(|limit| !is_within_share(own.count, ahead_count, limit)) {
             self.shedding_until = now + SHEDDING_RETENTION;
             return Err("mutations arrive faster than the cluster commits them");
         }
@@ -131,9 +176,8 @@ impl AdmissionControl {
 
     fn compute_limit(&self, now: Duration) -> Option<usize> {
         let meter = &self.node.meter;
-        // At half the speed of time, so that half of the capacity serves new calls while the backlog drains.
-        let overdue = now.saturating_sub(meter.backlog_since? + GRACE);
-        let delay = GRACE.saturating_sub(overdue / 2).max(self.get_target_delay());
+        let delay =
+            (meter.drained_at?.saturating_sub(now) / DRAIN_SLOWDOWN).clamp(self.get_target_delay(), GRACE);
         Some(meter.predict_count(now, delay)?.max(self.compute_min_limit(now)?))
     }
 
@@ -146,7 +190,10 @@ impl AdmissionControl {
         (TARGET_QUEUE_DELAY + 2 * self.base_delay.map_or(Duration::ZERO, |(delay, _)| delay)).min(GRACE)
     }
 
-    pub fn add_call(&mut self, caller: &Caller, size_bytes: usize) {
+    pub fn add_call(&mut self, now: Duration, caller: &Caller, size_bytes: usize) {
+        if self.node.count == 0 {
+            self.node.meter.window_idle_time += now.saturating_sub(self.node.meter.last_completed_at);
+        }
         for load in [&mut self.node, self.callers.entry(caller.clone()).or_default()] {
             load.count += 1;
             load.size_bytes += size_bytes;
@@ -165,10 +212,11 @@ impl AdmissionControl {
         if own.count == 0 {
             self.callers.remove(caller);
         } else if is_measured {
-            own.meter.record(now, delay, target_delay);
+            own.meter.record(now, delay, target_delay, own.count);
         }
         let threshold = if self.is_shedding(now) { Duration::ZERO } else { target_delay };
-        if is_measured && let Some(min_delay) = self.node.meter.record(now, delay, threshold) {
+        if is_measured && let Some(min_delay) = self.node.meter.record(now, delay, threshold, self.node.count)
+        {
             self.update_base_delay(now, min_delay);
         }
     }
@@ -233,7 +281,7 @@ mod tests {
                     call_count += 1;
                     let caller = Some((call_count % caller_count).to_string().into());
                     if control.check_caller(now, &caller).is_ok() {
-                        control.add_call(&caller, 100);
+                        control.add_call(now, &caller, 100);
                         queued.push_back((caller, now_ms));
                     } else {
                         summary.refused_count += 1;
@@ -275,6 +323,54 @@ mod tests {
     }
 
     #[test]
+    fn a_growing_backlog_is_shed_without_the_grace_of_a_burst() {
+        for caller_count in [1, 5_000] {
+            let overload = Conditions { arrival_count: 30, ..NORMAL };
+            let summaries = run_phases(caller_count, &[(1_500, overload), (3_000, overload)]);
+            assert!(summaries[0].max_delay_ms <= 350, "{summaries:?}");
+            assert!(summaries[1].max_delay_ms <= TARGET_QUEUE_DELAY_MS + 10, "{summaries:?}");
+        }
+    }
+
+    #[test]
+    fn the_limit_follows_a_hundredfold_rise_of_the_capacity_within_half_a_second() {
+        let slow = Conditions { arrival_count: 150, capacity: 2, commit_delay_ms: 5 };
+        let fast = Conditions { capacity: 200, ..slow };
+        for caller_count in [1, 5_000] {
+            let summaries = run_phases(caller_count, &[(30_000, slow), (500, fast), (2_000, fast)]);
+            assert_eq!(summaries[2].refused_count, 0, "{summaries:?}");
+        }
+    }
+
+    #[test]
+    fn idle_time_between_retries_does_not_lower_the_measured_capacity() {
+        let overload = Conditions { arrival_count: 40, ..NORMAL };
+        let (retry, backoff) =
+            (Conditions { arrival_count: 1_000, ..NORMAL }, Conditions { arrival_count: 0, ..NORMAL });
+        let phases = [vec![(5_000, overload)], [(399, backoff), (1, retry)].repeat(30)].concat();
+        let last_retry = run_phases(1, &phases).pop().unwrap();
+        assert!(last_retry.refused_count < 500, "{last_retry:?}");
+    }
+
+    #[test]
+    fn one_callers_backlog_refuses_no_other_caller_from_its_onset() {
+        let mut control = AdmissionControl::new(AdmissionConfig::default());
+        let (heavy, light): (Caller, Caller) = (Some("heavy".into()), Some("light".into()));
+        let (mut accepted_times, mut refused_count) = (VecDeque::new(), 0);
+        for step in 0..2_000 {
+            let now = Duration::from_millis(7 * step);
+            while accepted_times.len() < 700 && control.check_caller(now, &heavy).is_ok() {
+                control.add_call(now, &heavy, 100);
+                accepted_times.push_back(now);
+            }
+            refused_count += usize::from(accepted_times.len() < 700);
+            assert_eq!(control.check_caller(now, &light), Ok(()), "at {now:?}");
+            control.remove_call(now, &heavy, 100, accepted_times.pop_front().unwrap());
+        }
+        assert!(refused_count > 1_000 && accepted_times.len() * 7 < 1_000, "{refused_count} refusals");
+    }
+
+    #[test]
     fn a_stall_and_a_burst_refuse_nothing() {
         let (stall, burst) =
             (Conditions { capacity: 0, ..NORMAL }, Conditions { arrival_count: 900, ..NORMAL });
@@ -298,7 +394,7 @@ mod tests {
     fn one_caller_leaves_a_share_of_the_bytes_to_the_others() {
         let mut control = AdmissionControl::new(AdmissionConfig::default());
         while control.check_caller(Duration::ZERO, &None).is_ok() {
-            control.add_call(&None, 4 << 20);
+            control.add_call(Duration::ZERO, &None, 4 << 20);
         }
         assert_eq!(control.node.count, 12);
         assert_eq!(control.check_caller(Duration::ZERO, &Some("ann".into())), Ok(()));

@@ -121,7 +121,7 @@ impl PendingMutations {
         let waiter = Waiter { address, fingerprint: call.fingerprint, size_bytes, accepted_at: now };
         let arrival = *self.arrivals.entry(get_call_key(&call)).or_insert(self.last_arrival + 1);
         self.last_arrival = self.last_arrival.max(arrival);
-        self.admission.add_call(&call.auth.subject, size_bytes);
+        self.admission.add_call(now, &call.auth.subject, size_bytes);
         // The newest attempt replaces an older one, since it may await fewer earlier calls.
         let mut waiters = self.by_arrival.remove(&arrival).map_or_else(Vec::new, |older| {
             self.forget_previous(&older.call);
