@@ -73,7 +73,7 @@ impl<'a> Batch<'a> {
 }
 
 /// The encoded effects of the record that is being executed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EffectBuffer {
     effect_count: usize,
     bytes: Vec<u8>,

@@ -2,15 +2,17 @@
 
 use std::collections::VecDeque;
 
+use curlew_btree::KeyRange;
 use curlew_types::{CallResult, Payload, Seq};
 
 use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::deploy::PreparedDeploy;
-use crate::encoding::split_numbered_key;
-use crate::store::PendingStore;
+use crate::encoding::{Key, decode_value, split_numbered_key};
+use crate::store::{PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
-    Admission, BatchId, CallOrigin, DueTask, Effect, Origin, Transaction, Version, history, outcomes, tasks,
+    Admission, BatchId, CallOrigin, DueTask, Effect, Origin, Speculation, Transaction, Version, history,
+    outcomes, tasks,
 };
 
 /// A batch takes no further record once it has this size, so that one Raft entry stays small.
@@ -33,6 +35,10 @@ pub struct EncodedBatch {
     pub bytes: Vec<u8>,
 }
 
+/// A task's attempt, by its position in the order in which attempts run.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TaskPosition(Key);
+
 struct UnsentBatch {
     builder: BatchBuilder,
     last_seq: Seq,
@@ -53,6 +59,10 @@ pub struct Overlay {
     taken_batch_ids: VecDeque<BatchId>,
     /// Whether the last pending record is a deploy, whose effects the overlay does not show.
     is_deploy_pending: bool,
+    /// The base of the oldest speculation that may still be committed.
+    oldest_speculation_seq: Option<Seq>,
+    /// What a speculator's overlay holds instead of a record.
+    pub(crate) speculation: Option<Speculation>,
 }
 
 impl Overlay {
@@ -66,6 +76,8 @@ impl Overlay {
             unsent_batches: VecDeque::new(),
             taken_batch_ids: VecDeque::new(),
             is_deploy_pending: false,
+            oldest_speculation_seq: None,
+            speculation: None,
         }
     }
 
@@ -119,11 +131,17 @@ impl Overlay {
             return std::mem::replace(self, Self::new(version)).is_drained();
         };
         self.taken_batch_ids.drain(..applied_batch_count);
-        self.store.rebase(version);
+        self.store.rebase(version, self.oldest_speculation_seq.unwrap_or(Seq(u64::MAX)));
         if self.is_deploy_pending && self.is_drained() {
             *self = Self::new(self.base().clone());
         }
         true
+    }
+
+    /// Makes [`Overlay::advance`] keep what validates speculations on the version at `seq` or a later one.
+    /// Any others may be refused.
+    pub fn set_oldest_speculation(&mut self, seq: Option<Seq>) {
+        self.oldest_speculation_seq = seq;
     }
 
     /// Decides whether `call` may run at `time_ms`, or at the last record's time if that is later.
@@ -161,10 +179,33 @@ impl Overlay {
 
     /// Returns the earliest task that is to run by `time_ms`, or `None` while a deploy is pending.
     pub fn get_due_task(&mut self, time_ms: u64) -> Option<DueTask> {
-        let key = self.store.find_first_task_key().filter(|_| !self.is_deploy_pending)?;
-        let (run_at_ms, task_key) = split_numbered_key(&key);
-        (run_at_ms <= time_ms.max(self.time_ms))
-            .then(|| tasks::read_due_task(&self.store, self.base().catalog(), task_key))
+        let position = self.find_due_task(None, time_ms)?;
+        self.read_task_at(&position)
+    }
+
+    /// Like [`Overlay::get_due_task`], but skips the attempts through `after`, and does not read the task.
+    pub fn find_due_task(&mut self, after: Option<&TaskPosition>, time_ms: u64) -> Option<TaskPosition> {
+        let end = time_ms.max(self.time_ms).saturating_add(1).to_be_bytes();
+        if self.is_deploy_pending || self.store.get_task_search_start() >= end.as_slice() {
+            return None;
+        }
+        let key = match after {
+            Some(TaskPosition(after)) => {
+                let mut start = after.clone();
+                start.push(0);
+                self.store.get_first_key(TASKS_BY_TIME_TREE, KeyRange::starting_at(&start))
+            }
+            None => self.store.find_first_task_key(),
+        };
+        key.filter(|key| key.as_slice() < end.as_slice()).map(TaskPosition)
+    }
+
+    /// Returns the attempt at `position`, unless its task was removed or moved.
+    pub fn read_task_at(&self, position: &TaskPosition) -> Option<DueTask> {
+        let (run_at_ms, key) = split_numbered_key(&position.0);
+        let task = self.store.get(TASKS_TREE, key)?;
+        (decode_value::<Option<u64>>(task) == Some(run_at_ms))
+            .then(|| tasks::read_due_task(&self.store, self.base().catalog(), key))
     }
 
     /// Returns when to call [`Overlay::commit_time`] if nothing else is executed first. It is `None`
@@ -250,11 +291,15 @@ impl Overlay {
     /// Finishes the open record. This is the point from which later transactions see its effects.
     pub(crate) fn append_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
         assert!(!self.is_deploy_pending, "no record may follow a pending deploy");
+        if let Some(seq) = self.capture_record(time_ms, origin, result) {
+            return seq;
+        }
         self.time_ms = self.time_ms.max(time_ms);
         let seq = self.last_seq().next();
         if let Origin::Call(call) = origin {
             let config = *self.base().config();
-            outcomes::store_outcome(&mut self.store, &config, call, (seq, self.time_ms), result);
+            // Admission never reads the result.
+            outcomes::store_outcome(&mut self.store, &config, call, (seq, self.time_ms), &Ok(Payload::NULL));
         }
         self.store.finish_record();
 

@@ -1,6 +1,7 @@
 //! The set of trees that holds all replicated state, and the traits through which it is accessed.
 
 mod committed;
+mod footprint;
 mod pending;
 mod prefetch;
 mod write_log;
@@ -8,6 +9,7 @@ mod write_log;
 pub use curlew_btree::TreeId;
 use curlew_btree::{Change, Cursor, Direction, KeyRange};
 
+pub(crate) use footprint::Footprint;
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList};
 use write_log::PendingCursor;

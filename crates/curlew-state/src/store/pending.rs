@@ -1,8 +1,11 @@
 //! The writes of records that are executed but not applied, layered over a committed version.
 
+use std::cell::RefCell;
+
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::Seq;
 
+use super::footprint::{Footprint, ReadSet};
 use super::write_log::{Write, WriteLog};
 use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
@@ -11,17 +14,28 @@ use crate::encoding::Key;
 /// A committed version with pending writes on top.
 pub(crate) struct PendingStore {
     base: Version,
+    /// Those of every record after `pruned_seq`. One that the base has applied repeats what the base holds.
     writes: WriteLog,
+    pruned_seq: Seq,
     /// The last finished record. The open record follows it.
     last_seq: Seq,
     /// No visible key of `TASKS_BY_TIME_TREE` is less. Without it, each search for a due task would
     /// step over the deletions of all pending occurrences, which is quadratic in a burst.
     task_search_start: Key,
+    /// Only a speculative store tracks them.
+    reads: Option<RefCell<ReadSet>>,
 }
 
 impl PendingStore {
     pub(crate) fn new(base: Version) -> Self {
-        Self { last_seq: base.seq(), base, writes: WriteLog::default(), task_search_start: Key::new() }
+        Self {
+            last_seq: base.seq(),
+            pruned_seq: base.seq(),
+            base,
+            writes: WriteLog::default(),
+            task_search_start: Key::new(),
+            reads: None,
+        }
     }
 
     pub(crate) fn base(&self) -> &Version {
@@ -29,6 +43,7 @@ impl PendingStore {
     }
 
     pub(crate) fn last_seq(&self) -> Seq {
+        self.track_read(|reads| reads.has_read_seq = true);
         self.last_seq
     }
 
@@ -43,9 +58,11 @@ impl PendingStore {
         self.writes.roll_back();
     }
 
-    /// Moves onto `base`, which must have applied a prefix of the finished records, and forgets their writes.
-    pub(crate) fn rebase(&mut self, base: Version) {
-        self.writes.remove_through(base.seq());
+    /// Moves onto `base`, which must have applied a prefix of the finished records, and forgets the writes
+    /// of that prefix as far as `prunable_seq`.
+    pub(crate) fn rebase(&mut self, base: Version, prunable_seq: Seq) {
+        self.pruned_seq = self.pruned_seq.max(prunable_seq.min(base.seq()));
+        self.writes.remove_through(self.pruned_seq);
         self.base = base;
     }
 
@@ -54,6 +71,59 @@ impl PendingStore {
         let key = self.get_first_key(TASKS_BY_TIME_TREE, KeyRange::starting_at(&self.task_search_start));
         self.task_search_start = key.clone().unwrap_or_else(|| Key::from_slice(&u64::MAX.to_be_bytes()));
         key
+    }
+
+    /// Returns a lower bound on the keys of `TASKS_BY_TIME_TREE`.
+    pub(crate) fn get_task_search_start(&self) -> &[u8] {
+        &self.task_search_start
+    }
+
+    /// Starts to track the reads of a record that is expected to become `seq`. No record may be finished.
+    pub(crate) fn begin_speculation(&mut self, seq: Seq) {
+        self.last_seq = Seq(seq.0 - 1);
+        self.reads.get_or_insert_default().get_mut().clear();
+    }
+
+    /// If reads are tracked, returns the open record's footprint, and its number if it has used that.
+    pub(crate) fn get_speculation(&self) -> Option<(Footprint, Option<Seq>)> {
+        let reads = self.reads.as_ref()?.borrow();
+        let writes = self.writes.list_writes().map(|write| (write.tree, write.key, write.value));
+        Some((Footprint::new(&reads, writes), reads.has_read_seq.then(|| self.last_seq.next())))
+    }
+
+    /// Returns true only if no record after `base_seq` has written to what `footprint` read.
+    pub(crate) fn is_unchanged_since(&self, base_seq: Seq, footprint: &Footprint) -> bool {
+        let is_key_unchanged =
+            |(tree, key)| self.writes.find_write(tree, key).is_none_or(|write| write.seq <= base_seq);
+        let is_range_unchanged = |(tree, range)| {
+            let Some(mut cursor) = self.writes.scan(tree, range, Direction::Ascending) else { return true };
+            while cursor.current.is_some_and(|write| write.seq <= base_seq) {
+                cursor.advance();
+            }
+            cursor.current.is_none()
+        };
+        base_seq >= self.pruned_seq
+            && footprint.list_read_keys().all(is_key_unchanged)
+            && footprint.list_read_ranges().all(is_range_unchanged)
+    }
+
+    /// Makes the writes of `footprint` in the open record.
+    pub(crate) fn install_writes(&mut self, footprint: &Footprint) {
+        footprint.list_writes().for_each(|(tree, key, value)| self.write(tree, key, value));
+    }
+
+    fn track_read(&self, update: impl FnOnce(&mut ReadSet)) {
+        if let Some(reads) = &self.reads {
+            update(&mut reads.borrow_mut());
+        }
+    }
+
+    fn open_cursor(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
+        let cursor = self.base.store().range(tree, range, direction);
+        match self.writes.scan(tree, range, direction) {
+            Some(pending) => cursor.merge_pending(pending),
+            None => cursor,
+        }
     }
 
     fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) {
@@ -66,18 +136,27 @@ impl PendingStore {
 
 impl ReadStore for PendingStore {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
-        match self.writes.find_write(tree, key) {
-            Some(write) => write.value,
-            None => self.base.store().get(tree, key),
+        if let Some(write) = self.writes.find_write(tree, key) {
+            return write.value;
         }
+        self.track_read(|reads| reads.add_key(tree, key));
+        self.base.store().get(tree, key)
     }
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
-        let cursor = self.base.store().range(tree, range, direction);
-        match self.writes.scan(tree, range, direction) {
-            Some(pending) => cursor.merge_pending(pending),
-            None => cursor,
-        }
+        self.track_read(|reads| reads.add_range(tree, range));
+        self.open_cursor(tree, range, direction)
+    }
+
+    /// Only the range through the found key counts as read, since unique checks pass no upper bound.
+    fn get_first_key(&self, tree: TreeId, range: KeyRange<'_>) -> Option<Key> {
+        let cursor = self.open_cursor(tree, range, Direction::Ascending);
+        let key = cursor.get_entry().map(|(key, _)| Key::from_slice(key));
+        self.track_read(|reads| {
+            let successor = key.as_ref().map(|key| [key.as_slice(), &[0]].concat());
+            reads.add_range(tree, KeyRange { end: successor.as_deref().or(range.end), ..range });
+        });
+        key
     }
 }
 

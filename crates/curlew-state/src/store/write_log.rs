@@ -129,6 +129,11 @@ impl WriteLog {
         Some(cursor)
     }
 
+    /// Returns all writes, oldest first.
+    pub fn list_writes(&self) -> impl Iterator<Item = Write<'_>> {
+        (self.entries.first_index..self.entries.get_end_index()).map(|index| self.entries.get_write(index))
+    }
+
     pub fn append(&mut self, Write { seq, tree, key, value }: Write<'_>) {
         let entries = &mut self.entries;
         let (index, hash) = (entries.get_end_index(), self.hasher.hash_one((tree, key)));

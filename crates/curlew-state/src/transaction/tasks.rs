@@ -102,8 +102,8 @@ impl Transaction<'_> {
             .map_err(|error| convert_type_error(error.in_field(&schema.name)))?;
         let (due_ms, recurrence) = options.resolve_times(self.time_ms)?;
         let index = self.usage.get_count(Resource::TaskChanges) as u32;
-        let key =
-            options.key.map_or(Ok(TaskKey::Unkeyed { seq: overlay.last_seq().next(), index }), check_key)?;
+        let create_key = || Ok(TaskKey::Unkeyed { seq: overlay.last_seq().next(), index });
+        let key = options.key.map_or_else(create_key, check_key)?;
         self.usage
             .charge_output(Resource::TaskChanges, options.key.map_or(0, str::len) + arguments.0.len())?;
         // A time in the past queues behind the tasks that are already due, or a task that keeps

@@ -6,5 +6,6 @@ mod fixture;
 mod history;
 mod model;
 mod outcomes;
+mod speculation;
 mod tasks;
 mod transactions;
