@@ -45,7 +45,7 @@ pub(crate) fn write_preamble(needs_head: bool, retry_ms: u32, output: &mut Vec<u
     writeln!(output, "retry: {retry_ms}").expect("a Vec accepts every write");
 }
 
-/// Appends the event that stands for `frame`. Frames that answer WebSocket requests have none.
+/// Appends the event that stands for `frame`. Frames that only WebSockets get have none.
 pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(), CodecError> {
     match frame {
         ServerFrame::Event { room, name, data, seq, cursor } => write_event(
@@ -70,6 +70,7 @@ pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(
         ServerFrame::Welcome { .. }
         | ServerFrame::Authenticated { .. }
         | ServerFrame::Reply { .. }
+        | ServerFrame::Events { .. }
         | ServerFrame::Left { .. } => Ok(()),
     }
 }

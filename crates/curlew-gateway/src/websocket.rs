@@ -190,12 +190,15 @@ pub(crate) fn get_encoding(opcode: OpCode) -> Option<Encoding> {
     }
 }
 
-/// Turns the bytes of `output` from `start` on into one frame.
-fn insert_header(opcode: OpCode, start: usize, output: &mut Vec<u8>) {
-    let length = (output.len() - start) as u64;
+fn write_header(opcode: OpCode, length: usize, output: &mut Vec<u8>) {
     let header = FrameHeader { opcode, ..FrameHeader::default() };
-    header.format(length, output).expect("a Vec accepts every write");
-    output[start..].rotate_right(header.len(length));
+    header.format(length as u64, output).expect("a Vec accepts every write");
+}
+
+/// Appends the header of a message of `length` bytes.
+pub(crate) fn write_message_header(encoding: Encoding, length: usize, output: &mut Vec<u8>) {
+    let kind = if encoding == Encoding::Json { Data::Text } else { Data::Binary };
+    write_header(OpCode::Data(kind), length, output);
 }
 
 pub(crate) fn write_message(
@@ -206,17 +209,16 @@ pub(crate) fn write_message(
     let start = output.len();
     output.reserve(256);
     encoding.encode(frame, output)?;
-    insert_header(
-        OpCode::Data(if encoding == Encoding::Json { Data::Text } else { Data::Binary }),
-        start,
-        output,
-    );
+    let end = output.len();
+    write_message_header(encoding, end - start, output);
+    let header_bytes = output.len() - end;
+    output[start..].rotate_right(header_bytes);
     Ok(())
 }
 
 fn write_control(control: Control, payload: &[u8], output: &mut Vec<u8>) {
+    write_header(OpCode::Control(control), payload.len(), output);
     output.extend_from_slice(payload);
-    insert_header(OpCode::Control(control), output.len() - payload.len(), output);
 }
 
 pub(crate) fn write_pong(payload: &[u8], output: &mut Vec<u8>) {

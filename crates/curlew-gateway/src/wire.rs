@@ -2,6 +2,7 @@
 
 use std::io::Cursor as ByteCursor;
 
+use curlew_protocol::event_run::{append_event_item, append_event_run};
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
 use curlew_protocol::{CodecError, Encoding};
 use curlew_types::{CallError, Cursor, Epoch, Event, GapReason, SystemCode};
@@ -9,53 +10,101 @@ use tungstenite::protocol::frame::FrameHeader;
 
 use crate::{sse, websocket};
 
-/// A connection's transport and encoding.
+/// A run of one room's events ends at the first event that takes it past this size. A stalled listener
+/// holds the rest of one run.
+pub(crate) const MAX_RUN_BYTES: usize = 8 << 10;
+
+/// A connection's transport, encoding and protocol version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
+    /// A WebSocket with `events` frames.
     WebSocket(Encoding),
+    /// A WebSocket with an `event` frame for each event.
+    SingleEventWebSocket(Encoding),
     EventStream,
 }
 
 impl Format {
-    pub const COUNT: usize = 3;
-
-    pub fn get_index(self) -> usize {
+    /// Returns the encoding of a WebSocket.
+    pub fn get_encoding(self) -> Option<Encoding> {
         match self {
-            Self::WebSocket(Encoding::Json) => 0,
-            Self::WebSocket(Encoding::MessagePack) => 1,
-            Self::EventStream => 2,
+            Self::WebSocket(encoding) | Self::SingleEventWebSocket(encoding) => Some(encoding),
+            Self::EventStream => None,
         }
     }
 
-    pub fn encode_event(self, event: &Event, epoch: Epoch, output: &mut Vec<u8>) {
-        let Event { position, room, name, data } = event.clone();
-        let cursor = Cursor { epoch, position };
-        self.encode_frame(&ServerFrame::Event { room, name, data, seq: position.seq, cursor }, output);
+    /// Appends the bytes of `event` that do not depend on the other events of a write. It returns `false`
+    /// and appends nothing if the event's value is invalid.
+    pub fn encode_item(self, event: &Event, epoch: Epoch, output: &mut Vec<u8>) -> bool {
+        let result = if let Self::WebSocket(encoding) = self {
+            append_event_item(encoding, &event.into(), output)
+        } else {
+            let Event { position, room, name, data } = event.clone();
+            let cursor = Cursor { epoch, position };
+            self.try_encode_frame(&ServerFrame::Event { room, name, data, seq: position.seq, cursor }, output)
+        };
+        result.inspect_err(|error| tracing::error!(%error, "a node sent an invalid event")).is_ok()
+    }
+
+    /// Appends the frames of `item_count` events of one room, which end with `last_event`. `items` is their
+    /// output of [`Self::encode_item`]. It is empty for one invalid event, whose loss the client hears of.
+    pub fn append_items(self, last_event: &Event, item_count: usize, items: &[u8], output: &mut Vec<u8>) {
+        let Event { room, position, .. } = last_event;
+        if items.is_empty() {
+            let (rooms, reason) = (vec![room.clone()], GapReason::HistoryExpired);
+            self.encode_frame(&ServerFrame::Gap { rooms, reason, seq: position.seq }, output);
+        } else if let Self::WebSocket(encoding) = self {
+            append_event_run(encoding, room, item_count, items, output, |length, output| {
+                websocket::write_message_header(encoding, length, output);
+            });
+        } else {
+            output.extend_from_slice(items);
+        }
+    }
+
+    /// Appends the frames of a prefix of `events` that ends at the first event past `max_bytes`, and returns
+    /// the number of its events.
+    pub fn encode_events(
+        self,
+        events: &[Event],
+        epoch: Epoch,
+        max_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> usize {
+        let (max_length, mut items, mut item_count) = (output.len() + max_bytes, Vec::new(), 0);
+        for (index, event) in events.iter().enumerate() {
+            let is_valid = self.encode_item(event, epoch, &mut items);
+            item_count += usize::from(is_valid);
+            let is_full = output.len() + items.len() >= max_length;
+            let ends_run = events.get(index + 1).is_none_or(|next| next.room != event.room);
+            if item_count > 0 && (!is_valid || is_full || ends_run || items.len() >= MAX_RUN_BYTES) {
+                self.append_items(event, std::mem::take(&mut item_count), &items, output);
+                items.clear();
+            }
+            if !is_valid {
+                self.append_items(event, 1, &[], output);
+            }
+            if is_full {
+                return index + 1;
+            }
+        }
+        events.len()
     }
 
     /// Appends `frame`. Nodes send valid values only, but if one is not, the client hears of the loss.
     pub fn encode_frame(self, frame: &ServerFrame, output: &mut Vec<u8>) {
         let Err(error) = self.try_encode_frame(frame, output) else { return };
         tracing::error!(%error, "a node sent an invalid value");
-        let substitute = match frame {
-            ServerFrame::Event { room, seq, .. } => {
-                ServerFrame::Gap { rooms: vec![room.clone()], reason: GapReason::HistoryExpired, seq: *seq }
-            }
-            _ => ServerFrame::Closed {
-                error: ErrorBody::new(
-                    CallError::system(SystemCode::OutcomeUnknown, error.to_string()),
-                    false,
-                ),
-            },
-        };
-        self.try_encode_frame(&substitute, output).expect("the substitute holds no payload");
+        let error = ErrorBody::new(CallError::system(SystemCode::OutcomeUnknown, error.to_string()), false);
+        self.try_encode_frame(&ServerFrame::Closed { error }, output)
+            .expect("the substitute holds no payload");
     }
 
     fn try_encode_frame(self, frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(), CodecError> {
         let start = output.len();
-        let result = match self {
-            Self::WebSocket(encoding) => websocket::write_message(encoding, frame, output),
-            Self::EventStream => sse::write_frame(frame, output),
+        let result = match self.get_encoding() {
+            Some(encoding) => websocket::write_message(encoding, frame, output),
+            None => sse::write_frame(frame, output),
         };
         result.inspect_err(|_| output.truncate(start))
     }
@@ -105,7 +154,7 @@ mod tests {
         let event =
             Event { position: Position::end_of(Seq(5)), room: "a".into(), name: "changed".into(), data };
         let mut bytes = Vec::new();
-        Format::WebSocket(encoding).encode_event(&event, Epoch(1), &mut bytes);
+        Format::WebSocket(encoding).encode_events(&[event], Epoch(1), MAX_RUN_BYTES, &mut bytes);
         bytes
     }
 

@@ -88,6 +88,7 @@ pub(crate) fn create_server_frame_seeds() -> Vec<Vec<u8>> {
         r#"{"welcome":{"name":"n1","epoch":"a","timeMs":1,"heartbeatMs":2,"tokenExpiresMs":3}}"#,
         r#"{"reply":{"id":1,"error":{"source":"app","code":"c","message":"m","outcome":"rejected","data":[1]}}}"#,
         r#"{"joined":{"id":1,"result":null,"seq":3,"cursor":"a-3"}}"#,
+        r#"{"events":{"room":"a","items":[[3,0,"b",{"c":0.5}],[4,1,"b",null]]}}"#,
         r#"{"event":{"room":"a","name":"b","data":{"c":0.5},"seq":3,"cursor":"a-3-0"}}"#,
         r#"{"gap":{"rooms":["a"],"reason":"history_expired","seq":3}}"#,
         r#"{"heartbeat":{"timeMs":1}}"#,

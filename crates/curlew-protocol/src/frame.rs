@@ -11,10 +11,13 @@ use curlew_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::event_run::EventItem;
 use crate::room_list::deserialize_rooms;
 
-/// The version that `hello` must carry.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The version that `hello` carries.
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The other version that gateways serve. It has an `event` frame for each event, and no `events` frame.
+pub const SINGLE_EVENT_PROTOCOL_VERSION: u32 = 1;
 
 fn get_empty_arguments() -> Payload {
     Payload::EMPTY_OBJECT
@@ -92,7 +95,7 @@ pub enum ClientFrame {
         /// The rooms whose `joined` arrived on earlier connections.
         #[serde(deserialize_with = "deserialize_rooms")]
         rooms: Vec<RoomAddress>,
-        /// The cursor of the last `joined`, `event` or `heartbeat`.
+        /// The cursor of the last `joined`, event or `heartbeat`.
         cursor: Cursor,
     },
     /// Leaves rooms. Events that were already sent still arrive. Not answered.
@@ -115,7 +118,7 @@ pub struct JoinQuery {
     pub args: Payload,
 }
 
-/// A frame from a gateway. `joined`, `event`, `gap`, `left` and `heartbeat` are in stream order.
+/// A frame from a gateway. `joined`, `events`, `gap`, `left` and `heartbeat` are in stream order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum ServerFrame {
@@ -172,7 +175,14 @@ pub enum ServerFrame {
         /// The stream's cursor.
         cursor: Cursor,
     },
-    /// A committed event.
+    /// Consecutive committed events of one room.
+    Events {
+        /// Their room.
+        room: RoomAddress,
+        /// The events, in commit order. Each one's position in the connection's epoch is the stream's cursor.
+        items: Vec<EventItem>,
+    },
+    /// A committed event, in [`SINGLE_EVENT_PROTOCOL_VERSION`].
     Event {
         /// Its room.
         room: RoomAddress,

@@ -3,6 +3,7 @@
 
 pub mod admin;
 pub mod codec;
+pub mod event_run;
 pub mod frame;
 pub mod http;
 pub mod link;

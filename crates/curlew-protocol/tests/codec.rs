@@ -25,6 +25,7 @@ const SERVER_FRAMES: &[&str] = &[
     r#"{"reply":{"id":1,"result":null,"seq":3,"cursor":"a-3"}}"#,
     r#"{"reply":{"id":1,"error":{"source":"app","code":"c","message":"m","outcome":"rejected","data":[1]}}}"#,
     r#"{"joined":{"id":1,"seq":3,"cursor":"a-3"}}"#,
+    r#"{"events":{"room":"zone:1","items":[[3,0,"assigned",{"id":7}],[4,1,"closed",null]]}}"#,
     r#"{"event":{"room":"zone:1","name":"assigned","data":{"id":7},"seq":3,"cursor":"a-3-0"}}"#,
     r#"{"gap":{"rooms":["zone:1"],"reason":"history_expired","seq":3}}"#,
 ];

@@ -5,6 +5,7 @@ import { CurlewError, createSystemError, isTransient } from "./errors.ts";
 import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
 import {
   type Call,
+  type EventsFrame,
   getPosition,
   type JoinedFrame,
   MAX_NAME_BYTES,
@@ -238,12 +239,9 @@ export class CurlewClient {
     this.setState({ status: "reconnecting", reason });
   }
 
-  private handleFrame({ reply, joined, event, gap, left, heartbeat }: ServerFrame): void {
-    if (event) {
-      this.advanceStream(event);
-      for (const subscriber of this.rooms.listSubscribers(event.room)) {
-        this.notifySubscriber(subscriber, (listener) => listener.onEvent?.({ ...event }));
-      }
+  private handleFrame({ reply, joined, events, gap, left, heartbeat }: ServerFrame): void {
+    if (events) {
+      this.handleEvents(events);
     } else if (reply) {
       this.handleReply(reply);
       this.flushRequests();
@@ -257,6 +255,20 @@ export class CurlewClient {
     } else if (heartbeat && this.resume === undefined) {
       const position = getPosition(heartbeat);
       if (position) this.advanceStream(position);
+    }
+  }
+
+  private handleEvents({ room, items }: EventsFrame): void {
+    for (const [seq, index, name, data] of items) {
+      // A listener may end the connection. The next one resumes after the last delivered event.
+      if (!this.transport.isOpen) return;
+      const cursor = `${this.epoch}-${seq}-${index}`;
+      this.advanceStream({ seq, cursor });
+      for (const subscriber of this.rooms.listSubscribers(room)) {
+        this.notifySubscriber(subscriber, (listener) =>
+          listener.onEvent?.({ room, name, data, seq, cursor }),
+        );
+      }
     }
   }
 

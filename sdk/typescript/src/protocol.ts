@@ -2,7 +2,7 @@
 
 import type { ErrorBody } from "./errors.ts";
 
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
 export const MAX_REQUEST_BYTES = 4 * 1024 * 1024;
 export const MAX_NESTING_DEPTH = 64;
 export const MAX_NAME_BYTES = 128;
@@ -52,6 +52,10 @@ export interface WelcomeFrame {
 
 export type ReplyFrame = OptionalPosition & { id: number; result?: unknown; error?: ErrorBody | null };
 export type JoinedFrame = Position & { id: number; result?: unknown };
+export type EventsFrame = {
+  room: string;
+  items: [seq: number, index: number, name: string, data: unknown][];
+};
 
 /** Exactly one key is present. */
 export interface ServerFrame {
@@ -59,7 +63,7 @@ export interface ServerFrame {
   authenticated?: { tokenExpiresMs?: number | null };
   reply?: ReplyFrame;
   joined?: JoinedFrame;
-  event?: Position & { room: string; name: string; data: unknown };
+  events?: EventsFrame;
   gap?: { rooms: string[]; reason: string; seq: number };
   left?: { room: string; error: ErrorBody };
   heartbeat?: OptionalPosition & { timeMs: number };

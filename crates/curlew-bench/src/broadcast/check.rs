@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use curlew_types::{Cursor, Seq};
+use curlew_types::{Cursor, Epoch, Seq};
 use serde::{Deserialize, Serialize};
 
+use super::Transport;
 use super::publisher::PublishOutcome;
 use super::schedule::{Announcement, END_INDEX, EventIndex, Schedule};
-use super::wire::{Message, Protocol};
+use super::wire::{Message, Protocol, Run};
 use super::worker::ListenSetup;
 use crate::latency::Latencies;
 use crate::measure::{LATE_THRESHOLD_US, LateCount};
@@ -66,6 +67,8 @@ pub struct Stream {
     pub next_index: EventIndex,
     last_index: Option<EventIndex>,
     pub cursor: Option<Cursor>,
+    /// That of its connection's `welcome`.
+    epoch: Epoch,
     /// For each room with a gap notice, the last record that it covers.
     gaps: BTreeMap<u32, Seq>,
     has_violation: bool,
@@ -80,7 +83,7 @@ struct Skip {
     is_healthy: bool,
 }
 
-/// The bytes of an event whose content was checked.
+/// The bytes of an event whose content was checked: its item in an `events` frame, or else its own frame.
 #[derive(Clone, Default)]
 struct CheckedFrame {
     index: Option<EventIndex>,
@@ -123,32 +126,38 @@ impl Checker {
 
     pub fn create_stream(&self, listener_id: u32, is_healthy: bool) -> Stream {
         let next_index = self.schedule.get_first_index(listener_id);
-        let (last_index, cursor, gaps, has_violation) = Default::default();
-        Stream { listener_id, is_healthy, next_index, last_index, cursor, gaps, has_violation }
+        let (last_index, cursor, epoch, gaps, has_violation) = Default::default();
+        Stream { listener_id, is_healthy, next_index, last_index, cursor, epoch, gaps, has_violation }
     }
 
     /// Consumes the complete messages that start `input`, which arrived at `now_us`. Stops after the first
     /// that concerns the connection rather than the stream, and returns it.
     pub fn consume_input(&mut self, stream: &mut Stream, input: &mut &[u8], now_us: u64) -> Option<Message> {
+        self.consume_messages(stream, input, now_us).unwrap_or_else(|description| {
+            self.report_violation(stream, ViolationKind::UnexpectedFrame, &description);
+            Some(Message::Ended)
+        })
+    }
+
+    fn consume_messages(
+        &mut self,
+        stream: &mut Stream,
+        input: &mut &[u8],
+        now_us: u64,
+    ) -> Result<Option<Message>, String> {
+        let has_runs = !self.setup.protocol.is_peer && self.setup.protocol.transport != Transport::Sse;
         loop {
-            let index = stream.next_index;
-            let frame = &self.cache[index as usize & (self.cache.len() - 1)];
-            if frame.index == Some(index) && input.starts_with(&frame.bytes) {
-                let length = frame.bytes.len();
-                stream.cursor = frame.cursor;
-                *input = &input[length..];
-                self.record_delivery(stream, index, length, now_us);
+            if !has_runs && self.consume_checked_event(stream, None, input, now_us) {
                 continue;
             }
-            let (message, length) = match self.setup.protocol.parse_message(input) {
-                Ok(parsed) => parsed?,
-                Err(description) => {
-                    self.report_violation(stream, ViolationKind::UnexpectedFrame, &description);
-                    return Some(Message::Ended);
-                }
-            };
+            let Some((message, length)) = self.setup.protocol.parse_message(input)? else { return Ok(None) };
             let bytes = input.split_off(..length).expect("the message is part of the input");
             match message {
+                Message::RunStart(run) => {
+                    let body = input.split_off(..run.body_bytes).expect("the frame is complete");
+                    self.check_run(stream, run, body, now_us)?;
+                    self.results.delivered_bytes += self.count_measured_bytes(stream, length);
+                }
                 Message::Event { room, data, cursor } => {
                     self.check_event(stream, room, &data, cursor, bytes, now_us);
                 }
@@ -162,10 +171,61 @@ impl Checker {
                 Message::Heartbeat(cursor) => stream.cursor = cursor.or(stream.cursor),
                 Message::Joined(cursor) => {
                     stream.cursor = cursor;
-                    return Some(message);
+                    return Ok(Some(message));
                 }
-                Message::Welcome { .. } | Message::Ended => return Some(message),
+                Message::Welcome { epoch, .. } => {
+                    stream.epoch = epoch;
+                    return Ok(Some(message));
+                }
+                Message::Ended => return Ok(Some(message)),
             }
+        }
+    }
+
+    /// Returns `byte_count` if the last event of `stream` was a measured one, and otherwise 0.
+    fn count_measured_bytes(&self, stream: &Stream, byte_count: usize) -> u64 {
+        let last_event = stream.last_index.map(|index| &self.schedule.events[index as usize]);
+        if last_event.is_some_and(|event| event.is_measured()) { byte_count as u64 } else { 0 }
+    }
+
+    /// Consumes the event that is due next, if `input` starts with its checked bytes and it is of `room`.
+    #[inline]
+    fn consume_checked_event(
+        &mut self,
+        stream: &mut Stream,
+        room: Option<u32>,
+        input: &mut &[u8],
+        now_us: u64,
+    ) -> bool {
+        let index = stream.next_index;
+        let frame = &self.cache[index as usize & (self.cache.len() - 1)];
+        let is_match = frame.index == Some(index)
+            && room.is_none_or(|room| room == self.schedule.events[index as usize].room)
+            && input.starts_with(&frame.bytes);
+        if is_match {
+            let length = frame.bytes.len();
+            stream.cursor = frame.cursor;
+            *input = &input[length..];
+            self.record_delivery(stream, index, length, now_us);
+        }
+        is_match
+    }
+
+    fn check_run(&mut self, stream: &mut Stream, run: Run, body: &[u8], now_us: u64) -> Result<(), String> {
+        let ((mut items, separator), mut item_count) = (run.split_body(body), 0);
+        loop {
+            if !self.consume_checked_event(stream, Some(run.room), &mut items, now_us)
+                && let (Message::Event { room, data, cursor }, length) =
+                    self.setup.protocol.parse_item(items, run.room, stream.epoch)?
+            {
+                let bytes = items.split_off(..length).expect("the item is part of the frame");
+                self.check_event(stream, room, &data, cursor, bytes, now_us);
+            }
+            item_count += 1;
+            if items.is_empty() && run.item_count.is_none_or(|expected_count| expected_count == item_count) {
+                return Ok(());
+            }
+            items = items.strip_prefix(separator).ok_or("items without a separator")?;
         }
     }
 

@@ -30,9 +30,9 @@ use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
 use crate::{BenchError, Clock};
 
 /// The bytes that one worker reads each second on about half a core.
-const BYTES_PER_S_PER_WORKER: f64 = 225e6;
+const BYTES_PER_S_PER_WORKER: f64 = 160e6;
 /// About what a frame adds to an event's data.
-const ENVELOPE_BYTES: f64 = 80.0;
+const ENVELOPE_BYTES: f64 = 25.0;
 const MAX_WORKERS_FOR_RATE: u32 = 12;
 const MAX_LISTENER_COUNT: u32 = 9_000_000;
 /// Every worker holds the whole schedule, at 24 bytes an event.

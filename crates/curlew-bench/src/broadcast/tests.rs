@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::ServerFrame;
-use curlew_types::{Cursor, Epoch, GapReason, Payload, Position, Seq};
+use curlew_types::{GapReason, Payload, Seq};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tungstenite::protocol::frame::Frame;
@@ -36,15 +37,18 @@ fn encode_frame(frame: &ServerFrame) -> Vec<u8> {
 }
 
 /// Event `index` is in record `index`.
+fn create_item(schedule: &Schedule, index: usize) -> EventItem {
+    let data = Payload::from_value(&schedule.build_announcement(index as u32)).unwrap();
+    EventItem(Seq(index as u64), 0, "posted".into(), data)
+}
+
+fn encode_events(schedule: &Schedule, indexes: &[usize]) -> Vec<u8> {
+    let items = indexes.iter().map(|&index| create_item(schedule, index)).collect();
+    encode_frame(&ServerFrame::Events { room: "channel:0".into(), items })
+}
+
 fn encode_event(schedule: &Schedule, index: usize) -> Vec<u8> {
-    let seq = Seq(index as u64);
-    encode_frame(&ServerFrame::Event {
-        room: "channel:0".into(),
-        name: "posted".into(),
-        data: Payload::from_value(&schedule.build_announcement(index as u32)).unwrap(),
-        seq,
-        cursor: Cursor { epoch: Epoch(1), position: Position { seq, index: 0 } },
-    })
+    encode_events(schedule, &[index])
 }
 
 fn encode_gap(seq: u64) -> Vec<u8> {
@@ -113,10 +117,23 @@ fn a_reordered_event_is_found() {
 fn an_event_with_any_corrupted_byte_of_its_data_is_found() {
     assert_eq!(list_violations(|frames| frames[5][100] ^= 1), [PhantomEvent, MissingEvent]);
     let frame = encode_event(&Schedule::new(&create_setup(Transport::MessagePack)), 5);
-    let data_end = frame.windows(4).position(|bytes| bytes == b"\xa3seq").unwrap();
-    for offset in 4..data_end {
+    // The event's index in its record is the one byte that the schedule does not determine.
+    let index_offset = frame.windows(7).position(|bytes| bytes == b"\xa6posted").unwrap() - 1;
+    for offset in (4..frame.len()).filter(|&offset| offset != index_offset) {
         assert!(!list_violations(|frames| frames[5][offset] ^= 1).is_empty(), "offset {offset}");
     }
+}
+
+#[test]
+fn every_item_of_a_frame_is_checked() {
+    let schedule = Schedule::new(&create_setup(Transport::MessagePack));
+    let check_run = |indexes: &[usize]| {
+        list_violations(|frames| drop(frames.splice(5..=8, [encode_events(&schedule, indexes)])))
+    };
+    assert_eq!(check_run(&[5, 6, 7, 8]), []);
+    assert_eq!(check_run(&[5, 6, 8]), [MissingEvent]);
+    assert_eq!(check_run(&[5, 6, 6, 7, 8]), [DuplicateEvent]);
+    assert_eq!(check_run(&[5, 7, 6, 8]), [ReorderedEvent, MissingEvent]);
 }
 
 #[test]

@@ -4,9 +4,11 @@ use std::io::Cursor as ByteCursor;
 use std::ops::Range;
 
 use curlew_protocol::Encoding;
+use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, ServerFrame};
-use curlew_types::{Cursor, RoomAddress, Seq};
-use serde::de::DeserializeOwned;
+use curlew_types::msgpack::{Reader, Token};
+use curlew_types::{Cursor, Epoch, RoomAddress, Seq};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameHeader};
@@ -14,6 +16,7 @@ use tungstenite::protocol::frame::{Frame, FrameHeader};
 use super::schedule::Announcement;
 
 const ROOM_PREFIX: &str = "channel:";
+const JSON_RUN_TAIL: &[u8] = b"]}}";
 const EVENT_NAME: &str = "posted";
 /// The key only guards against caching proxies, and there is none between a benchmark and its server.
 const UPGRADE_HEADERS: &str = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13\r\n\
@@ -44,7 +47,10 @@ impl Transport {
 pub enum Message {
     Welcome {
         heartbeat_ms: u64,
+        epoch: Epoch,
     },
+    /// The start of a complete `events` frame. Its items follow.
+    RunStart(Run),
     Joined(Option<Cursor>),
     /// The peer's events have neither a room nor a cursor.
     Event {
@@ -59,6 +65,27 @@ pub enum Message {
     Heartbeat(Option<Cursor>),
     /// The server ends the connection, and the listener should resume on another.
     Ended,
+}
+
+/// What the head of an `events` frame says.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    pub room: u32,
+    /// The length of the rest of the frame.
+    pub body_bytes: usize,
+    /// JSON does not state it.
+    pub item_count: Option<u32>,
+}
+
+impl Run {
+    /// Returns the items that are in the rest of the frame, and the bytes that separate them.
+    pub fn split_body(self, body: &[u8]) -> (&[u8], &'static [u8]) {
+        if self.item_count.is_some() {
+            (body, b"")
+        } else {
+            (&body[..body.len() - JSON_RUN_TAIL.len()], b",")
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -86,15 +113,31 @@ fn parse_room(address: &str) -> Result<u32, String> {
     room.ok_or_else(|| format!("the room {address:?}"))
 }
 
-fn build_event(room: &str, name: &str, data: Announcement, cursor: Cursor) -> Result<Message, String> {
+fn build_event(room: u32, name: &str, data: Announcement, cursor: Cursor) -> Result<Message, String> {
     if name != EVENT_NAME {
         return Err(format!("an event named {name:?}"));
     }
-    Ok(Message::Event { room: Some(parse_room(room)?), data, cursor: Some(cursor) })
+    Ok(Message::Event { room: Some(room), data, cursor: Some(cursor) })
 }
 
 fn build_gap(rooms: &[RoomAddress], seq: Seq) -> Result<Message, String> {
     Ok(Message::Gap { rooms: rooms.iter().map(|room| parse_room(room)).collect::<Result<_, _>>()?, seq })
+}
+
+/// Parses the fields that precede the items, if `payload` is an `events` frame.
+fn parse_run_head(encoding: Encoding, payload: &[u8]) -> Option<Run> {
+    let (address, body, item_count) = if encoding == Encoding::Json {
+        let rest = payload.strip_prefix(br#"{"events":{"room":""#)?;
+        let (address, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'"')?);
+        let body = rest.strip_prefix(br#"","items":["#).filter(|body| body.ends_with(JSON_RUN_TAIL))?;
+        (str::from_utf8(address).ok()?, body, None)
+    } else {
+        let mut reader = Reader::new(payload.strip_prefix(b"\x81\xa6events\x82\xa4room")?);
+        let address = reader.read_key().ok().filter(|_| reader.skip_string("items"))?;
+        let Token::Array(item_count) = reader.read_token().ok()? else { return None };
+        (address, reader.remaining(), Some(item_count))
+    };
+    Some(Run { room: parse_room(address).ok()?, body_bytes: body.len(), item_count })
 }
 
 fn find_bytes(input: &[u8], pattern: &[u8]) -> Option<usize> {
@@ -163,6 +206,9 @@ impl Protocol {
         let Some((header, payload_bytes)) = parsed else { return Ok(None) };
         let header_bytes = reader.position() as usize;
         let Some(payload) = input[header_bytes..].get(..payload_bytes as usize) else { return Ok(None) };
+        if let Some(run) = parse_run_head(self.transport.get_encoding(), payload).filter(|_| !self.is_peer) {
+            return Ok(Some((Message::RunStart(run), header_bytes + payload.len() - run.body_bytes)));
+        }
         let message = match header.opcode {
             OpCode::Control(tungstenite::protocol::frame::coding::Control::Close) => Message::Ended,
             OpCode::Control(_) => Message::Heartbeat(None),
@@ -170,6 +216,21 @@ impl Protocol {
             OpCode::Data(_) => self.decode_payload(Encoding::MessagePack, payload)?,
         };
         Ok(Some((message, header_bytes + payload.len())))
+    }
+
+    /// Returns the event whose item starts `input`, in a frame of `room`, and the item's length.
+    pub fn parse_item(self, input: &[u8], room: u32, epoch: Epoch) -> Result<(Message, usize), String> {
+        let encoding = self.transport.get_encoding();
+        let length = if encoding == Encoding::Json {
+            let mut values = serde_json::Deserializer::from_slice(input).into_iter::<IgnoredAny>();
+            values.next().transpose().map_err(|error| error.to_string())?;
+            values.byte_offset()
+        } else {
+            Reader::new(input).skip_value().map_err(|error| error.to_string())?.len()
+        };
+        let EventItem(seq, index, name, data) = decode_value(encoding, &input[..length])?;
+        let cursor = Cursor { epoch, position: curlew_types::Position { seq, index } };
+        Ok((build_event(room, &name, data.to_value().map_err(|error| error.to_string())?, cursor)?, length))
     }
 
     fn decode_payload(self, encoding: Encoding, payload: &[u8]) -> Result<Message, String> {
@@ -180,10 +241,7 @@ impl Protocol {
             });
         }
         match decode_value(encoding, payload)? {
-            ServerFrame::Event { room, name, data, seq, cursor } if seq == cursor.position.seq => {
-                build_event(&room, &name, data.to_value().map_err(|error| error.to_string())?, cursor)
-            }
-            ServerFrame::Welcome { heartbeat_ms, .. } => Ok(Message::Welcome { heartbeat_ms }),
+            ServerFrame::Welcome { heartbeat_ms, epoch, .. } => Ok(Message::Welcome { heartbeat_ms, epoch }),
             ServerFrame::Joined { cursor, .. } => Ok(Message::Joined(Some(cursor))),
             ServerFrame::Gap { rooms, seq, .. } => build_gap(&rooms, seq),
             ServerFrame::Heartbeat { cursor, .. } => Ok(Message::Heartbeat(cursor)),
@@ -207,7 +265,7 @@ impl Protocol {
         match (get_field("event").unwrap_or("message"), cursor) {
             ("message", Some(cursor)) => {
                 let event: SseEvent = decode_value(Encoding::Json, data)?;
-                build_event(&event.room, &event.name, event.data, cursor)
+                build_event(parse_room(&event.room)?, &event.name, event.data, cursor)
             }
             ("joined", Some(_)) => Ok(Message::Joined(cursor)),
             ("gap", _) => {

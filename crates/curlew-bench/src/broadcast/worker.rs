@@ -312,7 +312,7 @@ impl ListenWorker {
         }
         while let Some(message) = self.checker.consume_input(&mut listener.stream, input, now_us) {
             match message {
-                Message::Welcome { heartbeat_ms } => {
+                Message::Welcome { heartbeat_ms, .. } => {
                     self.ping_interval_us = heartbeat_ms.max(1) * 1_000;
                     let ping_us = now_us + self.rng.random_range(0..self.ping_interval_us);
                     self.timers.push(Reverse((ping_us, index, Action::Ping(listener.connection_count))));

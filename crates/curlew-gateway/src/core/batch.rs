@@ -9,15 +9,15 @@ use curlew_types::Position;
 use super::rooms::{Listener, RoomKey, RoomTable};
 use crate::wire::Format;
 
-/// A batch ends at the first frame that takes it past this size.
+/// A batch ends at the first run that takes it past this size.
 pub(super) const BATCH_BYTES: usize = 64 << 10;
 
-/// Consecutive frames of one room.
+/// The frames of consecutive events of one room.
 struct Run {
-    room: RoomKey,
-    indexes: Range<usize>,
-    /// The offset of its first frame in the batch.
-    start: usize,
+    /// The position of its last event.
+    position: Position,
+    /// Its part of the batch.
+    offsets: Range<usize>,
 }
 
 /// The scratch space that all of a shard's connections share.
@@ -60,13 +60,14 @@ impl Batch {
         {
             let buffer = rooms.get_buffer(room);
             let run_limit = self.heads.peek().map_or(limit, |Reverse((position, ..))| *position);
-            let indexes = index..buffer.count_through(run_limit);
-            let indexes = buffer.take_covering(format, indexes, BATCH_BYTES - self.bytes.len());
-            if indexes.end < buffer.count_through(limit) {
-                self.heads.push(Reverse((buffer.get_position(indexes.end), room, indexes.end)));
+            let start = self.bytes.len();
+            let end_index =
+                buffer.append_run(format, index..buffer.count_through(run_limit), &mut self.bytes);
+            if end_index < buffer.count_through(limit) {
+                self.heads.push(Reverse((buffer.get_position(end_index), room, end_index)));
             }
-            self.runs.push(Run { room, indexes: indexes.clone(), start: self.bytes.len() });
-            self.bytes.extend_from_slice(buffer.get_frames(format, indexes));
+            self.runs
+                .push(Run { position: buffer.get_position(end_index - 1), offsets: start..self.bytes.len() });
         }
     }
 
@@ -75,18 +76,10 @@ impl Batch {
         self.heads.is_empty()
     }
 
-    /// Finds the last event that starts within the first `written_bytes`. Returns its position and the
-    /// rest of its frame, which must be written before anything else.
-    pub fn find_last_started(
-        &self,
-        rooms: &RoomTable,
-        format: Format,
-        written_bytes: usize,
-    ) -> Option<(Position, &[u8])> {
-        let run = self.runs.iter().rfind(|run| run.start < written_bytes)?;
-        let buffer = rooms.get_buffer(run.room);
-        let indexes = buffer.take_covering(format, run.indexes.clone(), written_bytes - run.start);
-        let position = buffer.get_position(indexes.end - 1);
-        Some((position, &self.bytes[written_bytes..run.start + buffer.get_frames(format, indexes).len()]))
+    /// Finds the last run that starts within the first `written_bytes`. Returns the position of its last
+    /// event and the rest of its bytes, which must be written before anything else.
+    pub fn find_last_started(&self, written_bytes: usize) -> Option<(Position, &[u8])> {
+        let run = self.runs.iter().rfind(|run| run.offsets.start < written_bytes)?;
+        Some((run.position, &self.bytes[written_bytes..run.offsets.end]))
     }
 }

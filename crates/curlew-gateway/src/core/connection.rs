@@ -44,7 +44,7 @@ pub(super) struct Connection {
     pub address: IpAddr,
     pub listener: Listener,
     pub reader: MessageReader,
-    /// Its own frames, and the rest of a partly written event.
+    /// Its own frames, and the rest of a partly written run of events.
     pub outbox: ByteQueue,
     /// Whether it is an event stream whose HTTP status is not yet decided.
     pub needs_response_head: bool,

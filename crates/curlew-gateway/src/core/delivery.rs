@@ -122,9 +122,7 @@ impl Core {
         if let Some(limit) = event_limit {
             if is_written && self.batch.is_complete() {
                 listener.position = limit.position;
-            } else if let Some((position, rest)) =
-                self.batch.find_last_started(&self.rooms, format, written_bytes)
-            {
+            } else if let Some((position, rest)) = self.batch.find_last_started(written_bytes) {
                 listener.position = position;
                 self.outbox_bytes += outbox.append(|bytes| bytes.extend_from_slice(rest));
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
-use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION};
+use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, SINGLE_EVENT_PROTOCOL_VERSION};
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
@@ -88,7 +88,7 @@ impl Core {
         if connection.phase == Phase::AwaitingHello {
             connection.format = Format::WebSocket(encoding);
         }
-        let result = if connection.format != Format::WebSocket(encoding) {
+        let result = if connection.format.get_encoding() != Some(encoding) {
             Err(create_malformed_error("every message must be of the same type as hello: text or binary"))
         } else if self.get_token_deadline(&self.connections[id]).is_some_and(|deadline| self.now >= deadline)
         {
@@ -114,7 +114,9 @@ impl Core {
         }
         let to_arguments = |payload| Arguments { payload, dialect: encoding.dialect() };
         match frame {
-            ClientFrame::Hello { version, token } => self.handle_hello(id, version, token.as_deref())?,
+            ClientFrame::Hello { version, token } => {
+                self.handle_hello(id, encoding, version, token.as_deref())?
+            }
             ClientFrame::Authenticate { token } => self.refresh_token(id, &token)?,
             ClientFrame::Query { id: frame_id, name, args, after } => {
                 self.forward_call(id, frame_id, name, to_arguments(args), CallMode::Query { after });
@@ -163,8 +165,16 @@ impl Core {
         Ok(())
     }
 
-    fn handle_hello(&mut self, id: ConnectionId, version: u32, token: Option<&str>) -> Result<(), CallError> {
-        if version != PROTOCOL_VERSION {
+    fn handle_hello(
+        &mut self,
+        id: ConnectionId,
+        encoding: Encoding,
+        version: u32,
+        token: Option<&str>,
+    ) -> Result<(), CallError> {
+        if version == SINGLE_EVENT_PROTOCOL_VERSION {
+            self.connections[id].format = Format::SingleEventWebSocket(encoding);
+        } else if version != PROTOCOL_VERSION {
             let message =
                 format!("protocol version {version} is not supported; use version {PROTOCOL_VERSION}");
             return Err(create_malformed_error(message));

@@ -120,15 +120,12 @@ impl Core {
         let connection = &self.connections[connection_id];
         let (format, start) = (connection.format, connection.listener.position);
         let mut end = through.min(limit.position).max(start);
+        let count_through = |position| events.partition_point(|event| event.position <= position);
+        let events = &events[count_through(start)..count_through(end)];
         self.append_output(connection_id, Priority::Backlog, |bytes| {
-            let max_length = bytes.len() + MAX_PAGE_FRAME_BYTES;
-            let page_end = end;
-            for event in events.iter().filter(|event| start < event.position && event.position <= page_end) {
-                format.encode_event(event, limit.epoch, bytes);
-                if bytes.len() >= max_length {
-                    end = event.position;
-                    break;
-                }
+            let event_count = format.encode_events(events, limit.epoch, MAX_PAGE_FRAME_BYTES, bytes);
+            if event_count < events.len() {
+                end = events[event_count - 1].position;
             }
         });
         let listener = &mut self.connections[connection_id].listener;

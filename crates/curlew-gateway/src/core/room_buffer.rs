@@ -1,4 +1,4 @@
-//! One room's recent events, and their frames in each format, shared by all of the room's listeners.
+//! One room's recent events, and their encodings in each format, shared by all of the room's listeners.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -6,20 +6,34 @@ use std::ops::Range;
 use curlew_types::{Epoch, Event, Position};
 
 use super::byte_queue::ByteQueue;
-use crate::wire::Format;
+use crate::wire::{Format, MAX_RUN_BYTES};
 
-/// The frames of the buffer's first `ends.len()` events in one format.
-#[derive(Default)]
-struct EncodedFrames {
+/// The output of [`Format::encode_item`] for the buffer's first `ends.len()` events.
+struct EncodedItems {
+    format: Format,
     bytes: ByteQueue,
     /// The number of bytes that were evicted ahead of `bytes`. Offsets in `ends` include them.
     evicted_bytes: usize,
     ends: VecDeque<usize>,
+    /// Whether an item is empty, because its event is invalid. Each run then has one event.
+    has_invalid_event: bool,
 }
 
-impl EncodedFrames {
+impl EncodedItems {
     fn get_start(&self, index: usize) -> usize {
         index.checked_sub(1).map_or(0, |previous| self.ends[previous] - self.evicted_bytes)
+    }
+
+    /// Returns the end of the run that starts `indexes`.
+    fn find_run_end(&self, indexes: Range<usize>) -> usize {
+        let max_end = self.evicted_bytes + self.get_start(indexes.start) + MAX_RUN_BYTES;
+        if self.has_invalid_event {
+            indexes.start + 1
+        } else if self.ends[indexes.end - 1] <= max_end {
+            indexes.end
+        } else {
+            self.ends.partition_point(|&end| end < max_end) + 1
+        }
     }
 }
 
@@ -27,8 +41,8 @@ impl EncodedFrames {
 #[derive(Default)]
 pub(super) struct RoomBuffer {
     events: VecDeque<Event>,
-    /// Indexed by [`Format::get_index`], and filled when a listener of that format first needs them.
-    frames: [EncodedFrames; Format::COUNT],
+    /// One for each format, added when a listener of that format first needs it.
+    encodings: Vec<EncodedItems>,
 }
 
 fn measure_event(event: &Event) -> usize {
@@ -47,11 +61,11 @@ impl RoomBuffer {
     pub fn evict_first(&mut self) -> Option<(Position, usize)> {
         let event = self.events.pop_front()?;
         let mut size_bytes = measure_event(&event);
-        for frames in &mut self.frames {
-            if let Some(end) = frames.ends.pop_front() {
-                size_bytes += end - frames.evicted_bytes;
-                frames.bytes.consume(end - frames.evicted_bytes);
-                frames.evicted_bytes = end;
+        for items in &mut self.encodings {
+            if let Some(end) = items.ends.pop_front() {
+                size_bytes += end - items.evicted_bytes;
+                items.bytes.consume(end - items.evicted_bytes);
+                items.evicted_bytes = end;
             }
         }
         Some((event.position, size_bytes))
@@ -78,32 +92,33 @@ impl RoomBuffer {
         }
     }
 
-    /// Encodes the events that have no frame in `format` yet, and returns the added size.
+    fn find_encoding(&self, format: Format) -> Option<usize> {
+        self.encodings.iter().position(|items| items.format == format)
+    }
+
+    /// Encodes the events that have no item in `format` yet, and returns the added size.
     pub fn encode_events(&mut self, format: Format, epoch: Epoch) -> usize {
-        let frames = &mut self.frames[format.get_index()];
-        let previous_length = frames.bytes.len();
-        for event in self.events.range(frames.ends.len()..) {
-            frames.bytes.append(|bytes| format.encode_event(event, epoch, bytes));
-            frames.ends.push_back(frames.evicted_bytes + frames.bytes.len());
+        let index = self.find_encoding(format).unwrap_or_else(|| {
+            let (bytes, evicted_bytes, ends, has_invalid_event) = Default::default();
+            self.encodings.reserve_exact(1);
+            self.encodings.push(EncodedItems { format, bytes, evicted_bytes, ends, has_invalid_event });
+            self.encodings.len() - 1
+        });
+        let items = &mut self.encodings[index];
+        let previous_length = items.bytes.len();
+        for event in self.events.range(items.ends.len()..) {
+            items.bytes.append(|bytes| items.has_invalid_event |= !format.encode_item(event, epoch, bytes));
+            items.ends.push_back(items.evicted_bytes + items.bytes.len());
         }
-        frames.bytes.len() - previous_length
+        items.bytes.len() - previous_length
     }
 
-    /// Returns the frames of the encoded events in `indexes`.
-    pub fn get_frames(&self, format: Format, indexes: Range<usize>) -> &[u8] {
-        let frames = &self.frames[format.get_index()];
-        &frames.bytes.as_slice()[frames.get_start(indexes.start)..frames.get_start(indexes.end)]
-    }
-
-    /// Returns the shortest prefix of `indexes` whose frames hold `byte_count` bytes, or all of it.
-    /// The prefix is never empty.
-    pub fn take_covering(&self, format: Format, indexes: Range<usize>, byte_count: usize) -> Range<usize> {
-        let frames = &self.frames[format.get_index()];
-        let target_end = frames.evicted_bytes + frames.get_start(indexes.start) + byte_count;
-        if frames.ends[indexes.end - 1] <= target_end {
-            return indexes;
-        }
-        let last_index = frames.ends.partition_point(|&end| end < target_end).max(indexes.start);
-        indexes.start..last_index + 1
+    /// Appends the frames of one run of the encoded events in `indexes`, and returns the end of that run.
+    pub fn append_run(&self, format: Format, indexes: Range<usize>, output: &mut Vec<u8>) -> usize {
+        let items = &self.encodings[self.find_encoding(format).expect("the events are encoded")];
+        let (start, end) = (indexes.start, items.find_run_end(indexes));
+        let bytes = &items.bytes.as_slice()[items.get_start(start)..items.get_start(end)];
+        format.append_items(&self.events[end - 1], end - start, bytes, output);
+        end
     }
 }

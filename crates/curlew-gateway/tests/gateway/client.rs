@@ -6,7 +6,7 @@ use curlew_gateway::FrameDecoder;
 use curlew_gateway::core::ConnectionId;
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::ServerFrame;
-use curlew_types::{Cursor, GapReason, RoomAddress, Seq};
+use curlew_types::{Cursor, Epoch, Event, GapReason, RoomAddress, Seq};
 
 use crate::model::{Cluster, to_payload};
 
@@ -31,6 +31,8 @@ pub struct Client {
     /// The last record of each room that a gap notice has covered.
     gaps: BTreeMap<RoomAddress, Seq>,
     decoder: FrameDecoder,
+    /// That of the last `welcome`.
+    epoch: Epoch,
 }
 
 impl Client {
@@ -50,6 +52,7 @@ impl Client {
             left_rooms: BTreeSet::new(),
             gaps: BTreeMap::new(),
             decoder: FrameDecoder::default(),
+            epoch: Epoch::default(),
         }
     }
 
@@ -76,10 +79,30 @@ impl Client {
         self.capacity_bytes -= byte_count;
         self.write_count += 1;
         for frame in self.decoder.decode(&bytes[..byte_count]).unwrap() {
-            self.check_frame(cluster, &frame);
-            self.frames.push(frame);
+            for frame in self.split_events(frame) {
+                self.check_frame(cluster, &frame);
+                self.frames.push(frame);
+            }
         }
         byte_count
+    }
+
+    /// Turns an `events` frame into one `event` frame for each item.
+    fn split_events(&mut self, frame: ServerFrame) -> Vec<ServerFrame> {
+        if let ServerFrame::Welcome { epoch, .. } = frame {
+            self.epoch = epoch;
+        }
+        let ServerFrame::Events { room, items } = frame else { return vec![frame] };
+        assert!(!items.is_empty(), "an events frame of {room} has no item");
+        let events = items.into_iter().map(|item| item.into_event(room.clone()));
+        let create_frame = |Event { position, room, name, data }| ServerFrame::Event {
+            room,
+            name,
+            data,
+            seq: position.seq,
+            cursor: Cursor { epoch: self.epoch, position },
+        };
+        events.map(create_frame).collect()
     }
 
     fn check_frame(&mut self, cluster: &Cluster, frame: &ServerFrame) {
@@ -154,6 +177,7 @@ impl Client {
             ServerFrame::Reply { error: Some(error), .. } => Some(format!("error {}", error.code)),
             ServerFrame::Reply { seq, .. } => Some(format!("result {}", seq.unwrap())),
             ServerFrame::Joined { seq, .. } => Some(format!("joined {seq}")),
+            ServerFrame::Events { .. } => unreachable!("`receive` splits it"),
             ServerFrame::Event { room, seq, .. } => Some(format!("{room} {seq}")),
             ServerFrame::Gap { rooms, reason, seq } => {
                 Some(format!("gap {} {reason:?} {seq}", rooms.join(",")))

@@ -225,7 +225,7 @@ fn malformed_frames_get_closed() {
     let cases = [
         ("{".to_owned(), "malformed_request", 1008),
         (json!({ "ping": {} }).to_string(), "malformed_request", 1008),
-        (json!({ "hello": { "version": 2 } }).to_string(), "malformed_request", 1008),
+        (json!({ "hello": { "version": 3 } }).to_string(), "malformed_request", 1008),
         (json!({ "hello": { "version": 1, "token": "x" } }).to_string(), "invalid_token", 1008),
         (" ".repeat(MAX_REQUEST_BYTES + 1), "request_too_large", 1009),
     ];

@@ -59,7 +59,7 @@ export class FakeSocket implements WebSocketLike {
   }
 
   deliverEvent(room: string, seq: number): void {
-    this.deliverFrame({ event: { room, name: "changed", data: null, ...createPosition(seq) } });
+    this.deliverFrame({ events: { room, items: [[seq, 0, "changed", null]] } });
   }
 
   refuseRequest(id: number, code: string, outcome?: CurlewError["outcome"]): void {

@@ -109,3 +109,12 @@ test("a subscription that a listener leaves gets no later call, even for the sam
   socket.deliverEvent("a", 11);
   expect(second.log).toEqual(["joined 10 undefined"]);
 });
+
+test("each item of an events frame is delivered, and the last one is the cursor of a resume", async () => {
+  const { harness, socket, log } = await createJoinedHarness(["a"]);
+  const items = [11, 12].map((seq): [number, number, string, null] => [seq, 3, "changed", null]);
+  socket.deliverFrame({ events: { room: "a", items } });
+  expect(log).toEqual(["a 11", "a 12"]);
+  const next = await harness.acceptConnection();
+  expect(next.takeFrames("resume")).toMatchObject([{ cursor: "e1-12-3" }]);
+});
