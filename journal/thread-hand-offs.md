@@ -27,7 +27,7 @@ machine, the three builds in turn, three times (the second is commit `1a32379` w
 
 The mailboxes save 1.7 cores, and inline steps another 1.0.
 
-## Decision: reverted
+## First decision: reverted
 
 The write p99 was worse in all six runs. I first put that down to the disk and kept the change. Three later runs at a million
 rows gave 62, 74 and 48 ms against the baseline's 14 to 18, so I timed the same code with and without it, in turn
@@ -51,7 +51,32 @@ The cause is not known. What narrows it down:
   syncs, which suggests that one follower at a time fell behind.
 - The mailboxes alone show it, without inline steps.
 
-It is worth finding, because the design would free 2.6 cores and meets the 5 ms target when the disk is out of the way.
+## Rounds
+
+At 5,000 writes a second the cluster replicated about 2,400 *rounds* a second, of two records each. A round costs five syncs,
+twelve peer messages and a published version on each node. The rate is self-clocked: whatever makes a round cheaper only
+gives more rounds. So waiting for the previous sync or the previous commit saves little, and I tried a fixed interval. A batch
+that arrives while an earlier one is uncommitted waits until 1 ms after that round's start. A lone caller never waits, and
+neither does a round of 256 KiB.
+
+`curlew-bench peak --rows 150000 --tasks 40000 --connections 12000 --duration-s 10` on an idle 32-core AMD EPYC virtual machine,
+with switches in one build, the six in turn, three times. "Spin" yields for 30 µs before parking, as the channels did.
+
+| Inline steps | Spin | Interval | Server cores | Write p50, ms | Write p99, ms | Read p99, ms |
+|---|---|---|---|---|---|---|
+| no | yes | none | 12.6, 12.4, 12.1 | 2.5, 2.5, 2.3 | 39, 229, 56 | 3.3, 1.5, 1.4 |
+| yes | no | none | 10.4, 10.8, 10.2 | 2.2, 2.4, 2.2 | 12, 27, 5.1 | 1.4, 1.4, 1.3 |
+| no | no | 1 ms | 9.3, 9.6, 9.3 | 2.9, 3.0, 2.9 | 5.1, 6.0, 4.9 | 1.3, 1.3, 1.3 |
+| **yes** | **no** | **1 ms** | 8.6, 8.7, 8.3 | 2.7, 2.7, 2.6 | 4.4, 5.0, 4.5 | 1.2, 1.2, 1.2 |
+| yes | yes | 1 ms | 9.4, 9.2, 9.4 | 2.7, 2.6, 2.7 | 4.7, 4.7, 4.8 | 1.2, 1.2, 1.2 |
+| yes | no | 2 ms | 7.5, 7.3, 7.6 | 3.5, 3.4, 3.5 | 5.5, 5.5, 5.8 | 1.3, 1.3, 1.3 |
+
+The interval alone saves 1.9 cores and removes the long tail, for 0.4 ms in the median. Inline steps save 0.8 cores and 0.3 ms
+on top. Spinning gains nothing. So the mailboxes and inline steps are back, with a 1 ms interval.
+
+That build also logged every step and every wait in a mailbox above 3 ms. The runs with a long tail had no long sync and no long
+wait, but applier steps of up to 21 ms. So the queue was most likely the applier's own, when it published a version for every other
+record while a checkpoint pinned one. It occurred with spinning too: the mailboxes were not the cause, and only made more rounds.
 
 ## Wrong guesses
 

@@ -1,26 +1,27 @@
 //! Delivers the state machines' outputs: to other threads, to peers and to gateways.
 //!
-//! The channels are unbounded, because a machine must never wait for another. Each is bounded at its
+//! The mailboxes are unbounded, because a machine must never wait for another. Each is bounded at its
 //! source instead: by the gateways' limits on requests, by the router's on calls and queries, by the
 //! executor's on pending records, and by consensus's on entries in flight.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use crossbeam_channel::{Receiver, Sender, unbounded};
 use curlew_gateway::LinkSink;
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_replica::{
-    ApplierInput, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LinkId, LogWriterInput, Now,
-    Outbox, Output, PeerMessage, QueryJob, RouterInput,
+    ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, InspectorInput, LinkId,
+    LogWriterInput, Now, Outbox, Output, PeerMessage, QueryJob, Router, RouterInput,
 };
 use curlew_storage::WalMaintenance;
 use curlew_types::NodeName;
 use parking_lot::RwLock;
 
 use crate::connector::serve_remote_link;
+use crate::mailbox::Mailbox;
+use crate::shared_machine::SharedMachine;
 use crate::transport::{Connection, Lane, PeerTransport, TransportHandler};
 
 /// What the main thread waits for.
@@ -33,30 +34,20 @@ pub(crate) enum ProcessEvent {
     Fatal(String),
 }
 
-/// Both ends of a machine's queue. A replacement for an abandoned worker takes a clone of the receiver.
-pub(crate) struct Mailbox<Input> {
-    sender: Sender<Input>,
-    pub receiver: Receiver<Input>,
-}
+/// The steps that a sender runs itself before it returns to its own work.
+const MAX_INLINE_STEPS: usize = 4;
 
-impl<Input> Default for Mailbox<Input> {
-    fn default() -> Self {
-        let (sender, receiver) = unbounded();
-        Self { sender, receiver }
-    }
-}
-
-impl<Input> Mailbox<Input> {
-    pub fn send(&self, input: Input) {
-        self.sender.send(input).expect("a mailbox holds its own receiver");
-    }
+/// The shared machines that were sent an input. Pass it to `run_steps` or `wake_threads`.
+#[derive(Clone, Copy, Default)]
+#[must_use]
+pub(crate) struct PendingSteps {
+    router: bool,
+    driver: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Mailboxes {
-    pub router: Mailbox<RouterInput>,
     pub executor: Mailbox<ExecutorInput>,
-    pub driver: Mailbox<DriverInput>,
     pub log_writer: Mailbox<LogWriterInput>,
     pub log_maintainer: Mailbox<WalMaintenance>,
     pub applier: Mailbox<ApplierInput>,
@@ -69,6 +60,8 @@ pub(crate) struct Mailboxes {
 pub(crate) struct Dispatcher {
     name: NodeName,
     started_at: Instant,
+    pub router: SharedMachine<Router>,
+    pub driver: SharedMachine<Driver>,
     pub mailboxes: Mailboxes,
     /// Set once the disk has been read. Until then the node exchanges nothing with its peers.
     pub transport: OnceLock<PeerTransport>,
@@ -81,6 +74,8 @@ impl Dispatcher {
         Self {
             name,
             started_at: Instant::now(),
+            router: SharedMachine::default(),
+            driver: SharedMachine::default(),
             mailboxes: Mailboxes::default(),
             transport: OnceLock::new(),
             links: RwLock::default(),
@@ -93,6 +88,11 @@ impl Dispatcher {
         Now { monotonic: self.started_at.elapsed(), wall_ms }
     }
 
+    /// Converts a monotonic time, unless it is too far away to be represented.
+    pub fn to_instant(&self, monotonic: Duration) -> Option<Instant> {
+        self.started_at.checked_add(monotonic)
+    }
+
     pub fn create_outbox(&self) -> Outbox {
         Outbox::new(self.name.clone())
     }
@@ -101,15 +101,51 @@ impl Dispatcher {
     pub fn open_link(self: &Arc<Self>, sink: Arc<dyn LinkSink>) -> RouterLink {
         let id = LinkId(self.link_count.fetch_add(1, Ordering::Relaxed));
         self.links.write().insert(id, sink);
-        self.mailboxes.router.send(RouterInput::LinkOpened(id));
+        self.wake_threads(self.deliver_input(Output::Router(RouterInput::LinkOpened(id))));
         RouterLink { id, dispatcher: Arc::clone(self) }
     }
 
-    /// Delivers the outputs. Each link gets its responses as one batch.
-    pub fn dispatch_outputs(&self, outbox: &mut Outbox) {
+    /// Runs the `pending` steps on this thread, and those that follow from them.
+    pub fn run_steps(&self, mut pending: PendingSteps) {
+        for _ in 0..MAX_INLINE_STEPS {
+            let caused = if std::mem::take(&mut pending.router) {
+                self.router.try_step(self)
+            } else if std::mem::take(&mut pending.driver) {
+                self.driver.try_step(self)
+            } else {
+                return;
+            };
+            pending = PendingSteps {
+                router: pending.router || caused.router,
+                driver: pending.driver || caused.driver,
+            };
+        }
+        self.wake_threads(pending);
+    }
+
+    /// Leaves the `pending` steps to the machines' own threads, because this one has work of its own.
+    pub fn wake_threads(&self, pending: PendingSteps) {
+        if pending.router {
+            self.router.wake_thread();
+        }
+        if pending.driver {
+            self.driver.wake_thread();
+        }
+    }
+
+    /// Delivers an input that comes from outside the replica.
+    pub fn deliver_input(&self, input: Output) -> PendingSteps {
+        let mut pending = PendingSteps::default();
+        self.deliver_output(input, &mut pending);
+        pending
+    }
+
+    /// Delivers a machine's outputs. Each link gets its responses as one batch.
+    pub fn deliver_outputs(&self, outbox: &mut Outbox) -> PendingSteps {
+        let mut pending = PendingSteps::default();
         let mut batches: Vec<(LinkId, Vec<LinkResponse>)> = Vec::new();
         for output in outbox.drain() {
-            let Some((link, response)) = self.dispatch_output(output) else { continue };
+            let Some((link, response)) = self.deliver_output(output, &mut pending) else { continue };
             match batches.iter_mut().rfind(|(id, _)| *id == link) {
                 Some((_, responses)) => responses.push(response),
                 None => batches.push((link, vec![response])),
@@ -120,16 +156,23 @@ impl Dispatcher {
                 sink.deliver(responses);
             }
         }
+        pending
     }
 
     /// Delivers `output`, or returns it if it is for a link.
-    fn dispatch_output(&self, output: Output) -> Option<(LinkId, LinkResponse)> {
+    fn deliver_output(&self, output: Output, pending: &mut PendingSteps) -> Option<(LinkId, LinkResponse)> {
         let mailboxes = &self.mailboxes;
         match output {
             Output::Link(link, response) => return Some((link, response)),
-            Output::Router(input) => mailboxes.router.send(input),
+            Output::Router(input) => {
+                self.router.mailbox.send(input);
+                pending.router = true;
+            }
             Output::Executor(input) => mailboxes.executor.send(input),
-            Output::Driver(input) => mailboxes.driver.send(input),
+            Output::Driver(input) => {
+                self.driver.mailbox.send(input);
+                pending.driver = true;
+            }
             Output::LogWriter(input) => mailboxes.log_writer.send(input),
             Output::LogMaintainer(input) => mailboxes.log_maintainer.send(input),
             Output::Applier(input) => mailboxes.applier.send(input),
@@ -169,14 +212,16 @@ pub(crate) struct RouterLink {
 
 impl RouterLink {
     pub fn send_requests(&self, requests: Vec<LinkRequest>) {
-        self.dispatcher.mailboxes.router.send(RouterInput::LinkRequests(self.id, requests));
+        let input = Output::Router(RouterInput::LinkRequests(self.id, requests));
+        self.dispatcher.run_steps(self.dispatcher.deliver_input(input));
     }
 }
 
 impl Drop for RouterLink {
     fn drop(&mut self) {
         self.dispatcher.links.write().remove(&self.id);
-        self.dispatcher.mailboxes.router.send(RouterInput::LinkClosed(self.id));
+        self.dispatcher
+            .wake_threads(self.dispatcher.deliver_input(Output::Router(RouterInput::LinkClosed(self.id))));
     }
 }
 
@@ -186,13 +231,14 @@ pub(crate) struct PeerPortHandler(pub Arc<Dispatcher>);
 impl TransportHandler for PeerPortHandler {
     fn handle_message(&self, peer: &NodeName, _lane: Lane, message: Vec<u8>) {
         match PeerMessage::decode(&message) {
-            Ok(message) => drop(self.0.dispatch_output(message.route(peer.clone()))),
+            Ok(message) => self.0.run_steps(self.0.deliver_input(message.route(peer.clone()))),
             Err(error) => tracing::warn!(%peer, %error, "dropped a peer's message"),
         }
     }
 
     fn handle_peer_disconnected(&self, peer: &NodeName) {
-        self.0.mailboxes.driver.send(DriverInput::PeerDisconnected(peer.clone()));
+        self.0
+            .wake_threads(self.0.deliver_input(Output::Driver(DriverInput::PeerDisconnected(peer.clone()))));
     }
 
     fn serve_gateway_link(&self, link: Connection) {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, RecvTimeoutError};
-use curlew_replica::{Outbox, StateMachine};
+use curlew_replica::{Now, Outbox, StateMachine};
 
-use crate::dispatcher::Dispatcher;
+use crate::dispatcher::{Dispatcher, Mailboxes};
+use crate::mailbox::Mailbox;
 
 /// The inputs that a machine takes before it gets a step, so that a flood of them cannot starve its timers.
-const MAX_INPUTS_PER_STEP: usize = 256;
+pub(crate) const MAX_INPUTS_PER_STEP: usize = 256;
 
 /// Starts a thread that the node cannot run without.
 pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {
@@ -19,50 +19,53 @@ pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {
 }
 
 /// Runs `machine` on a new thread until the process exits.
-pub(crate) fn spawn_machine<Machine>(
+pub(crate) fn spawn_machine<Machine: StateMachine + Send + 'static>(
     name: &str,
     machine: Machine,
-    inbox: Receiver<Machine::Input>,
+    select_mailbox: fn(&Mailboxes) -> &Mailbox<Machine::Input>,
     dispatcher: &Arc<Dispatcher>,
-) where
-    Machine: StateMachine<Input: Send> + Send + 'static,
-{
+) {
     let dispatcher = Arc::clone(dispatcher);
     spawn_thread(name, move || {
-        run_machine(machine, &inbox, MAX_INPUTS_PER_STEP, dispatcher.create_outbox(), &dispatcher, || false);
+        let mailbox = select_mailbox(&dispatcher.mailboxes);
+        run_machine(machine, mailbox, MAX_INPUTS_PER_STEP, dispatcher.create_outbox(), &dispatcher, || false);
     });
 }
 
 /// Runs `machine` on this thread until `is_abandoned`. It takes up to `input_limit` inputs at a time.
 pub(crate) fn run_machine<Machine: StateMachine>(
     mut machine: Machine,
-    inbox: &Receiver<Machine::Input>,
+    mailbox: &Mailbox<Machine::Input>,
     input_limit: usize,
     mut outbox: Outbox,
     dispatcher: &Dispatcher,
     is_abandoned: impl Fn() -> bool,
 ) {
-    let mut wake_at = Some(Duration::ZERO);
-    let mut now = dispatcher.read_clocks();
+    let mut inputs = Vec::new();
     loop {
-        let first_input = match wake_at {
-            Some(wake_at) if wake_at <= now.monotonic => {
-                inbox.try_recv().map_err(|_| RecvTimeoutError::Timeout)
-            }
-            Some(wake_at) => inbox.recv_timeout(wake_at.saturating_sub(dispatcher.read_clocks().monotonic)),
-            None => inbox.recv().map_err(RecvTimeoutError::from),
-        };
-        if matches!(first_input, Err(RecvTimeoutError::Disconnected)) {
-            return;
-        }
-        now = dispatcher.read_clocks();
-        for input in first_input.into_iter().chain(inbox.try_iter()).take(input_limit) {
-            machine.handle_input(now, input, &mut outbox);
-        }
-        wake_at = machine.run_step(now, &mut outbox);
+        mailbox.take_inputs(input_limit, &mut inputs);
+        let now = dispatcher.read_clocks();
+        let wake_at = step_machine(&mut machine, now, &mut inputs, &mut outbox);
         if is_abandoned() {
             return;
         }
-        dispatcher.dispatch_outputs(&mut outbox);
+        let pending = dispatcher.deliver_outputs(&mut outbox);
+        if wake_at.is_some_and(|wake_at| wake_at <= now.monotonic) || !mailbox.is_empty() {
+            dispatcher.wake_threads(pending);
+        } else {
+            dispatcher.run_steps(pending);
+            mailbox.wait_for_input(wake_at.and_then(|wake_at| dispatcher.to_instant(wake_at)));
+        }
     }
+}
+
+/// Passes `inputs` to `machine` and runs a step. Returns when it wants the next.
+pub(crate) fn step_machine<Machine: StateMachine>(
+    machine: &mut Machine,
+    now: Now,
+    inputs: &mut Vec<Machine::Input>,
+    outbox: &mut Outbox,
+) -> Option<Duration> {
+    inputs.drain(..).for_each(|input| machine.handle_input(now, input, outbox));
+    machine.run_step(now, outbox)
 }

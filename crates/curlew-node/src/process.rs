@@ -5,11 +5,11 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_gateway::{CertificateError, Gateway, GatewayConfig, GatewayHandle, RateLimits, Topology};
 use curlew_replica::{
-    BootError, Inspector, LogMaintainer, ReplicaConfig, Router, RouterInput, boot_from_disk,
+    BootError, Inspector, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
 };
 use curlew_types::{ClusterSecret, NodeName};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -90,9 +90,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 
     // The router and the gateway start first, so that `/v1/status` answers while the disk is read.
     let dispatcher = Arc::new(Dispatcher::new(config.name.clone()));
-    let mailboxes = &dispatcher.mailboxes;
-    spawn_machine("router", Router::new(&config), mailboxes.router.receiver.clone(), &dispatcher);
-    spawn_machine("inspector", Inspector, mailboxes.inspector.receiver.clone(), &dispatcher);
+    let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
+    spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
+    spawn_machine("inspector", Inspector, |mailboxes| &mailboxes.inspector, &dispatcher);
     spawn_workers(&dispatcher, options.get_query_thread_count());
     let connector = NodeConnector {
         local_node: Some(Arc::clone(&dispatcher)),
@@ -105,17 +105,17 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     spawn_thread("signals", move || {
         signals.forever().for_each(|_| signal_dispatcher.mailboxes.process.send(ProcessEvent::Terminate));
     });
-    let events = &mailboxes.process.receiver;
-    if let Ok(ProcessEvent::Fatal(reason)) = events.recv() {
+    let events = &dispatcher.mailboxes.process;
+    if let Some(ProcessEvent::Fatal(reason)) = events.receive(None) {
         return Err(NodeError::Fatal(reason));
     }
     tracing::info!("stopping: handing over and draining clients");
-    mailboxes.router.send(RouterInput::BeginShutdown);
-    match events.recv_timeout(HANDOVER_TIMEOUT) {
-        Ok(ProcessEvent::Fatal(reason)) => return Err(NodeError::Fatal(reason)),
+    dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::BeginShutdown)));
+    match events.receive(Some(Instant::now() + HANDOVER_TIMEOUT)) {
+        Some(ProcessEvent::Fatal(reason)) => return Err(NodeError::Fatal(reason)),
         // A second signal stops the node at once, which is as safe as a crash.
-        Ok(ProcessEvent::Terminate) => {}
-        Ok(ProcessEvent::ReadyToExit) | Err(_) => gateway.drain(),
+        Some(ProcessEvent::Terminate) => {}
+        Some(ProcessEvent::ReadyToExit) | None => gateway.drain(),
     }
     Ok(())
 }
@@ -194,7 +194,7 @@ fn start_storage_machines(
     let mut outbox = dispatcher.create_outbox();
     let read_clock = || dispatcher.read_clocks().monotonic;
     let machines = boot_from_disk(config, Arc::new(disk), run_parallel, read_clock, &mut outbox)?;
-    dispatcher.dispatch_outputs(&mut outbox);
+    dispatcher.wake_threads(dispatcher.deliver_outputs(&mut outbox));
 
     let transport = PeerTransport::start(
         transport_config,
@@ -202,17 +202,17 @@ fn start_storage_machines(
         Arc::new(PeerPortHandler(Arc::clone(dispatcher))),
     )?;
     dispatcher.transport.get_or_init(|| transport);
-    let mailboxes = &dispatcher.mailboxes;
-    spawn_machine("log-writer", machines.log_writer, mailboxes.log_writer.receiver.clone(), dispatcher);
+    spawn_machine("log-writer", machines.log_writer, |mailboxes| &mailboxes.log_writer, dispatcher);
     spawn_machine(
         "log-maintainer",
         LogMaintainer::default(),
-        mailboxes.log_maintainer.receiver.clone(),
+        |mailboxes| &mailboxes.log_maintainer,
         dispatcher,
     );
-    spawn_machine("applier", machines.applier, mailboxes.applier.receiver.clone(), dispatcher);
-    spawn_machine("checkpointer", machines.checkpointer, mailboxes.checkpointer.receiver.clone(), dispatcher);
-    spawn_machine("driver", machines.driver, mailboxes.driver.receiver.clone(), dispatcher);
+    spawn_machine("applier", machines.applier, |mailboxes| &mailboxes.applier, dispatcher);
+    spawn_machine("checkpointer", machines.checkpointer, |mailboxes| &mailboxes.checkpointer, dispatcher);
+    let dispatcher = Arc::clone(dispatcher);
+    spawn_thread("driver", move || dispatcher.driver.run(machines.driver, &dispatcher));
     Ok(())
 }
 

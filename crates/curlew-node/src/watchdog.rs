@@ -55,7 +55,7 @@ pub(crate) fn spawn_workers(dispatcher: &Arc<Dispatcher>, query_thread_count: us
                     *worker = watchdog.spawn_query_worker();
                 }
             }
-            watchdog.dispatcher.dispatch_outputs(&mut outbox);
+            watchdog.dispatcher.wake_threads(watchdog.dispatcher.deliver_outputs(&mut outbox));
         }
     });
 }
@@ -95,8 +95,8 @@ impl Watchdog {
             if let Some(work) = abandoned_work {
                 executor.take_over(dispatcher.read_clocks(), work, &mut outbox);
             }
-            let inbox = &dispatcher.mailboxes.executor.receiver;
-            run_machine(executor, inbox, MAX_EXECUTOR_INPUTS_PER_STEP, outbox, dispatcher, || {
+            let mailbox = &dispatcher.mailboxes.executor;
+            run_machine(executor, mailbox, MAX_EXECUTOR_INPUTS_PER_STEP, outbox, dispatcher, || {
                 activity.is_abandoned()
             });
         })
@@ -105,8 +105,10 @@ impl Watchdog {
     fn spawn_query_worker(&self) -> WatchedWorker<QueryWork> {
         self.spawn_worker("query-worker", |interpreter, activity, dispatcher| {
             let worker = QueryWorker::new(interpreter, activity.clone(), rand::random());
-            let inbox = &dispatcher.mailboxes.query_workers.receiver;
-            run_machine(worker, inbox, 1, dispatcher.create_outbox(), dispatcher, || activity.is_abandoned());
+            let mailbox = &dispatcher.mailboxes.query_workers;
+            run_machine(worker, mailbox, 1, dispatcher.create_outbox(), dispatcher, || {
+                activity.is_abandoned()
+            });
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The settings of one replica.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use curlew_consensus::Timeouts;
 use curlew_state::StateConfig;
@@ -22,6 +23,8 @@ pub struct ReplicaConfig {
     pub seed: [u8; 32],
     /// The timers of consensus.
     pub timeouts: Timeouts,
+    /// The time between replication rounds while calls overlap.
+    pub round_interval: Duration,
     /// The size of the log that is kept although a checkpoint covers it.
     pub log_retention_bytes: u64,
     /// The rate at which a checkpoint reads the state.
@@ -67,6 +70,7 @@ impl ReplicaConfig {
             peers,
             seed,
             timeouts: Timeouts::default(),
+            round_interval: Duration::from_millis(1),
             log_retention_bytes: 256 << 20,
             checkpoint_bytes_per_s: 256 << 20,
             wal: WalConfig::default(),

@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod log_reader;
+mod rounds;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
+use self::rounds::RoundPacer;
 use crate::executor::Permit;
 use crate::router::ConsensusView;
 use crate::{
@@ -95,6 +97,7 @@ pub struct Driver {
     /// `--peers`, which overrides the membership's addresses for gateways as it does for peer connections.
     configured_addresses: BTreeMap<NodeName, String>,
     execution: Option<Execution>,
+    rounds: RoundPacer,
     permit_count: u32,
     admin_requests: HashMap<u64, ReplyAddress>,
     admin_request_count: u64,
@@ -123,6 +126,7 @@ impl Driver {
             checkpoints: CheckpointScheduler::new(latest, config.log_retention_bytes, 75 + seed % 26),
             configured_addresses: config.peers.clone(),
             execution: None,
+            rounds: RoundPacer::new(config.round_interval),
             permit_count: 0,
             admin_requests: HashMap::new(),
             admin_request_count: 0,
@@ -134,6 +138,12 @@ impl Driver {
     /// Returns consensus's view of the cluster.
     pub fn get_status(&self) -> Status {
         self.consensus.get_status()
+    }
+
+    fn start_round(&mut self, now: Duration) {
+        for (generation, batch) in self.rounds.start_round(now) {
+            self.propose(generation, batch);
+        }
     }
 
     fn propose(&mut self, generation: u32, batch: Bytes) {
@@ -282,8 +292,13 @@ impl StateMachine for Driver {
         match input {
             DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
             DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
-            DriverInput::Propose { generation, batch } => self.propose(generation, batch),
+            DriverInput::Propose { generation, batch } => {
+                let commit_index = consensus.get_status().commit_index;
+                let is_uncommitted = |execution: &Execution| execution.last_index > commit_index;
+                self.rounds.add_batch(generation, batch, self.execution.as_ref().is_some_and(is_uncommitted));
+            }
             DriverInput::OverlayLost => {
+                self.start_round(now);
                 let next =
                     self.execution.as_ref().map(|execution| (execution.writable, execution.last_index));
                 self.replace_permit(next, outbox);
@@ -326,6 +341,9 @@ impl StateMachine for Driver {
         if now >= self.consensus.poll_timeout() {
             self.consensus.handle_timeout(now);
         }
+        if self.rounds.get_start_time().is_some_and(|start_time| now >= start_time) {
+            self.start_round(now);
+        }
         while let Some(output) = self.consensus.poll_output() {
             self.route_output(output, outbox);
         }
@@ -337,6 +355,6 @@ impl StateMachine for Driver {
             outbox.push(Output::ReadyToExit);
         }
         self.report_status(now, status, outbox);
-        Some(self.consensus.poll_timeout())
+        Some(self.consensus.poll_timeout().min(self.rounds.get_start_time().unwrap_or(Duration::MAX)))
     }
 }

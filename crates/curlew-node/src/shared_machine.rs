@@ -1,0 +1,97 @@
+//! A state machine whose steps are short and never block, so whoever sends it an input may run it.
+//!
+//! Waking a thread costs more than a step of the router or the driver, and adds as much latency. So
+//! a sender that has nothing else to do runs the step itself. The machine's own thread handles its
+//! timers, and takes over whenever one step does not finish the work: a busy node therefore still
+//! runs all its machines in parallel. See journal/thread-hand-offs.md.
+
+use std::sync::OnceLock;
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use curlew_replica::{Outbox, StateMachine};
+use parking_lot::Mutex;
+
+use crate::dispatcher::{Dispatcher, PendingSteps};
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, step_machine};
+use crate::mailbox::Mailbox;
+
+pub(crate) struct SharedMachine<Machine: StateMachine> {
+    /// Nothing sleeps on it. After sending, call `try_step` or `wake_thread`.
+    pub mailbox: Mailbox<Machine::Input>,
+    /// `None` until the machine starts.
+    stepper: Mutex<Option<Stepper<Machine>>>,
+    thread: OnceLock<Thread>,
+}
+
+struct Stepper<Machine: StateMachine> {
+    machine: Machine,
+    inputs: Vec<Machine::Input>,
+    outbox: Outbox,
+    /// When the machine's own thread wakes without being unparked.
+    thread_wakes_at: Duration,
+}
+
+impl<Machine: StateMachine> Default for SharedMachine<Machine> {
+    fn default() -> Self {
+        Self { mailbox: Mailbox::default(), stepper: Mutex::new(None), thread: OnceLock::new() }
+    }
+}
+
+impl<Machine: StateMachine> SharedMachine<Machine> {
+    /// Has the machine's own thread run a step.
+    pub fn wake_thread(&self) {
+        // A thread that has not started yet begins with a step.
+        self.thread.get().inspect(|thread| thread.unpark());
+    }
+
+    /// Runs one step on this thread, unless another thread is running one.
+    pub fn try_step(&self, dispatcher: &Dispatcher) -> PendingSteps {
+        // Whoever holds the lock looks at the mailbox after releasing it, so no input is overlooked.
+        let Some(mut guard) = self.stepper.try_lock() else { return PendingSteps::default() };
+        let (pending, is_due_sooner) = guard.as_mut().map_or_else(Default::default, |stepper| {
+            let (pending, wake_at) = stepper.run_step(&self.mailbox, dispatcher);
+            (pending, wake_at < stepper.thread_wakes_at)
+        });
+        drop(guard);
+        if is_due_sooner || !self.mailbox.is_empty() {
+            self.wake_thread();
+        }
+        pending
+    }
+
+    /// Makes this thread the machine's own, until the process exits.
+    pub fn run(&self, machine: Machine, dispatcher: &Dispatcher) -> ! {
+        self.thread.set(thread::current()).expect("a machine starts once");
+        let (inputs, outbox) = (Vec::new(), dispatcher.create_outbox());
+        *self.stepper.lock() = Some(Stepper { machine, inputs, outbox, thread_wakes_at: Duration::ZERO });
+        loop {
+            let mut guard = self.stepper.lock();
+            let stepper = guard.as_mut().expect("the machine has started");
+            let (pending, wake_at) = stepper.run_step(&self.mailbox, dispatcher);
+            stepper.thread_wakes_at = wake_at;
+            drop(guard);
+            if !self.mailbox.is_empty() {
+                dispatcher.wake_threads(pending);
+                continue;
+            }
+            dispatcher.run_steps(pending);
+            thread::park_timeout(wake_at.saturating_sub(dispatcher.read_clocks().monotonic));
+        }
+    }
+}
+
+impl<Machine: StateMachine> Stepper<Machine> {
+    /// Returns the steps that this one's outputs call for, and when the machine wants its next.
+    fn run_step(
+        &mut self,
+        mailbox: &Mailbox<Machine::Input>,
+        dispatcher: &Dispatcher,
+    ) -> (PendingSteps, Duration) {
+        mailbox.take_inputs(MAX_INPUTS_PER_STEP, &mut self.inputs);
+        let now = dispatcher.read_clocks();
+        let wake_at = step_machine(&mut self.machine, now, &mut self.inputs, &mut self.outbox);
+        // The outputs are delivered under the lock, which keeps those of consecutive steps in order.
+        (dispatcher.deliver_outputs(&mut self.outbox), wake_at.unwrap_or(Duration::MAX))
+    }
+}
