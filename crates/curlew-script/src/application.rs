@@ -12,7 +12,7 @@ use curlew_types::{
 
 use crate::bindings::{Bindings, Prelude};
 use crate::call::Call;
-use crate::convert::{decode_value, encode_value};
+use crate::convert::{decode_object, decode_value, encode_value};
 use crate::database::Database;
 use crate::engine::{Kind, Runtime, Scope, Value};
 use crate::failure::{Failure, get_detail};
@@ -117,7 +117,10 @@ impl Application {
 
         let result = self.runtime.enter(&call, deadline, |scope| {
             let run_function = || {
-                let arguments = decode_value(scope, &arguments.0)?;
+                let arguments = match functions.and_then(|functions| functions.arguments.as_ref()) {
+                    Some(shape) => decode_object(scope, shape, &arguments.0)?,
+                    None => decode_value(scope, &arguments.0)?,
+                };
                 let result =
                     scope.get_pinned(function).call([&scope.get_pinned(self.prelude.ctx), &arguments])?;
                 check_synchronous(scope, &result, name)?;

@@ -6,7 +6,8 @@ use curlew_types::{Catalog, Name, TableId, TaskId, Type};
 use rustc_hash::FxHashMap;
 
 use crate::call::Native;
-use crate::engine::{Atom, Kind, Pinned, Scope, Thrown, Value};
+use crate::engine::{Atom, Kind, Pinned, Scope, Template, Thrown, Value};
+use crate::options::OPTION_NAMES;
 
 /// The values of `prelude/context.js`.
 #[derive(Clone, Copy)]
@@ -45,15 +46,22 @@ pub(crate) enum Declaration {
 
 pub(crate) struct TableBinding {
     pub(crate) id: TableId,
-    /// The name of each live column.
-    pub(crate) column_names: Vec<Atom>,
+    /// It has the name of each live column.
+    pub(crate) row_template: Template,
+}
+
+/// The fields of a declared object.
+pub(crate) struct ObjectShape {
+    pub(crate) names: Vec<Name>,
+    pub(crate) template: Template,
 }
 
 /// The functions of a procedure, task or room.
-#[derive(Clone, Copy)]
 pub(crate) struct Functions {
     pub(crate) handler: Option<Pinned>,
     pub(crate) access: Option<Pinned>,
+    /// A room has none, because its function gets a key.
+    pub(crate) arguments: Option<ObjectShape>,
 }
 
 /// Both maps are only looked up, so their order has no effect.
@@ -69,35 +77,42 @@ impl Bindings {
     /// Binds `catalog` to `exports`, the object of the bundle's declarations.
     pub(crate) fn new<'s>(scope: Scope<'s>, exports: &Value<'s>, catalog: &Catalog) -> Result<Self, Thrown> {
         let mut bindings = Self::default();
-        let mut bind_export = |name: &Name, declaration: Option<Declaration>| {
+        let mut bind_export = |name: &Name,
+                               declaration: Option<Declaration>,
+                               arguments: Option<ObjectShape>| {
             let object = exports.get_property(name)?;
             let pin_function = |name| {
                 let value = object.get_property(name)?;
                 Ok((value.get_kind() == Kind::Object).then(|| scope.pin_value(value)))
             };
-            let functions = Functions { handler: pin_function("handler")?, access: pin_function("access")? };
+            let functions =
+                Functions { handler: pin_function("handler")?, access: pin_function("access")?, arguments };
             bindings.functions.insert(name.clone(), functions);
             bindings.declarations.extend(declaration.map(|declaration| (object.get_address(), declaration)));
             scope.pin_value(object);
             Ok(())
         };
         let mut shapes = ShapeKeeper { scope, atoms: BTreeMap::new() };
+        OPTION_NAMES.iter().try_for_each(|name| scope.pin_atom(name).map(drop))?;
         for table in catalog.tables() {
-            let column_names =
+            let ObjectShape { template: row_template, .. } =
                 shapes.keep_shape(table.columns().map(|column| (&column.name, &column.value_type)))?;
-            bind_export(&table.name, Some(Declaration::Table(TableBinding { id: table.id, column_names })))?;
+            bind_export(
+                &table.name,
+                Some(Declaration::Table(TableBinding { id: table.id, row_template })),
+                None,
+            )?;
         }
         for room in catalog.rooms() {
-            room.events.iter().try_for_each(|event| shapes.keep_type(&event.value_type))?;
-            bind_export(&room.name, Some(Declaration::Room(room.name.clone())))?;
+            room.events.iter().try_for_each(|event| shapes.keep_type(&event.value_type).map(drop))?;
+            bind_export(&room.name, Some(Declaration::Room(room.name.clone())), None)?;
         }
         for task in catalog.tasks() {
-            shapes.keep_type(&task.args)?;
-            bind_export(&task.name, Some(Declaration::Task(task.id)))?;
+            bind_export(&task.name, Some(Declaration::Task(task.id)), shapes.keep_type(&task.args)?)?;
         }
         for procedure in catalog.procedures() {
-            shapes.keep_type(&procedure.args)?;
-            bind_export(&procedure.name, None)?;
+            procedure.returns.iter().try_for_each(|returns| shapes.keep_type(returns).map(drop))?;
+            bind_export(&procedure.name, None, shapes.keep_type(&procedure.args)?)?;
         }
         Ok(bindings)
     }
@@ -106,8 +121,8 @@ impl Bindings {
         self.declarations.get(&object.get_address())
     }
 
-    pub(crate) fn get_functions(&self, name: &str) -> Option<Functions> {
-        self.functions.get(name).copied()
+    pub(crate) fn get_functions(&self, name: &str) -> Option<&Functions> {
+        self.functions.get(name)
     }
 }
 
@@ -123,34 +138,33 @@ impl ShapeKeeper<'_> {
     /// The properties up to which shapes are kept. Their memory grows with the square of this.
     const MAX_PROPERTY_COUNT: usize = 32;
 
-    fn keep_type(&mut self, value_type: &Type) -> Result<(), Thrown> {
+    /// Returns the shape of `value_type` if it is an object.
+    fn keep_type(&mut self, value_type: &Type) -> Result<Option<ObjectShape>, Thrown> {
         match value_type.strip_modifiers().0 {
-            Type::Array(item_type) => self.keep_type(item_type),
+            Type::Array(item_type) => self.keep_type(item_type).map(|_| None),
             Type::Object(fields) => {
-                self.keep_shape(fields.iter().map(|field| (&field.name, &field.value_type))).map(drop)
+                self.keep_shape(fields.iter().map(|field| (&field.name, &field.value_type))).map(Some)
             }
-            _ => Ok(()),
+            _ => Ok(None),
         }
     }
 
-    /// Returns the atom of each of `fields`.
     fn keep_shape<'a>(
         &mut self,
         fields: impl Iterator<Item = (&'a Name, &'a Type)>,
-    ) -> Result<Vec<Atom>, Thrown> {
-        let mut atoms = Vec::new();
+    ) -> Result<ObjectShape, Thrown> {
+        let (mut names, mut atoms) = (Vec::new(), Vec::new());
         for (name, value_type) in fields {
             self.keep_type(value_type)?;
             if !self.atoms.contains_key(name) {
                 self.atoms.insert(name.clone(), self.scope.pin_atom(name)?);
             }
-            atoms.push(self.atoms[name]);
-            if atoms.len() <= Self::MAX_PROPERTY_COUNT {
-                let object = self.scope.create_object()?;
-                atoms.iter().try_for_each(|&atom| object.define_interned(atom, self.scope.create_null()))?;
-                self.scope.pin_value(object);
+            if atoms.len() < Self::MAX_PROPERTY_COUNT {
+                self.scope.pin_template(&atoms)?;
             }
+            names.push(name.clone());
+            atoms.push(self.atoms[name]);
         }
-        Ok(atoms)
+        Ok(ObjectShape { names, template: self.scope.pin_template(&atoms)? })
     }
 }

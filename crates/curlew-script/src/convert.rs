@@ -4,6 +4,7 @@ use curlew_types::SystemCode;
 use curlew_types::limits::{MAX_NESTING_DEPTH, MAX_OUTPUT_BYTES_PER_CALL};
 use curlew_types::msgpack::{self, MAX_SAFE_INTEGER, PendingHeader, Reader, Token};
 
+use crate::bindings::ObjectShape;
 use crate::engine::{Kind, Scope, Thrown, Value};
 use crate::failure::Failure;
 
@@ -126,7 +127,27 @@ pub(crate) fn decode_value<'s>(scope: Scope<'s>, bytes: &[u8]) -> Result<Value<'
     decode_nested(scope, &mut Reader::new(bytes))
 }
 
+/// Like [`decode_value`], but faster if `bytes` are an object with the fields of `shape`, in order.
+pub(crate) fn decode_object<'s>(
+    scope: Scope<'s>,
+    shape: &ObjectShape,
+    bytes: &[u8],
+) -> Result<Value<'s>, Thrown> {
+    let mut reader = Reader::new(bytes);
+    let mut is_match = reader.read_token() == Ok(Token::Map(shape.names.len() as u32));
+    let values = shape.names.iter().map_while(|name| {
+        is_match = is_match && reader.skip_string(name);
+        is_match.then(|| decode_nested(scope, &mut reader))
+    });
+    let object = scope.create_from_template(shape.template, values)?;
+    // A task's arguments may be older than its declaration.
+    if is_match { Ok(object) } else { decode_value(scope, bytes) }
+}
+
 fn decode_nested<'s>(scope: Scope<'s>, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
+    if let Some(text) = reader.read_string_bytes() {
+        return scope.create_string_from_utf8(text);
+    }
     match reader.read_token().expect(VALID_PAYLOAD) {
         Token::Null => Ok(scope.create_null()),
         Token::Bool(value) => Ok(scope.create_bool(value)),

@@ -106,11 +106,8 @@ impl<'d, 't> Database<'d, 't> {
     ) -> Result<Value<'s>, Thrown> {
         scope.charge_work(WORK_PER_ROW + row.len())?;
         let schema = self.catalog.get_table_by_id(table.id).expect("bindings are made from this catalog");
-        let object = scope.create_object()?;
-        for ((_, value), &name) in schema.read_fields(row).zip(&table.column_names) {
-            object.define_interned(name, decode_value(scope, &value)?)?;
-        }
-        Ok(object)
+        let values = schema.read_fields(row).map(|(_, value)| decode_value(scope, &value));
+        scope.create_from_template(table.row_template, values)
     }
 
     pub(crate) fn get_row<'s>(

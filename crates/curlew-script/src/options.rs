@@ -8,6 +8,10 @@ use crate::failure::Failure;
 
 const VALID_ENCODING: &str = "the options were just encoded";
 
+/// The names of the common options. An object is encoded faster if all of its names are interned.
+pub(crate) const OPTION_NAMES: &[&str] =
+    &["index", "prefix", "from", "to", "after", "limit", "order", "key", "atMs", "delayMs", "everyMs"];
+
 /// One property of an options object.
 struct Property<'a> {
     name: &'a str,

@@ -4,7 +4,6 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 
 use curlew_types::limits::{MAX_ARRAY_LENGTH, MAX_CALL_STACK_BYTES, MAX_SEARCH_COMPARISONS};
-use rquickjs::qjs;
 
 use super::allocator::Allocator;
 use super::runtime::{Engine, get_stack_address};

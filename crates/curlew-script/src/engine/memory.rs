@@ -62,8 +62,12 @@ impl Memory {
         self.base
     }
 
+    pub(super) fn get_page_bytes(&self) -> usize {
+        self.page_bytes
+    }
+
     /// Returns the size of the snapshot, or 0 before it is taken.
-    pub(super) fn get_snapshot_bytes(&self) -> usize {
+    fn get_snapshot_bytes(&self) -> usize {
         self.is_writable.len() * self.page_bytes
     }
 

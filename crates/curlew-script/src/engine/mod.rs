@@ -6,13 +6,17 @@
 #![allow(unsafe_code)]
 
 mod allocator;
+mod arenas;
 mod budget;
 mod callbacks;
+mod layout;
 mod memory;
+mod object;
 mod runtime;
 mod value;
 
 pub(crate) use budget::Limit;
 pub(crate) use callbacks::{Arguments, Natives};
+pub(crate) use object::Template;
 pub(crate) use runtime::{Atom, Pinned, Runtime, Scope};
 pub(crate) use value::{Kind, Thrown, Value};

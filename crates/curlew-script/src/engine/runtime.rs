@@ -10,9 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_types::limits::MAX_CALL_STACK_BYTES;
-use rquickjs::qjs;
 
 use super::allocator::Allocator;
+use super::arenas::CallArena;
 use super::budget::{Budget, MAX_USED_BYTES};
 use super::memory::Memory;
 use super::{Limit, Natives, Thrown, Value, callbacks};
@@ -26,8 +26,6 @@ const COLLECTION_THRESHOLD_BYTES: usize = 16 << 20;
 const RESIDENT_BYTES: usize = 16 << 20;
 /// What one promise callback counts as against the time limit.
 const WORK_PER_PROMISE_CALLBACK: usize = 1024;
-/// The largest request that QuickJS serves from its own arenas.
-const MAX_ARENA_REQUEST_BYTES: usize = 504;
 
 /// The state that callbacks reach through the runtime's opaque pointers. It is outside the snapshot.
 pub(super) struct Engine {
@@ -45,7 +43,7 @@ pub(super) struct Engine {
     has_snapshot: Cell<bool>,
     pinned_values: RefCell<Vec<qjs::JSValue>>,
     pinned_atoms: RefCell<Vec<qjs::JSAtom>>,
-    /// The text of each pinned atom, indexed by the engine's number for it.
+    /// The text of each pinned atom, indexed by the engine's number for it. It omits possible array indexes.
     pub(super) atom_texts: RefCell<Vec<Option<Box<str>>>>,
 }
 
@@ -92,6 +90,10 @@ pub(super) fn get_stack_address() -> usize {
 pub(crate) struct Runtime {
     engine: Rc<Engine>,
     memory: Memory,
+    /// They follow the snapshot in `memory`.
+    call_arenas: Vec<CallArena>,
+    /// The offset after the arenas, from which each call allocates.
+    call_start: usize,
 }
 
 impl Runtime {
@@ -134,8 +136,12 @@ impl Runtime {
             engine.runtime.set(runtime);
             engine.context.set(context);
         }
-        Scope::new(&engine).record_plain_classes().expect("two objects fit in the memory limit");
-        Ok(Self { engine, memory })
+        let scope = Scope::new(&engine);
+        scope
+            .verify_layout()
+            .and_then(|()| scope.record_plain_classes())
+            .expect("a few objects fit in the memory limit");
+        Ok(Self { engine, memory, call_arenas: Vec::new(), call_start: 0 })
     }
 
     /// Runs `run` until the host's clock passes `deadline`.
@@ -165,15 +171,15 @@ impl Runtime {
         engine.natives.set(None);
 
         if engine.has_snapshot.get() {
-            let snapshot_bytes = self.memory.get_snapshot_bytes();
             // SAFETY: `T` cannot hold a value of the scope, and pinned values and atoms are in the snapshot.
             unsafe {
                 self.memory.restore_snapshot();
+                self.call_arenas.iter().for_each(|arena| arena.reset());
                 if engine.allocator.get_used_bytes() > RESIDENT_BYTES {
-                    self.memory.discard_pages(snapshot_bytes + RESIDENT_BYTES);
+                    self.memory.discard_pages(self.call_start + RESIDENT_BYTES);
                 }
             }
-            engine.allocator.reset(snapshot_bytes);
+            engine.allocator.reset(self.call_start);
         }
         result
     }
@@ -184,22 +190,20 @@ impl Runtime {
         assert!(!engine.has_snapshot.replace(true));
         let runtime = engine.runtime.get();
         engine.budget.reset(Duration::MAX);
-        // SAFETY: the runtime is live and idle. The blocks are leaked on purpose.
+        // SAFETY: the runtime is live and idle.
         unsafe {
             qjs::JS_RunGC(runtime);
             let threshold = engine.allocator.get_used_bytes() + COLLECTION_THRESHOLD_BYTES;
             qjs::JS_SetGCThreshold(runtime, threshold as _);
-            // Calls would scatter their objects over the holes in every arena, and so write to every page.
-            // Filling the holes until the memory grows leaves one nearly empty arena for each size.
-            for length in (8..=MAX_ARENA_REQUEST_BYTES).step_by(8) {
-                let used_bytes = engine.allocator.get_used_bytes();
-                while engine.allocator.get_used_bytes() == used_bytes
-                    && !qjs::js_malloc_rt(runtime, length as _).is_null()
-                {}
-            }
         }
-        self.memory.take_snapshot(engine.allocator.get_used_bytes())?;
-        engine.allocator.reset(self.memory.get_snapshot_bytes());
+        let snapshot_bytes = engine.allocator.get_used_bytes().next_multiple_of(self.memory.get_page_bytes());
+        engine.allocator.reset(snapshot_bytes);
+        // SAFETY: the allocator has only returned blocks below `snapshot_bytes`, and now returns only others.
+        self.call_arenas =
+            unsafe { CallArena::create_all(runtime, self.memory.get_base().addr() + snapshot_bytes) };
+        self.call_start = snapshot_bytes + engine.allocator.get_used_bytes();
+        engine.allocator.reset(self.call_start);
+        self.memory.take_snapshot(snapshot_bytes)?;
         Ok(())
     }
 }
@@ -322,8 +326,10 @@ impl<'s> Scope<'s> {
     pub(crate) fn pin_atom(self, name: &str) -> Result<Atom, Thrown> {
         assert!(!self.engine.has_snapshot.get());
         let atom = self.create_atom(name)?;
-        // An atom with the top bit set is an array index, and not a position in the engine's table.
-        if let Ok(index) = usize::try_from(atom.cast_signed()) {
+        // Only a name that starts with a digit can be an array index, which has no entry in the engine's table and
+        // is enumerated before other names.
+        if !name.starts_with(|first: char| first.is_ascii_digit()) {
+            let index = atom as usize;
             let mut texts = self.engine.atom_texts.borrow_mut();
             if texts.len() <= index {
                 texts.resize(index + 1, None);

@@ -4,8 +4,9 @@ use std::ffi::c_int;
 use std::mem::ManuallyDrop;
 use std::ptr;
 
-use rquickjs::qjs;
+use smallvec::SmallVec;
 
+use super::layout::{BlockHeader, FlatString};
 use super::{Atom, Scope};
 
 /// An exception is pending in the runtime.
@@ -29,7 +30,7 @@ pub(crate) enum Kind {
 pub(crate) struct Value<'s> {
     /// Live for as long as this reference is held. The `SAFETY` comments of this file rely on that.
     pub(super) raw: qjs::JSValue,
-    scope: Scope<'s>,
+    pub(super) scope: Scope<'s>,
 }
 
 fn check_status(status: c_int) -> Result<(), Thrown> {
@@ -69,6 +70,11 @@ impl<'s> Scope<'s> {
     }
 
     pub(crate) fn create_string(self, text: &str) -> Result<Value<'s>, Thrown> {
+        self.create_string_from_utf8(text.as_bytes())
+    }
+
+    /// The engine replaces any invalid sequence in `text` with U+FFFD.
+    pub(crate) fn create_string_from_utf8(self, text: &[u8]) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live and copies `text`.
         unsafe {
             Value::from_result(
@@ -114,7 +120,7 @@ impl<'s> Value<'s> {
         // SAFETY: guaranteed by the caller.
         unsafe {
             if qjs::JS_VALUE_HAS_REF_COUNT(raw) {
-                qjs::JS_DupValue(scope.get_context(), raw);
+                (*BlockHeader::locate(qjs::JS_VALUE_GET_PTR(raw))).reference_count += 1;
             }
         }
         Self { raw, scope }
@@ -150,25 +156,6 @@ impl<'s> Value<'s> {
                 _ => Kind::Undefined,
             }
         }
-    }
-
-    /// Returns a number that identifies an object for as long as it lives, or 0 for another value.
-    pub(crate) fn get_address(&self) -> usize {
-        // SAFETY: an object's payload is a pointer.
-        if self.get_kind() == Kind::Object { unsafe { qjs::JS_VALUE_GET_PTR(self.raw).addr() } } else { 0 }
-    }
-
-    pub(super) fn get_class(&self) -> qjs::JSClassID {
-        // SAFETY: the value is live.
-        unsafe { qjs::JS_GetClassID(self.raw) }
-    }
-
-    /// Returns the address of the prototype, or 0 if there is none.
-    pub(super) fn get_prototype_address(&self) -> usize {
-        // SAFETY: the value is live, and the result is owned.
-        let prototype =
-            unsafe { Self::from_result(self.scope, qjs::JS_GetPrototype(self.get_context(), self.raw)) };
-        prototype.map_or(0, |prototype| prototype.get_address())
     }
 
     /// Returns whether this is an ordinary object whose prototype is `Object.prototype` or `null`.
@@ -210,6 +197,16 @@ impl<'s> Value<'s> {
 
     /// Passes the value's string form to `read`, or `None` if it has a lone surrogate.
     pub(crate) fn read_string<T>(&self, read: impl FnOnce(Option<&str>) -> T) -> Result<T, Thrown> {
+        // SAFETY: the tag is that of a flat string. The engine changes a string in place only through its last
+        // reference, and this is one. ASCII is UTF-8.
+        unsafe {
+            if qjs::JS_VALUE_GET_TAG(self.raw) == qjs::JS_TAG_STRING
+                && let Some(text) = FlatString::get_latin1(qjs::JS_VALUE_GET_PTR(self.raw).cast())
+                && text.is_ascii()
+            {
+                return Ok(read(Some(str::from_utf8_unchecked(text))));
+            }
+        }
         let mut length = 0;
         // SAFETY: the engine returns null or `length` immutable bytes, which stay valid until they are freed.
         unsafe {
@@ -304,6 +301,16 @@ impl<'s> Value<'s> {
         &self,
         mut visit: impl FnMut(Option<&str>, Self) -> Result<(), E>,
     ) -> Result<(), E> {
+        let mut visit = |name: Option<&str>, value: Self| match value.get_kind() {
+            Kind::Undefined => Ok(()),
+            _ => visit(name, value),
+        };
+        let atom_texts = self.scope.engine.atom_texts.borrow();
+        let mut properties = SmallVec::new();
+        if self.copy_declared_properties(&atom_texts, &mut properties) {
+            self.scope.charge_work(properties.len())?;
+            return properties.drain(..).try_for_each(|(name, value)| visit(Some(name), value));
+        }
         let (mut table, mut count) = (ptr::null_mut(), 0);
         let flags = (qjs::JS_GPN_STRING_MASK | qjs::JS_GPN_ENUM_ONLY) as c_int;
         // SAFETY: the value is live.
@@ -314,10 +321,7 @@ impl<'s> Value<'s> {
             // SAFETY: the table has `count` entries, and holds a reference to each atom.
             let atom = unsafe { (*table.add(index)).atom };
             let value = self.get_by_raw_atom(atom)?;
-            if value.get_kind() == Kind::Undefined {
-                return Ok(());
-            }
-            if let Some(Some(name)) = self.scope.engine.atom_texts.borrow().get(atom as usize) {
+            if let Some(Some(name)) = atom_texts.get(atom as usize) {
                 return visit(Some(name), value);
             }
             // SAFETY: the atom is live, and the result is owned.
@@ -362,7 +366,10 @@ impl Drop for Value<'_> {
         // SAFETY: this releases the one reference that the value owns.
         unsafe {
             if qjs::JS_VALUE_HAS_REF_COUNT(self.raw) {
-                qjs::JS_FreeValue(self.get_context(), self.raw);
+                match &mut (*BlockHeader::locate(qjs::JS_VALUE_GET_PTR(self.raw))).reference_count {
+                    count @ 2.. => *count -= 1,
+                    _ => qjs::JS_FreeValue(self.get_context(), self.raw),
+                }
             }
         }
     }

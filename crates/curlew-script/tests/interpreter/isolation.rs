@@ -55,6 +55,25 @@ fn state_stays_reset_while_pages_are_protected_again() {
 }
 
 #[test]
+fn objects_that_a_call_leaves_behind_do_not_corrupt_later_calls() {
+    let cases = [
+        (
+            "{ const count = Math.floor(Math.random() * 600);
+               const createText = (index) => `${index}`.padEnd(index % 520, 'x');
+               for (let index = 0; index < count; index++) kept.push({ index, text: createText(index), kept });
+               if (count % 2) kept.splice(0, count / 2);
+               return [preset.pop().index, kept.every(({ index, text }) => text === createText(index)), kept.length <= count] }",
+            "[2,true,true]",
+        ),
+        ("[kept.length, preset]", r#"[0,[{"index":1},{"index":2}]]"#),
+    ];
+    let mut fixture = deploy_cases("const kept = []; const preset = [{ index: 1 }, { index: 2 }];", &cases);
+    for _ in 0..200 {
+        run_cases(&mut fixture, &cases);
+    }
+}
+
+#[test]
 fn ordinary_stateful_code_works_within_a_call() {
     check_cases(
         r#"

@@ -75,6 +75,38 @@ fn arguments_are_data_and_results_match_returns() {
     check_result(fixture.call("typed", r#"{"big":"1","half":3}"#), "!invalid_value: result.half", "invalid");
 }
 
+#[test]
+fn rows_and_arguments_are_ordinary_objects() {
+    const ROW: &str = "const row = ctx.db.upsert(items, { id: 1, name: 'é', 7: true, tags: ['a'] });";
+    let cases = [
+        ("return row", r#"{"7":true,"id":1,"name":"é","tags":["a"]}"#),
+        ("return [Object.getPrototypeOf(row) === Object.prototype, { ...row }.name]", r#"[true,"é"]"#),
+        ("row.extra = 2; return [row.extra, 'extra' in ctx.db.get(items, 1)]", "[2,false]"),
+        ("delete row[7]; delete row.name; row.name = 3; return row", r#"{"id":1,"tags":["a"],"name":3}"#),
+        ("Object.freeze(row); const next = ctx.db.get(items, 1); next.id = 2; return next.id", "2"),
+        ("Object.setPrototypeOf(row, null); return 'toString' in ctx.db.get(items, 1)", "true"),
+        ("return Object.defineProperty({ id: 1, name: 2 }, 'id', { enumerable: false })", r#"{"name":2}"#),
+        ("return { id: 1, get name() { return this.id + 1 }, tags: undefined }", r#"{"id":1,"name":2}"#),
+        ("return { id: 1, [Symbol('name')]: 2 }", r#"{"id":1}"#),
+        // The getter frees the properties of the object that is being encoded.
+        (
+            "const outer = { tags: { get id() { delete outer.name; return 1 } }, name: `${row.id}x` }; return outer",
+            r#"{"tags":{"id":1},"name":"1x"}"#,
+        ),
+        (
+            "return ['x'.repeat(5000).slice(1, 4000) + 'y'.repeat(2000), 'z'.repeat(5000).slice(1)].map((name) => ctx.db.update(items, 1, { name }).name === name)",
+            "[true,true]",
+        ),
+    ];
+    let bodies = cases.map(|(body, _)| format!("{{ {ROW} {body} }}"));
+    let cases: Vec<_> = bodies.iter().zip(cases).map(|(body, (_, expected))| (&**body, expected)).collect();
+    check_cases(
+        r#"export const items = table(
+             { id: t.int(), name: t.string(), 7: t.bool(), tags: t.array(t.string()) }, { primaryKey: "id" });"#,
+        &cases,
+    );
+}
+
 fn generate_json() -> impl Strategy<Value = Value> {
     let scalar = prop_oneof![
         Just(Value::Null),

@@ -3,6 +3,25 @@
 use super::{BIGINT_EXTENSION, ValueError};
 use crate::limits::MAX_NESTING_DEPTH;
 
+/// The size of the value that each marker starts, or 0 if the marker alone does not determine it.
+static SCALAR_BYTES: [u8; 256] = {
+    let mut sizes = [0; 256];
+    let mut index = 0;
+    while index < sizes.len() {
+        sizes[index] = match index as u8 {
+            0x00..=0x7f | 0xc0 | 0xc2 | 0xc3 | 0xe0..=0xff => 1,
+            marker @ 0xa0..=0xbf => 1 + (marker & 0x1f),
+            0xcc | 0xd0 => 2,
+            0xcd | 0xd1 => 3,
+            0xca | 0xce | 0xd2 => 5,
+            0xcb | 0xcf | 0xd3 => 9,
+            _ => 0,
+        };
+        index += 1;
+    }
+    sizes
+};
+
 /// A scalar, or the header of an array or map.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Token<'a> {
@@ -77,12 +96,22 @@ impl<'a> Reader<'a> {
         self.remaining.strip_prefix(bytes).map(|rest| self.remaining = rest).is_some()
     }
 
+    /// Consumes the next token if it is a string, and returns its bytes without checking that they are UTF-8.
+    #[inline]
+    pub fn read_string_bytes(&mut self) -> Option<&'a [u8]> {
+        let mut lookahead = *self;
+        let [marker] = lookahead.take_array().ok()?;
+        let length = lookahead.read_string_length(marker).ok()??;
+        let bytes = lookahead.take_slice(length).ok()?;
+        *self = lookahead;
+        Some(bytes)
+    }
+
     /// Consumes the next token if it is the string `text`, and returns whether it was.
     #[inline]
     pub fn skip_string(&mut self, text: &str) -> bool {
         let mut lookahead = *self;
-        let is_match = matches!(self.remaining.first(), Some(0xa0..=0xbf | 0xd9..=0xdb))
-            && matches!(lookahead.decode_token::<false>(), Ok(Token::Bin(bytes)) if bytes == text.as_bytes());
+        let is_match = lookahead.read_string_bytes() == Some(text.as_bytes());
         if is_match {
             *self = lookahead;
         }
@@ -104,6 +133,15 @@ impl<'a> Reader<'a> {
             }
         }
         Ok(&start[..start.len() - self.remaining.len()])
+    }
+
+    /// Like [`Self::skip_value`], but faster, because it does not check that a scalar is in range or finite.
+    #[inline]
+    pub fn skip_trusted_value(&mut self) -> Result<&'a [u8], ValueError> {
+        match self.remaining.first().map_or(0, |&marker| SCALAR_BYTES[usize::from(marker)]) {
+            0 => self.skip_value(),
+            length => self.take_slice(length.into()),
+        }
     }
 
     /// Checks one untrusted value and returns its bytes.
@@ -129,16 +167,24 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     fn decode_token<const DECODE_STRINGS: bool>(&mut self) -> Result<Token<'a>, ValueError> {
         let [marker] = self.take_array()?;
-        let string_length = match marker {
-            0xa0..=0xbf => u32::from(marker & 0x1f),
-            0xd9..=0xdb => self.read_length(marker - 0xd9)?,
-            _ => return self.decode_non_string(marker),
+        let Some(string_length) = self.read_string_length(marker)? else {
+            return self.decode_non_string(marker);
         };
         let bytes = self.take_slice(string_length)?;
         if DECODE_STRINGS {
             str::from_utf8(bytes).map(Token::Str).map_err(|_| ValueError::InvalidUtf8)
         } else {
             Ok(Token::Bin(bytes))
+        }
+    }
+
+    /// Returns `None` if `marker` is not that of a string.
+    #[inline(always)]
+    fn read_string_length(&mut self, marker: u8) -> Result<Option<u32>, ValueError> {
+        match marker {
+            0xa0..=0xbf => Ok(Some(u32::from(marker & 0x1f))),
+            0xd9..=0xdb => self.read_length(marker - 0xd9).map(Some),
+            _ => Ok(None),
         }
     }
 

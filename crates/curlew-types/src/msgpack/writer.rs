@@ -106,11 +106,18 @@ impl PendingHeader {
 
     #[inline]
     fn finish(self, output: &mut Vec<u8>, header: Token<'_>) {
-        let end = output.len();
-        write_token(output, header);
-        // The marker fills the reserved byte. Any length bytes rotate in behind it.
-        output[self.offset] = output.remove(end);
-        let length_bytes = output.len() - end;
-        output[self.offset + 1..].rotate_right(length_bytes);
+        output[self.offset] = match header {
+            Token::Map(length @ ..16) => 0x80 | length as u8,
+            Token::Array(length @ ..16) => 0x90 | length as u8,
+            _ => {
+                let end = output.len();
+                write_token(output, header);
+                // The marker fills the reserved byte. The length bytes rotate in behind it.
+                let marker = output.remove(end);
+                let length_bytes = output.len() - end;
+                output[self.offset + 1..].rotate_right(length_bytes);
+                marker
+            }
+        };
     }
 }

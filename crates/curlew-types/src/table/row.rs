@@ -45,7 +45,7 @@ impl Column {
 /// Returns the next column's stored value, or `None` at the end of the row.
 #[inline]
 fn read_stored_value<'a>(row: &mut Reader<'a>) -> Option<&'a [u8]> {
-    (!row.is_empty()).then(|| row.skip_value().expect(VALID_ROW))
+    (!row.is_empty()).then(|| row.skip_trusted_value().expect(VALID_ROW))
 }
 
 /// The live columns of a row, each with its native value.

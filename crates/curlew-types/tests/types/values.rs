@@ -46,6 +46,7 @@ proptest! {
         prop_assert_eq!(payload.to_value::<serde::de::IgnoredAny>().is_ok(), is_valid);
         let skipped = Reader::new(&bytes).skip_value();
         prop_assert!(!is_valid || skipped == Ok(&bytes));
+        prop_assert!(!is_valid || Reader::new(&bytes).skip_trusted_value() == skipped);
     }
 
     #[test]
