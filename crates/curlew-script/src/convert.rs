@@ -14,7 +14,7 @@ const MAX_PATH_NAME_CHARS: usize = 64;
 
 /// Appends `value` to `output`. An error's path starts with `root_name`.
 pub(crate) fn encode_value(value: &Value<'_>, root_name: &str, output: &mut Vec<u8>) -> Result<(), Failure> {
-    encode_nested(value, 0, output).map_err(|error| match error {
+    encode_nested(value, 0, output).map_err(|error| match *error {
         EncodeError::Thrown => Failure::Thrown,
         EncodeError::TooLarge => Failure::from_limit(
             SystemCode::LimitExceeded,
@@ -29,6 +29,7 @@ pub(crate) fn encode_value(value: &Value<'_>, root_name: &str, output: &mut Vec<
     })
 }
 
+/// It is returned in a box, so that a result fits a register.
 enum EncodeError {
     Thrown,
     TooLarge,
@@ -37,26 +38,29 @@ enum EncodeError {
 }
 
 impl EncodeError {
-    fn create_unsupported(given: &'static str) -> Self {
-        Self::Unsupported { path: String::new(), given }
+    #[cold]
+    fn create_unsupported(given: &'static str) -> Box<Self> {
+        Box::new(Self::Unsupported { path: String::new(), given })
     }
 
     #[cold]
-    fn prepend_path(mut self, segment: &str) -> Self {
-        if let Self::Unsupported { path, .. } = &mut self {
+    fn prepend_path(mut self: Box<Self>, segment: &str) -> Box<Self> {
+        if let Self::Unsupported { path, .. } = &mut *self {
             path.insert_str(0, segment);
         }
         self
     }
 }
 
-impl From<Thrown> for EncodeError {
+impl From<Thrown> for Box<EncodeError> {
     fn from(_: Thrown) -> Self {
-        Self::Thrown
+        Box::new(EncodeError::Thrown)
     }
 }
 
-fn encode_nested(value: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), EncodeError> {
+/// It is inlined into the loops over properties and items, so that only a container costs a call.
+#[inline(always)]
+fn encode_nested(value: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), Box<EncodeError>> {
     let refuse = |given| Err(EncodeError::create_unsupported(given));
     match value.get_kind() {
         Kind::Null => msgpack::write_null(output),
@@ -83,7 +87,7 @@ fn encode_nested(value: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Resul
         Kind::Symbol => return refuse("a symbol"),
     }
     // Shared references make the encoding of a small value arbitrarily large.
-    if output.len() > MAX_OUTPUT_BYTES_PER_CALL { Err(EncodeError::TooLarge) } else { Ok(()) }
+    if output.len() > MAX_OUTPUT_BYTES_PER_CALL { Err(EncodeError::TooLarge.into()) } else { Ok(()) }
 }
 
 /// Returns `number` as an integer if that loses nothing. Negative zero stays a float.
@@ -93,26 +97,32 @@ fn convert_to_integer(number: f64) -> Option<i64> {
     (is_exact && integer.unsigned_abs() <= MAX_SAFE_INTEGER.unsigned_abs()).then_some(integer)
 }
 
-fn encode_object(object: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), EncodeError> {
+#[inline(never)]
+fn encode_object(object: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), Box<EncodeError>> {
     if depth == MAX_NESTING_DEPTH {
-        return Err(EncodeError::TooDeep);
+        return Err(EncodeError::TooDeep.into());
     }
     let header = PendingHeader::reserve(output);
     let mut property_count = 0;
-    object.visit_properties(|name, value| {
-        let name = name.ok_or(EncodeError::create_unsupported("a property name with a lone surrogate"))?;
-        msgpack::write_str(output, name);
-        property_count += 1;
-        encode_nested(&value, depth + 1, output)
-            .map_err(|error| error.prepend_path(&format!(".{name:.MAX_PATH_NAME_CHARS$}")))
-    })?;
+    object.visit_properties(
+        #[inline(always)]
+        |name, value| {
+            let name =
+                name.ok_or_else(|| EncodeError::create_unsupported("a property name with a lone surrogate"))?;
+            msgpack::write_str(output, name);
+            property_count += 1;
+            encode_nested(value, depth + 1, output)
+                .map_err(|error| error.prepend_path(&format!(".{name:.MAX_PATH_NAME_CHARS$}")))
+        },
+    )?;
     header.finish_map(output, property_count);
     Ok(())
 }
 
-fn encode_array(array: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), EncodeError> {
+#[inline(never)]
+fn encode_array(array: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result<(), Box<EncodeError>> {
     if depth == MAX_NESTING_DEPTH {
-        return Err(EncodeError::TooDeep);
+        return Err(EncodeError::TooDeep.into());
     }
     let length = u32::try_from(array.get_length()?).expect("an array's length has 32 bits");
     msgpack::write_array_len(output, length);
@@ -123,6 +133,7 @@ fn encode_array(array: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result
 }
 
 /// Returns the value of `bytes`, which have been validated.
+#[inline(always)]
 pub(crate) fn decode_value<'s>(scope: Scope<'s>, bytes: &[u8]) -> Result<Value<'s>, Thrown> {
     decode_nested(scope, &mut Reader::new(bytes))
 }
@@ -144,6 +155,7 @@ pub(crate) fn decode_object<'s>(
     if is_match { Ok(object) } else { decode_value(scope, bytes) }
 }
 
+#[inline(always)]
 fn decode_nested<'s>(scope: Scope<'s>, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
     if let Some(text) = reader.read_string_bytes() {
         return scope.create_string_from_utf8(text);
@@ -159,18 +171,24 @@ fn decode_nested<'s>(scope: Scope<'s>, reader: &mut Reader<'_>) -> Result<Value<
         Token::Float(value) => Ok(scope.create_number(value)),
         Token::Str(text) => scope.create_string(text),
         Token::Bin(bytes) => scope.create_bytes(bytes),
-        Token::Array(length) => {
-            scope.create_array((0..length).map(|_| decode_nested(scope, reader)).collect::<Result<_, _>>()?)
-        }
-        Token::Map(length) => {
-            let object = scope.create_object()?;
-            for _ in 0..length {
-                let name = reader.read_key().expect(VALID_PAYLOAD);
-                object.define_property(name, decode_nested(scope, reader)?)?;
-            }
-            Ok(object)
-        }
+        Token::Array(length) => decode_array(scope, length, reader),
+        Token::Map(length) => decode_map(scope, length, reader),
     }
+}
+
+#[inline(never)]
+fn decode_array<'s>(scope: Scope<'s>, length: u32, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
+    scope.create_array((0..length).map(|_| decode_nested(scope, reader)).collect::<Result<_, _>>()?)
+}
+
+#[inline(never)]
+fn decode_map<'s>(scope: Scope<'s>, length: u32, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
+    let object = scope.create_object()?;
+    for _ in 0..length {
+        let name = reader.read_key().expect(VALID_PAYLOAD);
+        object.define_property(name, decode_nested(scope, reader)?)?;
+    }
+    Ok(object)
 }
 
 /// Returns a plain object with `properties`.

@@ -106,7 +106,10 @@ impl<'d, 't> Database<'d, 't> {
     ) -> Result<Value<'s>, Thrown> {
         scope.charge_work(WORK_PER_ROW + row.len())?;
         let schema = self.catalog.get_table_by_id(table.id).expect("bindings are made from this catalog");
-        let values = schema.read_fields(row).map(|(_, value)| decode_value(scope, &value));
+        let values = schema.read_fields(row).map(
+            #[inline(always)]
+            |(_, value)| decode_value(scope, &value),
+        );
         scope.create_from_template(table.row_template, values)
     }
 

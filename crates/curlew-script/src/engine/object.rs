@@ -1,9 +1,12 @@
 //! Creates and reads plain objects through their shapes, without a lookup for each property.
 
+use std::ffi::c_int;
+
 use smallvec::SmallVec;
 
 use super::layout::{BlockHeader, FlatString, Object, Shape};
-use super::{Atom, Pinned, Scope, Thrown, Value};
+use super::value::check_status;
+use super::{Atom, Kind, Pinned, Scope, Thrown, Value};
 
 /// The properties that [`Value::copy_declared_properties`] holds without allocating.
 const INLINE_PROPERTY_COUNT: usize = 24;
@@ -106,10 +109,31 @@ impl<'s> Value<'s> {
         self.get_object().map_or(0, |object| unsafe { (*(*object).shape).prototype }.addr())
     }
 
+    /// Passes each own, enumerable, string-keyed property of a plain object to `visit`, except for those that are
+    /// `undefined`. The name is `None` if it has a lone surrogate.
+    #[inline(always)]
+    pub(crate) fn visit_properties<E: From<Thrown>>(
+        &self,
+        mut visit: impl FnMut(Option<&str>, &Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let atom_texts = self.scope.engine.atom_texts.borrow();
+        // `visit` may run getters that change the object, so it gets copies.
+        let mut properties = SmallVec::new();
+        if !self.copy_declared_properties(&atom_texts, &mut properties) {
+            return self.visit_any_properties(&atom_texts, &mut visit);
+        }
+        for (name, value) in &properties {
+            if value.get_kind() != Kind::Undefined {
+                visit(Some(name), value)?;
+            }
+        }
+        Ok(self.scope.charge_work(properties.len())?)
+    }
+
     /// Appends the properties of a plain object to `output`, in order. Returns `false` unless all of them are
     /// enumerable data properties whose names are among the engine's `atom_texts`.
-    #[inline]
-    pub(super) fn copy_declared_properties<'t>(
+    #[inline(always)]
+    fn copy_declared_properties<'t>(
         &self,
         atom_texts: &'t [Option<Box<str>>],
         output: &mut SmallVec<[(&'t str, Self); INLINE_PROPERTY_COUNT]>,
@@ -128,5 +152,40 @@ impl<'s> Value<'s> {
             }
         }
         true
+    }
+
+    /// [`Self::visit_properties`] through the engine's API.
+    #[inline(never)]
+    fn visit_any_properties<E: From<Thrown>>(
+        &self,
+        atom_texts: &[Option<Box<str>>],
+        visit: &mut impl FnMut(Option<&str>, &Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut table, mut count) = (std::ptr::null_mut(), 0);
+        let flags = (qjs::JS_GPN_STRING_MASK | qjs::JS_GPN_ENUM_ONLY) as c_int;
+        // SAFETY: the value is live.
+        check_status(unsafe {
+            qjs::JS_GetOwnPropertyNames(self.get_context(), &mut table, &mut count, self.raw, flags)
+        })?;
+        let mut visit_index = |index: usize| {
+            // SAFETY: the table has `count` entries, and holds a reference to each atom.
+            let atom = unsafe { (*table.add(index)).atom };
+            let value = self.get_by_raw_atom(atom)?;
+            if value.get_kind() == Kind::Undefined {
+                return Ok(());
+            }
+            if let Some(Some(name)) = atom_texts.get(atom as usize) {
+                return visit(Some(name), &value);
+            }
+            // SAFETY: the atom is live, and the result is owned.
+            let name =
+                unsafe { Self::from_result(self.scope, qjs::JS_AtomToString(self.get_context(), atom)) }?;
+            name.read_string(|name| visit(name, &value))?
+        };
+        let result = (0..count as usize).try_for_each(&mut visit_index);
+        // SAFETY: the table is not used again.
+        unsafe { qjs::JS_FreePropertyEnum(self.get_context(), table, count) };
+        result?;
+        Ok(self.scope.charge_work(count as usize)?)
     }
 }

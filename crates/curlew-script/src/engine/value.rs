@@ -2,9 +2,6 @@
 
 use std::ffi::c_int;
 use std::mem::ManuallyDrop;
-use std::ptr;
-
-use smallvec::SmallVec;
 
 use super::layout::{BlockHeader, FlatString};
 use super::{Atom, Scope};
@@ -33,7 +30,7 @@ pub(crate) struct Value<'s> {
     pub(super) scope: Scope<'s>,
 }
 
-fn check_status(status: c_int) -> Result<(), Thrown> {
+pub(super) fn check_status(status: c_int) -> Result<(), Thrown> {
     if status < 0 { Err(Thrown) } else { Ok(()) }
 }
 
@@ -54,6 +51,7 @@ impl<'s> Scope<'s> {
         self.wrap_scalar(qjs::JS_MKVAL(qjs::JS_TAG_BOOL, value.into()))
     }
 
+    #[inline(always)]
     pub(crate) fn create_number(self, value: f64) -> Value<'s> {
         let integer = value as i32;
         let is_integer = f64::from(integer).to_bits() == value.to_bits();
@@ -74,6 +72,7 @@ impl<'s> Scope<'s> {
     }
 
     /// The engine replaces any invalid sequence in `text` with U+FFFD.
+    #[inline]
     pub(crate) fn create_string_from_utf8(self, text: &[u8]) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live and copies `text`.
         unsafe {
@@ -94,6 +93,7 @@ impl<'s> Scope<'s> {
         }
     }
 
+    #[inline]
     pub(crate) fn create_object(self) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live.
         unsafe { Value::from_result(self, qjs::JS_NewObject(self.get_context())) }
@@ -116,6 +116,7 @@ impl<'s> Value<'s> {
 
     /// # Safety
     /// `raw` must be a live value of the scope's runtime.
+    #[inline(always)]
     pub(super) unsafe fn from_borrowed(scope: Scope<'s>, raw: qjs::JSValue) -> Self {
         // SAFETY: guaranteed by the caller.
         unsafe {
@@ -137,10 +138,11 @@ impl<'s> Value<'s> {
         ManuallyDrop::new(self).raw
     }
 
-    fn get_context(&self) -> *mut qjs::JSContext {
+    pub(super) fn get_context(&self) -> *mut qjs::JSContext {
         self.scope.get_context()
     }
 
+    #[inline(always)]
     pub(crate) fn get_kind(&self) -> Kind {
         // SAFETY: each accessor matches the tag.
         unsafe {
@@ -196,6 +198,7 @@ impl<'s> Value<'s> {
     }
 
     /// Passes the value's string form to `read`, or `None` if it has a lone surrogate.
+    #[inline]
     pub(crate) fn read_string<T>(&self, read: impl FnOnce(Option<&str>) -> T) -> Result<T, Thrown> {
         // SAFETY: the tag is that of a flat string. The engine changes a string in place only through its last
         // reference, and this is one. ASCII is UTF-8.
@@ -256,7 +259,7 @@ impl<'s> Value<'s> {
         }
     }
 
-    fn get_by_raw_atom(&self, atom: qjs::JSAtom) -> Result<Self, Thrown> {
+    pub(super) fn get_by_raw_atom(&self, atom: qjs::JSAtom) -> Result<Self, Thrown> {
         // SAFETY: the value is live, callers pass a live atom, and the result is owned.
         unsafe { Self::from_result(self.scope, qjs::JS_GetProperty(self.get_context(), self.raw, atom)) }
     }
@@ -293,47 +296,6 @@ impl<'s> Value<'s> {
     /// Like [`Self::define_property`], without hashing the name.
     pub(crate) fn define_interned(&self, name: Atom, value: Self) -> Result<(), Thrown> {
         self.define_by_raw_atom(self.scope.get_raw_atom(name), value)
-    }
-
-    /// Passes each own, enumerable, string-keyed property that is not `undefined` to `visit`. The name is
-    /// `None` if it has a lone surrogate.
-    pub(crate) fn visit_properties<E: From<Thrown>>(
-        &self,
-        mut visit: impl FnMut(Option<&str>, Self) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let mut visit = |name: Option<&str>, value: Self| match value.get_kind() {
-            Kind::Undefined => Ok(()),
-            _ => visit(name, value),
-        };
-        let atom_texts = self.scope.engine.atom_texts.borrow();
-        let mut properties = SmallVec::new();
-        if self.copy_declared_properties(&atom_texts, &mut properties) {
-            self.scope.charge_work(properties.len())?;
-            return properties.drain(..).try_for_each(|(name, value)| visit(Some(name), value));
-        }
-        let (mut table, mut count) = (ptr::null_mut(), 0);
-        let flags = (qjs::JS_GPN_STRING_MASK | qjs::JS_GPN_ENUM_ONLY) as c_int;
-        // SAFETY: the value is live.
-        check_status(unsafe {
-            qjs::JS_GetOwnPropertyNames(self.get_context(), &mut table, &mut count, self.raw, flags)
-        })?;
-        let mut visit_index = |index: usize| {
-            // SAFETY: the table has `count` entries, and holds a reference to each atom.
-            let atom = unsafe { (*table.add(index)).atom };
-            let value = self.get_by_raw_atom(atom)?;
-            if let Some(Some(name)) = atom_texts.get(atom as usize) {
-                return visit(Some(name), value);
-            }
-            // SAFETY: the atom is live, and the result is owned.
-            let name =
-                unsafe { Self::from_result(self.scope, qjs::JS_AtomToString(self.get_context(), atom)) }?;
-            name.read_string(|name| visit(name, value))?
-        };
-        let result = (0..count as usize).try_for_each(&mut visit_index);
-        // SAFETY: the table is not used again.
-        unsafe { qjs::JS_FreePropertyEnum(self.get_context(), table, count) };
-        result?;
-        Ok(self.scope.charge_work(count as usize)?)
     }
 
     /// Calls this function with an `undefined` receiver.

@@ -76,7 +76,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the next token.
-    #[inline]
+    #[inline(always)]
     pub fn read_token(&mut self) -> Result<Token<'a>, ValueError> {
         self.decode_token::<true>()
     }
@@ -97,7 +97,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Consumes the next token if it is a string, and returns its bytes without checking that they are UTF-8.
-    #[inline]
+    #[inline(always)]
     pub fn read_string_bytes(&mut self) -> Option<&'a [u8]> {
         let mut lookahead = *self;
         let [marker] = lookahead.take_array().ok()?;
@@ -136,7 +136,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Like [`Self::skip_value`], but faster, because it does not check that a scalar is in range or finite.
-    #[inline]
+    #[inline(always)]
     pub fn skip_trusted_value(&mut self) -> Result<&'a [u8], ValueError> {
         match self.remaining.first().map_or(0, |&marker| SCALAR_BYTES[usize::from(marker)]) {
             0 => self.skip_value(),

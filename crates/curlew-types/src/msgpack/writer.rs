@@ -21,7 +21,28 @@ pub fn write_bool(output: &mut Vec<u8>, value: bool) {
 /// Appends an integer.
 #[inline]
 pub fn write_int(output: &mut Vec<u8>, value: i64) {
-    encode::write_sint(output, value).expect(INFALLIBLE);
+    // `rmp` makes a call for the marker and another for the rest, which doubles the time to encode a row.
+    let (marker, length) = match value {
+        -32..0x80 => return output.push(value as u8),
+        0x80..0x100 => (0xcc, 1),
+        0x100..0x1_0000 => (0xcd, 2),
+        0x1_0000..0x1_0000_0000 => (0xce, 4),
+        0x1_0000_0000.. => (0xcf, 8),
+        -0x80..-32 => (0xd0, 1),
+        -0x8000..-0x80 => (0xd1, 2),
+        -0x8000_0000..-0x8000 => (0xd2, 4),
+        _ => (0xd3, 8),
+    };
+    write_marked(output, marker, value as u64, length);
+}
+
+/// Appends `marker` and the last `length` of the big-endian bytes of `bits`, with a copy of constant size.
+#[inline(always)]
+fn write_marked(output: &mut Vec<u8>, marker: u8, bits: u64, length: usize) {
+    output.push(marker);
+    let end = output.len() + length;
+    output.extend_from_slice(&(bits << (64 - 8 * length)).to_be_bytes());
+    output.truncate(end);
 }
 
 /// Appends a `bigint`.
@@ -34,13 +55,17 @@ pub fn write_bigint(output: &mut Vec<u8>, value: i64) {
 /// Appends a 64-bit float. Readers refuse NaN and infinities.
 #[inline]
 pub fn write_float(output: &mut Vec<u8>, value: f64) {
-    encode::write_f64(output, value).expect(INFALLIBLE);
+    write_marked(output, 0xcb, value.to_bits(), 8);
 }
 
 /// Appends a string.
 #[inline]
 pub fn write_str(output: &mut Vec<u8>, value: &str) {
-    encode::write_str(output, value).expect(INFALLIBLE);
+    match value.len() {
+        length @ ..32 => output.push(0xa0 | length as u8),
+        length => encode::write_str_len(output, length as u32).map(drop).expect(INFALLIBLE),
+    }
+    output.extend_from_slice(value.as_bytes());
 }
 
 /// Appends a byte string.

@@ -43,9 +43,18 @@ impl Column {
 }
 
 /// Returns the next column's stored value, or `None` at the end of the row.
-#[inline]
+#[inline(always)]
 fn read_stored_value<'a>(row: &mut Reader<'a>) -> Option<&'a [u8]> {
     (!row.is_empty()).then(|| row.skip_trusted_value().expect(VALID_ROW))
+}
+
+/// Fills in the nested fields that were added after `value` was stored.
+#[cold]
+fn upgrade_value<'a>(upgrade_type: &Type, value: &'a [u8]) -> Cow<'a, [u8]> {
+    let mut upgraded = Vec::new();
+    // Added defaults can take a value past the size limit. It is then read as it was stored.
+    let result = check_value(upgrade_type, value, Dialect::Native, &mut upgraded);
+    result.map_or(Cow::Borrowed(value), |()| Cow::Owned(upgraded))
 }
 
 /// The live columns of a row, each with its native value.
@@ -60,7 +69,7 @@ pub struct RowFields<'a> {
 impl<'a> Iterator for RowFields<'a> {
     type Item = (&'a Column, Cow<'a, [u8]>);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         loop {
             let column = self.columns.next()?;
@@ -72,10 +81,7 @@ impl<'a> Iterator for RowFields<'a> {
             let Some(upgrade_type) = &column.upgrade_type else {
                 return Some((column, Cow::Borrowed(value)));
             };
-            let mut upgraded = Vec::new();
-            // Added defaults can take a value past the size limit. It is then read as it was stored.
-            let result = check_value(upgrade_type, value, Dialect::Native, &mut upgraded);
-            return Some((column, result.map_or(Cow::Borrowed(value), |()| Cow::Owned(upgraded))));
+            return Some((column, upgrade_value(upgrade_type, value)));
         }
     }
 }

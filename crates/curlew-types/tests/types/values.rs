@@ -50,6 +50,14 @@ proptest! {
     }
 
     #[test]
+    fn integers_of_every_width_agree_with_rmp_serde(exponent in 0..63, offset in -2..=2_i64, sign in prop_oneof![Just(1_i64), Just(-1)]) {
+        let (value, mut bytes) = (sign * (1_i64 << exponent) + offset, Vec::new());
+        msgpack::write_int(&mut bytes, value);
+        prop_assert_eq!(Reader::new(&bytes).skip_trusted_value(), Ok(&bytes[..]));
+        prop_assert_eq!(bytes, rmp_serde::to_vec(&value).unwrap());
+    }
+
+    #[test]
     fn arbitrary_json_text_is_refused_or_valid(text in r#"[\[\]{}",:\\0-9eu.-]{0,40}"#) {
         if let Ok(payload) = Payload::from_json(text) {
             prop_assert_eq!(msgpack::validate_value(&payload.0), Ok(()));
