@@ -11,6 +11,7 @@ mod power_loss_after_promotion;
 mod recovery_ahead_of_reports;
 mod retry_with_expired_token;
 mod rolled_back_founder;
+mod session_under_rate_limit;
 mod wiped_node_and_deposed_leader;
 mod wrong_clock_during_restart;
 
