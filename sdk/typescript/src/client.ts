@@ -29,6 +29,8 @@ export interface ClientOptions {
   token?: string | TokenProvider | undefined;
   /** How long a call or join is retried before it fails. The default is 30,000. */
   timeoutMs?: number;
+  /** With `false`, a request that a node refuses as `overloaded` fails at once, so the rest keep their latency. */
+  retriesOverloaded?: boolean;
   /** The number of pending requests past which new ones fail with `overloaded`. The default is 16,384. */
   maxPendingRequests?: number;
   /** The same for their total size. The default is 64 MiB. */
@@ -296,9 +298,15 @@ export class CurlewClient {
   private handleUnstoredError(request: Request, error: CurlewError): void {
     if (error.outcome !== "unknown") request.unrefusedAttemptCount--;
     request.lastError = error;
+    // After an attempt that may have run, only a retry can find the outcome.
+    const isShed =
+      this.options.retriesOverloaded === false &&
+      error.code === "overloaded" &&
+      (request.body.kind !== "mutation" || request.unrefusedAttemptCount === 0);
     if (this.transport.shouldReconnect(error, request.failureCount))
       this.transport.handleConnectionError(error);
-    else if (isTransient(error)) this.requests.scheduleRetry(request, drawBackoffMs(request.failureCount++));
+    else if (isTransient(error) && !isShed)
+      this.requests.scheduleRetry(request, drawBackoffMs(request.failureCount++));
     else this.requests.abandonRequest(request, error);
   }
 

@@ -154,7 +154,11 @@ impl ClientCore {
         if error.outcome != ErrorOutcome::Unknown {
             request.unrefused_attempt_count = request.unrefused_attempt_count.saturating_sub(1);
         }
-        if !can_refresh_token && !is_transient(&error) {
+        // After an attempt that may have run, only a retry can find the outcome.
+        let is_shed = !self.config.retries_overloaded
+            && error.system_code() == Some(SystemCode::Overloaded)
+            && !request.may_have_run();
+        if is_shed || (!can_refresh_token && !is_transient(&error)) {
             return self.abandon_request(id, error);
         }
         let failure_count = request.failure_count;

@@ -16,6 +16,9 @@ pub struct CoreConfig {
     pub first_endpoint_index: Option<usize>,
     /// How long a call or join is retried before it fails.
     pub call_timeout: Duration,
+    /// Whether a request that a node refuses as `overloaded` is retried. Retries queue the excess in the
+    /// client, ahead of its later mutations. Without them it fails at once, and the rest keep their latency.
+    pub retries_overloaded: bool,
     /// The number of pending requests past which new ones fail with `overloaded`.
     pub max_pending_requests: usize,
     /// The total size of pending requests past which new ones fail with `overloaded`.
@@ -27,6 +30,7 @@ impl Default for CoreConfig {
         Self {
             first_endpoint_index: None,
             call_timeout: Duration::from_secs(30),
+            retries_overloaded: true,
             max_pending_requests: 16_384,
             max_pending_bytes: 64 << 20,
         }

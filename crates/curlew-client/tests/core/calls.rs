@@ -51,6 +51,20 @@ fn unstored_transient_error_is_retried_after_a_backoff() {
 }
 
 #[test]
+fn overloaded_is_reported_at_once_on_request_unless_an_attempt_may_have_run() {
+    let mut harness = Harness::connect_with(CoreConfig { retries_overloaded: false, ..Default::default() });
+    let resent_id = harness.start_mutation();
+    harness.reconnect(create_welcome(EPOCH, None));
+    for id in [resent_id, harness.start_mutation(), harness.start_query()] {
+        harness.refuse_request(id, SystemCode::Overloaded);
+    }
+    assert_eq!(harness.take_log(), ["2: overloaded NotExecuted", "3: overloaded NotExecuted"]);
+    harness.take_frames();
+    harness.advance_time(50);
+    assert_eq!(harness.take_mutations(), [[1, 0, 1]]);
+}
+
+#[test]
 fn refusal_is_not_executed_only_if_every_attempt_was_refused() {
     let mut harness = Harness::connect();
     let resent_id = harness.start_mutation();

@@ -42,6 +42,20 @@ test("a mutation after a suspension waits for a new connection's time", async ()
   expect(second.takeFrames("mutate")).toMatchObject([{ firstSentMs: 9_000_000 }]);
 });
 
+test("overloaded is reported at once on request, unless an attempt may have run", async () => {
+  const harness = new Harness({ retriesOverloaded: false });
+  await harness.acceptConnection();
+  harness.client.mutate("add");
+  const socket = await harness.acceptConnection();
+  const call = harness.client.mutate("add");
+  socket.takeFrames("mutate");
+  socket.refuseRequest(1, "overloaded");
+  socket.refuseRequest(2, "overloaded");
+  await expect(call).rejects.toMatchObject({ code: "overloaded", outcome: "not_executed" });
+  await vi.advanceTimersByTimeAsync(50);
+  expect(socket.takeFrames("mutate")).toMatchObject([{ id: 1 }]);
+});
+
 test("a stored error is final even if its code is transient", async () => {
   const harness = new Harness();
   const socket = await harness.acceptConnection();
