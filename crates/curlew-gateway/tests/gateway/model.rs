@@ -18,7 +18,7 @@ use curlew_types::{
 };
 use serde_json::{Value, json};
 
-const NODE_COUNT: usize = 3;
+const CLUSTER_SIZE: usize = 3;
 /// Small, so that streams and pages often end inside a record.
 const MAX_EVENTS_PER_MESSAGE: usize = 50;
 
@@ -30,7 +30,7 @@ pub fn create_config(topology: Topology) -> GatewayConfig {
 }
 
 pub fn create_standalone_topology() -> Topology {
-    Topology::Standalone((0..NODE_COUNT).map(|index| index.to_string().into()).collect())
+    Topology::Standalone((0..CLUSTER_SIZE).map(|index| index.to_string().into()).collect())
 }
 
 pub fn mint_token(subject: &str, roles: &[&str], now_ms: u64, ttl: Duration) -> String {
@@ -77,7 +77,7 @@ impl Cluster {
     pub fn new() -> Self {
         Self {
             epoch: Epoch(1),
-            nodes: vec![Node::default(); NODE_COUNT],
+            nodes: vec![Node::default(); CLUSTER_SIZE],
             records: Vec::new(),
             outcomes: BTreeMap::new(),
             history_page_count: 0,
@@ -164,7 +164,7 @@ impl Cluster {
             applied_seq: self.get_applied_seq(node),
             ready,
             detail: None,
-            members: (0..NODE_COUNT).map(create_member).collect(),
+            members: (0..CLUSTER_SIZE).map(create_member).collect(),
         };
         LinkStatus { unavailable: self.nodes[node].unavailable, time_ms: 1_000, node: status }
     }

@@ -43,7 +43,7 @@ fn removing_and_adding_members_under_load_breaks_no_promise() {
             ])?;
             cluster.start_nodes(&[index])?;
         }
-        ALL_NODES.into_iter().try_for_each(|index| wait_for_voters(cluster, index, NODE_COUNT))?;
+        ALL_NODES.into_iter().try_for_each(|index| wait_for_voters(cluster, index, CLUSTER_SIZE))?;
         cluster.wait_until_ready()?;
 
         // The new members are now needed for a majority.

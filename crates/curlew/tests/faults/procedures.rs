@@ -29,7 +29,7 @@ fn endless_procedures_and_poisonous_tasks_cause_no_election() {
         assert_eq!(call_query(&client, "getClaimOwner", json!({})).await, json!(null));
         assert!(cluster.count_log_messages(leader, ABANDON_MESSAGE) > 0, "the builtin was interrupted");
         let terms: Vec<_> = cluster.get_statuses()?.into_iter().flatten().map(|status| status.term).collect();
-        assert_eq!(terms, [term; NODE_COUNT]);
+        assert_eq!(terms, [term; CLUSTER_SIZE]);
         Ok(())
     });
 }

@@ -18,8 +18,8 @@ pub use network::Network;
 pub use serde_json::json;
 use tokio::sync::Semaphore;
 
-pub const NODE_COUNT: usize = 5;
-pub const ALL_NODES: [usize; NODE_COUNT] = [0, 1, 2, 3, 4];
+pub const CLUSTER_SIZE: usize = 5;
+pub const ALL_NODES: [usize; CLUSTER_SIZE] = [0, 1, 2, 3, 4];
 /// Small enough that every scenario runs with checkpoints and a compacted log.
 pub const LOG_RETENTION_BYTES: usize = 256 << 10;
 /// Only a failing test waits this long.
@@ -98,7 +98,7 @@ impl Setup {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         runtime.unwrap().block_on(async {
             let _permit = CLUSTER_PERMITS.acquire().await.unwrap();
-            let mut config = ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), NODE_COUNT);
+            let mut config = ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), CLUSTER_SIZE);
             config.timeout = TIMEOUT;
             config.node_arguments =
                 vec![format!("--log-retention={LOG_RETENTION_BYTES}").into(), "--query-threads=2".into()];
