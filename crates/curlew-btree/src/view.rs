@@ -69,6 +69,22 @@ impl<'a> TreeView<'a> {
         self.entry_count == 0
     }
 
+    /// Returns ascending keys that divide the tree into at least `min_part_count` ranges of whole
+    /// subtrees, or into its leaves if those are fewer.
+    pub fn list_split_keys(self, min_part_count: usize) -> Vec<Vec<u8>> {
+        let mut nodes = Vec::from_iter(self.root);
+        while nodes.len() < min_part_count && nodes.first().is_some_and(|node| node.height() > 0) {
+            let list_children =
+                |node: Node<'a>| (0..node.entry_count()).map(move |index| node.get_child(index));
+            nodes = nodes.into_iter().flat_map(list_children).collect();
+        }
+        let get_first_key = |node| {
+            let cursor = Cursor::new(Some(node), KeyRange::ALL, Direction::Ascending);
+            cursor.get_entry().map(|(key, _)| key.to_vec())
+        };
+        nodes.into_iter().skip(1).filter_map(get_first_key).collect()
+    }
+
     /// Returns true only if `range` has the same entries as in the snapshot of `version`, which must be
     /// of this forest or of one that was dropped before this one was created, and not newer than this view.
     /// It reads only changed nodes and their children. A change next to `range`, compaction or an empty

@@ -255,4 +255,7 @@ pub enum AdminError {
     /// The operation did not finish in time. It may still take effect.
     #[error("the operation timed out and may still take effect: {0}")]
     TimedOut(String),
+    /// `begin_restore` has not heard from these nodes.
+    #[error("no answer from {0}; start every node in --peers, and try again")]
+    NotAnswering(String),
 }

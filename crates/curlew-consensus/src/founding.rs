@@ -133,13 +133,16 @@ impl Consensus {
     }
 
     fn found_cluster(&mut self, views: &Views) {
+        let membership = self.draw_first_membership();
+        self.found_history(membership, views);
+    }
+
+    /// Returns the members of a new cluster, without Raft ids.
+    pub(crate) fn draw_first_membership(&mut self) -> Membership {
         let history = History { cluster_id: self.rng.random(), recovery_count: 0, epoch: self.draw_epoch() };
         let members =
             self.config.peers.iter().map(|(name, address)| (name.clone(), Member::new(address.clone(), 0)));
-        self.found_history(
-            Membership { history, members: members.collect(), ..Membership::default() },
-            views,
-        );
+        Membership { history, members: members.collect(), ..Membership::default() }
     }
 
     fn found_recovered_history(&mut self, views: &Views, is_forced: bool) {
@@ -168,18 +171,23 @@ impl Consensus {
         self.rng.random_range(1..=u64::MAX)
     }
 
-    fn found_history(&mut self, mut membership: Membership, views: &Views) {
-        let term = views.values().map(|view| view.report.term).max().unwrap_or(0) + 1;
-        let (id, index) = (self.rejoin.next_id, self.get_log().get_last_index() + 1);
-        membership.position = LogPosition { term, index };
+    /// Makes `membership` the founding entry at `position`, with this node's next id as the sole voter.
+    pub(crate) fn assign_founder(&self, membership: &mut Membership, position: LogPosition, views: &Views) {
+        membership.position = position;
         for (name, member) in &mut membership.members {
-            *member = Member::new(std::mem::take(&mut member.address), index);
+            *member = Member::new(std::mem::take(&mut member.address), position.index);
             if *name == self.config.name {
-                member.voter_id = Some(id);
+                member.voter_id = Some(self.rejoin.next_id);
             } else {
                 member.is_awaited = views.contains_key(name);
             }
         }
+    }
+
+    fn found_history(&mut self, mut membership: Membership, views: &Views) {
+        let term = views.values().map(|view| view.report.term).max().unwrap_or(0) + 1;
+        let (id, index) = (self.rejoin.next_id, self.get_log().get_last_index() + 1);
+        self.assign_founder(&mut membership, LogPosition { term, index }, views);
         self.founding = Founding::default();
         self.raft.mut_store().put(index, WireEntry { term, is_membership: true, data: membership.encode() });
         self.writes.mark_unwritten(index);

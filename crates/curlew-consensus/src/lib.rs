@@ -25,6 +25,7 @@ mod peers;
 mod reads;
 mod reconfiguration;
 mod rejoin;
+mod restore;
 mod status;
 mod writes;
 

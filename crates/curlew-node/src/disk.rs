@@ -35,6 +35,7 @@ pub struct FileDisk {
     path: PathBuf,
     /// Holds the lock. Locking the directory itself leaves no file behind in one that is then refused.
     directory: File,
+    is_writable: bool,
 }
 
 impl FileDisk {
@@ -51,7 +52,7 @@ impl FileDisk {
         let deadline = Instant::now() + lock_timeout;
         loop {
             match directory.try_lock() {
-                Ok(()) => return Ok(Self { path: absolute_path, directory }),
+                Ok(()) => return Ok(Self { path: absolute_path, directory, is_writable: true }),
                 Err(TryLockError::Error(error)) => return Err(convert_error(error)),
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     std::thread::sleep(LOCK_RETRY_INTERVAL);
@@ -61,8 +62,15 @@ impl FileDisk {
         }
     }
 
+    /// Opens an existing directory, such as a backup, without a lock and without the right to write.
+    pub fn open_read_only(path: &Path) -> Result<Self, OpenDiskError> {
+        let directory =
+            File::open(path).map_err(|source| OpenDiskError::Io { path: path.to_owned(), source })?;
+        Ok(Self { path: path.to_owned(), directory, is_writable: false })
+    }
+
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn DiskFile>> {
-        let file = options.read(true).write(true).open(self.path.join(name))?;
+        let file = options.read(true).write(self.is_writable).open(self.path.join(name))?;
         Ok(Box::new(DataFile { file, name: name.to_owned() }))
     }
 }

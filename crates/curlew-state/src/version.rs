@@ -4,14 +4,19 @@ use std::fmt;
 use std::sync::Arc;
 
 use curlew_btree::{Direction, KeyRange, Snapshot, TreeView};
-use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq};
-use xxhash_rust::xxh3::Xxh3;
+use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
+use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq, TableId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::deploy::{Bundle, Deployment};
 use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
+use crate::rows::get_table_tree;
 use crate::store::TreeId;
 use crate::{BatchId, CallOrigin, StateConfig, Transaction};
+
+/// The entries that one thread hashes at a time, at most and on average.
+const HASH_PART_ENTRY_COUNT: usize = 1 << 18;
 
 /// The state after a prefix of the records. A clone shares it.
 #[derive(Clone)]
@@ -82,19 +87,40 @@ impl Version {
         &self.0.trees
     }
 
+    /// Returns the tree that maps the encoded primary keys of `table` to its stored rows.
+    pub fn get_rows(&self, table: TableId) -> TreeView<'_> {
+        self.store().get_tree(get_table_tree(table))
+    }
+
     /// Hashes every entry of every tree. It takes time proportional to the size of the state.
     pub fn compute_hash(&self) -> u128 {
-        let mut hasher = Xxh3::new();
+        self.compute_hash_in_parallel(run_serially)
+    }
+
+    /// Like [`Self::compute_hash`], on the host's threads. The hash is the sum of the entries' hashes, so
+    /// it does not depend on where a node's trees divide.
+    pub fn compute_hash_in_parallel(&self, run_parallel: RunParallel) -> u128 {
+        let mut parts = Vec::new();
         for (id, tree) in self.trees() {
-            hasher.update(&id.to_le_bytes());
-            hasher.update(&(tree.len() as u64).to_le_bytes());
-            tree.range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
-                hasher.update(&((key.len() as u64) << 32 | value.len() as u64).to_le_bytes());
-                hasher.update(key);
-                hasher.update(value);
-            });
+            let mut start = Vec::new();
+            for end in tree.list_split_keys(tree.len() / HASH_PART_ENTRY_COUNT) {
+                parts.push((id, std::mem::replace(&mut start, end.clone()), Some(end)));
+            }
+            parts.push((id, start, None));
         }
-        hasher.digest128()
+        let sums = map_in_parallel(run_parallel, &parts, |(id, start, end)| {
+            let (mut sum, mut entry) = (0u128, Vec::new());
+            let range = KeyRange { start, end: end.as_deref() };
+            self.store().get_tree(*id).range(range, Direction::Ascending).for_each(|key, value| {
+                entry.clear();
+                entry.extend_from_slice(&(u64::from(*id) << 32 | key.len() as u64).to_le_bytes());
+                entry.extend_from_slice(key);
+                entry.extend_from_slice(value);
+                sum = sum.wrapping_add(xxh3_128(&entry));
+            });
+            sum
+        });
+        sums.into_iter().fold(0, u128::wrapping_add)
     }
 
     /// Returns the stored outcome of `subject`'s call, unless it was freed or has expired.

@@ -9,6 +9,7 @@ pub mod json;
 pub mod limits;
 pub mod msgpack;
 mod number;
+pub mod parallel;
 mod payload;
 mod schema;
 mod secret;

@@ -98,5 +98,10 @@ pub const HISTORY_RETENTION_MS: u64 = 10 * 60_000;
 /// The size of the history.
 pub const MAX_HISTORY_BYTES: u64 = 1 << 30;
 
+/// The backups, and the exports, that one node has open.
+pub const MAX_BULK_SESSIONS: usize = 8;
+/// How long one of them stays open without a request.
+pub const BULK_SESSION_TIMEOUT_MS: u64 = 5 * 60_000;
+
 /// How long a node serves without proof of a live majority.
 pub const MAJORITY_TIMEOUT_MS: u64 = 1_000;

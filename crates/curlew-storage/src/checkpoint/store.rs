@@ -70,6 +70,14 @@ impl CheckpointStore {
     /// contents. Files of an unfinished transfer are kept, so that it can resume.
     pub fn recover(&self) -> Result<Option<Checkpoint>> {
         let _guard = self.manifest_lock.lock();
+        let Some(checkpoint) = self.read_manifest()? else { return Ok(None) };
+        self.files.directory.sync()?;
+        *self.current.lock() = Some(checkpoint.clone());
+        Ok(Some(checkpoint))
+    }
+
+    /// Like [`CheckpointStore::recover`], but changes nothing, so the disk may be read-only.
+    pub fn read_manifest(&self) -> Result<Option<Checkpoint>> {
         let directory = &self.files.directory;
         if !directory.list_files()?.complete.contains(&FileName::Manifest) {
             return Ok(None);
@@ -77,8 +85,6 @@ impl CheckpointStore {
         let checkpoint =
             self.pin_encoded_manifest(directory.open_file(FileName::Manifest)?.read_all()?.into())?;
         self.check_files_exist(&checkpoint)?;
-        directory.sync()?;
-        *self.current.lock() = Some(checkpoint.clone());
         Ok(Some(checkpoint))
     }
 
@@ -151,7 +157,8 @@ impl CheckpointStore {
         }))
     }
 
-    pub(crate) fn pin_encoded_manifest(&self, encoded: Bytes) -> Result<Checkpoint> {
+    /// Decodes the contents of a manifest file, and pins the files that it lists. They need not exist yet.
+    pub fn pin_encoded_manifest(&self, encoded: Bytes) -> Result<Checkpoint> {
         Ok(self.pin_manifest(Manifest::decode_and_validate(&encoded)?, None))
     }
 
@@ -178,8 +185,27 @@ impl CheckpointStore {
         self.files.directory.create_file(FileName::Range(hash), |file| file.write_at(0, contents)).map(drop)
     }
 
-    pub(crate) fn read_chunk(&self, hash: u128, offset: u64, length: usize) -> Result<Vec<u8>> {
-        self.files.directory.open_file(FileName::Range(hash))?.read_at(offset, length)
+    /// Stores `contents` as the file of `range`, which the caller has pinned. Contents with another hash
+    /// give [`StorageError::Damaged`].
+    pub fn store_range(&self, range: &RangeInfo, contents: &[u8]) -> Result<()> {
+        check_contents(range, contents)?;
+        self.write_file(range.file_hash, contents)
+    }
+
+    /// Reads and verifies the file of `range`.
+    pub fn read_range_file(&self, range: &RangeInfo) -> Result<Vec<u8>> {
+        self.files.read_verified_file(range)
+    }
+
+    /// Reads up to `max_bytes` of the file of `range`, without verifying them.
+    pub fn read_chunk(&self, range: &RangeInfo, offset: u64, max_bytes: u64) -> Result<Vec<u8>> {
+        let length = range.file_bytes.saturating_sub(offset).min(max_bytes);
+        self.files.directory.open_file(FileName::Range(range.file_hash))?.read_at(offset, length as usize)
+    }
+
+    /// Makes `manifest`, whose files are stored and pinned, durable and current.
+    pub fn commit_manifest(&self, manifest: Manifest) -> Result<()> {
+        self.commit(&self.pin_manifest(manifest, None), |_| true).map(drop)
     }
 
     /// Makes `checkpoint` current if `may_replace` accepts the current one, and returns whether it did.
@@ -219,11 +245,19 @@ impl RangeFiles {
     fn read_verified_file(&self, range: &RangeInfo) -> Result<Vec<u8>> {
         let file = self.directory.open_file(FileName::Range(range.file_hash))?;
         let contents = file.read_at(0, range.file_bytes as usize)?;
-        if compute_hash(&contents) != range.file_hash {
-            return Err(StorageError::damaged(file.name, "the contents do not match the hash in the name"));
-        }
+        check_contents(range, &contents)?;
         Ok(contents)
     }
+}
+
+fn check_contents(range: &RangeInfo, contents: &[u8]) -> Result<()> {
+    if compute_hash(contents) == range.file_hash {
+        return Ok(());
+    }
+    Err(StorageError::damaged(
+        FileName::Range(range.file_hash),
+        "the contents do not match the hash in the name",
+    ))
 }
 
 impl FilePins {
@@ -264,7 +298,8 @@ impl Checkpoint {
         self.0.id
     }
 
-    pub(crate) fn get_encoded_manifest(&self) -> Bytes {
+    /// Returns the contents of the manifest file.
+    pub fn get_encoded_manifest(&self) -> Bytes {
         self.0.encoded.clone()
     }
 

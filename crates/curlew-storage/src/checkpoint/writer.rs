@@ -8,6 +8,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use curlew_types::LogIndex;
+use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
+use parking_lot::Mutex;
 
 use super::manifest::{KeyBounds, Manifest, RangeInfo};
 use super::range_file::{append_entry, compute_hash, encode_file};
@@ -56,7 +58,7 @@ impl Default for CheckpointConfig {
 /// The result of [`CheckpointWriter::step`].
 #[derive(Debug)]
 pub enum WriterStep {
-    /// One range is done. The sizes let the caller throttle.
+    /// One or more ranges are done. The sizes let the caller throttle.
     Advanced {
         /// The uncompressed bytes that were read from the source.
         scanned_bytes: u64,
@@ -85,6 +87,8 @@ pub struct CheckpointWriter<Source> {
     /// The first key of that tree that no range covers yet.
     next_key: Bytes,
     entries: Vec<u8>,
+    /// The ranges of the current step whose files are to be written, by their index in the manifest.
+    unwritten: Vec<(usize, Vec<u8>)>,
     is_finished: bool,
 }
 
@@ -117,6 +121,7 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
             source,
             next_key: Bytes::new(),
             entries: Vec::new(),
+            unwritten: Vec::new(),
             is_finished: false,
         })
     }
@@ -130,11 +135,14 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
     /// # Panics
     /// If an earlier step returned anything but [`WriterStep::Advanced`].
     pub fn step(&mut self) -> Result<WriterStep> {
+        self.step_in_parallel(1, run_serially)
+    }
+
+    /// Like [`Self::step`], but takes up to `range_count` ranges, and compresses and writes them in parallel.
+    pub fn step_in_parallel(&mut self, range_count: usize, run_parallel: RunParallel) -> Result<WriterStep> {
         assert!(!self.is_finished, "the checkpoint writer has already finished");
-        let result = match self.trees.last() {
-            Some(&tree) => self.write_range(tree),
-            None => self.commit(),
-        };
+        let result =
+            if self.trees.is_empty() { self.commit() } else { self.write_ranges(range_count, run_parallel) };
         if matches!(result, Ok(WriterStep::Advanced { .. })) {
             return result;
         }
@@ -157,7 +165,35 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         &self.source
     }
 
-    fn write_range(&mut self, tree: u32) -> Result<WriterStep> {
+    /// Returns the size of the files that are written or shared so far.
+    pub fn get_finished_bytes(&self) -> u64 {
+        self.manifest.get_total_bytes()
+    }
+
+    fn write_ranges(&mut self, range_count: usize, run_parallel: RunParallel) -> Result<WriterStep> {
+        let (mut scanned_bytes, mut written_bytes) = (0, 0);
+        for _ in 0..range_count {
+            let Some(&tree) = self.trees.last() else { break };
+            scanned_bytes += self.take_range(tree) as u64;
+        }
+        let (store, pins) = (&self.store, Mutex::new(&mut self.pins));
+        let results = map_in_parallel(run_parallel, &self.unwritten, |(_, entries)| {
+            let file = encode_file(entries);
+            let file_hash = compute_hash(&file);
+            pins.lock().add_file(file_hash);
+            store.write_file(file_hash, &file).map(|()| (file_hash, file.len() as u64, compute_hash(entries)))
+        });
+        for ((range_index, entries), result) in self.unwritten.drain(..).zip(results) {
+            let range = &mut self.manifest.ranges[range_index];
+            (range.file_hash, range.file_bytes, range.entries_hash) = result?;
+            written_bytes += range.file_bytes;
+            self.entries = entries;
+        }
+        Ok(WriterStep::Advanced { scanned_bytes, written_bytes })
+    }
+
+    /// Shares the next range of `tree`, or adds it to `unwritten`. Returns the bytes that it scanned.
+    fn take_range(&mut self, tree: u32) -> usize {
         let start_key = self.next_key.clone();
         let Span { end_key, previous_range } = self.find_span(tree, &start_key);
         let target_bytes = self.config.target_range_bytes;
@@ -170,20 +206,20 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         if let (Some(range), Some(version)) = (&shareable, previous_version)
             && self.source.is_range_unchanged(tree, bounds, version)
         {
-            return Ok(self.finish_range(Some(range.clone()), end_key, 0));
+            return self.finish_range(Some(range.clone()), end_key);
         }
 
         let mut cut = None;
         let mut is_complete = self.scan_span(tree, bounds, limit_bytes, &mut cut);
-        let mut entries_hash = compute_hash(&self.entries);
         if is_complete && self.entries.is_empty() {
-            return Ok(self.finish_range(None, end_key, 0));
+            return self.finish_range(None, end_key);
         }
-        if let Some(range) = shareable.filter(|range| is_complete && range.entries_hash == entries_hash) {
-            return Ok(self.finish_range(Some(range), end_key, 0));
+        if let Some(range) =
+            shareable.filter(|range| is_complete && range.entries_hash == compute_hash(&self.entries))
+        {
+            return self.finish_range(Some(range), end_key);
         }
 
-        let hashed_bytes = self.entries.len();
         let mut end_key = end_key;
         while is_complete
             && self.entries.len() < target_bytes / 4
@@ -197,16 +233,13 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         if let Some((offset, key)) = cut.filter(|_| !is_complete) {
             (range_bytes, end_key) = (offset, Some(key));
         }
-        if range_bytes != hashed_bytes {
-            entries_hash = compute_hash(&self.entries[..range_bytes]);
-        }
 
-        let file = encode_file(&self.entries[..range_bytes]);
-        let (file_hash, file_bytes) = (compute_hash(&file), file.len() as u64);
-        self.pins.add_file(file_hash);
-        self.store.write_file(file_hash, &file)?;
-        let range = RangeInfo { tree, start_key, file_hash, file_bytes, entries_hash };
-        Ok(self.finish_range(Some(range), end_key, file_bytes))
+        let range_index = self.manifest.ranges.len();
+        let range = RangeInfo { tree, start_key, file_hash: 0, file_bytes: 0, entries_hash: 0 };
+        let scanned_bytes = self.finish_range(Some(range), end_key);
+        self.entries.truncate(range_bytes);
+        self.unwritten.push((range_index, std::mem::take(&mut self.entries)));
+        scanned_bytes
     }
 
     fn find_span(&self, tree: u32, start_key: &Bytes) -> Span {
@@ -248,12 +281,8 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
     }
 
     /// Adds `range` to the manifest and moves to `end_key`. An empty span has no range: a neighbour covers it.
-    fn finish_range(
-        &mut self,
-        range: Option<RangeInfo>,
-        end_key: Option<Bytes>,
-        written_bytes: u64,
-    ) -> WriterStep {
+    /// Returns the bytes that were scanned for it.
+    fn finish_range(&mut self, range: Option<RangeInfo>, end_key: Option<Bytes>) -> usize {
         if let Some(mut range) = range {
             if self.manifest.ranges.last().is_none_or(|last| last.tree != range.tree) {
                 range.start_key = Bytes::new();
@@ -264,6 +293,6 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
             self.trees.pop();
         }
         self.next_key = end_key.unwrap_or_default();
-        WriterStep::Advanced { scanned_bytes: self.entries.len() as u64, written_bytes }
+        self.entries.len()
     }
 }

@@ -45,12 +45,11 @@ impl TransferServer {
             TransferRequest::Chunk { checkpoint_id, range_index, offset, length } => {
                 self.serve_range(now, checkpoint_id, range_index, |store, range| {
                     let offset = offset.min(range.file_bytes);
-                    let length = (range.file_bytes - offset).min(length.min(MAX_CHUNK_BYTES).into());
-                    let data =
-                        store.read_chunk(range.file_hash, offset, length as usize).or_else(|error| {
-                            // This removes a truncated file, so that the next checkpoint does not share it.
-                            store.scrub_range(range).and(Err(error))
-                        })?;
+                    let max_bytes = length.min(MAX_CHUNK_BYTES).into();
+                    let data = store.read_chunk(range, offset, max_bytes).or_else(|error| {
+                        // This removes a truncated file, so that the next checkpoint does not share it.
+                        store.scrub_range(range).and(Err(error))
+                    })?;
                     Ok(TransferResponse::Chunk { file_hash: range.file_hash, offset, data: data.into() })
                 })
             }

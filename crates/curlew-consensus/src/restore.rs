@@ -1,0 +1,48 @@
+//! How a cluster starts from a backup.
+//!
+//! It is `init`, except that the founding entry is never in a log: a checkpoint with the backup's state
+//! covers it. The other nodes are therefore behind the founder's log, and fetch that checkpoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{LogIndex, Term};
+
+use crate::api::AdminError;
+use crate::consensus::Consensus;
+use crate::membership::{AppliedState, LogPosition};
+
+impl Consensus {
+    /// Returns the metadata for the checkpoint of a backup that ended in `backup_term`, if every node in
+    /// `--peers` answers and is empty. After `Ok` this node joins no cluster until
+    /// [`Self::finish_restore`] or [`Self::cancel_checkpoint_install`].
+    pub fn begin_restore(&mut self, now: Duration, backup_term: Term) -> Result<AppliedState, AdminError> {
+        self.advance_time(now);
+        let views = self.collect_views(Duration::ZERO);
+        let silent_names = self.check_initialization(&views)?;
+        if !silent_names.is_empty() {
+            return Err(AdminError::NotAnswering(silent_names.join(", ")));
+        }
+        // A batch's id holds its term, and must differ from that of the backup's last batch.
+        let position = LogPosition { term: backup_term.0 + 1, index: 1 };
+        let mut membership = self.draw_first_membership();
+        self.assign_founder(&mut membership, position, &views);
+        self.catch_up.is_installing = true;
+        Ok(AppliedState {
+            index: LogIndex(position.index),
+            term: Term(position.term),
+            membership: Arc::new(membership),
+        })
+    }
+
+    /// Founds the cluster on the checkpoint of `state`, which is now the applied state and durable.
+    pub fn finish_restore(&mut self, now: Duration, state: &AppliedState) {
+        self.advance_time(now);
+        assert!(self.catch_up.is_installing, "finish_restore must follow begin_restore");
+        self.newest_membership = Arc::default();
+        self.restart_log_after(state);
+        let (id, hard_state) = (self.rejoin.next_id, self.raft.hard_state());
+        self.rebuild_raft_on_log(id, hard_state, Arc::clone(&state.membership));
+        self.adopt_next_id(&state.membership);
+    }
+}
