@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::TaskOccurrence;
 use crate::encoding::{build_numbered_key, decode_value, encode_value};
-use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
+use crate::store::{FAILED_TASKS_TREE, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
 
+/// The unkeyed tasks that are kept after their last attempt failed. A further one replaces the oldest.
+const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;
 /// Doubling stops at this delay, unless the declared backoff is itself longer.
 const MAX_RETRY_DELAY_MS: u64 = 60 * 60_000;
 
@@ -125,7 +127,7 @@ pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_k
 
 /// Replaces or removes a task and its time index entry.
 pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) {
-    let key = encode_value(key);
+    let (is_unkeyed, key) = (key.as_str().is_none(), encode_value(key));
     let mut old_run_at_ms: Option<u64> = None;
     store.update(TASKS_TREE, &key, |old_task| {
         old_run_at_ms = old_task.and_then(decode_value);
@@ -136,5 +138,20 @@ pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Optio
     }
     if let Some(run_at_ms) = task.and_then(|task| task.run_at_ms) {
         store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), true);
+    } else if is_unkeyed && task.is_some() && old_run_at_ms.is_some() {
+        replace_oldest_failure(store, &key);
     }
+}
+
+/// Gives the unkeyed task that has just failed the ring's next slot, and removes the task that had it.
+/// No application code can name such a task, so nothing else would bound their number.
+fn replace_oldest_failure(store: &mut impl WriteStore, encoded_key: &[u8]) {
+    let slot: u32 = store.get(FAILED_TASKS_TREE, &[]).map_or(0, decode_value);
+    let oldest_key = store.get(FAILED_TASKS_TREE, &slot.to_be_bytes()).filter(|key| *key != encoded_key);
+    let has_failed = |key: &&[u8]| store.get(TASKS_TREE, key).map(decode_value::<Option<u64>>) == Some(None);
+    if let Some(oldest_key) = oldest_key.filter(has_failed).map(<[u8]>::to_vec) {
+        store.delete(TASKS_TREE, &oldest_key);
+    }
+    store.put(FAILED_TASKS_TREE, &slot.to_be_bytes(), encoded_key);
+    store.put(FAILED_TASKS_TREE, &[], &encode_value(&((slot + 1) % MAX_FAILED_UNKEYED_TASKS)));
 }

@@ -44,6 +44,8 @@ pub(crate) const EVICTION_MARKERS_TREE: TreeId = 11;
 pub(crate) const ROOM_BYTES_TREE: TreeId = 12;
 /// The size class of a room with a large history, followed by the room.
 pub(crate) const ROOMS_BY_SIZE_TREE: TreeId = 13;
+/// A ring of the unkeyed tasks that failed last: a slot to a task's key, and the empty key to the next slot.
+pub(crate) const FAILED_TASKS_TREE: TreeId = 20;
 /// Lower ids are reserved for system trees. Tables and indexes have the rest.
 pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;
 

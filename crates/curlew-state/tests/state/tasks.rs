@@ -6,6 +6,10 @@ use serde_json::json;
 
 use crate::fixture::*;
 
+const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;
+/// The id of the tree that holds the tasks, which is part of the checkpoint format.
+const TASKS_TREE: u32 = 4;
+
 pub const KEYED: ScheduleOptions<'_> =
     ScheduleOptions { key: Some("key"), at_ms: None, delay_ms: None, every_ms: None };
 
@@ -103,6 +107,29 @@ fn failure_discards_effects_backs_off_and_stays_visible() {
         (None, 3, create_failure().err())
     );
     assert!(fixture.drain().begin(0).scan_json("notes", &ScanOptions::default()).is_empty());
+}
+
+#[test]
+fn only_the_newest_failed_unkeyed_tasks_are_kept() {
+    let mut fixture = Fixture::new();
+    let mut offset_ms = 0;
+    let mut fail_and_count_entries = |options, task_count| {
+        for _ in 0..task_count {
+            fixture.execute(|transaction| schedule_task(transaction, options)).unwrap();
+            for _ in 0..3 {
+                offset_ms += 1_000;
+                fixture.fire_task(offset_ms, |_| create_failure()).unwrap();
+            }
+            fixture.drain();
+        }
+        assert!(fixture.get_committed_task().is_some(), "a keyed task stays");
+        fixture.drain().trees().find(|(id, _)| *id == TASKS_TREE).unwrap().1.len()
+    };
+    let unkeyed = ScheduleOptions { key: None, ..KEYED };
+    let counts = [(KEYED, 1), (unkeyed, MAX_FAILED_UNKEYED_TASKS), (unkeyed, 5)]
+        .map(|(options, count)| fail_and_count_entries(options, count));
+    let limit = MAX_FAILED_UNKEYED_TASKS as usize;
+    assert_eq!(counts, [1, limit + 1, limit + 1]);
 }
 
 #[test]
