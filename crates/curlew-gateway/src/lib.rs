@@ -7,6 +7,7 @@ mod certificate;
 mod config;
 mod connector;
 pub mod core;
+mod input_pool;
 #[cfg(feature = "oracles")]
 pub mod oracles;
 mod query_string;

@@ -118,7 +118,7 @@ impl RateLimits {
 }
 
 /// Returns the /64 network of an IPv6 address, all of which one host usually has.
-fn get_network(address: IpAddr) -> IpAddr {
+pub(crate) fn get_network(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

@@ -1,15 +1,20 @@
 //! Mints and verifies tokens: JSON Web Tokens signed with HS256 under a key derived from the cluster secret.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::net::IpAddr;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
+use curlew_protocol::link::ADDRESS_GROUP_COUNT;
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TOKEN_BYTES};
 use curlew_types::{Auth, CallError, ClusterSecret, Payload, SystemCode};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::Deserialize;
+
+use crate::rate_limits::get_network;
 
 const KEY_PURPOSE: &str = "token";
 /// The total length of the tokens that a [`TokenCache`] holds. It is emptied when it is full.
@@ -25,9 +30,15 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Returns the identity of a caller without a token.
-    pub fn create_anonymous() -> Self {
-        Self { auth: Arc::new(Auth::ANONYMOUS), expires_ms: None }
+    /// Returns the identity of a caller without a token at `address`.
+    pub fn create_anonymous(address: IpAddr) -> Self {
+        static AUTHS: LazyLock<[Arc<Auth>; ADDRESS_GROUP_COUNT]> = LazyLock::new(|| {
+            let create_auth =
+                |index| Auth { address_group: Some(format!("addresses {index}").into()), ..Auth::ANONYMOUS };
+            std::array::from_fn(|index| Arc::new(create_auth(index)))
+        });
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(get_network(address));
+        Self { auth: Arc::clone(&AUTHS[hash as usize % ADDRESS_GROUP_COUNT]), expires_ms: None }
     }
 
     fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
@@ -143,7 +154,8 @@ impl TokenKey {
         }
         let claims = Payload::from_value(&claims)
             .map_err(|_| create_invalid_token_error("its claims are not a value"))?;
-        let auth = Arc::new(Auth { subject: Some(known.sub), roles: known.roles, claims });
+        let auth =
+            Arc::new(Auth { subject: Some(known.sub), roles: known.roles, claims, address_group: None });
         Identity { auth, expires_ms: Some(known.exp.min(MAX_EXPIRY_S) * 1000) }.check_expiry(now_ms)
     }
 }

@@ -3,9 +3,6 @@
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
 use curlew_types::{CallError, RoomAddress, SystemCode};
 
-/// The partly received input that a connection may hold even when the shared pool is full.
-pub(crate) const UNPOOLED_INPUT_BYTES: usize = 16 << 10;
-
 /// Refuses a `count` of `subject` that is above `limit`.
 pub(crate) fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), CallError> {
     if count <= limit {

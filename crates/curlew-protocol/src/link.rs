@@ -301,3 +301,14 @@ pub struct MemberStatus {
     /// Whether it reported that it is ready.
     pub ready: bool,
 }
+
+/// The shares of a node that callers without a token have. They are few, because addresses are cheap.
+pub const ADDRESS_GROUP_COUNT: usize = 16;
+
+/// Returns whether a caller that holds `own` of the `total` in use may take more of `limit`.
+///
+/// It may hold three times what is free. One caller therefore gets three quarters at most, and
+/// callers that hold little are the last to be refused.
+pub fn is_within_share(own: usize, total: usize, limit: usize) -> bool {
+    own < limit.saturating_sub(total).saturating_mul(3)
+}

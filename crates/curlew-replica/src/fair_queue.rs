@@ -4,19 +4,13 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A subject. All anonymous callers count as one, since connections and addresses are cheap.
+use curlew_protocol::link::is_within_share;
+
+/// A subject, or a group of addresses without a token. See [`curlew_types::Auth::get_caller`].
 pub(crate) type Caller = Option<Arc<str>>;
 
 /// Once an item has waited this long, arrival order gives way to fair order.
 pub(crate) const FAIRNESS_DELAY: Duration = Duration::from_millis(10);
-
-/// Returns whether a caller that holds `own` of the `total` in use may take more of `limit`.
-///
-/// It may hold three times what is free. One caller therefore gets three quarters at most, and
-/// callers that hold little are the last to be refused.
-pub(crate) fn is_within_share(own: usize, total: usize, limit: usize) -> bool {
-    own < limit.saturating_sub(total).saturating_mul(3)
-}
 
 pub(crate) trait QueueItem {
     fn get_caller(&self) -> &Caller;

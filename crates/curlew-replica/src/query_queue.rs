@@ -62,7 +62,7 @@ struct RunningJob {
 
 impl QueueItem for WaitingJob {
     fn get_caller(&self) -> &Caller {
-        &self.request.auth.subject
+        self.request.auth.get_caller()
     }
 
     fn size_bytes(&self) -> usize {
@@ -87,7 +87,8 @@ impl QueryQueue {
 
     pub fn submit(&self, now: Duration, request: QueryRequest, outbox: &mut Outbox) {
         let mut state = self.0.lock();
-        if !state.waiting.has_capacity_for(&request.auth.subject, MAX_WAITING_QUERIES, MAX_PENDING_BYTES) {
+        if !state.waiting.has_capacity_for(request.auth.get_caller(), MAX_WAITING_QUERIES, MAX_PENDING_BYTES)
+        {
             return request.work.refuse(create_overloaded_error(), outbox);
         }
         state.waiting.push_back(WaitingJob { request, queued_at: now });
@@ -116,7 +117,7 @@ impl QueryQueue {
                 continue;
             }
             state.started_count += 1;
-            let (id, caller) = (state.started_count, request.auth.subject.clone());
+            let (id, caller) = (state.started_count, request.auth.get_caller().clone());
             state.running.push(RunningJob { id, caller, started_at: now });
             return Some((id, request));
         }

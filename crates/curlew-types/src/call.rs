@@ -21,11 +21,19 @@ pub struct Auth {
     pub roles: Vec<String>,
     /// All of the token's claims, as an object.
     pub claims: Payload,
+    /// Without a token, the label of the group of addresses that share a node's capacity with the caller.
+    pub address_group: Option<Arc<str>>,
 }
 
 impl Auth {
     /// The identity of a caller without a token.
-    pub const ANONYMOUS: Self = Self { subject: None, roles: Vec::new(), claims: Payload::EMPTY_OBJECT };
+    pub const ANONYMOUS: Self =
+        Self { subject: None, roles: Vec::new(), claims: Payload::EMPTY_OBJECT, address_group: None };
+
+    /// Returns the name under which the caller gets its share of a node's capacity.
+    pub fn get_caller(&self) -> &Option<Arc<str>> {
+        if self.subject.is_some() { &self.subject } else { &self.address_group }
+    }
 
     /// Returns whether the caller has the `admin` role.
     pub fn is_admin(&self) -> bool {

@@ -17,6 +17,7 @@ use super::output::{DisconnectReason, Output};
 use super::rooms::Listener;
 use super::schedule::{FlushState, Priority};
 use super::{ConnectionId, Core};
+use crate::input_pool::Reservation;
 use crate::token::{Identity, create_expiry_error};
 use crate::websocket::{self, MessageReader};
 use crate::wire::Format;
@@ -44,6 +45,8 @@ pub(super) struct Connection {
     pub address: IpAddr,
     pub listener: Listener,
     pub reader: MessageReader,
+    /// The share of the input pool that `reader` holds.
+    pub input_reservation: Reservation,
     /// Its own frames, and the rest of a partly written run of events.
     pub outbox: ByteQueue,
     /// Whether it is an event stream whose HTTP status is not yet decided.
@@ -92,7 +95,8 @@ impl Core {
         address: IpAddr,
         handshake_response: &[u8],
     ) -> ConnectionId {
-        let id = self.open_connection(now, Format::WebSocket(Encoding::Json), self.anonymous.clone());
+        let id =
+            self.open_connection(now, Format::WebSocket(Encoding::Json), Identity::create_anonymous(address));
         self.connections[id].address = address;
         self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(handshake_response));
         id
@@ -119,6 +123,7 @@ impl Core {
             address: Ipv4Addr::UNSPECIFIED.into(),
             listener: Listener::new(),
             reader: MessageReader::default(),
+            input_reservation: Reservation::default(),
             outbox: ByteQueue::default(),
             needs_response_head: format == Format::EventStream,
             flush_state: FlushState::Idle,
@@ -342,7 +347,7 @@ impl Core {
         self.awaiting_stream.remove(&id);
         let connection = &mut self.connections[id];
         connection.phase = Phase::Closing;
-        self.partial_input_bytes -= std::mem::take(&mut connection.reader).get_buffered_bytes();
+        (connection.reader, connection.input_reservation) = Default::default();
     }
 
     pub(super) fn finish_connection(&mut self, id: ConnectionId, is_graceful: bool) {

@@ -16,11 +16,9 @@ use super::output::DisconnectReason;
 use super::requests::Requester;
 use super::schedule::Priority;
 use super::{ConnectionId, Core};
-use crate::rate_limits::RequestClass;
+use crate::rate_limits::{Caller, RequestClass};
 use crate::token::create_expiry_error;
-use crate::validation::{
-    UNPOOLED_INPUT_BYTES, create_malformed_error, validate_procedure_name, validate_rooms,
-};
+use crate::validation::{create_malformed_error, validate_procedure_name, validate_rooms};
 use crate::websocket::{self, Message};
 use crate::wire::Format;
 
@@ -32,18 +30,23 @@ impl Core {
             return;
         }
         let mut reader = std::mem::take(&mut self.connections[id].reader);
-        self.partial_input_bytes -= reader.get_buffered_bytes();
         let result = reader.read(bytes, |message| self.handle_message(id, message));
-        let buffered_bytes = reader.get_buffered_bytes();
         if let Err(error) = result {
-            self.close_with_error(id, error.to_call_error(), error.get_close_code());
-        } else if buffered_bytes > UNPOOLED_INPUT_BYTES
-            && self.partial_input_bytes + buffered_bytes > self.queue_limit_bytes
-        {
+            return self.close_with_error(id, error.to_call_error(), error.get_close_code());
+        }
+        let connection = &mut self.connections[id];
+        if connection.phase == Phase::Closing {
+            return;
+        }
+        let identify_caller = || Caller::identify(&connection.identity.auth, connection.address);
+        if self.input_pool.resize(
+            &mut connection.input_reservation,
+            reader.get_buffered_bytes(),
+            identify_caller,
+        ) {
+            connection.reader = reader;
+        } else {
             self.disconnect(id, DisconnectReason::Overloaded);
-        } else if self.connections[id].phase != Phase::Closing {
-            self.partial_input_bytes += buffered_bytes;
-            self.connections[id].reader = reader;
         }
     }
 

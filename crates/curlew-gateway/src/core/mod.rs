@@ -44,7 +44,8 @@ use self::rooms::{RoomKey, RoomTable};
 use self::schedule::FlushQueue;
 use self::upstream::Upstream;
 use crate::GatewayConfig;
-use crate::token::{Identity, TokenKey};
+use crate::input_pool::InputPool;
+use crate::token::TokenKey;
 
 /// How often the core checks its links, requests and buffers.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -63,7 +64,6 @@ pub struct Core {
     queue_limit_bytes: usize,
     room_buffer_limit_bytes: usize,
     token_key: TokenKey,
-    anonymous: Identity,
     rng: ChaCha8Rng,
     outputs: OutputQueue,
 
@@ -105,7 +105,7 @@ pub struct Core {
     history: HistoryQueue,
     batch: Batch,
     outbox_bytes: usize,
-    partial_input_bytes: usize,
+    input_pool: InputPool,
 }
 
 impl Core {
@@ -118,7 +118,6 @@ impl Core {
             queue_limit_bytes: config.queue_bytes / shard_count,
             room_buffer_limit_bytes: config.room_buffer_bytes / shard_count,
             token_key: TokenKey::new(&config.secret),
-            anonymous: Identity::create_anonymous(),
             outputs: OutputQueue::default(),
             now,
             unix_time: (unix_time_ms, now),
@@ -147,7 +146,7 @@ impl Core {
             history: HistoryQueue::new(config.history_bytes_per_s / shard_count as u64),
             batch: Batch::default(),
             outbox_bytes: 0,
-            partial_input_bytes: 0,
+            input_pool: InputPool::new(config.queue_bytes / shard_count),
             rng,
             config,
         }

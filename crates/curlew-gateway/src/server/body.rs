@@ -5,20 +5,20 @@ use std::time::Duration;
 use curlew_types::{CallError, SystemCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::validation::{UNPOOLED_INPUT_BYTES, check_limit, create_malformed_error};
+use crate::input_pool::{InputPool, Reservation};
+use crate::rate_limits::Caller;
+use crate::validation::{check_limit, create_malformed_error};
 
 pub(super) struct BodyReader {
-    /// The bytes that large bodies may hold together.
-    pool: Semaphore,
+    pool: InputPool,
     timeout: Duration,
 }
 
 /// A body, which counts against the pool until it is dropped.
-pub(super) struct RequestBody<'a> {
+pub(super) struct RequestBody {
     pub bytes: Vec<u8>,
-    permits: Vec<SemaphorePermit<'a>>,
+    reservation: Reservation,
 }
 
 /// A request's body, and whether the connection has been read past it.
@@ -35,15 +35,17 @@ impl IncomingBody {
 
 impl BodyReader {
     pub fn new(pool_bytes: usize, timeout: Duration) -> Self {
-        Self { pool: Semaphore::new(pool_bytes.min(Semaphore::MAX_PERMITS)), timeout }
+        Self { pool: InputPool::new(pool_bytes), timeout }
     }
 
     pub async fn read(
         &self,
         incoming: &mut IncomingBody,
         limit_bytes: usize,
-    ) -> Result<RequestBody<'_>, CallError> {
-        let result = tokio::time::timeout(self.timeout, self.collect_frames(incoming, limit_bytes)).await;
+        caller: Option<Caller>,
+    ) -> Result<RequestBody, CallError> {
+        let result =
+            tokio::time::timeout(self.timeout, self.collect_frames(incoming, limit_bytes, caller)).await;
         result.map_err(|_| {
             create_malformed_error(format!("the body did not arrive within {:?}", self.timeout))
         })?
@@ -53,23 +55,20 @@ impl BodyReader {
         &self,
         IncomingBody { incoming, is_consumed }: &mut IncomingBody,
         limit_bytes: usize,
-    ) -> Result<RequestBody<'_>, CallError> {
+        caller: Option<Caller>,
+    ) -> Result<RequestBody, CallError> {
         let check_size = |size_bytes| check_limit("the body's size in bytes", size_bytes, limit_bytes);
         check_size(usize::try_from(incoming.size_hint().lower()).unwrap_or(usize::MAX))?;
-        let mut body = RequestBody { bytes: Vec::new(), permits: Vec::new() };
+        let mut body = RequestBody { bytes: Vec::new(), reservation: Reservation::default() };
         while let Some(frame) = incoming.frame().await {
             let frame =
                 frame.map_err(|error| create_malformed_error(format!("cannot read the body: {error}")))?;
             let Some(data) = frame.data_ref() else { continue };
             check_size(body.bytes.len() + data.len())?;
             body.bytes.extend_from_slice(data);
-            while body.bytes.len() > (body.permits.len() + 1) * UNPOOLED_INPUT_BYTES {
-                body.permits.push(self.pool.try_acquire_many(UNPOOLED_INPUT_BYTES as u32).map_err(|_| {
-                    CallError::system(
-                        SystemCode::Overloaded,
-                        "too many large requests are in progress; retry",
-                    )
-                })?);
+            if !self.pool.resize(&mut body.reservation, body.bytes.len(), || caller.clone()) {
+                let message = "too many large requests are in progress; retry";
+                return Err(CallError::system(SystemCode::Overloaded, message));
             }
         }
         *is_consumed = true;

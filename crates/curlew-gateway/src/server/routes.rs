@@ -18,7 +18,7 @@ use super::body::{BodyReader, IncomingBody};
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use crate::core::EventStreamRequest;
 use crate::query_string::EventStreamQuery;
-use crate::rate_limits::{RateLimits, RequestClass, add_retry_hint};
+use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
 use crate::token::{Identity, TokenCache, TokenKey, create_invalid_token_error, read_unix_time_ms};
 use crate::validation::{check_limit, create_malformed_error, validate_procedure_name, validate_rooms};
@@ -36,7 +36,6 @@ pub(super) struct Router {
     pub read_timeout: Duration,
     mailboxes: Vec<Arc<Mailbox>>,
     tokens: TokenCache,
-    anonymous: Identity,
     bodies: BodyReader,
     rate_limits: RateLimits,
 }
@@ -48,7 +47,6 @@ impl Router {
             mailboxes,
             rate_limits: config.rate_limits.clone(),
             tokens: TokenCache::new(TokenKey::new(&config.secret)),
-            anonymous: Identity::create_anonymous(),
             bodies: BodyReader::new(config.queue_bytes, config.request_read_timeout),
         }
     }
@@ -78,7 +76,7 @@ impl Router {
                 self.call_procedure(request, client).await.map(Routed::Response)
             }
             (&Method::POST, "/v1/admin") => {
-                self.send_admin_request(request, mailbox).await.map(Routed::Response)
+                self.send_admin_request(request, client).await.map(Routed::Response)
             }
             (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
             (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client),
@@ -108,7 +106,12 @@ impl Router {
     }
 
     /// Verifies the `Authorization` header, or else `query_token`. A caller with neither is anonymous.
-    fn authenticate(&self, headers: &HeaderMap, query_token: Option<&str>) -> Result<Identity, CallError> {
+    fn authenticate(
+        &self,
+        client: Client,
+        headers: &HeaderMap,
+        query_token: Option<&str>,
+    ) -> Result<Identity, CallError> {
         let token = match headers.get("authorization") {
             Some(value) => match value.to_str().ok().and_then(|text| text.split_once(' ')) {
                 Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Some(token.trim()),
@@ -121,7 +124,7 @@ impl Router {
             None => query_token,
         };
         token.map_or_else(
-            || Ok(self.anonymous.clone()),
+            || Ok(Identity::create_anonymous(client.address)),
             |token| self.tokens.verify(token, read_unix_time_ms()),
         )
     }
@@ -132,7 +135,7 @@ impl Router {
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
-        let auth = self.authenticate(&head.headers, None)?.auth;
+        let auth = self.authenticate(client, &head.headers, None)?.auth;
         let counted_at_ms = read_unix_time_ms();
         self.rate_limits.count_request(counted_at_ms, &auth, client.address, RequestClass::Call)?;
         let is_admin = auth.is_admin();
@@ -152,7 +155,7 @@ impl Router {
 
         let limit_bytes =
             if is_admin && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
-        let body = self.bodies.read(incoming, limit_bytes).await?;
+        let body = self.bodies.read(incoming, limit_bytes, Caller::identify(&auth, client.address)).await?;
         let payload = match body.bytes.trim_ascii() {
             [] => Payload::EMPTY_OBJECT,
             text => Payload::from_json(text)
@@ -173,21 +176,24 @@ impl Router {
     async fn send_admin_request(
         &self,
         request: Request<&mut IncomingBody>,
-        mailbox: &Mailbox,
+        client: Client,
     ) -> Result<Response<Bytes>, CallError> {
-        let auth = self.authenticate(request.headers(), None)?.auth;
+        let auth = self.authenticate(client, request.headers(), None)?.auth;
         if !auth.is_admin() {
             let code =
                 if auth.subject.is_some() { SystemCode::AccessDenied } else { SystemCode::Unauthenticated };
             return Err(CallError::system(code, "an admin request needs a token with the `admin` role"));
         }
-        let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES).await?;
+        let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES, None).await?;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
-        Ok(match mailbox.request(|responder| ShardMessage::Admin(request, responder)).await {
-            Ok(text) => create_json_response(StatusCode::OK, text),
-            Err(error) => create_call_response(Err(error), None, true),
-        })
+        Ok(
+            match self.get_mailbox(client).request(|responder| ShardMessage::Admin(request, responder)).await
+            {
+                Ok(text) => create_json_response(StatusCode::OK, text),
+                Err(error) => create_call_response(Err(error), None, true),
+            },
+        )
     }
 
     fn accept_event_stream(
@@ -197,7 +203,7 @@ impl Router {
     ) -> Result<Routed, CallError> {
         let EventStreamQuery { rooms, after, access_token } =
             EventStreamQuery::parse(request.uri().query().unwrap_or_default());
-        let identity = self.authenticate(request.headers(), access_token.as_deref())?;
+        let identity = self.authenticate(client, request.headers(), access_token.as_deref())?;
         if rooms.is_empty() {
             return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
         }

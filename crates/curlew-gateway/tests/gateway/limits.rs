@@ -1,9 +1,12 @@
 //! The limits on clients, over loopback.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use curlew_gateway::RateLimits;
+use curlew_gateway::token::Identity;
+use curlew_protocol::link::ADDRESS_GROUP_COUNT;
 use curlew_types::limits::{
     MAX_NESTING_DEPTH, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION, MAX_ROOMS_PER_CONNECTION,
 };
@@ -142,4 +145,30 @@ fn a_resume_reads_the_history_no_faster_than_the_configured_rate() {
     (1..=200).for_each(|seq| assert_eq!(stream.read_event()[1], format!("id: 1-{seq}-0")));
     // A busy machine only makes it slower.
     assert!(started_at.elapsed() > Duration::from_secs(1));
+}
+
+#[test]
+fn slow_uploads_of_one_caller_leave_the_body_pool_to_the_others() {
+    let gateway = TestGateway::start(|config| config.queue_bytes = 2 << 20);
+    let body = json!({ "data": "x".repeat(100_000) }).to_string();
+    let mut uploads = Vec::new();
+    wait_until(|| {
+        let mut stream = gateway.connect();
+        let head =
+            format!("POST /v1/call/emit HTTP/1.1\r\nHost: test\r\nContent-Length: {MAX_REQUEST_BYTES}");
+        // A refused upload may be closed before all of it is written.
+        uploads.extend(write!(stream, "{head}\r\n\r\n{body}").is_ok().then_some(stream));
+        gateway.send_request("POST /v1/call/emit", &[], body.as_bytes()).status == 429
+    });
+    let user = format!("Bearer {}", create_token(&[], Duration::from_secs(600)));
+    let response = gateway.send_request("POST /v1/call/emit", &[("Authorization", &user)], body.as_bytes());
+    assert_eq!(response.status, 200);
+    drop(uploads);
+    wait_until(|| gateway.send_request("POST /v1/call/emit", &[], body.as_bytes()).status == 200);
+}
+
+#[test]
+fn callers_without_a_token_are_spread_over_the_address_groups() {
+    let get_caller = |index| Identity::create_anonymous([10, 0, 0, index].into()).auth.get_caller().clone();
+    assert_eq!((0..=u8::MAX).map(get_caller).collect::<BTreeSet<_>>().len(), ADDRESS_GROUP_COUNT);
 }

@@ -7,10 +7,11 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use curlew_protocol::link::is_within_share;
 use curlew_types::limits::{MAX_PENDING_BYTES, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS};
 
 use crate::AdmissionConfig;
-use crate::fair_queue::{Caller, is_within_share};
+use crate::fair_queue::Caller;
 
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
 /// The predicted delay that a burst may reach, and how long a queue may stand before that shrinks.

@@ -110,9 +110,9 @@ impl PendingMutations {
         let is_awaited = |key| self.awaited.contains(&key) && !self.arrivals.contains_key(&key);
         let is_deploy = &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin();
         if is_deploy || (!self.awaited.is_empty() && is_awaited(get_call_key(call))) {
-            self.admission.check_share(&call.auth.subject)
+            self.admission.check_share(call.auth.get_caller())
         } else {
-            self.admission.check_caller(now, &call.auth.subject)
+            self.admission.check_caller(now, call.auth.get_caller())
         }
     }
 
@@ -121,7 +121,7 @@ impl PendingMutations {
         let waiter = Waiter { address, fingerprint: call.fingerprint, size_bytes, accepted_at: now };
         let arrival = *self.arrivals.entry(get_call_key(&call)).or_insert(self.last_arrival + 1);
         self.last_arrival = self.last_arrival.max(arrival);
-        self.admission.add_call(now, &call.auth.subject, size_bytes);
+        self.admission.add_call(now, call.auth.get_caller(), size_bytes);
         // The newest attempt replaces an older one, since it may await fewer earlier calls.
         let mut waiters = self.by_arrival.remove(&arrival).map_or_else(Vec::new, |older| {
             self.forget_previous(&older.call);
@@ -180,7 +180,7 @@ impl PendingMutations {
                 timeout.send(waiter.address, waiter.fingerprint, outbox);
                 self.admission.remove_call(
                     now,
-                    &pending.call.auth.subject,
+                    pending.call.auth.get_caller(),
                     waiter.size_bytes,
                     waiter.accepted_at,
                 );
@@ -232,7 +232,7 @@ impl PendingMutations {
         for waiter in pending.waiters {
             self.admission.remove_call(
                 now,
-                &pending.call.auth.subject,
+                pending.call.auth.get_caller(),
                 waiter.size_bytes,
                 waiter.accepted_at,
             );

@@ -55,8 +55,7 @@ impl Fixture {
 
     pub fn create_empty() -> Self {
         let (host, mut state) = (FakeHost::default(), State::new());
-        let auth =
-            Auth { subject: Some("ann".into()), roles: vec!["driver".into()], claims: Payload::EMPTY_OBJECT };
+        let auth = Auth { subject: Some("ann".into()), roles: vec!["driver".into()], ..Auth::ANONYMOUS };
         let (interpreter, overlay) = (Interpreter::new(host.clone()), Overlay::new(state.publish()));
         Self { host, interpreter, state, overlay, auth, time_ms: START_TIME_MS, last_id: 0 }
     }

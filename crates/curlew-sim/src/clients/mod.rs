@@ -8,7 +8,7 @@ mod session;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Auth, Payload};
+use curlew_types::Auth;
 use rand::Rng;
 
 pub(crate) use self::http::{HttpClient, RETRY_WINDOW};
@@ -44,11 +44,7 @@ impl Clients {
 }
 
 fn create_auth(subject: &str, role: &str) -> Arc<Auth> {
-    Arc::new(Auth {
-        subject: Some(subject.into()),
-        roles: vec![role.to_owned()],
-        claims: Payload::EMPTY_OBJECT,
-    })
+    Arc::new(Auth { subject: Some(subject.into()), roles: vec![role.to_owned()], ..Auth::ANONYMOUS })
 }
 
 impl World {
