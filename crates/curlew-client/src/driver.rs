@@ -15,6 +15,8 @@ use crate::endpoint::Endpoints;
 use crate::sans_io::{ClientCore, Command, CoreConfig, Notification};
 use crate::socket::{Socket, SocketError};
 
+const MAX_EARLY_WAKE_UP: Duration = Duration::from_secs(1);
+
 type TokenFuture = BoxFuture<'static, Result<String, String>>;
 
 /// Where a client's tokens come from.
@@ -43,7 +45,7 @@ impl TokenSource {
 enum Transport {
     Absent,
     Connecting(BoxFuture<'static, Result<Socket, SocketError>>),
-    Open(Box<Socket>),
+    Open(Socket),
 }
 
 /// A core with its socket and timer. It makes progress only while it is polled.
@@ -127,7 +129,11 @@ impl Driver {
                         Socket::connect(self.endpoints.clone(), endpoint_index).boxed(),
                     );
                 }
-                (Command::Send(frame), Transport::Open(socket)) => socket.queue_frame(frame),
+                (Command::Send(frame), Transport::Open(socket)) => {
+                    if let Err(error) = socket.queue_frame(&frame) {
+                        self.report_failure(&error);
+                    }
+                }
                 (Command::Send(_), _) => {}
                 (Command::Close, transport) => *transport = Transport::Absent,
                 (Command::FetchToken, _) => {
@@ -154,7 +160,7 @@ impl Driver {
         let poll = match &mut self.transport {
             Transport::Absent => Poll::Pending,
             Transport::Connecting(future) => future.poll_unpin(context).map_ok(|socket| {
-                self.transport = Transport::Open(Box::new(socket));
+                self.transport = Transport::Open(socket);
                 self.core.handle_connected();
             }),
             Transport::Open(socket) => {
@@ -167,12 +173,13 @@ impl Driver {
         poll.is_ready()
     }
 
-    /// Moves the timer only to an earlier time, or after it fired: most frames postpone the core's
-    /// timeout, and an early wake-up is harmless.
+    /// Leaves the timer alone if the core's timeout moved only a little later: most frames postpone it,
+    /// and an early wake-up is harmless.
     fn poll_timer(&mut self, context: &mut Context<'_>) -> bool {
         let Some(timeout) = self.core.next_timeout() else { return false };
         let deadline = self.origin + timeout;
-        if deadline < self.timer.deadline() || (self.timer.is_elapsed() && deadline > self.timer.deadline()) {
+        let tolerance = if self.timer.is_elapsed() { Duration::ZERO } else { MAX_EARLY_WAKE_UP };
+        if deadline < self.timer.deadline() || deadline > self.timer.deadline() + tolerance {
             self.timer.as_mut().reset(deadline);
         }
         let is_due = self.timer.poll_unpin(context).is_ready();

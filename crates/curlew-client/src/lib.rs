@@ -11,6 +11,7 @@ mod client;
 mod driver;
 mod endpoint;
 mod failure;
+mod framing;
 mod http;
 mod sans_io;
 mod socket;

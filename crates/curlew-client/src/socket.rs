@@ -1,32 +1,47 @@
 //! One WebSocket that carries MessagePack frames, over TCP or TLS.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
 use std::io;
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_protocol::{CodecError, Encoding};
-use futures_util::{SinkExt, StreamExt};
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_rustls::client::TlsStream;
+use tungstenite::client::IntoClientRequest;
+use tungstenite::handshake::client::{Response, generate_request};
+use tungstenite::handshake::derive_accept_key;
+use tungstenite::handshake::machine::TryParse;
+use tungstenite::http::StatusCode;
+use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use crate::endpoint::{Endpoints, is_tls};
+use crate::framing::{FramingError, Message, MessageReader, append_frame};
 
-/// Small, so that one process can hold many idle connections. Larger messages grow the buffers.
-const READ_BUFFER_BYTES: usize = 4 << 10;
-const WRITE_BUFFER_BYTES: usize = 16 << 10;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const MAX_HANDSHAKE_BYTES: usize = 64 << 10;
+/// A ping is not answered while more than this is unsent, so that pings cannot fill memory.
+const MAX_UNSENT_BYTES_FOR_PONG: usize = 64 << 10;
+
+thread_local! {
+    /// Shared by a thread's sockets, so that it stays in cache.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SocketError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
-    WebSocket(#[from] tungstenite::Error),
+    Handshake(#[from] tungstenite::Error),
+    #[error("the server answered the WebSocket handshake with status {0} and no matching accept key")]
+    NotUpgraded(StatusCode),
+    #[error(transparent)]
+    Framing(#[from] FramingError),
     #[error(transparent)]
     Codec(#[from] CodecError),
     #[error("the node closed the connection")]
@@ -37,11 +52,26 @@ trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
+enum Stream {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
+impl Stream {
+    fn as_pin(&mut self) -> Pin<&mut dyn ByteStream> {
+        Pin::new(match self {
+            Self::Plain(stream) => stream,
+            Self::Tls(stream) => stream,
+        })
+    }
+}
+
 pub(crate) struct Socket {
-    stream: WebSocketStream<Box<dyn ByteStream>>,
+    stream: Stream,
+    reader: MessageReader,
     /// Bounded by the core's window of requests.
-    outbox: VecDeque<ClientFrame>,
-    needs_flush: bool,
+    output: Vec<u8>,
+    written_bytes: usize,
 }
 
 impl Socket {
@@ -51,53 +81,101 @@ impl Socket {
         let port = url.port_or_known_default().expect("HTTP has a default port");
         let tcp_stream = TcpStream::connect((host, port)).await?;
         tcp_stream.set_nodelay(true)?;
-        let (stream, scheme): (Box<dyn ByteStream>, _) = if is_tls(&url) {
+        let (stream, scheme) = if is_tls(&url) {
             let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
             let connector = TlsConnector::from(endpoints.tls_config().clone());
-            (Box::new(connector.connect(server_name, tcp_stream).await?), "wss")
+            (Stream::Tls(Box::new(connector.connect(server_name, tcp_stream).await?)), "wss")
         } else {
-            (Box::new(tcp_stream), "ws")
+            (Stream::Plain(tcp_stream), "ws")
         };
         url.set_scheme(scheme).expect("an HTTP URL converts to a WebSocket URL");
-        let config = WebSocketConfig::default()
-            .read_buffer_size(READ_BUFFER_BYTES)
-            .write_buffer_size(WRITE_BUFFER_BYTES);
-        let (stream, _) =
-            tokio_tungstenite::client_async_with_config(url.as_str(), stream, Some(config)).await?;
-        Ok(Self { stream, outbox: VecDeque::new(), needs_flush: false })
+        let mut socket =
+            Self { stream, reader: MessageReader::default(), output: Vec::new(), written_bytes: 0 };
+        socket.upgrade_stream(url.as_str()).await?;
+        Ok(socket)
     }
 
-    pub(crate) fn queue_frame(&mut self, frame: ClientFrame) {
-        self.outbox.push_back(frame);
+    async fn upgrade_stream(&mut self, url: &str) -> Result<(), SocketError> {
+        let (request, key) = generate_request(url.into_client_request()?)?;
+        let mut stream = self.stream.as_pin();
+        stream.write_all(&request).await?;
+        stream.flush().await?;
+        let mut input = Vec::with_capacity(512);
+        let (head_bytes, response) = loop {
+            if input.len() > MAX_HANDSHAKE_BYTES {
+                return Err(io::Error::other(format!(
+                    "the handshake's answer exceeds {MAX_HANDSHAKE_BYTES} bytes"
+                ))
+                .into());
+            }
+            if stream.read_buf(&mut input).await? == 0 {
+                return Err(SocketError::Closed);
+            }
+            if let Some(parsed) = Response::try_parse(&input)? {
+                break parsed;
+            }
+        };
+        let accept_key = response.headers().get("Sec-WebSocket-Accept");
+        let is_accepted = accept_key.is_some_and(|value| *value == derive_accept_key(key.as_bytes()));
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS || !is_accepted {
+            return Err(SocketError::NotUpgraded(response.status()));
+        }
+        self.reader.append_bytes(&input[head_bytes..]);
+        Ok(())
     }
 
-    /// Writes the queued frames, in as few system calls as the buffer allows.
+    pub(crate) fn queue_frame(&mut self, frame: &ClientFrame) -> Result<(), SocketError> {
+        let mut payload = Vec::with_capacity(256);
+        Encoding::MessagePack.encode(frame, &mut payload)?;
+        append_frame(&mut self.output, OpCode::Data(Data::Binary), &payload);
+        Ok(())
+    }
+
+    /// Writes the queued frames, all in one system call if the socket accepts them.
     pub(crate) fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SocketError>> {
-        while let Some(frame) = self.outbox.front() {
-            ready!(self.stream.poll_ready_unpin(context))?;
-            let mut bytes = Vec::with_capacity(256);
-            Encoding::MessagePack.encode(frame, &mut bytes)?;
-            self.outbox.pop_front();
-            self.stream.start_send_unpin(Message::binary(bytes))?;
-            self.needs_flush = true;
+        if self.output.is_empty() {
+            return Poll::Ready(Ok(()));
         }
-        if self.needs_flush {
-            ready!(self.stream.poll_flush_unpin(context))?;
-            self.needs_flush = false;
+        while self.written_bytes < self.output.len() {
+            // A socket that never drains entirely must not keep what it has written.
+            if self.written_bytes > self.output.len() / 2 {
+                self.output.drain(..std::mem::take(&mut self.written_bytes));
+            }
+            match ready!(self.stream.as_pin().poll_write(context, &self.output[self.written_bytes..]))? {
+                0 => return Poll::Ready(Err(SocketError::Closed)),
+                byte_count => self.written_bytes += byte_count,
+            }
         }
+        ready!(self.stream.as_pin().poll_flush(context))?;
+        (self.output, self.written_bytes) = (Vec::new(), 0);
         Poll::Ready(Ok(()))
     }
 
     pub(crate) fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<ServerFrame, SocketError>> {
         loop {
-            let frame = match ready!(self.stream.poll_next_unpin(context)).transpose()? {
-                Some(Message::Binary(bytes)) => Encoding::MessagePack.decode(&bytes),
+            match self.reader.read_message()? {
+                Some(Message::Binary(bytes)) => {
+                    return Poll::Ready(Ok(Encoding::MessagePack.decode(&bytes)?));
+                }
                 // A gateway that refuses a connection before `hello` cannot know its encoding.
-                Some(Message::Text(text)) => Encoding::Json.decode(text.as_bytes()),
-                Some(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => continue,
-                Some(Message::Close(_)) | None => return Poll::Ready(Err(SocketError::Closed)),
-            };
-            return Poll::Ready(Ok(frame?));
+                Some(Message::Text(bytes)) => return Poll::Ready(Ok(Encoding::Json.decode(&bytes)?)),
+                Some(Message::Close) => return Poll::Ready(Err(SocketError::Closed)),
+                Some(Message::Ping(_)) if self.output.len() > MAX_UNSENT_BYTES_FOR_PONG => {}
+                Some(Message::Ping(payload)) => {
+                    append_frame(&mut self.output, OpCode::Control(Control::Pong), payload);
+                    let _is_written = self.poll_write(context)?;
+                }
+                None => ready!(self.poll_read(context))?,
+            }
         }
+    }
+
+    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SocketError>> {
+        READ_BUFFER.with_borrow_mut(|bytes| {
+            let mut buffer = ReadBuf::new(bytes);
+            ready!(self.stream.as_pin().poll_read(context, &mut buffer))?;
+            self.reader.append_bytes(buffer.filled());
+            Poll::Ready(if buffer.filled().is_empty() { Err(SocketError::Closed) } else { Ok(()) })
+        })
     }
 }

@@ -86,6 +86,14 @@ async fn large_mutation_survives_a_lost_connection_and_a_dropped_client() {
 }
 
 #[tokio::test]
+async fn a_proxys_ping_is_answered() {
+    let (_client, listener) = start_client(ClientOptions::default()).await;
+    let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
+    peer.0.send(Message::Ping("probe".into())).await.unwrap();
+    assert_eq!(peer.0.next().await.unwrap().unwrap(), Message::Pong("probe".into()));
+}
+
+#[tokio::test]
 async fn unread_subscription_ends_with_overloaded_and_blocks_no_reply() {
     let (client, listener) =
         start_client(ClientOptions { max_buffered_items: 2, ..Default::default() }).await;
