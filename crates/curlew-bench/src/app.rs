@@ -1,7 +1,7 @@
 //! The dispatch application (`examples/dispatch`) as its clients see it: source, rows, events and calls.
 
 use std::fmt;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -41,9 +41,7 @@ pub(crate) fn write_files(directory: &Path, files: &[(&str, &str)]) -> std::io::
 
 /// Returns a hash of `value` that is the same in every process of one binary.
 pub fn compute_hash(value: &impl Hash) -> u32 {
-    let mut hasher = DefaultHasher::new();
-    value.hash(&mut hasher);
-    hasher.finish() as u32
+    foldhash::quality::FixedState::with_seed(0).hash_one(value) as u32
 }
 
 /// Encodes a call's arguments.
@@ -58,7 +56,7 @@ pub type ZoneId = u32;
 
 /// A driver's index. Its text, such as `d0000042`, is the primary key and sorts like the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[serde(into = "String", try_from = "&str")]
 pub struct DriverId(pub u32);
 
 impl fmt::Display for DriverId {
@@ -82,10 +80,10 @@ impl FromStr for DriverId {
     }
 }
 
-impl TryFrom<String> for DriverId {
+impl TryFrom<&str> for DriverId {
     type Error = String;
 
-    fn try_from(text: String) -> Result<Self, String> {
+    fn try_from(text: &str) -> Result<Self, String> {
         text.parse()
     }
 }

@@ -4,7 +4,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 /// The latency that stands for a call or delivery that failed: the client's call timeout.
-const FAILURE_LATENCY_US: u64 = 30_000_000;
+pub const FAILURE_LATENCY_US: u64 = 30_000_000;
 
 /// Durations in microseconds, to three significant digits.
 #[derive(Clone, Debug, Serialize, Deserialize)]

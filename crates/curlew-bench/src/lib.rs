@@ -4,9 +4,11 @@
 //! [`Summary`] with the violations. Underneath, workers drive the clients and record a
 //! [`History`](history::History), which [`check_history`] checks. `docs/benchmark.md` describes the method.
 
+mod action;
 pub mod app;
 mod broadcast;
 mod check;
+mod checkpoints;
 mod clock;
 mod cluster;
 mod dataset;
@@ -20,6 +22,7 @@ mod pool;
 mod profile;
 mod run;
 mod search;
+mod series;
 mod summary;
 mod timeline;
 mod transfer;
@@ -27,6 +30,7 @@ mod usage;
 mod worker;
 mod workload;
 
+pub use action::Action;
 pub use broadcast::{BroadcastSpec, Transport};
 pub use check::{Verdict, ViolationKind, Violations, check_history};
 pub use clock::Clock;
@@ -37,6 +41,7 @@ pub use fan_out::{BunOptions, FanOut, FanOutSummary};
 pub use pool::{PoolOptions, WORKER_SUBCOMMAND, WorkerHost, serve_worker};
 pub use profile::{LocalOptions, Profile, kill_and_restart_leader};
 pub use run::{read_secret, run_on_cluster, run_on_urls};
+pub use series::Series;
 pub use summary::{BroadcastSummary, StepSummary, Summary, format_fields};
 pub use timeline::Timeline;
 pub use transfer::Transfers;

@@ -9,9 +9,9 @@ use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Parser, ValueEnum};
 use curlew_bench::{
-    BroadcastSpec, BunOptions, Clock, FanOut, LoadShape, LocalOptions, PoolOptions, Profile, Transfers,
-    Transport, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields, read_secret, run_on_urls,
-    serve_worker,
+    Action, BroadcastSpec, BunOptions, Clock, FanOut, LoadShape, LocalOptions, PoolOptions, Profile,
+    Transfers, Transport, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields, read_secret,
+    run_on_urls, serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -95,6 +95,18 @@ struct Arguments {
     /// The nodes to start [default: 5].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     nodes: Option<usize>,
+    /// One more flag of every node, such as --node-argument=--log-retention=64MiB. May be repeated.
+    #[arg(long, value_name = "FLAG", conflicts_with = "url")]
+    node_argument: Vec<std::ffi::OsString>,
+    /// Runs during the load: `deploy` (adds a field and an index), `backup`, or any other shell command.
+    #[arg(long, value_name = "ACTION", conflicts_with = "url", value_parser = parse_action)]
+    action: Option<Action>,
+    /// How long into the measured time the action starts.
+    #[arg(long, value_name = "S", default_value_t = 30.0, requires = "action", value_parser = parse_positive)]
+    action_at_s: f64,
+    /// After the load, kills a node and times its start from disk.
+    #[arg(long, conflicts_with = "url")]
+    restart: bool,
     /// How often the leader is killed and restarted [default: 1 for failover, else 0].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     kills: Option<u32>,
@@ -229,6 +241,14 @@ fn parse_positive(text: &str) -> Result<f64, &'static str> {
         .ok_or("expected a number above 0 and up to 1e9")
 }
 
+fn parse_action(text: &str) -> Result<Action, std::convert::Infallible> {
+    Ok(match text {
+        "deploy" => Action::Deploy,
+        "backup" => Action::Backup,
+        script => Action::Shell(script.to_owned()),
+    })
+}
+
 impl Arguments {
     /// Returns the program of the workers' processes, or `None` if threads can hold the connections.
     fn find_worker_program(&self, connection_count: u32) -> anyhow::Result<Option<PathBuf>> {
@@ -255,6 +275,8 @@ impl Arguments {
                 self.tasks.or(self.kills).is_some() || self.calls_per_s.is_some(),
                 profile.is_some(),
             ),
+            ("--action or --restart", self.action.is_some() || self.restart, profile.is_some()),
+            ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
             ("--worker-processes or --remote-workers", uses_processes, !is_transfer),
             ("--in-flight or --zipf-exponent", self.transfer != TransferArguments::default(), is_transfer),
@@ -329,6 +351,9 @@ impl Arguments {
         let options = LocalOptions {
             kill_count: self.kills,
             node_count: self.nodes,
+            node_arguments: self.node_argument.clone(),
+            action: self.action.clone().map(|action| (action, Duration::from_secs_f64(self.action_at_s))),
+            times_restart: self.restart,
             gateway_count: self.gateways,
             data_directory: self.data_dir.clone(),
         };

@@ -1,16 +1,22 @@
 //! Computes latencies, late shares and stalls from a checked history.
 
-use std::collections::HashMap;
 use std::ops::Range;
+
+use foldhash::{HashMap, HashMapExt};
+use rayon::prelude::*;
 
 use crate::app::Room;
 use crate::check::EventLog;
 use crate::check::streams::{StreamEntry, match_stream};
 use crate::history::{Change, ClientId, History, Listener, OutageCause, Outcome, Write};
-use crate::latency::Latencies;
+use crate::latency::{FAILURE_LATENCY_US, Latencies};
 
 /// A delivery is late if it arrives more than this long after its call's scheduled send time.
 pub const LATE_THRESHOLD_US: u64 = 100_000;
+/// The finest resolution of a time series.
+pub const SLOT_US: u64 = 50_000;
+/// Each task has its own histogram, so there must be few.
+const MIN_LISTENERS_PER_TASK: usize = 64;
 /// A stall that begins this long after a crash is no longer attributed to it.
 const CRASH_STALL_WINDOW_US: u64 = 5_000_000;
 
@@ -47,6 +53,22 @@ pub struct DeliveryMetrics {
     pub surviving: LateCount,
     pub latencies: Latencies,
     pub delivered_count: u64,
+    /// `all`, by the scheduled time's distance from the interval's start in units of [`SLOT_US`].
+    pub slots: HashMap<u64, LateCount>,
+    start_us: u64,
+}
+
+impl DeliveryMetrics {
+    fn merge(mut self, other: Self) -> Self {
+        self.all.merge(other.all);
+        self.zone.merge(other.zone);
+        self.driver.merge(other.driver);
+        self.surviving.merge(other.surviving);
+        self.latencies.merge(&other.latencies);
+        self.delivered_count += other.delivered_count;
+        other.slots.into_iter().for_each(|(slot, count)| self.slots.entry(slot).or_default().merge(count));
+        self
+    }
 }
 
 /// The writes that were scheduled in one interval.
@@ -76,8 +98,18 @@ impl<'a> Measurer<'a> {
         }
     }
 
-    fn list_writes(&self, interval_us: &Range<u64>) -> impl Iterator<Item = &'a Write> {
+    pub fn list_writes(&self, interval_us: &Range<u64>) -> impl Iterator<Item = &'a Write> {
         self.history.writes.iter().filter(|write| interval_us.contains(&write.scheduled_us))
+    }
+
+    /// Returns the latency that `write` counts with, or `None` if its caller was away.
+    pub fn get_latency_us(&self, write: &Write) -> Option<u64> {
+        let is_healthy = |caller: &&Listener| !caller.was_unhealthy(write.scheduled_us..write.received_us);
+        match write.outcome.get_seq() {
+            None => Some(FAILURE_LATENCY_US),
+            Some(_) => (self.clients.get(&write.client).is_none_or(is_healthy))
+                .then(|| write.received_us.saturating_sub(write.scheduled_us)),
+        }
     }
 
     pub fn measure_writes(&self, interval_us: &Range<u64>) -> WriteMetrics {
@@ -89,24 +121,18 @@ impl<'a> Measurer<'a> {
                 Outcome::Rejected { .. } => metrics.rejected_count += 1,
                 Outcome::Refused | Outcome::Unknown => metrics.failed_count += 1,
             }
-            let is_healthy =
-                |caller: &&Listener| !caller.was_unhealthy(write.scheduled_us..write.received_us);
-            match write.outcome.get_seq() {
-                None => metrics.latencies.record_failures(1),
-                Some(_) if self.clients.get(&write.client).is_none_or(is_healthy) => {
-                    metrics.latencies.record_duration(write.received_us.saturating_sub(write.scheduled_us));
-                }
-                Some(_) => {}
-            }
+            self.get_latency_us(write).inspect(|latency_us| metrics.latencies.record_duration(*latency_us));
         }
         metrics
     }
 
     pub fn measure_deliveries(&self, interval_us: &Range<u64>) -> DeliveryMetrics {
-        let mut metrics = DeliveryMetrics::default();
+        let create_metrics = || DeliveryMetrics { start_us: interval_us.start, ..DeliveryMetrics::default() };
         let mut listeners_by_room = HashMap::<Room, Vec<&Listener>>::new();
         for listener in &self.history.listeners {
             listener.rooms.iter().for_each(|room| listeners_by_room.entry(*room).or_default().push(listener));
+        }
+        let measure_listener = |mut metrics: DeliveryMetrics, listener| {
             match_stream(self.history, self.log, listener, |entry| {
                 if let StreamEntry::Owed(room, event, delivery) = entry
                     && interval_us.contains(&event.scheduled_us)
@@ -122,7 +148,11 @@ impl<'a> Measurer<'a> {
                     );
                 }
             });
-        }
+            metrics
+        };
+        let listeners = self.history.listeners.par_iter().with_min_len(MIN_LISTENERS_PER_TASK);
+        let mut metrics =
+            listeners.fold(create_metrics, measure_listener).reduce(create_metrics, DeliveryMetrics::merge);
         // A write that was refused or never answered owes what it would have emitted.
         let has_failed = |write: &&Write| {
             write.outcome.get_seq().is_none() && !self.log.unanswered_commits.contains(&write.change)
@@ -172,6 +202,7 @@ impl<'a> Measurer<'a> {
         let is_late = latency_us.is_none_or(|latency_us| latency_us > LATE_THRESHOLD_US);
         class_count.add(is_late);
         metrics.all.add(is_late);
+        metrics.slots.entry((scheduled_us - metrics.start_us) / SLOT_US).or_default().add(is_late);
         if ends.iter().flatten().all(|client| client.stayed_connected(owed_us.clone())) {
             metrics.surviving.add(is_late);
         }
@@ -197,7 +228,7 @@ impl<'a> Measurer<'a> {
         let writes = self.history.writes.iter();
         let mut answers: Vec<_> =
             writes.filter_map(|write| Some((write.received_us, write.outcome.get_seq()?))).collect();
-        answers.sort_unstable();
+        answers.par_sort_unstable();
         // A lagging node's answers to older writes must not hide that nothing new commits.
         answers.dedup_by(|later, newest| later.1 <= newest.1);
         let mut times_us: Vec<u64> = answers.into_iter().map(|(received_us, _)| received_us).collect();

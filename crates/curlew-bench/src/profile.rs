@@ -1,15 +1,17 @@
 //! The named profiles: each is a load shape, a cluster and a schedule of faults.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
+use futures_util::future::OptionFuture;
 
 use crate::cluster::{RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
 use crate::run::watch_for_exits;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
-use crate::{BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
+use crate::{Action, BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
 
 const CLUSTER_SIZE: usize = 5;
 const MIN_FAULT_TOLERANT_SIZE: usize = 3;
@@ -18,6 +20,8 @@ const MIN_FAULT_TOLERANT_SIZE: usize = 3;
 const CONNECTIONS_PER_GATEWAY: u32 = 12_000;
 /// How long a killed node stays down.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// How long after the load its last calls are taken to have been answered.
+const LAST_ANSWER_DELAY: Duration = Duration::from_secs(2);
 /// The parts of `catch-up`'s duration at which a follower is paused and resumed, and one is wiped.
 const PAUSE_FRACTIONS: [f64; 2] = [0.05, 0.3];
 /// A leader keeps the log that a follower needs for 10 s after it last heard from it, whatever the retention.
@@ -63,12 +67,23 @@ pub struct LocalOptions {
     pub gateway_count: Option<u32>,
     /// A new directory for the nodes' data and logs, which is kept. Otherwise a temporary one.
     pub data_directory: Option<PathBuf>,
+    /// Further flags of every node.
+    pub node_arguments: Vec<OsString>,
+    /// What an administrator does, and how long into the measured time.
+    pub action: Option<(Action, Duration)>,
+    /// Whether a node is killed and restarted after the load, to time its start from disk.
+    pub times_restart: bool,
 }
 
 impl LocalOptions {
     pub(crate) fn build_cluster_config(&self, curlew_binary: &Path) -> ClusterConfig {
         let config = ClusterConfig::new(curlew_binary, self.node_count.unwrap_or(CLUSTER_SIZE));
-        ClusterConfig { directory: self.data_directory.clone(), timeout: RECOVERY_TIMEOUT, ..config }
+        ClusterConfig {
+            directory: self.data_directory.clone(),
+            node_arguments: self.node_arguments.clone(),
+            timeout: RECOVERY_TIMEOUT,
+            ..config
+        }
     }
 
     /// Starts the standalone gateways for `connection_count` connections, and waits until they are ready.
@@ -120,6 +135,10 @@ impl Profile {
             options.kill_count.is_none() || !has_own_faults,
             "the profile schedules its own faults, so it takes no number of kills".to_owned(),
         )?;
+        require_option(
+            options.action.as_ref().is_none_or(|(_, delay)| *delay < workload.duration),
+            format!("the action is due after the load, expected within {:?}", workload.duration),
+        )?;
         let mut config = options.build_cluster_config(curlew_binary);
         require_option(
             config.node_count >= MIN_FAULT_TOLERANT_SIZE || !has_own_faults,
@@ -132,17 +151,33 @@ impl Profile {
             let pause_s = workload.duration.as_secs_f64() * (PAUSE_FRACTIONS[1] - PAUSE_FRACTIONS[0]);
             let retention_bytes =
                 (workload.get_write_rate() * pause_s * RETAINED_BYTES_PER_PAUSED_WRITE).ceil();
-            config.node_arguments = vec![format!("--log-retention={retention_bytes}").into()];
+            config.node_arguments.push(format!("--log-retention={retention_bytes}").into());
         }
         let mut cluster = LocalCluster::start(config)?;
         options.start_gateways(&mut cluster, workload.count_sockets())?;
         let kill_count = options.kill_count.unwrap_or((self == Self::Failover).into());
-        run_on_cluster(workload, &mut cluster, async |cluster, timeline| match self {
-            Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
-            Self::TimerBurst => kill_leader_during_burst(cluster, timeline, workload.task_count).await,
-            Self::Gps => keep_follower_down(cluster, timeline).await,
-            Self::RollingRestart => restart_nodes_in_turn(cluster, timeline).await,
-            _ => kill_leaders(cluster, timeline, kill_count).await,
+        let mut action = match &options.action {
+            Some((action, delay)) => Some((action.prepare_command(&cluster, curlew_binary)?, *delay)),
+            None => None,
+        };
+        run_on_cluster(workload, &mut cluster, async |cluster, timeline| {
+            let faults = async {
+                match self {
+                    Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
+                    Self::TimerBurst => {
+                        kill_leader_during_burst(cluster, timeline, workload.task_count).await
+                    }
+                    Self::Gps => keep_follower_down(cluster, timeline).await,
+                    Self::RollingRestart => restart_nodes_in_turn(cluster, timeline).await,
+                    _ => kill_leaders(cluster, timeline, kill_count).await,
+                }
+            };
+            let action = action.as_mut().map(|(action, delay)| action.run_command(timeline, *delay));
+            tokio::try_join!(faults, async { OptionFuture::from(action).await.transpose() })?;
+            if options.times_restart {
+                time_restart(cluster, timeline).await?;
+            }
+            Ok(())
         })
         .await
     }
@@ -211,6 +246,20 @@ async fn keep_follower_down(cluster: &mut LocalCluster, timeline: &Timeline) -> 
     cluster.nodes_mut()[index].kill()?;
     timeline.sleep_until_fraction(1.0).await;
     start_and_catch_up(cluster, timeline, index).await
+}
+
+/// After the load, kills a follower or the only node, and times its start from disk. The final read follows it.
+async fn time_restart(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+    timeline.sleep_until_fraction(1.0).await;
+    tokio::time::sleep(LAST_ANSWER_DELAY).await;
+    let index = find_follower(cluster, timeline, 1).await?;
+    cluster.nodes_mut()[index].kill()?;
+    let start_us = timeline.clock.read_us();
+    cluster.nodes_mut()[index].start()?;
+    timeline.watch_processes(cluster);
+    watch_for_exits(cluster, timeline.access.wait_for_catch_up(index)).await?;
+    timeline.observations.borrow_mut().restart_us = Some(timeline.clock.read_us() - start_us);
+    Ok(())
 }
 
 /// Restarts the leader first, so that later restarts may meet its successor. Each must fall within the load.

@@ -12,6 +12,7 @@ use crate::broadcast::Broadcast;
 use crate::broadcast::publisher::Destination;
 use crate::broadcast::wire::Protocol;
 use crate::broadcast::worker::ListenSetup;
+use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::pool::{PoolOptions, WorkerPool};
@@ -56,6 +57,9 @@ pub async fn run_on_cluster<E: From<BenchError>>(
     let mut observations = run
         .run_load(async |timeline| {
             timeline.watch_processes(cluster);
+            let directories = (0..cluster.nodes().len()).map(|index| cluster.data_directory(index));
+            timeline.observations.borrow_mut().checkpoint_watchers =
+                directories.map(CheckpointWatcher::new).collect();
             inject_faults(cluster, timeline).await
         })
         .await?;
@@ -129,7 +133,10 @@ async fn search_maximum(
     let step_us = (plan.measured_us.end - plan.measured_us.start) / STEP_COUNT;
     let (mut search, mut steps) = (RateSearch::new(plan.step.writes_per_s), Vec::new());
     while steps.is_empty() || clock.read_us() < plan.measured_us.end {
-        let (start_us, writes_per_s) = (clock.read_us() + START_DELAY_US, search.writes_per_s);
+        let writes_per_s = search.writes_per_s;
+        let estimate = LoadStep { start_us: 0, end_us: step_us, writes_per_s, ..plan.step };
+        workers.run_phase("reserving memory", Command::ReserveHistory(estimate)).await?;
+        let start_us = clock.read_us() + START_DELAY_US;
         let step = LoadStep { start_us, end_us: start_us + step_us, writes_per_s, ..plan.step };
         let before = workers.sum_counters();
         let command = Command::RunLoad(LoadPlan { step, ..plan.clone() });
@@ -181,6 +188,7 @@ impl<'a> Run<'a> {
         workers.run_phase("seeding", Command::SeedStaticRows).await?;
         let row_cost_us =
             (clock.read_us() - seeding_start_us) / u64::from(workload.row_count - workload.task_count);
+        workers.run_phase("reserving memory", Command::ReserveHistory(workload.estimate_load())).await?;
         // The listeners join before any timeout exists, so that every one that fires is seen.
         let growth = MemoryGrowth::start(client_process_ids);
         workers.run_phase("connecting", Command::Connect).await?;
@@ -266,13 +274,22 @@ impl<'a> Run<'a> {
             self.workers.into_results().into_iter().fold(WorkerResults::default(), WorkerResults::merge);
         results.history.clock_error_us = clock_error_us;
         results.history.isolations.clone_from(&observations.isolations);
+        if self.workload.shows_progress {
+            eprintln!("comparing the nodes' state hashes");
+        }
         results.history.state_hashes = self.access.read_state_hashes().await?;
         if self.workload.shows_progress {
             let history = &results.history;
             eprintln!("checking {} writes and {} reads", history.writes.len(), history.reads.len());
         }
+        let check_start_us = self.clock.read_us();
         let mut verdict = check_history(&self.dataset, &results.history);
         hot_results.iter().for_each(|hot| verdict.violations.merge(hot.listeners.violations.clone()));
-        Ok(Summary::new(self.workload, &self.plan, &results, hot_results.as_ref(), verdict, &observations))
+        let summary =
+            Summary::new(self.workload, &self.plan, &results, hot_results.as_ref(), verdict, &observations);
+        if self.workload.shows_progress {
+            eprintln!("checking: done in {:.1} s", (self.clock.read_us() - check_start_us) as f64 / 1e6);
+        }
+        Ok(summary)
     }
 }

@@ -12,6 +12,7 @@ use crate::check::{Verdict, Violations};
 use crate::latency::Latencies;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
 use crate::search::MAX_WRITE_P99_US;
+use crate::series::Series;
 use crate::timeline::Observations;
 use crate::usage::compute_trend;
 use crate::worker::traffic::LoadStep;
@@ -68,6 +69,8 @@ pub struct StepSummary {
 #[derive(Clone, Debug, Default, Serialize)]
 #[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
 pub struct Summary {
+    /// It comes first, so that the end of a printed summary has the other figures.
+    pub series: Option<Series>,
     pub seed: u64,
     pub duration_s: f64,
     pub row_count: u32,
@@ -93,15 +96,25 @@ pub struct Summary {
     pub percentiles: Map<String, Value>,
     pub max_write_stall_ms: f64,
     pub crash_count: usize,
+    pub crash_times_s: Vec<f64>,
     pub crash_write_stalls_ms: Vec<f64>,
     pub median_crash_write_stall_ms: Option<f64>,
     pub catch_up_times_ms: Vec<f64>,
     pub checkpoint_install_counts: Vec<usize>,
+    pub restart_ms: Option<f64>,
+    pub action_ms: Option<f64>,
+    pub action_outlasted_load: Option<bool>,
+    pub before_action_late_share: Option<f64>,
+    pub during_action_late_share: Option<f64>,
     pub mass_resume_ms: Option<f64>,
     pub election_count: usize,
     pub gap_count: usize,
     pub server_cores: Option<f64>,
     pub max_rss_bytes: Option<u64>,
+    pub steady_rss_bytes: Option<u64>,
+    pub checkpoint_rss_bytes: Option<u64>,
+    pub checkpoint_count: usize,
+    pub max_checkpoint_ms: Option<f64>,
     pub rss_bytes_per_connection: Option<u64>,
     pub gateway_rss_bytes_per_connection: Option<u64>,
     /// `NAME_first_minute_bytes`, `NAME_last_minute_bytes` and `NAME_slope_bytes_per_minute`.
@@ -179,7 +192,28 @@ impl Summary {
             measurer.measure_stalls_us(&interval_us, &observations.crashes_us);
         let mut sorted_stalls_us = crash_stalls_us.clone();
         sorted_stalls_us.sort_unstable();
+        let checkpoints_us = &observations.checkpoints_us;
+        let is_in_checkpoint =
+            |time_us| checkpoints_us.iter().any(|checkpoint_us| checkpoint_us.contains(&time_us));
         let mut summary = Self {
+            series: (!plan.is_search)
+                .then(|| Series::new(&measurer, &deliveries, &interval_us, &observations.crashes_us)),
+            crash_times_s: observations
+                .crashes_us
+                .iter()
+                .map(|time_us| (*time_us as f64 - interval_us.start as f64) / 1e6)
+                .collect(),
+            restart_ms: observations.restart_us.map(convert_to_ms),
+            steady_rss_bytes: observations
+                .servers
+                .find_max_rss_bytes(|time_us| interval_us.contains(&time_us) && !is_in_checkpoint(time_us)),
+            checkpoint_rss_bytes: observations.servers.find_max_rss_bytes(is_in_checkpoint),
+            checkpoint_count: checkpoints_us.len(),
+            max_checkpoint_ms: checkpoints_us
+                .iter()
+                .map(|times_us| times_us.end.saturating_sub(times_us.start))
+                .max()
+                .map(convert_to_ms),
             seed: workload.seed,
             duration_s: workload.duration.as_secs_f64(),
             row_count: workload.row_count,
@@ -191,7 +225,6 @@ impl Summary {
             late_share: deliveries.all.compute_share(),
             late_share_zone: deliveries.zone.compute_share(),
             late_share_driver: deliveries.driver.compute_share(),
-            late_share_hot: None,
             late_share_surviving: deliveries.surviving.compute_share(),
             writes_per_s: compute_write_rate(&writes, &interval_us),
             commits_per_s: compute_rate(writes.committed_count, &interval_us),
@@ -227,13 +260,16 @@ impl Summary {
                 .map(|bytes| bytes / u64::from(workload.count_sockets())),
             memory_trends: list_memory_trends(observations, &interval_us),
             hot_listener_count: workload.hot_room.as_ref().map(|spec| spec.listener_count),
-            hot_room: None,
             generator_cores: observations.generator.compute_core_count(&interval_us),
             generator_saturated: is_generator_saturated(&writes.send_lags, None),
             clock_error_bound_ms: results.history.clock_error_us.map(convert_to_ms),
             steps,
             violations: verdict.violations.clone(),
+            ..Self::default()
         };
+        if let Some(action_us) = &observations.action_us {
+            summary.add_action(&measurer, action_us, &plan.measured_us);
+        }
         if let Some((hot_results, baseline_us)) = hot_results.zip(plan.baseline_us.as_ref()) {
             summary.add_hot_room(hot_results, deliveries, &interval_us);
             summary.percentiles.extend(list_percentiles([
@@ -242,6 +278,19 @@ impl Summary {
             ]));
         }
         summary
+    }
+
+    /// Compares the calls that were scheduled during the action with those before it.
+    fn add_action(&mut self, measurer: &Measurer<'_>, action_us: &Range<u64>, measured_us: &Range<u64>) {
+        let before_us = measured_us.start..action_us.start;
+        self.action_ms = Some(convert_to_ms(action_us.end - action_us.start));
+        self.action_outlasted_load = Some(action_us.end > measured_us.end);
+        self.before_action_late_share = measurer.measure_deliveries(&before_us).all.compute_share();
+        self.during_action_late_share = measurer.measure_deliveries(action_us).all.compute_share();
+        self.percentiles.extend(list_percentiles([
+            ("before_action_write", &measurer.measure_writes(&before_us).latencies),
+            ("during_action_write", &measurer.measure_writes(action_us).latencies),
+        ]));
     }
 
     /// Counts the hot room's deliveries towards the totals, and lists both classes' latencies apart.
@@ -314,7 +363,7 @@ fn list_memory_trends(observations: &Observations, interval_us: &Range<u64>) -> 
     fields
 }
 
-/// Returns a summary's `fields` as text, one to a line.
+/// Returns a summary's `fields` as text, one to a line, without the time series.
 pub fn format_fields(fields: &Map<String, Value>) -> String {
     let format_field = |(name, value): (&String, &Value)| match value.as_array() {
         Some(items) if items.iter().all(Value::is_object) => {
@@ -322,7 +371,7 @@ pub fn format_fields(fields: &Map<String, Value>) -> String {
         }
         _ => format!("{name:<32} {value}\n"),
     };
-    fields.iter().map(format_field).collect()
+    fields.iter().filter(|(_, value)| !value.is_object()).map(format_field).collect()
 }
 
 impl fmt::Display for Summary {

@@ -9,6 +9,7 @@ use curlew_launcher::{LocalCluster, ServerProcess};
 use curlew_protocol::link::NodeStatus;
 
 use crate::Clock;
+use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::ClusterAccess;
 use crate::history::{Isolation, NodeIndex};
 use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes};
@@ -30,6 +31,13 @@ pub(crate) struct Observations {
     pub gateway_rss_bytes: Option<u64>,
     /// For each node that had to catch up in `catch-up`, the checkpoints that it installed.
     pub checkpoint_install_counts: Vec<usize>,
+    /// When the administrator's action ran.
+    pub action_us: Option<Range<u64>>,
+    /// How long a node took to serve again from its own disk, after the load.
+    pub restart_us: Option<u64>,
+    pub checkpoint_watchers: Vec<CheckpointWatcher>,
+    /// When some node was writing a checkpoint.
+    pub checkpoints_us: Vec<Range<u64>>,
     /// The steps of a search, each with whether it ended early.
     pub search_steps: Vec<(LoadStep, bool)>,
 }
@@ -105,5 +113,7 @@ impl Timeline {
             .tcp_memory_samples
             .extend(read_tcp_memory_bytes().map(|bytes| (self.clock.read_us(), bytes)));
         observations.generator.record_sample(self.clock.read_us());
+        let Observations { checkpoint_watchers, checkpoints_us, .. } = &mut *observations;
+        checkpoints_us.extend(checkpoint_watchers.iter_mut().filter_map(CheckpointWatcher::poll_checkpoint));
     }
 }

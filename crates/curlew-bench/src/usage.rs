@@ -12,6 +12,8 @@ struct Sample {
     time_us: u64,
     cpu_time_s: f64,
     rss_bytes: u64,
+    /// That of the largest process.
+    max_rss_bytes: u64,
 }
 
 /// Samples of the CPU time and memory of some processes.
@@ -31,17 +33,19 @@ impl ProcessUsage {
     }
 
     pub fn record_sample(&mut self, time_us: u64) {
-        let mut total_rss_bytes = 0;
+        let (mut total_rss_bytes, mut max_rss_bytes) = (0, 0);
         for &process_id in &self.process_ids {
             let Some((cpu_time_s, rss_bytes)) = read_process_usage(process_id) else { continue };
             self.cpu_times_s.insert(process_id, cpu_time_s);
             self.max_rss_bytes = self.max_rss_bytes.max(Some(rss_bytes));
             total_rss_bytes += rss_bytes;
+            max_rss_bytes = rss_bytes.max(max_rss_bytes);
         }
         self.samples.push(Sample {
             time_us,
             cpu_time_s: self.cpu_times_s.values().sum(),
             rss_bytes: total_rss_bytes,
+            max_rss_bytes,
         });
     }
 
@@ -51,6 +55,12 @@ impl ProcessUsage {
         let (first, last) = (samples.next()?, samples.next_back()?);
         let core_count = (last.cpu_time_s - first.cpu_time_s) * 1e6 / (last.time_us - first.time_us) as f64;
         self.max_rss_bytes.map(|_| (core_count * 100.0).round() / 100.0)
+    }
+
+    /// Returns the most that one process held at a time that `is_included`.
+    pub fn find_max_rss_bytes(&self, is_included: impl Fn(u64) -> bool) -> Option<u64> {
+        let samples = self.samples.iter().filter(|sample| is_included(sample.time_us));
+        samples.map(|sample| sample.max_rss_bytes).max().filter(|rss_bytes| *rss_bytes > 0)
     }
 
     /// Returns the time of each sample, and the resident bytes of all processes together.

@@ -19,9 +19,10 @@ const DASHBOARD_SHARE: f64 = 0.015;
 const WRITE_SHARE: f64 = 0.2;
 /// A process may hold 20,000 descriptors, and needs some for files and peers.
 pub(crate) const MAX_SOCKETS_PER_PROCESS: u32 = 18_000;
-/// Keeps a worker's thread mostly idle, so that it adds little to the latencies that it measures.
-const CALLS_PER_S_PER_WORKER: f64 = 3_125.0;
-const MAX_WORKERS_FOR_RATE: u32 = 12;
+/// The workers grow with the square root of the rate in this unit: five at the peak, and 16 at ten times
+/// that. An idle worker adds less to the latencies that it measures, but a busy one wakes less per call.
+const WORKER_RATE_UNIT_PER_S: f64 = 1_000.0;
+const MAX_WORKERS_FOR_RATE: u32 = 16;
 const MIN_CONNECTION_COUNT: u32 = 20;
 /// Driver ids have seven digits.
 const MAX_CONNECTION_COUNT: u32 = 9_000_000;
@@ -125,7 +126,8 @@ impl Workload {
         let LoadStep { writes_per_s, extra_moves_per_s, reads_per_s, .. } = self.build_step(0..0);
         let factor = if self.shape == LoadShape::WriteSearch { SEARCH_CAPACITY_FACTOR } else { 1.0 };
         let peak_calls_per_s = (writes_per_s + extra_moves_per_s + reads_per_s) * factor;
-        let for_rate = ((peak_calls_per_s / CALLS_PER_S_PER_WORKER).ceil() as u32).min(MAX_WORKERS_FOR_RATE);
+        let for_rate =
+            ((peak_calls_per_s / WORKER_RATE_UNIT_PER_S).sqrt().ceil() as u32).min(MAX_WORKERS_FOR_RATE);
         let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
         self.worker_count
             .unwrap_or(for_rate.max(for_sockets).max(self.host_addresses.len() as u32))
@@ -188,6 +190,13 @@ impl Workload {
         )?;
         spec.finished_job_count = row_count - min_row_count;
         Ok(spec)
+    }
+
+    /// Returns a load that has at least as many calls as the whole run, or as a search's first steps.
+    pub(crate) fn estimate_load(&self) -> LoadStep {
+        let plan = self.plan_load(0);
+        // Such a load nearly always ends long before its duration.
+        self.build_step(0..if plan.ends_with_faults { WARM_UP_US } else { plan.step.end_us })
     }
 
     /// Returns the load during `interval_us`, or that of a search's first step.

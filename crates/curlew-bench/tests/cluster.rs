@@ -141,3 +141,14 @@ fn a_rolling_restart_fails_no_call_and_leaves_no_gap() {
         assert_eq!(summary[name], 0, "{summary}");
     }
 }
+
+#[test]
+fn a_deploy_during_the_load_and_a_restart_after_it_are_timed() {
+    let summary = run_benchmark(&format!(
+        "peak {SMALL_SIZE} --calls-per-s 500 --duration-s 4 --nodes 1 --action deploy --action-at-s 1 --restart"
+    ));
+    for name in ["action_ms", "before_action_write_p99_ms", "before_action_late_share", "restart_ms"] {
+        assert!(summary[name].is_number(), "{name} is missing from {summary}");
+    }
+    assert_eq!(summary["series"]["time_s"], serde_json::json!([0.0, 1.0, 2.0, 3.0]));
+}

@@ -22,8 +22,8 @@ pub struct Effects {
 /// The application's state after some prefix of the order.
 pub struct Model<'a> {
     dataset: &'a Dataset,
-    /// The live jobs, and the finished ones that differ from the seeded rows.
-    jobs: BTreeMap<JobId, JobState>,
+    /// The live jobs, and the finished ones that differ from the seeded rows. Most reads ask for these.
+    jobs: BTreeMap<JobId, (JobState, Digest)>,
     deleted_through: JobId,
     drivers: Vec<DriverState>,
     open_jobs_by_zone: Vec<BTreeMap<JobId, Digest>>,
@@ -48,17 +48,21 @@ impl<'a> Model<'a> {
 
     pub fn get_job(&self, id: JobId) -> Option<JobState> {
         let get_seeded = || Some(self.dataset.get_seeded_job(id).filter(|_| id > self.deleted_through)?.0);
-        self.jobs.get(&id).copied().or_else(get_seeded)
+        self.jobs.get(&id).map(|(state, _)| *state).or_else(get_seeded)
     }
 
     /// Returns the live jobs with ids up to `through`.
     pub fn list_live_jobs(&self, through: JobId) -> impl Iterator<Item = (&JobId, &JobState)> {
-        self.jobs.range(..=through).filter(|(_, state)| state.phase.is_live())
+        self.jobs
+            .range(..=through)
+            .map(|(id, (state, _))| (id, state))
+            .filter(|(_, state)| state.phase.is_live())
     }
 
     /// Returns the result of a query.
     pub fn read_target(&self, target: ReadTarget) -> Digest {
         let digest = match target {
+            ReadTarget::Job(id) if let Some((_, digest)) = self.jobs.get(&id) => Some(*digest),
             ReadTarget::Job(id) => {
                 self.get_job(id).map(|state| Digest::from_job(&self.dataset.build_job_row(id, &state)))
             }
@@ -112,7 +116,7 @@ impl<'a> Model<'a> {
             JobPhase::Open => open_jobs.insert(id, digest),
             _ => open_jobs.remove(&id),
         };
-        self.jobs.insert(id, state);
+        self.jobs.insert(id, (state, digest));
     }
 
     fn change_job(&mut self, id: JobId, state: JobState) -> Effects {

@@ -1,8 +1,8 @@
 //! Rebuilds the committed order from replies and events, and checks it against real time.
 
-use std::collections::{HashMap, HashSet};
-
 use curlew_types::Seq;
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
+use rayon::prelude::*;
 
 use super::{ViolationKind, Violations};
 use crate::history::{Change, History, Outcome, Write};
@@ -27,7 +27,7 @@ pub fn rebuild_order<'a>(history: &'a History, violations: &mut Violations) -> V
     let writes: HashMap<Change, &Write> = history.writes.iter().map(|write| (write.change, write)).collect();
     let mut announced: Vec<_> =
         history.events.iter().map(|event| (event.position.seq, event.change, event.at_ms)).collect();
-    announced.sort_unstable();
+    announced.par_sort_unstable();
     announced.dedup_by_key(|(seq, change, _)| (*seq, *change));
 
     let mut resolved_unknowns = HashSet::new();
@@ -47,7 +47,7 @@ pub fn rebuild_order<'a>(history: &'a History, violations: &mut Violations) -> V
         }
     }
 
-    records.sort_unstable_by_key(|record| record.seq);
+    records.par_sort_unstable_by_key(|record| record.seq);
     for pair in records.windows(2).filter(|pair| pair[0].seq == pair[1].seq) {
         violations.add(ViolationKind::ConflictingSeq, format_args!("{:?} and {:?}", pair[0], pair[1]));
     }
@@ -76,7 +76,7 @@ pub fn check_write_order(history: &History, violations: &mut Violations) {
         }
     }
 
-    answered.sort_unstable_by_key(|(seq, _)| *seq);
+    answered.par_sort_unstable_by_key(|(seq, _)| *seq);
     let mut last_sent: Option<&Write> = None;
     for (_, write) in &answered {
         if let Some(later) = last_sent.filter(|later| history.is_before(write.received_us, later.sent_us)) {
@@ -87,10 +87,10 @@ pub fn check_write_order(history: &History, violations: &mut Violations) {
     }
 
     let Some(oldest_page) = history.final_pages.iter().min_by_key(|page| page.seq) else { return };
-    let deliveries = history.listeners.iter().flat_map(|listener| &listener.deliveries);
+    let deliveries = history.listeners.par_iter().flat_map_iter(|listener| &listener.deliveries);
     let newest_seen_seq = deliveries
         .map(|delivery| (history.events[delivery.event_index as usize].position.seq, delivery.received_us))
-        .chain(answered.iter().map(|(seq, write)| (*seq, write.received_us)))
+        .chain(answered.par_iter().map(|(seq, write)| (*seq, write.received_us)))
         .filter_map(|(seq, received_us)| history.is_before(received_us, oldest_page.sent_us).then_some(seq))
         .max();
     if let Some(seq) = newest_seen_seq.filter(|seq| *seq > oldest_page.seq) {

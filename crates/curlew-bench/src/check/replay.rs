@@ -1,9 +1,10 @@
 //! Replays the committed order on the model, and compares every answer with the state at its `seq`.
 
-use std::collections::{HashMap, HashSet};
 use std::fmt;
 
 use curlew_types::{Position, Seq};
+use foldhash::{HashMap, HashMapExt, HashSet};
+use rayon::prelude::*;
 
 use super::model::Model;
 use super::order::Record;
@@ -11,8 +12,6 @@ use super::{ViolationKind, Violations};
 use crate::app::{DriverId, JobId, Room};
 use crate::dataset::Dataset;
 use crate::history::{Change, ClientId, Digest, FinalPage, History, Outcome, Read, ReadTarget, Table};
-
-const MIN_PAGES_PER_THREAD: usize = 4;
 
 /// An event that the model emitted.
 #[derive(Clone, Copy, Debug)]
@@ -55,15 +54,15 @@ pub fn replay_records(
 ) -> (EventLog, u64) {
     let log = EventLog { unseen_rooms: find_unseen_rooms(history), ..EventLog::default() };
     let mut replay = Replay { model: Model::new(dataset), violations, log, unchecked_count: 0 };
-    let mut reads: Vec<&Read> = history.reads.iter().collect();
-    reads.sort_unstable_by_key(|read| read.seq);
+    let mut reads: Vec<(Seq, &Read)> = history.reads.iter().map(|read| (read.seq, read)).collect();
+    reads.par_sort_unstable_by_key(|(seq, _)| *seq);
     let mut pages: Vec<&FinalPage> = history.final_pages.iter().collect();
     pages.sort_unstable_by_key(|page| page.seq);
 
     let (mut reads, mut pages) = (reads.into_iter().peekable(), pages.into_iter().peekable());
     for record in records.iter().map(Some).chain([None]) {
         let next_seq = record.map_or(Seq(u64::MAX), |record| record.seq);
-        while let Some(read) = reads.next_if(|read| read.seq < next_seq) {
+        while let Some((_, read)) = reads.next_if(|(seq, _)| *seq < next_seq) {
             replay.check_read(read, history.seeded_seq);
         }
         let due_pages: Vec<_> = std::iter::from_fn(|| pages.next_if(|page| page.seq < next_seq)).collect();
@@ -102,17 +101,7 @@ fn list_differing_pages<'a>(model: &Model<'_>, pages: &[&'a FinalPage]) -> Vec<&
     }
     let differs =
         |page: &&FinalPage| list_rows(page).any(|(target, actual)| model.read_target(target) != *actual);
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    std::thread::scope(|scope| {
-        let chunks = pages.chunks(pages.len().div_ceil(thread_count).max(MIN_PAGES_PER_THREAD));
-        let threads: Vec<_> = chunks
-            .map(|chunk| scope.spawn(move || chunk.iter().copied().filter(differs).collect::<Vec<_>>()))
-            .collect();
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().expect("reading the model does not panic"))
-            .collect()
-    })
+    pages.par_iter().copied().filter(differs).collect()
 }
 
 fn get_changed_row(change: Change) -> ReadTarget {

@@ -1,6 +1,7 @@
 //! Compares each listener's frames with the committed events of its rooms.
 
 use curlew_types::Position;
+use rayon::prelude::*;
 
 use super::{CommittedEvent, EventLog, ViolationKind, Violations};
 use crate::app::Room;
@@ -69,7 +70,7 @@ fn is_covered_by_gap(history: &History, listener: &Listener, room: Room, positio
 /// Checks that each listener got exactly the committed events of its rooms, in order.
 pub fn check_listeners(history: &History, log: &EventLog, violations: &mut Violations) {
     let final_seq = history.get_final_seq();
-    for listener in &history.listeners {
+    let check_listener = |mut violations: Violations, listener: &Listener| {
         let client = listener.client;
         for pair in listener.deliveries.windows(2) {
             let [first, second] = [0, 1].map(|index| get_event(history, &pair[index]).position);
@@ -107,5 +108,8 @@ pub fn check_listeners(history: &History, log: &EventLog, violations: &mut Viola
                 }
             }
         });
-    }
+        violations
+    };
+    let findings: Vec<_> = history.listeners.par_iter().fold(Violations::default, check_listener).collect();
+    findings.into_iter().for_each(|found| violations.merge(found));
 }

@@ -2,7 +2,7 @@
 //!
 //! They are polled by one task, each with its own waker, so that a call costs no task switch.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -68,8 +68,11 @@ struct Connection {
     subscription: Option<RequestId>,
     /// A second join of one room, made only to advance the stream's cursor.
     probe: Option<RequestId>,
-    pending_calls: HashMap<RequestId, PendingCall>,
+    /// In order of their ids.
+    pending_calls: VecDeque<(RequestId, PendingCall)>,
     known_seq: Seq,
+    delivery_count: usize,
+    /// Its deliveries are added when the run ends.
     listener: Listener,
 }
 
@@ -79,6 +82,11 @@ impl Connection {
         let now = self.driver.now();
         self.waker.wake_by_ref();
         self.driver.core_mut().join(now, rooms, None)
+    }
+
+    fn take_call(&mut self, id: RequestId) -> Option<PendingCall> {
+        let position = self.pending_calls.binary_search_by_key(&id, |(id, _)| *id).ok()?;
+        self.pending_calls.remove(position).map(|(_, call)| call)
     }
 
     fn get_current_outage(&mut self) -> Option<&mut Outage> {
@@ -110,6 +118,8 @@ pub struct Clients {
     ready_queue: mpsc::UnboundedSender<usize>,
     /// In order of their client ids.
     connections: Vec<Connection>,
+    /// All deliveries, each with its connection's index. One vector can be reserved ahead of the load.
+    pub deliveries: Vec<(u32, Delivery)>,
     event_cache: Vec<u32>,
     /// The indexes of the writes that were answered since they were last taken.
     new_answers: Vec<usize>,
@@ -136,6 +146,7 @@ impl Clients {
             endpoints,
             ready_queue,
             connections: Vec::new(),
+            deliveries: Vec::new(),
             event_cache: vec![u32::MAX; EVENT_CACHE_SLOT_COUNT],
             new_answers: Vec::new(),
             measured_us: 0..0,
@@ -163,8 +174,9 @@ impl Clients {
             is_away: false,
             subscription: None,
             probe: None,
-            pending_calls: HashMap::new(),
+            pending_calls: VecDeque::with_capacity(1),
             known_seq: Seq(0),
+            delivery_count: 0,
             listener: Listener { client, rooms, ..Listener::default() },
         };
         connection.join_rooms(connection.listener.rooms.len())?;
@@ -220,7 +232,7 @@ impl Clients {
         };
         self.counters.pending_call_count += 1;
         match request {
-            Ok(id) => drop(connection.pending_calls.insert(id, call)),
+            Ok(id) => connection.pending_calls.push_back((id, call)),
             Err(error) => self.record_reply(index, call, &error.into()),
         }
         self.poll_connection(index);
@@ -279,6 +291,12 @@ impl Clients {
                 );
             }
         }
+        for connection in &mut self.connections {
+            connection.listener.deliveries.reserve_exact(connection.delivery_count);
+        }
+        for (index, delivery) in self.deliveries {
+            self.connections[index as usize].listener.deliveries.push(delivery);
+        }
         let listeners = self.connections.into_iter().map(|connection| connection.listener);
         self.results.history.listeners.extend(listeners);
         self.results
@@ -303,7 +321,7 @@ impl Clients {
         let now_us = self.clock.read_us();
         let connection = &mut self.connections[index];
         match notification {
-            Notification::Reply { id, reply } => match connection.pending_calls.remove(&id) {
+            Notification::Reply { id, reply } => match connection.take_call(id) {
                 Some(call) => self.record_reply(index, call, &reply),
                 None => self.record_anomaly(index, format_args!("a second reply to call {id}: {reply:?}")),
             },
@@ -324,7 +342,7 @@ impl Clients {
                 let listener = &mut connection.listener;
                 let rooms = rooms.iter().filter_map(|room| room.parse().ok()).collect();
                 listener.gaps.push(GapNotice {
-                    delivery_count: listener.deliveries.len(),
+                    delivery_count: connection.delivery_count,
                     rooms,
                     through: seq,
                 });
@@ -424,11 +442,9 @@ impl Clients {
             history.events.push(observed);
         }
         let connection = &mut self.connections[index];
-        connection.listener.deliveries.push(Delivery {
-            event_index: *event_index,
-            node: connection.node,
-            received_us,
-        });
+        connection.delivery_count += 1;
+        let delivery = Delivery { event_index: *event_index, node: connection.node, received_us };
+        self.deliveries.push((index as u32, delivery));
         self.counters.delivery_count += 1;
     }
 }

@@ -42,7 +42,13 @@ const MAX_SEARCH_BACKLOG_S: f64 = 0.3;
 /// Keeps a few slow calls from ending a step whose rate is low.
 const MIN_SEARCH_BACKLOG_COUNT: f64 = 20.0;
 /// Leaves room for bursts when the history's size is estimated from the rates.
-const HISTORY_RESERVE_FACTOR: f64 = 1.5;
+const HISTORY_RESERVE_FACTOR: f64 = 1.25;
+/// Upper bounds of the workload's means.
+const DELIVERIES_PER_WRITE: usize = 6;
+const EVENTS_PER_WRITE: usize = 2;
+/// The time between a worker's connections. Each pings at a fixed interval, so connections that opened
+/// together would ping together for the whole run.
+const CONNECTION_INTERVAL_US: u64 = 500;
 /// One in this many clients loses its connection in a mass disconnection.
 const DROPPED_CLIENT_STRIDE: usize = 5;
 
@@ -87,6 +93,8 @@ pub(crate) struct LoadPlan {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Command {
     SeedStaticRows,
+    /// Makes room for the records of this much more load.
+    ReserveHistory(LoadStep),
     Connect,
     SeedLiveJobs {
         live_origin_ms: u64,
@@ -199,6 +207,14 @@ impl WorkerKind for Worker {
     }
 }
 
+/// Makes room for `count` more items in memory that has been written to.
+fn reserve_resident<T>(items: &mut Vec<T>, count: usize) {
+    // A reservation that the system refuses only brings the stalls back.
+    if items.try_reserve(count).is_ok() {
+        items.spare_capacity_mut()[..count].fill_with(std::mem::MaybeUninit::zeroed);
+    }
+}
+
 impl Worker {
     fn new(
         context: &WorkerContext,
@@ -243,6 +259,7 @@ impl Worker {
                 self.clients.results.history.seeded_seq =
                     self.run_until(tables.seed_static_rows(&dataset)).await??;
             }
+            Command::ReserveHistory(step) => self.reserve_history(&step),
             Command::Connect => self.connect_clients().await?,
             Command::SeedLiveJobs { live_origin_ms } => {
                 let dataset = Arc::new(Dataset::new(DatasetSpec { live_origin_ms, ..dataset.spec.clone() }));
@@ -273,7 +290,12 @@ impl Worker {
     /// Connects the drivers, the dashboards, and one admin who listens for deletions.
     async fn connect_clients(&mut self) -> Result<(), BenchError> {
         let DatasetSpec { driver_count, dashboard_count, .. } = self.dataset.spec;
+        let start_us = self.clock.read_us();
         for client in self.partition.list_members(0..driver_count + dashboard_count + 1) {
+            let due_us = start_us + self.partition.get_offset(client) as u64 * CONNECTION_INTERVAL_US;
+            if self.clock.read_us() < due_us {
+                self.run_until(self.clock.sleep_until(due_us)).await?;
+            }
             let (subject, role, rooms) = match client.checked_sub(driver_count) {
                 None => (DriverId(client).to_string(), "driver", vec![Room::Driver(DriverId(client))]),
                 Some(dashboard) if dashboard < dashboard_count => {
@@ -303,7 +325,6 @@ impl Worker {
     }
 
     async fn run_load(&mut self, plan: LoadPlan) -> Result<(), BenchError> {
-        self.reserve_history(&plan.step);
         self.clients.measured_us = plan.measured_us;
         self.mass_disconnect_us = plan.mass_disconnect_us;
         self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.step);
@@ -331,17 +352,18 @@ impl Worker {
         .await
     }
 
-    /// Growing a vector of hundreds of megabytes would stall the worker in the middle of the load.
+    /// Growing a vector, or first touching a huge page, would stall the worker for milliseconds.
     fn reserve_history(&mut self, step: &LoadStep) {
         let duration_s = (step.end_us - step.start_us) as f64 / 1e6;
         let [write_count, read_count] = [step.writes_per_s + step.extra_moves_per_s, step.reads_per_s]
             .map(|rate_per_s| (rate_per_s * duration_s * HISTORY_RESERVE_FACTOR) as usize);
-        let (history, worker_count) = (&mut self.clients.results.history, self.partition.count as usize);
-        // A reservation that the system refuses only brings the stalls back.
-        let _ = history.writes.try_reserve(write_count / worker_count);
-        let _ = history.reads.try_reserve(read_count / worker_count);
-        // A worker's dashboards may see the events of every worker's writes.
-        let _ = history.events.try_reserve(write_count);
+        let worker_count = self.partition.count as usize;
+        let delivery_count = write_count * DELIVERIES_PER_WRITE / worker_count;
+        let history = &mut self.clients.results.history;
+        reserve_resident(&mut history.writes, write_count / worker_count);
+        reserve_resident(&mut history.reads, read_count / worker_count);
+        reserve_resident(&mut history.events, delivery_count.min(write_count * EVENTS_PER_WRITE));
+        reserve_resident(&mut self.clients.deliveries, delivery_count);
     }
 
     async fn drain_calls_and_timeouts(&mut self) -> Result<(), BenchError> {
@@ -389,7 +411,11 @@ impl Worker {
                 _ = self.ready_indexes.recv_many(&mut indexes, 4 * TURN_SIZE) => {}
                 result = self.timer.sleep_until(next_us) => result?,
             }
-            indexes.drain(..).for_each(|index| self.clients.poll_connection(index));
+            for index in indexes.drain(..) {
+                self.clients.poll_connection(index);
+                // A due call does not wait for the rest of the turn.
+                self.send_due_calls(self.clock.read_us(), 1);
+            }
         }
     }
 
@@ -412,7 +438,7 @@ impl Worker {
             self.returns.pop();
             self.clients.return_client(client);
         }
-        let next_call_us = self.send_due_calls(now_us);
+        let next_call_us = self.send_due_calls(now_us, TURN_SIZE);
         let next_return_us = self.returns.peek().map(|entry| entry.0.0);
         [next_call_us, next_return_us, self.mass_disconnect_us]
             .into_iter()
@@ -420,14 +446,14 @@ impl Worker {
             .fold(self.next_progress_us, u64::min)
     }
 
-    fn send_due_calls(&mut self, now_us: u64) -> Option<u64> {
+    fn send_due_calls(&mut self, now_us: u64, max_arrival_count: usize) -> Option<u64> {
         let traffic = self.traffic.as_mut()?;
         for write in self.clients.take_new_answers() {
             if let Outcome::Committed { at_ms, .. } = write.outcome {
                 traffic.handle_commit(write.change, write.zone, at_ms);
             }
         }
-        for _ in 0..TURN_SIZE {
+        for _ in 0..max_arrival_count {
             if traffic.get_next_time_us()? > now_us {
                 break;
             }

@@ -29,7 +29,11 @@ pub struct Tables {
 
 impl Tables {
     pub fn connect(access: &ClusterAccess, partition: Partition) -> Self {
-        Self { client: access.connect_client("bench", ADMIN_ROLE), partition, row_count: Cell::new(0) }
+        Self {
+            client: access.connect_client_at(Some(partition.index as usize), "bench", ADMIN_ROLE),
+            partition,
+            row_count: Cell::new(0),
+        }
     }
 
     /// Splits `ids` into batches, and returns this worker's share of them.

@@ -4,7 +4,7 @@
 //! arrival takes one, as a driver can accept only a job that exists.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -121,7 +121,8 @@ pub struct Traffic {
     cities: Vec<City>,
     timeout_races: JobPool,
     next_job_id: JobId,
-    last_samples_ms: HashMap<DriverId, u64>,
+    /// In the order of `drivers`.
+    last_samples_ms: Vec<u64>,
 }
 
 impl Traffic {
@@ -141,7 +142,7 @@ impl Traffic {
             cities: dataset.get_city_weights().iter().map(|_| City::default()).collect(),
             timeout_races: JobPool::new(),
             next_job_id: dataset.get_live_job_ids().end + partition.index,
-            last_samples_ms: HashMap::new(),
+            last_samples_ms: vec![0; spec.driver_count.div_ceil(partition.count) as usize],
             dataset: dataset.clone(),
         };
         for &driver in &traffic.drivers {
@@ -295,7 +296,7 @@ impl Traffic {
                 None => self.handle_arrival(Arrival::Race, city, now_us, locate_driver, emit),
             },
             Arrival::Move => {
-                let sampled_at_ms = self.last_samples_ms.entry(driver).or_default();
+                let sampled_at_ms = &mut self.last_samples_ms[self.partition.get_offset(driver.0)];
                 *sampled_at_ms = (now_us / 1_000).max(*sampled_at_ms + 1);
                 let (change, zone) =
                     (Change::Move(driver, *sampled_at_ms), self.dataset.get_driver_zone(driver));
@@ -379,7 +380,7 @@ fn pop_live_job(pool: &mut JobPool, now_us: u64) -> Option<WaitingJob> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::collections::{HashMap, HashSet};
 
     use super::*;
     use crate::dataset::DatasetSpec;
