@@ -100,6 +100,6 @@ fn impossible_options_are_refused_by_name() {
     check_refusal("fan-out --rooms 10 --rooms-per-listener 3", "rooms is 10");
     check_refusal("fan-out --rooms-per-listener 0", "rooms per listener is 0");
     check_refusal("fan-out --peer bun --transport sse", "Server-Sent Events");
-    check_refusal("fan-out --rows 5", "no dispatch workload");
-    check_refusal("peak --listeners 5", "only fan-out and hot-room");
+    check_refusal("fan-out --rows 5", "does not take --rows");
+    check_refusal("peak --listeners 5", "does not take options for listeners");
 }

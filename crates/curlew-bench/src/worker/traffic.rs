@@ -113,8 +113,6 @@ pub struct Traffic {
     partition: Partition,
     rng: SmallRng,
     step: Option<LoadStep>,
-    /// The start of the first step, from which the bursts' minutes count.
-    origin_us: Option<u64>,
     next_arrival_us: f64,
     drivers: Vec<DriverId>,
     dashboards: Vec<ClientId>,
@@ -133,7 +131,6 @@ impl Traffic {
             partition,
             rng: dataset.create_rng(Stream::Traffic, partition.index.into()),
             step: None,
-            origin_us: None,
             next_arrival_us: 0.0,
             drivers: partition.list_members(0..spec.driver_count).map(DriverId).collect(),
             dashboards: partition
@@ -161,7 +158,6 @@ impl Traffic {
     /// Starts the load of `step`.
     pub fn start_load(&mut self, step: LoadStep) {
         self.timeout_races.retain(|job| job.0.planned_us >= step.start_us);
-        self.origin_us.get_or_insert(step.start_us);
         (self.step, self.next_arrival_us) = (Some(step), step.start_us as f64);
     }
 
@@ -224,7 +220,7 @@ impl Traffic {
         let arrivals = self.list_arrival_rates(&step);
         let (arrival, _) =
             *arrivals.choose_weighted(&mut self.rng, |(_, rate)| *rate).expect("rates are positive");
-        let (burst_city, extra_share) = self.get_burst(scheduled_us);
+        let (burst_city, extra_share) = self.get_burst(scheduled_us - step.start_us);
         let is_burst_arrival = self.rng.random_bool(extra_share / (1.0 + extra_share));
         let city = if is_burst_arrival { burst_city } else { self.dataset.sample_city(&mut self.rng) };
         self.handle_arrival(arrival, city, scheduled_us, locate_driver, &mut emit);
@@ -251,9 +247,8 @@ impl Traffic {
         ]
     }
 
-    /// Returns this minute's bursting city, and its added traffic now as a share of the usual total.
-    fn get_burst(&self, time_us: u64) -> (usize, f64) {
-        let elapsed_us = time_us - self.origin_us.unwrap_or(time_us);
+    /// Returns the bursting city `elapsed_us` into a step, and its added traffic as a share of the usual total.
+    fn get_burst(&self, elapsed_us: u64) -> (usize, f64) {
         if !BURST_OFFSETS_US.contains(&(elapsed_us % BURST_PERIOD_US)) {
             return (0, 0.0);
         }
