@@ -65,11 +65,6 @@ pub struct Cursor<'a> {
     value: &'a [u8],
 }
 
-/// Returns how many keys of `leaf` are less than `key`.
-fn count_lower_keys(leaf: Node<'_>, key: &[u8]) -> usize {
-    leaf.find_key(key).unwrap_or_else(|index| index)
-}
-
 impl<'a> Cursor<'a> {
     pub(crate) fn new(root: Option<Node<'a>>, range: KeyRange<'_>, direction: Direction) -> Self {
         let start = Some(range.start).filter(|start| !start.is_empty());
@@ -104,8 +99,8 @@ impl<'a> Cursor<'a> {
         }
         let limit = self.limit.as_deref();
         let (start, end) = if is_ascending { (origin, limit) } else { (limit, origin) };
-        let start = start.map_or(0, |key| count_lower_keys(node, key));
-        let end = end.map_or(node.entry_count(), |key| count_lower_keys(node, key));
+        let start = start.map_or(0, |key| node.count_lower_keys(key));
+        let end = end.map_or(node.entry_count(), |key| node.count_lower_keys(key));
         self.is_last_leaf = if is_ascending { end < node.entry_count() } else { start > 0 };
         (self.leaf, self.remaining) = (Some(node), start..end);
         self.key.clear();

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::MAX_KEY_BYTES;
+use crate::{KeyRange, MAX_KEY_BYTES};
 use crate::entry_buffer::{EntryBuffer, is_underfull, is_within_limits};
 use crate::memory::Memory;
 use crate::node::{BLOB_FLAG, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
@@ -103,22 +103,19 @@ impl<'a> Editor<'a> {
         key: &[u8],
         value: Option<&[u8]>,
     ) {
-        assert!(key.len() <= MAX_KEY_BYTES, "a key of {} bytes exceeds MAX_KEY_BYTES", key.len());
+        check_key_length(key);
         let mut pointer_buffer = [0; POINTER_BYTES];
         let value = value.map(|value| self.memory.store_value(value, &mut pointer_buffer));
         let replaced = position.map_or_else(|index| index..index, |index| index..index + 1);
-        self.root.entry_count = self.root.entry_count + usize::from(value.is_some()) - replaced.len();
-        let old_value = leaf.zip(position.ok()).map(|(leaf, index)| leaf.get_stored_value(index));
-        if let Some(blob) = old_value.and_then(StoredValue::get_blob) {
-            // SAFETY: Only the entry that is being replaced refers to the blob.
-            unsafe { self.memory.retire_node(blob) };
-        }
+        self.root.entry_count += usize::from(value.is_some());
         let Some(leaf) = leaf else {
             self.scratch.entries.clear();
             self.scratch.entries.push_entry(&[], key, value.expect("an empty tree has no entry to remove"));
-            return self.rebuild_path(Growth::Grown);
+            return self.rebuild_path(Growth::Grown, 1);
         };
-        if let Some((old, new)) = old_value.zip(value)
+        self.discard_entries(leaf, replaced.clone());
+        if let Some((index, new)) = position.ok().zip(value)
+            && let old = leaf.get_stored_value(index)
             && (old.bytes.len(), old.is_blob) == (new.bytes.len(), new.is_blob)
         {
             let offset = leaf.locate_value(replaced.start);
@@ -128,6 +125,13 @@ impl<'a> Editor<'a> {
             }
             return;
         }
+        self.replace_entries(leaf, replaced, key, value);
+    }
+
+    /// Exchanges the entries at `replaced` of `leaf`, which ends the path, for `key` and `value`, or for
+    /// nothing. Their blobs are already retired.
+    #[inline]
+    fn replace_entries(&mut self, leaf: Node<'a>, replaced: Range<usize>, key: &[u8], value: Option<StoredValue<'_>>) {
         let spliced =
             splice_leaf(self.memory, leaf, replaced.clone(), key, value, self.scratch.path.is_empty());
         let mut growth = if value.is_some() { Growth::Grown } else { Growth::Shrunk };
@@ -147,7 +151,82 @@ impl<'a> Editor<'a> {
         unsafe { self.memory.retire_node(leaf.pointer) };
         match spliced {
             Some(new_leaf) => self.link_node(self.scratch.path.len(), new_leaf),
-            None => self.rebuild_path(growth),
+            None => self.rebuild_path(growth, 1),
+        }
+    }
+
+    /// Adds `entries` after the last key, and rebuilds the end of the tree once for all of them.
+    pub(crate) fn append_entries<'e>(mut self, entries: impl Iterator<Item = (&'e [u8], &'e [u8])>) {
+        // SAFETY: As in `descend`.
+        let mut last_node = self.root.node.map(|node| unsafe { node.as_node() });
+        while let Some(node) = last_node.filter(|node| node.height() > 0) {
+            self.scratch.path.push((node.pointer, node.entry_count() - 1));
+            last_node = Some(node.get_child(node.entry_count() - 1));
+        }
+        let buffer = &mut self.scratch.entries;
+        buffer.clear();
+        if let Some(leaf) = last_node {
+            buffer.push_node_entries(leaf, 0..leaf.entry_count());
+        }
+        let old_count = buffer.len();
+        for (key, value) in entries {
+            check_key_length(key);
+            let last_key = buffer.len().checked_sub(1).map(|index| buffer.get_key(index));
+            assert!(last_key < Some(key), "an appended key must be greater than every key of its tree");
+            buffer.push_entry(&[], key, self.memory.store_value(value, &mut [0; POINTER_BYTES]));
+        }
+        self.root.entry_count += buffer.len() - old_count;
+        if let Some(leaf) = last_node {
+            // SAFETY: The leaf has been copied, and `rebuild_path` replaces it without reading it.
+            unsafe { self.memory.retire_node(leaf.pointer) };
+        }
+        self.rebuild_path(Growth::Appended, 1);
+    }
+
+    /// Removes the first entries of `range`: a part of one leaf, or whole leaves of one parent. Returns
+    /// where the rest of the range starts, unless none is left.
+    pub(crate) fn remove_range_start(mut self, range: KeyRange<'_>) -> Option<Vec<u8>> {
+        let count_covered = |leaf: Node<'_>| range.end.map_or(leaf.entry_count(), |end| leaf.count_lower_keys(end));
+        let leaf = self.descend(range.start, 0)?;
+        let removed = leaf.count_lower_keys(range.start)..count_covered(leaf);
+        let next_start = self.find_next_key().filter(|_| removed.end == leaf.entry_count()).map(|parts| parts.concat());
+        if removed.is_empty() {
+            return next_start;
+        }
+        self.discard_entries(leaf, removed.clone());
+        if removed.len() < leaf.entry_count() {
+            self.replace_entries(leaf, removed, &[], None);
+            return next_start;
+        }
+        let mut leaf_count = 1;
+        if let Some(&(parent, index)) = self.scratch.path.last() {
+            // SAFETY: A node of the path is in the tree.
+            let parent = unsafe { parent.as_node() };
+            // One child is left, for `rebuild_path` to merge with.
+            for sibling_index in (index + 1..parent.entry_count()).take(parent.entry_count() - 2) {
+                let sibling = parent.get_child(sibling_index);
+                if count_covered(sibling) < sibling.entry_count() {
+                    break;
+                }
+                self.discard_entries(sibling, 0..sibling.entry_count());
+                // SAFETY: `leaf_count` drops the sibling from its parent.
+                unsafe { self.memory.retire_node(sibling.pointer) };
+                leaf_count += 1;
+            }
+        }
+        // SAFETY: As for its siblings.
+        unsafe { self.memory.retire_node(leaf.pointer) };
+        self.scratch.entries.clear();
+        self.rebuild_path(Growth::Shrunk, leaf_count);
+        next_start
+    }
+
+    /// Uncounts the entries at `indexes` of `leaf`, which the caller removes, and retires their blobs.
+    fn discard_entries(&mut self, leaf: Node<'_>, indexes: Range<usize>) {
+        self.root.entry_count -= indexes.len();
+        for blob in indexes.filter_map(|index| leaf.get_blob(index)) {
+            // SAFETY: Only the entry that is being removed refers to the blob.
+            unsafe { self.memory.retire_node(blob) };
         }
     }
 
@@ -203,24 +282,26 @@ impl<'a> Editor<'a> {
         self.root.node = Some(node);
     }
 
-    /// Replaces the retired leaf at the end of the path by `scratch.entries`, splitting and merging upwards.
-    fn rebuild_path(&mut self, growth: Growth) {
+    /// Replaces `leaf_count` retired leaves, from the one at the end of the path on, by `scratch.entries`,
+    /// splitting and merging upwards.
+    fn rebuild_path(&mut self, growth: Growth, leaf_count: usize) {
         for height in 0.. {
             let Scratch { path, entries, built_nodes } = &mut *self.scratch;
             // SAFETY: A node of the path is in the tree until it is retired at the end of this iteration.
-            // Its retired child at `index` is not read.
+            // Its retired children are not read.
             let parent = path.last().map(|&(parent, index)| (unsafe { parent.as_node() }, index));
-            let mut replaced = parent.map_or(0..0, |(_, index)| index..index + 1);
+            let replaced_count = if height == 0 { leaf_count } else { 1 };
+            let mut replaced = parent.map_or(0..0, |(_, index)| index..index + replaced_count);
             if parent.is_none() && entries.len() <= usize::from(height > 0) {
                 self.root.node = (height > 0).then(|| entries.get_child(0));
                 return;
             }
-            if let Some((parent, index)) = parent
+            if let Some((parent, _)) = parent
                 && growth == Growth::Shrunk
                 && is_underfull(height, entries.len(), entries.measure_node(height, 0..entries.len()).1)
             {
                 let sibling;
-                (sibling, replaced) = add_sibling_entries(entries, parent, index);
+                (sibling, replaced) = add_sibling_entries(entries, parent, replaced);
                 // SAFETY: The sibling has been copied, and `replaced` drops it from the parent.
                 unsafe { self.memory.retire_node(sibling) };
             }
@@ -298,16 +379,16 @@ impl<'a> Editor<'a> {
     }
 }
 
-/// Adds a sibling's entries to `entries`, which are those of the child of `parent` at `index`. Returns
-/// the sibling, and the indexes of the two children.
+/// Adds a sibling's entries to `entries`, which replace the children of `parent` at `indexes`. Returns
+/// the sibling, and `indexes` with its index.
 fn add_sibling_entries(
     entries: &mut EntryBuffer,
     parent: Node<'_>,
-    index: usize,
+    indexes: Range<usize>,
 ) -> (NodePointer, Range<usize>) {
-    let is_last = index + 1 == parent.entry_count();
-    let left_index = index - usize::from(is_last);
-    let sibling = parent.get_child(if is_last { left_index } else { index + 1 });
+    let is_last = indexes.end == parent.entry_count();
+    let left_index = indexes.start - usize::from(is_last);
+    let sibling = parent.get_child(if is_last { left_index } else { indexes.end });
     let left_count = if is_last { sibling.entry_count() } else { entries.len() };
     entries.push_node_entries(sibling, 0..sibling.entry_count());
     if is_last {
@@ -317,7 +398,11 @@ fn add_sibling_entries(
         // The lower bound of the right node's first child is stored only in the parent.
         entries.set_child_key(left_count, parent.prefix(), parent.get_suffix(left_index + 1));
     }
-    (sibling.pointer, left_index..left_index + 2)
+    (sibling.pointer, left_index..left_index + indexes.len() + 1)
+}
+
+fn check_key_length(key: &[u8]) {
+    assert!(key.len() <= MAX_KEY_BYTES, "a key of {} bytes exceeds MAX_KEY_BYTES", key.len());
 }
 
 /// Copies `leaf` with the entries at `replaced` exchanged for `key` and `value`, or for nothing. Returns

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::editor::{Editor, Scratch};
 use crate::memory::Memory;
 use crate::view::{Root, find_root};
-use crate::{Change, MemoryConfig, MemoryUsage, TreeId, TreeView};
+use crate::{Change, KeyRange, MemoryConfig, MemoryUsage, TreeId, TreeView};
 
 /// Compaction visits one more inner node, with its leaves, for this many nodes that writes retire.
 const RETIRED_NODES_PER_COMPACTION_STEP: usize = 64;
@@ -105,6 +105,22 @@ impl Forest {
     /// Removes `key`, and returns whether it was present.
     pub fn remove(&mut self, tree: TreeId, key: &[u8]) -> bool {
         self.update(tree, key, |_| Change::<&[u8]>::Remove)
+    }
+
+    /// Adds `entries` at the end of `tree`, in far less time than inserting each takes.
+    ///
+    /// # Panics
+    /// Like [`Self::update`], and if a key is not greater than all keys before it.
+    pub fn append_entries<'a>(&mut self, tree: TreeId, entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) {
+        self.edit_tree(tree).append_entries(entries.into_iter());
+    }
+
+    /// Removes the entries of `range`, in time proportional to the number of their leaves.
+    pub fn remove_range(&mut self, tree: TreeId, range: KeyRange<'_>) {
+        let mut next_start = self.edit_tree(tree).remove_range_start(range);
+        while let Some(start) = next_start {
+            next_start = self.edit_tree(tree).remove_range_start(KeyRange { start: &start, ..range });
+        }
     }
 
     /// Removes every entry of tree `id` in constant time. Later snapshots reclaim its nodes.

@@ -249,6 +249,13 @@ impl<'a> Node<'a> {
         }
     }
 
+    /// Returns the blob of a leaf's entry at `index`, if it has one.
+    #[inline]
+    pub(crate) fn get_blob(self, index: usize) -> Option<NodePointer> {
+        let is_blob = u16::from_ne_bytes(self.value_offsets()[index + 1]) & BLOB_FLAG != 0;
+        is_blob.then(|| NodePointer::decode(&self.as_bytes()[self.locate_value(index)..]))
+    }
+
     /// Returns a leaf's value at `index`.
     #[inline]
     pub(crate) fn get_value(self, index: usize) -> &'a [u8] {
@@ -266,7 +273,7 @@ impl<'a> Node<'a> {
     /// Returns the children of an inner node, or the blobs of a leaf.
     pub(crate) fn list_references(self) -> impl Iterator<Item = NodePointer> {
         (0..self.entry_count()).filter_map(move |index| match self.height() {
-            0 => self.get_stored_value(index).get_blob(),
+            0 => self.get_blob(index),
             _ => Some(self.get_child(index).pointer),
         })
     }
@@ -301,6 +308,11 @@ impl<'a> Node<'a> {
             end if end > 0 && self.get_suffix(end - 1) == suffix => Ok(end - 1),
             end => Err(end),
         }
+    }
+
+    /// Returns how many keys of a leaf are less than `key`.
+    pub(crate) fn count_lower_keys(self, key: &[u8]) -> usize {
+        self.find_key(key).unwrap_or_else(|index| index)
     }
 
     /// Returns the rest of `key` after the prefix, or else how many keys are less: none or all.

@@ -1,14 +1,20 @@
-//! Prints the memory per row, and the time per record to execute, apply and publish `acceptJob`.
+//! Prints the time per record to execute, apply and publish the dispatch write mix, and the memory.
 //!
 //! `cargo run --release -p curlew-state --example apply_cost -- [ROW_COUNT [RECORD_COUNT]]`
 //!
-//! One thread plays the executor and the applier, without the interpreter. The tables are those of the
-//! dispatch application. The newest jobs are live, and a record accepts one of them at random.
+//! One thread plays the executor, without the interpreter, and then the applier. It executes many batches
+//! before it applies any, so that the applier finds cold caches, as on a follower. Record time advances as
+//! at 100,000 records a second. The history's limit is scaled with `ROW_COUNT`, and is reached before
+//! the first measurement.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use curlew_state::{BatchId, CallOrigin, Overlay, ScheduleOptions, State, StateConfig, Transaction};
-use curlew_types::{CallId, Epoch, Payload, SessionCall, SessionId, Term};
+use curlew_state::{
+    Admission, BatchId, CallOrigin, EncodedBatch, Overlay, ScheduleOptions, State, StateConfig, Transaction,
+};
+use curlew_types::limits::MAX_HISTORY_BYTES;
+use curlew_types::{CallError, CallId, CallResult, Epoch, Payload, SessionCall, SessionId, Term};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -19,7 +25,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DRIVER_COUNT: u64 = 197_000;
 const ZONE_COUNT: f64 = 12_000.0;
 const LIVE_JOB_COUNT: u64 = 400_000;
-const SESSION_COUNT: usize = 15_000;
+const SESSION_COUNT: usize = 200_000;
+const FULL_ROW_COUNT: u64 = 60_000_000;
+const RECORDS_PER_MS: u64 = 100;
+/// Executing this many records evicts what they read from the caches.
+const RECORDS_PER_ROUND: u64 = 32_768;
+/// One record in 500 deletes as many old jobs as those records create.
+const DELETED_JOBS_PER_RECORD: u64 = 100;
 const ROWS_PER_SEED_CALL: u64 = 500;
 const TIMEOUT_MS: u64 = 900_000;
 
@@ -78,7 +90,6 @@ struct Timings {
     execute: Duration,
     apply: Duration,
     publish: Duration,
-    advance: Duration,
 }
 
 fn measure<T>(total: &mut Duration, body: impl FnOnce() -> T) -> T {
@@ -97,6 +108,10 @@ struct Leader {
     /// The number of each session's last call.
     call_numbers: Vec<u64>,
     timings: Timings,
+    job_ids: std::ops::Range<u64>,
+    open_job_ids: Vec<u64>,
+    /// Each with its driver.
+    assigned_job_ids: Vec<(u64, u64)>,
 }
 
 fn format_driver_id(number: u64) -> String {
@@ -110,9 +125,9 @@ fn schedule_timeout(transaction: &mut Transaction<'_>, key: &str, arguments: &[u
 }
 
 impl Leader {
-    fn new() -> Self {
+    fn new(config: StateConfig) -> Self {
         let mut state = State::new();
-        state.set_epoch(Epoch(1), StateConfig::default());
+        state.set_epoch(Epoch(1), config);
         let mut leader = Self {
             overlay: Overlay::new(state.publish()),
             state,
@@ -121,11 +136,14 @@ impl Leader {
             batch_count: 0,
             call_numbers: vec![0; SESSION_COUNT],
             timings: Timings::default(),
+            job_ids: 0..0,
+            open_job_ids: Vec::new(),
+            assigned_job_ids: Vec::new(),
         };
         let manifest = curlew_types::json::from_slice(create_manifest().to_string().as_bytes()).unwrap();
         let (deploy, call) = (leader.overlay.prepare_deploy(manifest, &[]).unwrap(), leader.create_call());
         leader.overlay.commit_deploy(leader.time_ms, call, &deploy, "", "", Payload::NULL);
-        leader.apply_batches();
+        leader.apply_pending_records();
         leader
     }
 
@@ -148,14 +166,32 @@ impl Leader {
         (ZONE_COUNT * self.random.random::<f64>().powi(3)) as u64
     }
 
-    fn apply_batches(&mut self) {
-        let Self { state, overlay, timings, .. } = self;
-        while let Some(batch) = overlay.take_batch(BatchId { term: Term(1), number: self.batch_count }) {
+    fn take_batches(&mut self, batches: &mut Vec<EncodedBatch>) {
+        while let Some(batch) = self.overlay.take_batch(BatchId { term: Term(1), number: self.batch_count }) {
             self.batch_count += 1;
-            measure(&mut timings.apply, || assert!(!state.apply_batch(&batch.bytes).unwrap().is_skipped));
+            batches.push(batch);
         }
-        let version = measure(&mut timings.publish, || state.publish());
-        assert!(measure(&mut timings.advance, || overlay.advance(version)));
+    }
+
+    fn apply_batches(&mut self, batches: &[EncodedBatch]) {
+        let Self { state, overlay, timings, .. } = self;
+        *overlay = Overlay::new(State::new().publish());
+        // On a node, the router and the executor still hold the previous versions.
+        let mut versions = VecDeque::from([state.publish(), state.publish()]);
+        for batch in batches {
+            measure(&mut timings.apply, || assert!(!state.apply_batch(&batch.bytes).unwrap().is_skipped));
+            measure(&mut timings.publish, || {
+                versions.push_back(state.publish());
+                versions.pop_front();
+            });
+        }
+        *overlay = Overlay::new(state.publish());
+    }
+
+    fn apply_pending_records(&mut self) {
+        let mut batches = Vec::new();
+        self.take_batches(&mut batches);
+        self.apply_batches(&batches);
     }
 
     /// Inserts `row_count` rows, of which the last `task_count` get a timeout.
@@ -185,7 +221,7 @@ impl Leader {
                 }
             }
             transaction.commit_call(call, Ok(Payload::NULL));
-            self.apply_batches();
+            self.apply_pending_records();
         }
     }
 
@@ -198,45 +234,149 @@ impl Leader {
 
     /// The row averages 133 bytes, at 8 for each number.
     fn create_job(&mut self, id: u64) -> Value {
+        let (mut state, mut driver) = ("completed", Some(self.random.random_range(0..DRIVER_COUNT)));
+        if id + LIVE_JOB_COUNT >= self.job_ids.end {
+            if id.is_multiple_of(2) || id == self.job_ids.end {
+                (state, driver) = ("open", None);
+                self.open_job_ids.push(id);
+            } else {
+                state = "assigned";
+                self.assigned_job_ids.extend(driver.map(|driver| (id, driver)));
+            }
+        }
         json!({
             "id": id, "zone": self.draw_zone(), "revision": 3, "feeCents": 1250, "createdAtMs": self.time_ms,
-            "updatedAtMs": self.time_ms, "deadlineMs": self.time_ms, "lat": 52.123, "lng": 4.567, "state": "completed",
-            "driverId": format_driver_id(self.random.random_range(0..DRIVER_COUNT)),
+            "updatedAtMs": self.time_ms, "deadlineMs": self.time_ms, "lat": 52.123, "lng": 4.567, "state": state,
+            "driverId": driver.map(format_driver_id),
             "address": "a".repeat(self.random.random_range(15..36)), "note": "n".repeat(self.random.random_range(0..41)),
         })
     }
 
-    /// Updates a job and a driver, moves two index entries and a timeout, and emits two events.
-    fn accept_job(&mut self, job_id: u64) {
-        let (call, zone) = (self.create_call(), encode(&json!(self.draw_zone())));
-        let driver_id = format_driver_id(self.random.random_range(0..DRIVER_COUNT));
+    fn execute_call(&mut self, body: impl FnOnce(&mut Transaction<'_>) -> CallResult) {
+        let call = self.create_call();
+        measure(&mut self.timings.execute, || {
+            assert_eq!(self.overlay.admit_call(&call, self.time_ms), Admission::Run);
+            let mut transaction = self.overlay.begin(self.time_ms);
+            let result = body(&mut transaction);
+            transaction.commit_call(call, result);
+        });
+    }
+
+    /// Returns the key of a zone's room, and an event.
+    fn create_event(&mut self, job_id: u64) -> (Vec<u8>, Vec<u8>) {
+        let (driver_id, time_ms) = (format_driver_id(job_id % DRIVER_COUNT), self.time_ms);
+        let event = json!({ "jobId": job_id, "revision": 2, "deadlineMs": time_ms, "atMs": time_ms, "lat": 52.123, "lng": 4.567, "driverId": driver_id });
+        (encode(&json!(self.draw_zone())), encode(&event))
+    }
+
+    /// Executes the next call: 20% create a job, 20% accept one, 20% lose the race for one, 20% complete
+    /// one, and 20% update a driver's location.
+    fn execute_next_call(&mut self) {
+        let catalog = self.overlay.base().catalog().clone();
+        let [jobs, drivers] = ["jobs", "drivers"].map(|name| catalog.get_table(name).unwrap());
         let (time_ms, revision) = (self.time_ms, self.overlay.last_seq().0);
         let deadline_ms = time_ms + self.random.random_range(0..TIMEOUT_MS);
-        let state = ["open", "assigned", "expired"][revision as usize % 3];
-        let [job_key, driver_key, job_patch, driver_patch, event, arguments] = [
+        let mut driver = self.random.random_range(0..DRIVER_COUNT);
+        let driver_patch = encode(&json!({ "revision": revision % 1_000, "updatedAtMs": time_ms }));
+        if revision.is_multiple_of(5 * DELETED_JOBS_PER_RECORD) {
+            let ids = self.job_ids.by_ref().take(DELETED_JOBS_PER_RECORD as usize);
+            let keys = Vec::from_iter(ids.map(|id| encode(&json!(id))));
+            return self.execute_call(|transaction| {
+                keys.iter().for_each(|key| assert!(transaction.delete(jobs.id, key).unwrap()));
+                Ok(Payload::NULL)
+            });
+        }
+        let (job_id, state) = match self.random.random_range(0..5) {
+            0 => {
+                let job_id = self.job_ids.end;
+                let (row, (zone, event)) = (encode(&self.create_job(job_id)), self.create_event(job_id));
+                let (task_key, arguments) = (format!("job:{job_id}"), encode(&json!({ "jobId": job_id })));
+                self.job_ids.end += 1;
+                return self.execute_call(|transaction| {
+                    let result = jobs.row_to_payload(transaction.insert(jobs.id, &row)?);
+                    schedule_timeout(transaction, &task_key, &arguments, deadline_ms);
+                    transaction.emit("zone", &zone, "assigned", &event).unwrap();
+                    Ok(result)
+                });
+            }
+            1 => {
+                return self
+                    .execute_call(|_| Err(CallError::app("not_open", "job 12345678 is not open", None)));
+            }
+            2 => {
+                let (key, (zone, event)) =
+                    (encode(&json!(format_driver_id(driver))), self.create_event(driver));
+                return self.execute_call(|transaction| {
+                    transaction.emit("zone", &zone, "assigned", &event).unwrap();
+                    Ok(drivers.row_to_payload(transaction.update(drivers.id, &key, &driver_patch).unwrap()))
+                });
+            }
+            3 => {
+                let job_id =
+                    self.open_job_ids.swap_remove(self.random.random_range(0..self.open_job_ids.len()));
+                self.assigned_job_ids.push((job_id, driver));
+                (job_id, "assigned")
+            }
+            _ => {
+                let job_id;
+                let index = self.random.random_range(0..self.assigned_job_ids.len());
+                (job_id, driver) = self.assigned_job_ids.swap_remove(index);
+                (job_id, "completed")
+            }
+        };
+        let (driver_id, task_key) = (format_driver_id(driver), format!("job:{job_id}"));
+        let (zone, event) = self.create_event(job_id);
+        let [job_key, driver_key, job_patch, arguments] = [
             json!(job_id),
             json!(driver_id),
-            json!({ "state": state, "driverId": driver_id, "deadlineMs": deadline_ms, "revision": revision, "updatedAtMs": time_ms }),
-            json!({ "acceptedCount": revision, "revision": revision, "updatedAtMs": time_ms }),
-            json!({ "jobId": job_id, "revision": 2, "deadlineMs": deadline_ms, "atMs": time_ms, "lat": 52.123, "lng": 4.567, "driverId": driver_id }),
+            json!({ "state": state, "driverId": driver_id, "deadlineMs": deadline_ms, "updatedAtMs": time_ms }),
             json!({ "jobId": job_id }),
         ]
         .map(|value| encode(&value));
-        let task_key = format!("job:{job_id}");
-        let catalog = self.overlay.base().catalog().clone();
-        let [jobs, drivers] = ["jobs", "drivers"].map(|name| catalog.get_table(name).unwrap());
-        measure(&mut self.timings.execute, || {
-            assert_eq!(self.overlay.admit_call(&call, time_ms), curlew_state::Admission::Run);
-            let mut transaction = self.overlay.begin(time_ms);
-            assert!(transaction.get(jobs.id, &job_key).unwrap().is_some());
-            let result = jobs.row_to_payload(transaction.update(jobs.id, &job_key, &job_patch).unwrap());
+        self.execute_call(|transaction| {
+            let Ok(row) = transaction.update(jobs.id, &job_key, &job_patch) else {
+                return Err(CallError::app("not_open", "the job was deleted", None));
+            };
+            let result = jobs.row_to_payload(row);
             transaction.emit("zone", &zone, "assigned", &event).unwrap();
-            assert!(transaction.get(drivers.id, &driver_key).unwrap().is_some());
             transaction.update(drivers.id, &driver_key, &driver_patch).unwrap();
             transaction.emit("driver", &driver_key, "assigned", &event).unwrap();
-            schedule_timeout(&mut transaction, &task_key, &arguments, deadline_ms);
-            transaction.commit_call(call, Ok(result));
+            match state {
+                "assigned" => schedule_timeout(transaction, &task_key, &arguments, deadline_ms),
+                _ => assert!(transaction.cancel_task(&task_key).unwrap()),
+            }
+            Ok(result)
         });
+    }
+
+    /// Executes and then applies [`RECORDS_PER_ROUND`] records, and returns the times.
+    fn run_round(&mut self, batch_length: u64) -> Timings {
+        self.timings = Timings::default();
+        let mut batches = Vec::new();
+        for index in 1..=RECORDS_PER_ROUND {
+            self.execute_next_call();
+            self.time_ms += u64::from(index.is_multiple_of(RECORDS_PER_MS));
+            if index.is_multiple_of(batch_length) {
+                self.take_batches(&mut batches);
+            }
+        }
+        self.apply_batches(&batches);
+        std::mem::take(&mut self.timings)
+    }
+
+    fn print_memory(&self, label: &str) {
+        let (usage, version) = (self.state.get_memory_usage(), self.overlay.base());
+        let [resident, reserved, live, history, outcomes] = [
+            read_resident_bytes(),
+            usage.reserved_bytes as u64,
+            usage.live_bytes as u64,
+            version.history_bytes(),
+            version.outcome_bytes(),
+        ]
+        .map(|bytes| bytes / 1_000_000);
+        println!(
+            "{label}, MB: resident {resident}, reserved {reserved}, live {live}, history {history}, outcomes {outcomes}"
+        );
     }
 }
 
@@ -249,38 +389,33 @@ fn read_resident_bytes() -> u64 {
 fn main() {
     let get_argument =
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
-    let (row_count, record_count): (u64, u64) = (get_argument(1, 1_000_000), get_argument(2, 128_000));
-    let live_count = LIVE_JOB_COUNT.min(row_count);
-    let mut leader = Leader::new();
+    let (row_count, record_count): (u64, u64) = (get_argument(1, 2_000_000), get_argument(2, 160_000));
+    let max_history_bytes = MAX_HISTORY_BYTES * row_count / FULL_ROW_COUNT;
+    let mut leader = Leader::new(StateConfig { max_history_bytes, ..StateConfig::default() });
+    leader.job_ids = 0..row_count;
     leader.seed_table("drivers", DRIVER_COUNT, 0, Leader::create_driver);
-    leader.seed_table("jobs", row_count, live_count, Leader::create_job);
-    let resident_bytes = read_resident_bytes();
-    println!(
-        "{row_count} jobs: {} MB resident, {} bytes per job",
-        resident_bytes / 1_000_000,
-        resident_bytes / row_count
-    );
+    leader.seed_table("jobs", row_count, LIVE_JOB_COUNT, Leader::create_job);
+    leader.print_memory("seeded");
+    while leader.overlay.base().history_bytes() < max_history_bytes / 100 * 99 {
+        leader.run_round(128);
+    }
+    leader.print_memory("history full");
 
-    for batch_length in [1, 2, 8, 64] {
-        leader.timings = Timings::default();
-        let batch_count = record_count.div_ceil(batch_length);
-        for _ in 0..batch_count {
-            for _ in 0..batch_length {
-                let job_id = row_count - 1 - leader.random.random_range(0..live_count);
-                leader.accept_job(job_id);
-            }
-            // 1,000 records a second, so the history reaches its retention period in a long run.
-            leader.time_ms += batch_length;
-            leader.apply_batches();
-        }
-        let Timings { execute, apply, publish, advance } = leader.timings;
-        let [execute, apply, publish, advance] = [execute, apply, publish, advance]
-            .map(|total| total.as_nanos() / u128::from(batch_count * batch_length));
+    for batch_length in [1, 8, 128] {
+        let rounds = Vec::from_iter(
+            (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(batch_length)),
+        );
+        let compute_median_ns = |select: fn(&Timings) -> Duration| {
+            let mut totals = Vec::from_iter(rounds.iter().map(select));
+            totals.sort_unstable();
+            totals[totals.len() / 2].as_nanos() / u128::from(RECORDS_PER_ROUND)
+        };
         println!(
-            "batches of {batch_length:2}, ns per record: execute {execute}, apply {apply}, publish {publish}, advance and drop {advance}"
+            "batches of {batch_length:3}, ns per record in the median round: execute {}, publish {}, apply and publish {}",
+            compute_median_ns(|timings| timings.execute),
+            compute_median_ns(|timings| timings.publish),
+            compute_median_ns(|timings| timings.apply + timings.publish),
         );
     }
-    let mut duration = Duration::ZERO;
-    let hash = measure(&mut duration, || leader.overlay.base().compute_hash());
-    println!("hash {hash:032x} in {duration:.2?}, {} MB resident", read_resident_bytes() / 1_000_000);
+    leader.print_memory("end");
 }

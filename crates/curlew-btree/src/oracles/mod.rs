@@ -4,6 +4,7 @@
 mod invariants;
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::rc::Rc;
 
 pub(crate) use invariants::check_invariants;
@@ -103,14 +104,38 @@ impl Checker<'_> {
         }
     }
 
+    fn build_value(&self, number: usize, size_class: usize) -> Vec<u8> {
+        let length = [0, 0, 8, number % 40, 130, 300, 766 + self.write_count % 5, 2000][size_class % 8];
+        self.write_count.to_le_bytes().repeat(length / 8 + 1)[..length].to_vec()
+    }
+
+    fn remove_range(&mut self, tree: usize, number: usize, argument: usize) {
+        let end_number = (number + (self.read_byte() << (argument % 4))) % 8192;
+        let (start, end) = (self.build_key(number), self.build_key(end_number));
+        let start = if argument.is_multiple_of(5) { &[][..] } else { &start };
+        let range = KeyRange { start, end: (!argument.is_multiple_of(7)).then_some(&end) };
+        self.forest.remove_range(tree as TreeId, range);
+        self.model[tree].retain(|key, _| !RangeBounds::<[u8]>::contains(&range.to_bounds(), &**key));
+    }
+
+    /// Appends those of the keys from `number` on that follow the tree's last key.
+    fn append_entries(&mut self, tree: usize, number: usize, size_class: usize) {
+        let numbers = (number..8192).take(self.read_byte() * 2);
+        let last_key = self.model[tree].last_key_value().map(|(key, _)| key);
+        let entries: ModelTree = numbers
+            .map(|number| (self.build_key(number).into(), self.build_value(number, size_class).into()))
+            .filter(|(key, _)| Some(key) > last_key)
+            .collect();
+        self.write_count += entries.len();
+        self.forest.append_entries(tree as TreeId, entries.iter().map(|(key, value)| (&**key, &**value)));
+        self.model[tree].extend(entries);
+    }
+
     /// Writes a value of the size that `size_class` selects, or removes the key.
     fn write_key(&mut self, tree: usize, number: usize, size_class: Option<usize>) {
         self.write_count += 1;
         let key = self.build_key(number);
-        let value = size_class.map(|class| {
-            let length = [0, 0, 8, number % 40, 130, 300, 766 + self.write_count % 5, 2000][class % 8];
-            self.write_count.to_le_bytes().repeat(length / 8 + 1)[..length].to_vec()
-        });
+        let value = size_class.map(|class| self.build_value(number, class));
         let expected = match &value {
             Some(value) => self.model[tree].insert(key.as_slice().into(), value.as_slice().into()),
             None => self.model[tree].remove(key.as_slice()),
@@ -152,6 +177,8 @@ impl Checker<'_> {
                 self.model[tree].clear();
             }
             29 if argument < 48 => self.reload_forest(1 + number / 8),
+            30 if argument < 128 => self.remove_range(tree, number, argument),
+            31 if argument < 128 => self.append_entries(tree, number, argument),
             _ => (0..argument % 16).for_each(|_| drop(self.forest.take_snapshot())),
         }
     }
