@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use crate::{KeyRange, MAX_KEY_BYTES};
 use crate::entry_buffer::{EntryBuffer, is_underfull, is_within_limits};
 use crate::memory::Memory;
 use crate::node::{BLOB_FLAG, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
 use crate::view::Root;
+use crate::{KeyRange, MAX_KEY_BYTES};
 
 /// What [`Forest::update`](crate::Forest::update) does to an entry.
 #[derive(Clone, Copy, Debug)]
@@ -131,7 +131,13 @@ impl<'a> Editor<'a> {
     /// Exchanges the entries at `replaced` of `leaf`, which ends the path, for `key` and `value`, or for
     /// nothing. Their blobs are already retired.
     #[inline]
-    fn replace_entries(&mut self, leaf: Node<'a>, replaced: Range<usize>, key: &[u8], value: Option<StoredValue<'_>>) {
+    fn replace_entries(
+        &mut self,
+        leaf: Node<'a>,
+        replaced: Range<usize>,
+        key: &[u8],
+        value: Option<StoredValue<'_>>,
+    ) {
         let spliced =
             splice_leaf(self.memory, leaf, replaced.clone(), key, value, self.scratch.path.is_empty());
         let mut growth = if value.is_some() { Growth::Grown } else { Growth::Shrunk };
@@ -186,10 +192,12 @@ impl<'a> Editor<'a> {
     /// Removes the first entries of `range`: a part of one leaf, or whole leaves of one parent. Returns
     /// where the rest of the range starts, unless none is left.
     pub(crate) fn remove_range_start(mut self, range: KeyRange<'_>) -> Option<Vec<u8>> {
-        let count_covered = |leaf: Node<'_>| range.end.map_or(leaf.entry_count(), |end| leaf.count_lower_keys(end));
+        let count_covered =
+            |leaf: Node<'_>| range.end.map_or(leaf.entry_count(), |end| leaf.count_lower_keys(end));
         let leaf = self.descend(range.start, 0)?;
         let removed = leaf.count_lower_keys(range.start)..count_covered(leaf);
-        let next_start = self.find_next_key().filter(|_| removed.end == leaf.entry_count()).map(|parts| parts.concat());
+        let next_start =
+            self.find_next_key().filter(|_| removed.end == leaf.entry_count()).map(|parts| parts.concat());
         if removed.is_empty() {
             return next_start;
         }

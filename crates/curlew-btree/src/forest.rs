@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use crate::editor::{Editor, Scratch};
 use crate::memory::Memory;
+use crate::prefetch::LeafQueue;
 use crate::view::{Root, find_root};
 use crate::{Change, KeyRange, MemoryConfig, MemoryUsage, TreeId, TreeView};
 
@@ -30,6 +31,7 @@ pub struct Forest {
     pub(crate) roots: Vec<Root>,
     pub(crate) memory: Memory,
     scratch: Scratch,
+    upcoming_leaves: LeafQueue,
     shared: Arc<Shared>,
     /// The tree and the key from which a running compaction continues.
     compaction_position: Option<(TreeId, Vec<u8>)>,
@@ -60,6 +62,7 @@ impl Forest {
             roots: Vec::new(),
             memory,
             scratch: Scratch::default(),
+            upcoming_leaves: LeafQueue::default(),
             shared: Arc::default(),
             compaction_position: None,
         }
@@ -94,7 +97,15 @@ impl Forest {
         key: &[u8],
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
+        self.upcoming_leaves.prefetch_next_leaf();
         self.edit_tree(tree).update(key, decide)
+    }
+
+    /// Announces the keys of the next writes, in their order, so that their cache misses overlap.
+    pub fn prefetch_writes<'a>(&mut self, keys: impl IntoIterator<Item = (TreeId, &'a [u8])>) {
+        let mut leaves = std::mem::take(&mut self.upcoming_leaves);
+        leaves.find_leaves(keys.into_iter().map(|(tree, key)| (self.get_tree(tree), key)));
+        self.upcoming_leaves = leaves;
     }
 
     /// Sets the value of `key`, and returns whether it already had one. It panics like [`Self::update`].
@@ -111,7 +122,11 @@ impl Forest {
     ///
     /// # Panics
     /// Like [`Self::update`], and if a key is not greater than all keys before it.
-    pub fn append_entries<'a>(&mut self, tree: TreeId, entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) {
+    pub fn append_entries<'a>(
+        &mut self,
+        tree: TreeId,
+        entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
+    ) {
         self.edit_tree(tree).append_entries(entries.into_iter());
     }
 

@@ -22,6 +22,7 @@ mod memory;
 mod node;
 #[cfg(any(test, feature = "oracles"))]
 pub mod oracles;
+mod prefetch;
 mod slab;
 #[cfg(test)]
 mod tests;
@@ -32,7 +33,7 @@ pub use editor::Change;
 pub use forest::{Forest, Snapshot};
 pub use loader::{ForestLoader, LoadError};
 pub use memory::{MemoryConfig, MemoryUsage};
-pub use view::{TreeId, TreeView, prefetch_keys};
+pub use view::{TreeId, TreeView};
 
 /// The length of the longest key. Three keys must fit within a node's 16-bit offsets.
 pub const MAX_KEY_BYTES: usize = 20 << 10;

@@ -61,11 +61,13 @@ pub struct MemoryUsage {
     pub reserved_bytes: usize,
 }
 
-/// A retired node. Its birth is copied, so that passing it to an older snapshot does not read it.
+/// A retired node. Part of its header is copied, so that reclaiming it does not read it.
 #[derive(Clone, Copy)]
 pub(crate) struct DeadNode {
     pub(crate) pointer: NodePointer,
     birth: u64,
+    page: u32,
+    size_bytes: u32,
 }
 
 /// A snapshot that has not been released, and its dead list.
@@ -203,14 +205,16 @@ impl Memory {
     pub(crate) unsafe fn retire_node(&mut self, pointer: NodePointer) {
         // SAFETY: A node that is not retired is allocated.
         let header = *unsafe { pointer.as_node() }.header();
+        let node =
+            DeadNode { pointer, birth: header.birth, page: header.page, size_bytes: header.shape.size_bytes };
         match self.pinned_versions.back_mut() {
-            Some(newest) if newest.version >= header.birth => {
-                newest.push_node(DeadNode { pointer, birth: header.birth });
+            Some(newest) if newest.version >= node.birth => {
+                newest.push_node(node);
                 self.pinned_bytes += compute_allocated_bytes(&header);
                 self.retired_count += 1;
             }
             // SAFETY: Every snapshot is older than the node, and the caller gives it up.
-            _ => _ = unsafe { self.free_node(pointer) },
+            _ => _ = unsafe { self.free_node(node) },
         }
     }
 
@@ -219,24 +223,23 @@ impl Memory {
     /// # Safety
     /// The node must be allocated in this memory, and nothing may read it again.
     #[inline]
-    unsafe fn free_node(&mut self, pointer: NodePointer) -> usize {
-        // SAFETY: The caller guarantees that the node is allocated and unshared. Its header says which
-        // allocator it came from, and with which size.
+    unsafe fn free_node(&mut self, DeadNode { pointer, page, size_bytes, .. }: DeadNode) -> usize {
+        let size_bytes = size_bytes as usize;
+        // SAFETY: The caller guarantees that the node is allocated and unshared. `page` says which
+        // allocator it came from, and `size_bytes` with which size.
         unsafe {
-            let header = *pointer.as_node().header();
-            let size_bytes = header.shape.size_bytes as usize;
             if cfg!(debug_assertions) {
                 // Makes a use after free fail a test.
                 pointer.0.write_bytes(0xdd, size_bytes);
             }
-            if header.page == HEAP_PAGE {
-                self.heap_bytes -= compute_allocated_bytes(&header);
+            if page == HEAP_PAGE {
+                self.heap_bytes -= compute_slot_bytes(size_bytes);
                 dealloc(pointer.0.as_ptr(), compute_heap_layout(size_bytes));
             } else {
-                self.slab.free_slot(pointer, header.page, size_bytes);
+                self.slab.free_slot(pointer, page, size_bytes);
             }
-            compute_allocated_bytes(&header)
         }
+        compute_slot_bytes(size_bytes)
     }
 
     /// Ends the current version, and keeps its nodes until it is passed to `release_version`.
@@ -272,7 +275,7 @@ impl Memory {
                     Some(older) if older.version >= node.birth => older.push_node(node),
                     // SAFETY: No pinned version is between the node's birth and `version`, and none that
                     // is newer reaches it: it joined the list of the newest that could.
-                    _ => self.pinned_bytes -= unsafe { self.free_node(node.pointer) },
+                    _ => self.pinned_bytes -= unsafe { self.free_node(node) },
                 }
             }
             if !chunk.is_empty() {

@@ -34,7 +34,7 @@ pub(crate) const BLOB_FLAG: u16 = 1 << 15;
 /// The height in a blob's header.
 pub(crate) const BLOB_HEIGHT: u8 = u8::MAX;
 /// Covers a typical inner node, and the offsets and keys of a leaf.
-pub(crate) const SEARCH_PREFETCH_BYTES: usize = 9 * CACHE_LINE_BYTES;
+const SEARCH_PREFETCH_BYTES: usize = 9 * CACHE_LINE_BYTES;
 
 /// The start of every node. It has no padding, so a whole node can be read as bytes.
 #[derive(Clone, Copy)]

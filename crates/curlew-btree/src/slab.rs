@@ -19,7 +19,7 @@ const EMPTY_CLASS: usize = 0;
 /// An empty segment is unmapped only above this many empty pages, so that it is not mapped again at once.
 const MAX_SPARE_PAGES: usize = 2 * PAGES_PER_SEGMENT as usize;
 /// Covers the nodes that a large batch copies.
-const MAX_CACHED_SLOTS_PER_CLASS: usize = 512;
+const MAX_CACHED_SLOTS_PER_CLASS: usize = 2048;
 const NO_SLOT: u32 = u32::MAX;
 
 /// One aligned anonymous mapping of [`SEGMENT_BYTES`].
@@ -150,9 +150,12 @@ impl Slab {
     pub(crate) fn allocate_slot(&mut self, size_bytes: usize) -> (NodePointer, u32) {
         let slot_bytes = compute_slot_bytes(size_bytes);
         self.used_bytes += slot_bytes;
-        self.cached_slots[slot_bytes / CACHE_LINE_BYTES]
-            .pop()
-            .unwrap_or_else(|| self.take_page_slot(slot_bytes))
+        let cache = &mut self.cached_slots[slot_bytes / CACHE_LINE_BYTES];
+        let Some(slot) = cache.pop() else { return self.take_page_slot(slot_bytes) };
+        if let Some((next_slot, _)) = cache.last() {
+            next_slot.prefetch(0..slot_bytes);
+        }
+        slot
     }
 
     fn take_page_slot(&mut self, slot_bytes: usize) -> (NodePointer, u32) {

@@ -1,8 +1,6 @@
 //! Reads of one tree.
 
-use smallvec::SmallVec;
-
-use crate::node::{Node, NodePointer, SEARCH_PREFETCH_BYTES};
+use crate::node::{Node, NodePointer};
 use crate::{Cursor, Direction, KeyRange};
 
 /// Names a tree within its forest.
@@ -91,24 +89,6 @@ impl<'a> TreeView<'a> {
     /// tree can make it return false.
     pub fn is_range_unchanged(self, range: KeyRange<'_>, version: u64) -> bool {
         self.root.is_some_and(|root| is_subtree_unchanged(root, range, version))
-    }
-}
-
-/// Loads the leaf of each key, and the path to it, into the processor's cache. The searches advance
-/// together, one level at a time, so that their cache misses overlap.
-pub fn prefetch_keys<'a>(lookups: impl IntoIterator<Item = (TreeView<'a>, &'a [u8])>) {
-    let mut searches: SmallVec<[_; 64]> =
-        lookups.into_iter().filter_map(|(tree, key)| Some((tree.root?, key))).collect();
-    while !searches.is_empty() {
-        searches.retain_mut(|(node, key)| {
-            if node.height() == 0 {
-                node.pointer.prefetch(SEARCH_PREFETCH_BYTES..node.as_bytes().len());
-                return false;
-            }
-            *node = node.get_child(node.find_child_index(key));
-            node.pointer.prefetch_for_search();
-            true
-        });
     }
 }
 

@@ -122,7 +122,11 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "run-key-twice",
-        edits: &[("curlew-state/src/outcomes.rs", "} else if has_outcome() {", "} else if false {")],
+        edits: &[(
+            "curlew-state/src/outcomes.rs",
+            "if outcome.is_some() {",
+            "if outcome.and(session).is_some() {",
+        )],
     },
     Bug {
         name: "reorder-session",

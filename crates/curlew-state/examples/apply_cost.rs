@@ -40,27 +40,26 @@ fn encode(value: &Value) -> Vec<u8> {
 }
 
 fn create_manifest() -> Value {
-    let list_fields = |integers: &str, floats: &str, others: &[(&str, Value)]| {
-        let numbers = [(integers, "int"), (floats, "float")]
-            .into_iter()
-            .flat_map(|(names, kind)| names.split_whitespace().map(move |name| (name, json!(kind))));
-        Vec::from_iter(
-            numbers.chain(others.to_vec()).map(|(name, kind)| json!({ "name": name, "type": kind })),
-        )
+    // Each field is a name, with a type after a colon unless it is an integer.
+    let list_fields = |fields: &str| {
+        Vec::from_iter(fields.split_whitespace().map(|field| {
+            let (name, kind) = field.split_once(':').unwrap_or((field, "int"));
+            let kind = match kind {
+                "state" => json!({ "enum": ["open", "assigned", "completed", "expired"] }),
+                "nullable" => json!({ "nullable": "string" }),
+                _ => json!(kind),
+            };
+            json!({ "name": name, "type": kind })
+        }))
     };
-    let driver_id = ("driverId", json!({ "nullable": "string" }));
-    let state = ("state", json!({ "enum": ["open", "assigned", "completed", "expired"] }));
     let job_fields = list_fields(
-        "id zone revision feeCents createdAtMs updatedAtMs deadlineMs",
-        "lat lng",
-        &[state, driver_id.clone(), ("address", json!("string")), ("note", json!("string"))],
+        "id zone state:state driverId:nullable revision address:string note:string lat:float lng:float \
+         feeCents createdAtMs updatedAtMs deadlineMs",
     );
     let driver_fields = list_fields(
-        "zone revision acceptedCount updatedAtMs sampledAtMs",
-        "lat lng",
-        &[("id", json!("string")), ("name", json!("string"))],
+        "id:string name:string zone revision lat:float lng:float sampledAtMs acceptedCount updatedAtMs",
     );
-    let change = json!({ "object": list_fields("jobId revision deadlineMs atMs", "lat lng", &[driver_id]) });
+    let change = json!({ "object": list_fields("jobId revision driverId:nullable lat:float lng:float deadlineMs atMs") });
     let create_room = |name, key| json!({ "name": name, "addressName": name, "key": { "typed": key }, "events": [{ "name": "assigned", "type": change }] });
     json!({
         "tables": [
@@ -79,7 +78,7 @@ fn create_manifest() -> Value {
         "rooms": [create_room("zone", "int"), create_room("driver", "string")],
         "tasks": [{
             "name": "expireJob",
-            "args": { "object": list_fields("jobId", "", &[]) },
+            "args": { "object": list_fields("jobId") },
             "retry": { "maxAttempts": 3, "backoffMs": 100 },
         }],
     })
@@ -89,7 +88,6 @@ fn create_manifest() -> Value {
 struct Timings {
     execute: Duration,
     apply: Duration,
-    publish: Duration,
 }
 
 fn measure<T>(total: &mut Duration, body: impl FnOnce() -> T) -> T {
@@ -179,8 +177,8 @@ impl Leader {
         // On a node, the router and the executor still hold the previous versions.
         let mut versions = VecDeque::from([state.publish(), state.publish()]);
         for batch in batches {
-            measure(&mut timings.apply, || assert!(!state.apply_batch(&batch.bytes).unwrap().is_skipped));
-            measure(&mut timings.publish, || {
+            measure(&mut timings.apply, || {
+                assert!(!state.apply_batch(&batch.bytes).unwrap().is_skipped);
                 versions.push_back(state.publish());
                 versions.pop_front();
             });
@@ -405,17 +403,18 @@ fn main() {
         let rounds = Vec::from_iter(
             (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(batch_length)),
         );
-        let compute_median_ns = |select: fn(&Timings) -> Duration| {
-            let mut totals = Vec::from_iter(rounds.iter().map(select));
-            totals.sort_unstable();
-            totals[totals.len() / 2].as_nanos() / u128::from(RECORDS_PER_ROUND)
+        let format_times = |select: fn(&Timings) -> Duration| {
+            let mut times_ns = Vec::from_iter(
+                rounds.iter().map(|round| select(round).as_nanos() / u128::from(RECORDS_PER_ROUND)),
+            );
+            times_ns.sort_unstable();
+            format!("{} (fastest {})", times_ns[times_ns.len() / 2], times_ns[0])
         };
+        let execute = format_times(|timings| timings.execute);
+        let apply = format_times(|timings| timings.apply);
         println!(
-            "batches of {batch_length:3}, ns per record in the median round: execute {}, publish {}, apply and publish {}",
-            compute_median_ns(|timings| timings.execute),
-            compute_median_ns(|timings| timings.publish),
-            compute_median_ns(|timings| timings.apply + timings.publish),
+            "batches of {batch_length:3}, median ns per record: execute {execute}, apply and publish {apply}"
         );
+        leader.print_memory("afterwards");
     }
-    leader.print_memory("end");
 }

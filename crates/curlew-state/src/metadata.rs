@@ -7,7 +7,7 @@ use crate::history::HistorySummary;
 use crate::{BatchId, StateConfig};
 
 /// The version of the layout of all trees. It is the first field of [`Metadata`].
-pub(crate) const STATE_FORMAT_VERSION: u32 = 1;
+pub(crate) const STATE_FORMAT_VERSION: u32 = 2;
 
 /// The value of `METADATA_TREE`. It changes with every record, so the applier keeps it decoded and
 /// stores it once for each published version.

@@ -1,7 +1,11 @@
 //! The outcome table, which makes each call commit at most once: admission, storage and expiry.
 //!
 //! A key is a kind byte, the subject and the call id. A session's own entry has the key that
-//! prefixes its outcomes' keys, and no other key prefixes another. Every value starts with its
+//! prefixes its outcomes' keys, and no other key prefixes another. It also holds the session's last outcome,
+//! so most calls update one entry. That outcome *spills* into an entry of its own only if the client
+//! still awaits it when the next call runs.
+//!
+//! Every value starts with its
 //! expiry time, and admission ignores an entry from that time on. So when an entry is actually
 //! removed affects no decision, and the executor's overlay never has to remove any.
 
@@ -23,6 +27,10 @@ const GENERATED_KIND: u8 = 2;
 
 /// What an entry counts for beyond its key and value: its share of tree nodes and of the expiry index.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
+/// What a session's entry counts for at least, so that most calls leave their subject's total unchanged.
+const MIN_SESSION_BYTES: i64 = 512;
+/// A session that always has calls in flight frees its spilled outcomes once in this many spills.
+const SPILLS_PER_CLEANUP: u64 = 8;
 
 /// Whether a call may run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +61,12 @@ struct Session {
     highest_executed: u64,
     /// The client awaits no lower call, so none runs and none needs its outcome.
     low_mark: u64,
+    /// The outcomes that have spilled since the client last awaited none.
+    spill_count: u64,
 }
+
+/// The stored form of an [`Outcome`], which ends the value of its entry or of its session's.
+type StoredOutcome<R> = (Seq, [u8; 16], R);
 
 /// Returns the key of the call's session, or of its outcome if it has no session.
 fn build_root_key(subject: Option<&str>, call_id: &CallId) -> Key {
@@ -68,18 +81,41 @@ fn build_root_key(subject: Option<&str>, call_id: &CallId) -> Key {
     key
 }
 
-fn build_outcome_key(root_key: &Key, call_id: &CallId) -> Key {
-    let mut key = root_key.clone();
-    if let CallId::Session { number, .. } = call_id {
-        key.extend_from_slice(&number.to_be_bytes());
-    }
+fn build_spilled_key(session_key: &[u8], number: u64) -> Key {
+    let mut key = Key::from_slice(session_key);
+    key.extend_from_slice(&number.to_be_bytes());
     key
 }
 
-/// Decodes the entry at `key`, unless it has expired by `time_ms`.
-fn get_unexpired<'a, T: Deserialize<'a>>(store: &'a impl ReadStore, key: &[u8], time_ms: u64) -> Option<T> {
-    let (expires_ms, entry): (u64, T) = decode_value(store.get(OUTCOMES_TREE, key)?);
+/// Decodes the start of `bytes`, and returns the rest too.
+fn split_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> (T, &'a [u8]) {
+    postcard::take_from_bytes(bytes).expect("the outcome table holds only values that this module encoded")
+}
+
+/// Returns what follows the expiry time of the entry at `key`, unless it has expired by `time_ms`.
+fn get_unexpired<'a>(store: &'a impl ReadStore, key: &[u8], time_ms: u64) -> Option<&'a [u8]> {
+    let (expires_ms, entry) = split_value::<u64>(store.get(OUTCOMES_TREE, key)?);
     (expires_ms > time_ms).then_some(entry)
+}
+
+/// Returns the call's session if it has one, and its stored outcome.
+fn find_outcome<'a>(
+    store: &'a impl ReadStore,
+    root_key: &[u8],
+    call_id: &CallId,
+    time_ms: u64,
+) -> (Option<Session>, Option<&'a [u8]>) {
+    let root = get_unexpired(store, root_key, time_ms);
+    let (Some(root), &CallId::Session { number, .. }) = (root, call_id) else { return (None, root) };
+    let (session, last_outcome) = split_value::<Session>(root);
+    let outcome = if number == session.highest_executed {
+        Some(last_outcome)
+    } else if (session.low_mark..session.highest_executed).contains(&number) {
+        get_unexpired(store, &build_spilled_key(root_key, number), time_ms)
+    } else {
+        None
+    };
+    (Some(session), outcome)
 }
 
 fn get_max_age_ms(config: &StateConfig, call_id: &CallId) -> u64 {
@@ -112,7 +148,9 @@ pub(crate) fn get_outcome(
     call_id: &CallId,
     time_ms: u64,
 ) -> Option<Outcome> {
-    get_unexpired(store, &build_outcome_key(&build_root_key(subject, call_id), call_id), time_ms)
+    let (_, outcome) = find_outcome(store, &build_root_key(subject, call_id), call_id, time_ms);
+    let (seq, fingerprint, result): StoredOutcome<CallResult> = decode_value(outcome?);
+    Some(Outcome { seq, fingerprint: u128::from_le_bytes(fingerprint), result })
 }
 
 pub(crate) fn get_subject_bytes(store: &impl ReadStore, subject: Option<&str>) -> u64 {
@@ -130,29 +168,22 @@ pub(crate) fn admit_call(
     if root_key.len() > MAX_KEY_BYTES / 2 {
         return Admission::Expired;
     }
-    let has_outcome =
-        || get_unexpired::<()>(store, &build_outcome_key(&root_key, &call.call_id), time_ms).is_some();
+    let (session, outcome) = find_outcome(store, &root_key, &call.call_id, time_ms);
+    if outcome.is_some() {
+        return Admission::AlreadyExecuted;
+    }
     let mut admission = Admission::Run;
     if let CallId::Session { number, .. } = call.call_id {
-        let session: Option<Session> = get_unexpired(store, &root_key, time_ms);
-        if let Some(Session { highest_executed, low_mark }) = session
-            && number <= highest_executed
-        {
-            return if number >= low_mark && has_outcome() {
-                Admission::AlreadyExecuted
-            } else {
-                Admission::Expired
-            };
+        if session.is_some_and(|session| number <= session.highest_executed) {
+            return Admission::Expired;
         }
-        let Session { highest_executed, low_mark } = session.unwrap_or_default();
+        let Session { highest_executed, low_mark, .. } = session.unwrap_or_default();
         if let Some(SessionCall { previous, lowest }) = call.order
             && previous > highest_executed
             && previous >= low_mark.max(lowest)
         {
             admission = Admission::WaitForPrevious;
         }
-    } else if has_outcome() {
-        return Admission::AlreadyExecuted;
     }
     let is_too_old_or_early = call.first_sent_ms.abs_diff(time_ms) > get_max_age_ms(config, &call.call_id);
     if is_too_old_or_early { Admission::Expired } else { admission }
@@ -169,12 +200,16 @@ pub(crate) struct OutcomeWrite {
     is_root_new: bool,
     expires_ms: u64,
     added_bytes: i64,
-    /// The session's low mark, if the call has a session with older outcomes.
+    /// The session's low mark, if the spilled outcomes below it are to be freed now.
     low_mark: Option<u64>,
 }
 
 fn compute_entry_bytes(key: &[u8], value: &[u8]) -> i64 {
     (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as i64
+}
+
+fn compute_root_bytes(key: &[u8], value: &[u8]) -> i64 {
+    compute_entry_bytes(key, value).max(if key[0] == SESSION_KIND { MIN_SESSION_BYTES } else { 0 })
 }
 
 /// Stores the outcome of an admitted call, and advances its session.
@@ -186,36 +221,44 @@ pub(crate) fn store_outcome(
     result: &CallResult,
 ) -> OutcomeWrite {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
-    let outcome_key = build_outcome_key(&root_key, &call.call_id);
     let expires_ms = compute_expiry_ms(config, &call.call_id, time_ms);
-    let outcome_value = encode_value(&(expires_ms, seq, call.fingerprint, result));
-
-    let mut added_bytes = 0;
-    let mut replace_entry = |key: &[u8], old_value: Option<&[u8]>, value: Value| {
-        added_bytes +=
-            compute_entry_bytes(key, &value) - old_value.map_or(0, |old| compute_entry_bytes(key, old));
-        Change::Put(value)
-    };
-    // A session that once expired may still hold an outcome with this number.
-    let mut is_root_new = false;
-    store.update(OUTCOMES_TREE, &outcome_key, |old_outcome| {
-        is_root_new = old_outcome.is_none();
-        replace_entry(&outcome_key, old_outcome, outcome_value)
-    });
-    let mut low_mark = None;
-    if let CallId::Session { number, .. } = call.call_id {
-        store.update(OUTCOMES_TREE, &root_key, |old_root| {
+    let (mut is_root_new, mut added_bytes, mut low_mark, mut spilled) = (false, 0, None, None);
+    let mut value = Value::new();
+    append_encoded(&mut value, &expires_ms);
+    store.update(OUTCOMES_TREE, &root_key, |old_root| {
+        if let CallId::Session { number, .. } = call.call_id {
             // A mark above the call itself would free the outcome before the client can get it.
-            let mut mark = call.order.map_or(0, |order| order.lowest.min(number));
-            if let Some((old_expires_ms, session)) = old_root.map(decode_value::<(u64, Session)>)
-                && old_expires_ms > time_ms
-            {
-                mark = mark.max(session.low_mark);
+            let mark = call.order.map_or(0, |order| order.lowest.min(number));
+            let mut session = Session { highest_executed: number, low_mark: mark, spill_count: 0 };
+            if let Some(((old_expires_ms, old), old_outcome)) = old_root.map(split_value::<(u64, Session)>) {
+                if old_expires_ms > time_ms {
+                    session.low_mark = mark.max(old.low_mark);
+                }
+                if old_expires_ms > time_ms && old.highest_executed >= session.low_mark {
+                    session.spill_count = old.spill_count + 1;
+                    spilled =
+                        Some((old.highest_executed, [&encode_value(&old_expires_ms), old_outcome].concat()));
+                }
+                if old.spill_count > 0 && session.spill_count.is_multiple_of(SPILLS_PER_CLEANUP) {
+                    low_mark = Some(session.low_mark);
+                }
             }
-            is_root_new = old_root.is_none();
-            low_mark = old_root.map(|_| mark);
-            let session = Session { highest_executed: number, low_mark: mark };
-            replace_entry(&root_key, old_root, encode_value(&(expires_ms, session)))
+            append_encoded(&mut value, &session);
+        }
+        let outcome: StoredOutcome<_> = (seq, call.fingerprint.to_le_bytes(), result);
+        append_encoded(&mut value, &outcome);
+        is_root_new = old_root.is_none();
+        added_bytes = compute_root_bytes(&root_key, &value)
+            - old_root.map_or(0, |old| compute_root_bytes(&root_key, old));
+        Change::Put(&value)
+    });
+    if let Some((number, value)) = spilled {
+        let key = build_spilled_key(&root_key, number);
+        // A session that once expired may still hold an outcome with this number.
+        store.update(OUTCOMES_TREE, &key, |old_value| {
+            added_bytes +=
+                compute_entry_bytes(&key, &value) - old_value.map_or(0, |old| compute_entry_bytes(&key, old));
+            Change::Put(&value)
         });
     }
     OutcomeWrite { root_key, is_root_new, expires_ms, added_bytes, low_mark }
@@ -290,14 +333,14 @@ impl OutcomeAccounting<'_> {
         let is_complete = *budget > 0;
         if is_complete {
             removed_bytes +=
-                self.trees.get(OUTCOMES_TREE, root_key).map_or(0, |root| compute_entry_bytes(root_key, root));
+                self.trees.get(OUTCOMES_TREE, root_key).map_or(0, |root| compute_root_bytes(root_key, root));
             self.trees.delete(OUTCOMES_TREE, root_key);
         }
         self.add_subject_bytes(root_key, -removed_bytes);
         is_complete
     }
 
-    /// Removes a session's lowest outcomes while `should_remove(number, expires_ms)`. Returns their size.
+    /// Removes a session's lowest spilled outcomes while `should_remove(number, expires_ms)`. Returns their size.
     fn remove_session_outcomes(
         &mut self,
         session_key: &[u8],
@@ -306,22 +349,23 @@ impl OutcomeAccounting<'_> {
     ) -> i64 {
         let mut start = Key::from_slice(session_key);
         start.push(0);
-        let mut keys = smallvec::SmallVec::<[Key; 2]>::new();
+        let mut last_number = None;
         let mut removed_bytes = 0;
         let mut cursor = self.trees.range(OUTCOMES_TREE, KeyRange::starting_at(&start), Direction::Ascending);
-        while keys.len() < *budget
+        while *budget > 0
             && let Some((key, value)) = cursor.get_entry()
-            && let Some(number) = key.strip_prefix(session_key)
-            && should_remove(split_numbered_key(number).0, decode_value(value))
+            && let Some((number, _)) = key.strip_prefix(session_key).map(split_numbered_key)
+            && should_remove(number, decode_value(value))
         {
             removed_bytes += compute_entry_bytes(key, value);
-            keys.push(Key::from_slice(key));
+            (last_number, *budget) = (Some(number), *budget - 1);
             cursor.advance();
         }
         drop(cursor);
-        *budget -= keys.len();
-        for key in keys {
-            self.trees.delete(OUTCOMES_TREE, &key);
+        if let Some(number) = last_number {
+            let mut end = build_spilled_key(session_key, number);
+            end.push(0);
+            self.trees.remove_range(OUTCOMES_TREE, KeyRange::between(&start, &end));
         }
         removed_bytes
     }

@@ -7,7 +7,7 @@ use curlew_types::{CallId, Epoch, Event, Payload, Position, Seq};
 
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
-use crate::history::{HistoryWriter, list_event_keys};
+use crate::history::{HistoryWriter, UnwrittenEvents, list_event_keys};
 use crate::metadata::Metadata;
 use crate::outcomes::{OutcomeAccounting, list_outcome_keys, store_outcome};
 use crate::rows::IndexChanges;
@@ -21,7 +21,7 @@ const EXPIRY_STEPS_PER_ITEM: usize = 16;
 /// The same for a time record, which an idle leader commits for no other purpose.
 const EXPIRY_STEPS_PER_TIME_RECORD: usize = 2048;
 /// The records whose leaves are prefetched together.
-const PREFETCH_RECORD_COUNT: usize = 4;
+const PREFETCH_RECORD_COUNT: usize = 16;
 
 /// What applying a batch did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +68,8 @@ pub struct State {
     prefetched_keys: KeyList,
     /// Empty between batches.
     index_writes: KeyList<bool>,
+    /// Empty between batches.
+    unwritten_events: UnwrittenEvents,
 }
 
 impl State {
@@ -111,7 +113,7 @@ impl State {
         let budget = item_count * EXPIRY_STEPS_PER_ITEM + time_record_count * EXPIRY_STEPS_PER_TIME_RECORD;
         let time_ms = self.metadata.time_ms;
         self.get_outcome_accounting().remove_expired(time_ms, budget);
-        self.get_history_writer().enforce_limits(time_ms, budget);
+        self.get_history_writer().finish_batch(time_ms, budget);
         Ok(Applied { batch_id, is_skipped: false, records })
     }
 
@@ -210,7 +212,7 @@ impl State {
                     data: Payload::copy_from_slice(data),
                 };
                 let time_ms = self.metadata.time_ms;
-                self.get_history_writer().append_event(&event, time_ms);
+                self.get_history_writer().append_event(position, time_ms, room, name, data);
                 applied.events.push(event);
             }
             Effect::WriteTask { key, task } => {
@@ -235,6 +237,7 @@ impl State {
         HistoryWriter {
             trees: &mut self.trees,
             summary: &mut self.metadata.history,
+            unwritten: &mut self.unwritten_events,
             config: &self.metadata.config,
         }
     }

@@ -7,13 +7,11 @@ use bytes::Bytes;
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Event, Gap, GapReason, GapRooms, Payload, Position, RoomAddress};
 
-use super::{EventContent, HistoryEntry, build_room_key, decode_position, encode_position, get_entry};
+use super::rooms::{Chunk, get_room, list_sealed_chunks};
+use super::{HistoryEntry, decode_position, encode_exclusive_start, encode_position};
 use crate::Version;
-use crate::encoding::{Key, decode_value};
-use crate::store::{EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, ReadStore, StoreCursor};
-
-/// A page that starts before more markers than this names no rooms for the older ones.
-const MAX_EXAMINED_MARKERS: usize = 16_384;
+use crate::encoding::decode_value;
+use crate::store::{EVICTION_MARKERS_TREE, HISTORY_TREE, ReadStore};
 
 /// Bounds the work and the size of one page. A page always examines at least one entry.
 struct PageLimits {
@@ -54,15 +52,15 @@ impl PageBuilder {
 
     /// Counts the entry at `position`, and adds its event if it is the reader's. Returns whether the
     /// page is full.
-    fn add_entry(&mut self, position: Position, event: Option<(RoomAddress, EventContent<'_>)>) -> bool {
+    fn add_entry(&mut self, position: Position, event: Option<(RoomAddress, HistoryEntry<'_>)>) -> bool {
         let mut is_full = self.remaining.max_examined_events <= 1;
         self.remaining.max_examined_events = self.remaining.max_examined_events.saturating_sub(1);
-        if let Some((room, EventContent { name, data })) = event {
+        if let Some((room, HistoryEntry { name, data, .. })) = event {
             let event_bytes = room.len() + name.len() + data.len();
             is_full |= event_bytes > self.remaining.max_bytes;
             self.remaining.max_bytes = self.remaining.max_bytes.saturating_sub(event_bytes);
             let data = Payload(Bytes::copy_from_slice(data));
-            self.page.events.push(Event { position, room, name: name.into(), data });
+            self.page.events.push(Event { position, room, name: decode_text(name).into(), data });
         }
         if is_full {
             self.page.through = position;
@@ -79,15 +77,8 @@ impl PageBuilder {
     }
 }
 
-/// Returns the least key suffix that follows `position`.
-fn encode_exclusive_start(position: Position) -> Key {
-    let mut start = Key::from_slice(&encode_position(position));
-    start.push(0);
-    start
-}
-
-fn get_cursor_position(cursor: &StoreCursor<'_>) -> Option<Position> {
-    cursor.get_entry().map(|(key, _)| decode_position(key))
+fn decode_text(bytes: &[u8]) -> &str {
+    str::from_utf8(bytes).expect("room addresses and event names are text")
 }
 
 impl Version {
@@ -106,28 +97,20 @@ impl Version {
         self.build_page(after, through, PageLimits { max_bytes, max_examined_events }, |builder| {
             let start = encode_exclusive_start(after);
             let scan_tree =
-                |tree, direction| self.store().range(tree, KeyRange::starting_at(&start), direction);
-            let mut markers = scan_tree(EVICTION_MARKERS_TREE, Direction::Descending);
-            let mut marker_count = 0;
-            while let Some((key, room)) = markers.get_entry() {
-                if marker_count == MAX_EXAMINED_MARKERS {
-                    builder.add_gap(GapRooms::All, decode_position(key));
-                    break;
+                |tree| self.store().get_tree(tree).range(KeyRange::starting_at(&start), Direction::Ascending);
+            scan_tree(EVICTION_MARKERS_TREE).for_each(|key, room| {
+                if is_subscribed(decode_text(room)) {
+                    builder.add_marker(decode_text(room).into(), decode_position(key));
                 }
-                let room = str::from_utf8(room).expect("a room address is text");
-                if is_subscribed(room) {
-                    builder.add_marker(room.into(), decode_position(key));
-                }
-                marker_count += 1;
-                markers.advance();
-            }
-            let mut entries = scan_tree(HISTORY_TREE, Direction::Ascending);
+            });
+            let mut entries = scan_tree(HISTORY_TREE);
             while let Some((key, value)) = entries.get_entry()
                 && let position = decode_position(key)
                 && position <= through
             {
-                let HistoryEntry { room, event, .. } = decode_value(value);
-                let event = event.filter(|_| is_subscribed(room)).map(|content| (room.into(), content));
+                let entry: HistoryEntry<'_> = decode_value(value);
+                let room = decode_text(entry.room);
+                let event = is_subscribed(room).then(|| (room.into(), entry));
                 if builder.add_entry(position, event) {
                     break;
                 }
@@ -151,36 +134,33 @@ impl Version {
             PageLimits { max_bytes, max_examined_events: usize::MAX },
             |builder| {
                 let store = self.store();
-                let start_suffix = encode_exclusive_start(after);
+                let after = self.metadata().history.floor.map_or(after, |floor| floor.max(after));
                 let mut cursors = Vec::new();
                 let mut next_positions = BinaryHeap::new();
-                for room in rooms.iter().collect::<BTreeSet<_>>() {
-                    let (start, end) =
-                        (build_room_key(room, &start_suffix), build_room_key(room, &[0xff; 13]));
-                    let cursor = store.range(
-                        HISTORY_BY_ROOM_TREE,
-                        KeyRange::between(&start, &end),
-                        Direction::Ascending,
-                    );
-                    let Some(position) = get_cursor_position(&cursor) else { continue };
-                    if store.get(EVICTION_MARKERS_TREE, &encode_position(position)).is_some() {
-                        builder.add_marker(room.clone(), position);
+                for address in rooms.iter().collect::<BTreeSet<_>>() {
+                    let room = get_room(store, address.as_bytes());
+                    let Some(room) = room.filter(|room| room.last_position > after) else { continue };
+                    if let Some(marker) = room.marker.filter(|marker| *marker > after) {
+                        builder.add_marker(address.clone(), marker);
                     }
-                    next_positions.push(Reverse((position, cursors.len())));
-                    cursors.push((room, cursor));
+                    let chunks =
+                        list_sealed_chunks(store, address.as_bytes(), after).chain([room.open_chunk]);
+                    let mut positions =
+                        chunks.flat_map(Chunk::list_positions).skip_while(move |position| *position <= after);
+                    next_positions
+                        .extend(positions.next().map(|position| Reverse((position, cursors.len()))));
+                    cursors.push((address, positions));
                 }
                 while let Some(Reverse((position, index))) = next_positions.pop()
                     && position <= through
                 {
-                    let (room, cursor) = &mut cursors[index];
-                    let event =
-                        get_entry(store, position).event.map(|content| (RoomAddress::clone(room), content));
-                    if builder.add_entry(position, event) {
+                    let (address, positions) = &mut cursors[index];
+                    let value = store.get(HISTORY_TREE, &encode_position(position));
+                    let entry = decode_value(value.expect("an indexed position has an entry"));
+                    if builder.add_entry(position, Some((RoomAddress::clone(address), entry))) {
                         break;
                     }
-                    cursor.advance();
-                    next_positions
-                        .extend(get_cursor_position(cursor).map(|position| Reverse((position, index))));
+                    next_positions.extend(positions.next().map(|position| Reverse((position, index))));
                 }
             },
         )

@@ -1,153 +1,256 @@
 //! Appends to the history, and keeps it within its limits. Every decision reads only the trees and
 //! the summary, so a node that loaded a checkpoint removes the same entries as the others.
 
-use curlew_btree::{Direction, Forest, KeyRange};
-use curlew_types::{Event, Position, Seq};
+use curlew_btree::{Change, Direction, Forest, KeyRange};
+use curlew_types::{Position, Seq};
 
+use super::rooms::{Room, build_chunk_key, list_sealed_chunks};
 use super::{
-    EventContent, HistoryEntry, HistorySummary, build_room_key, decode_position, encode_position, get_entry,
-    get_oldest_entry,
+    EXPIRY_STEP_COUNT, HistoryEntry, HistorySummary, POSITION_BYTES, decode_position, encode_exclusive_start,
+    encode_position, get_oldest_entry,
 };
 use crate::StateConfig;
-use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
+use crate::encoding::{
+    Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
+};
 use crate::store::{
     EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, KeyList, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE,
-    ReadStore, WriteStore,
+    ReadStore, TreeId, WriteStore,
 };
 
-/// What an entry counts for beyond its value and its room index key: positions and tree nodes.
-const ENTRY_OVERHEAD_BYTES: usize = 48;
+/// One entry, with the empty key: the room at which the search for rooms without events continues.
+const ROOM_SWEEP_TREE: TreeId = 32;
 
-/// Rooms are ranked by size in this many steps of the size limit, so that the ranking changes once
-/// in many events. Rooms below the first step are not ranked.
-const SIZE_CLASS_COUNT: u64 = 1 << 16;
+/// Rooms are ranked by size in this many steps of the size limit. A room is hot from the first step on.
+const SIZE_CLASS_COUNT: u64 = 256;
+/// A chunk is sealed when its positions take this much, or its events half a size class. So a hot room
+/// has a sealed chunk.
+const MAX_CHUNK_BYTES: usize = 48;
+/// With this many markers, the oldest events leave instead of a hot room's. A page reads all markers.
+const MAX_MARKER_COUNT: usize = 4096;
+
+/// The events of the batch that is being applied, which are appended to `HISTORY_TREE` together.
+#[derive(Default)]
+pub(crate) struct UnwrittenEvents {
+    values: Vec<u8>,
+    /// Each key, with the range of its value.
+    entries: Vec<([u8; POSITION_BYTES], std::ops::Range<usize>)>,
+}
 
 pub(crate) struct HistoryWriter<'a> {
     pub(crate) trees: &'a mut Forest,
     pub(crate) summary: &'a mut HistorySummary,
+    pub(crate) unwritten: &'a mut UnwrittenEvents,
     pub(crate) config: &'a StateConfig,
 }
 
-fn compute_entry_bytes(room: &str, value: &[u8]) -> i64 {
-    (room.len() + value.len() + ENTRY_OVERHEAD_BYTES) as i64
-}
-
-/// Adds the keys that appending an event to `room` searches for, apart from the end of the history.
+/// Adds the keys that appending an event to `room` searches for.
 pub(crate) fn list_event_keys(room: &str, keys: &mut KeyList) {
-    keys.push_key(HISTORY_BY_ROOM_TREE, &build_room_key(room, &[u8::MAX]), ());
     keys.push_key(ROOM_BYTES_TREE, room.as_bytes(), ());
 }
 
 impl HistoryWriter<'_> {
-    pub(crate) fn append_event(&mut self, event: &Event, time_ms: u64) {
-        let content = EventContent { name: &event.name, data: &event.data.0 };
-        self.insert_entry(event.position, &HistoryEntry { time_ms, room: &event.room, event: Some(content) });
+    /// Adds an event, which is readable after [`Self::finish_batch`].
+    pub(crate) fn append_event(
+        &mut self,
+        position: Position,
+        time_ms: u64,
+        room: &str,
+        name: &str,
+        data: &[u8],
+    ) {
+        let (key, room) = (encode_position(position), room.as_bytes());
+        let mut entry = HistoryEntry { time_ms, is_chunk_end: false, room, name: name.as_bytes(), data };
+        let (size_bytes, class_bytes) = (entry.compute_size_bytes(), self.get_class_bytes());
+        let (mut old_room_bytes, mut sealed_chunk) = (0, None);
+        let (mut positions, mut value) = (Value::new(), Value::new());
+        self.trees.update(ROOM_BYTES_TREE, room, |old_value| {
+            let mut room = old_value.map_or(Room::EMPTY, decode_value);
+            old_room_bytes = room.size_bytes;
+            room.add_event(position, size_bytes, &mut positions);
+            if room.open_chunk.positions.len() >= MAX_CHUNK_BYTES
+                || room.open_chunk.size_bytes >= class_bytes / 2
+            {
+                sealed_chunk = Some(encode_value(&std::mem::take(&mut room.open_chunk)));
+            }
+            append_encoded(&mut value, &room);
+            Change::Put(&value)
+        });
+        if let Some(chunk) = &sealed_chunk {
+            self.trees.put(HISTORY_BY_ROOM_TREE, &build_chunk_key(room, &key), chunk);
+            entry.is_chunk_end = true;
+        }
+        self.rank_room(room, old_room_bytes, old_room_bytes + size_bytes);
+        self.summary.total_bytes += size_bytes;
+        let UnwrittenEvents { values, entries } = self.unwritten;
+        let start = values.len();
+        append_encoded(values, &entry);
+        entries.push((key, start..values.len()));
     }
 
-    /// Removes at most `budget` entries that have expired by `time_ms`, and then enough to meet the
-    /// size limit. That second part is bounded by the size of what was appended.
-    pub(crate) fn enforce_limits(&mut self, time_ms: u64, budget: usize) {
-        for _ in 0..budget {
-            match get_oldest_entry(self.trees, self.config) {
-                Some((position, expires_ms)) if expires_ms <= time_ms => self.expire_entry(position),
-                _ => break,
+    /// Stores the appended events. Then removes at most `budget` events that have expired by `time_ms`,
+    /// and then enough to meet the size limit. That last part is bounded by what was appended.
+    pub(crate) fn finish_batch(&mut self, time_ms: u64, mut budget: usize) {
+        let UnwrittenEvents { values, entries } = self.unwritten;
+        if !entries.is_empty() {
+            let appended = entries.iter().map(|(key, value)| (key.as_slice(), &values[value.clone()]));
+            self.trees.append_entries(HISTORY_TREE, appended);
+            values.clear();
+            entries.clear();
+        }
+        let StateConfig { history_retention_ms, max_history_bytes, .. } = *self.config;
+        if get_oldest_entry(self.trees, self.config).is_some_and(|(_, due_ms)| due_ms <= time_ms) {
+            self.expire_events(|entry, _| {
+                let is_due = budget > 0 && entry.time_ms.saturating_add(history_retention_ms) <= time_ms;
+                budget -= usize::from(is_due);
+                is_due
+            });
+        }
+        while self.summary.total_bytes > max_history_bytes {
+            if !self.evict_from_largest_room() {
+                let target_bytes = max_history_bytes - max_history_bytes / EXPIRY_STEP_COUNT;
+                self.expire_events(|_, total_bytes| total_bytes > target_bytes);
             }
         }
-        while self.summary.total_bytes > self.config.max_history_bytes {
-            if !self.evict_from_largest_room() {
-                let (position, _) =
-                    get_oldest_entry(self.trees, self.config).expect("counted bytes have entries");
-                self.expire_entry(position);
-            }
+        // No later expiry would remove the rooms and markers that are left.
+        if self.summary.total_bytes == 0 && !self.trees.get_tree(ROOM_BYTES_TREE).is_empty() {
+            let markers = self.trees.range(EVICTION_MARKERS_TREE, KeyRange::ALL, Direction::Descending);
+            let last_marker = markers.get_entry().map(|(key, _)| decode_position(key));
+            drop(markers);
+            self.remove_trees(self.summary.floor.max(last_marker));
         }
     }
 
     /// Removes the history through the end of record `seq`, which is the last applied one.
     pub(crate) fn clear(&mut self, seq: Seq) {
-        for tree in
-            [HISTORY_TREE, HISTORY_BY_ROOM_TREE, EVICTION_MARKERS_TREE, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE]
-        {
+        self.remove_trees((seq > Seq(0)).then(|| Position::end_of(seq)));
+    }
+
+    fn remove_trees(&mut self, floor: Option<Position>) {
+        for tree in [
+            HISTORY_TREE,
+            HISTORY_BY_ROOM_TREE,
+            EVICTION_MARKERS_TREE,
+            ROOM_BYTES_TREE,
+            ROOMS_BY_SIZE_TREE,
+            ROOM_SWEEP_TREE,
+        ] {
             self.trees.remove_tree(tree);
         }
-        *self.summary =
-            HistorySummary { total_bytes: 0, floor: (seq > Seq(0)).then(|| Position::end_of(seq)) };
+        *self.summary = HistorySummary { total_bytes: 0, floor };
     }
 
-    fn expire_entry(&mut self, position: Position) {
-        self.remove_entry(position);
-        self.summary.floor = Some(position);
+    /// Removes the oldest events while `should_expire(entry, total_bytes)`, which holds for the first.
+    fn expire_events(&mut self, mut should_expire: impl FnMut(&HistoryEntry<'_>, u64) -> bool) {
+        let mut chunk_keys = KeyList::default();
+        let mut expired_count = 0;
+        let mut cursor = self.trees.get_tree(HISTORY_TREE).range(KeyRange::ALL, Direction::Ascending);
+        while let Some((key, value)) = cursor.get_entry()
+            && let entry = decode_value(value)
+            && should_expire(&entry, self.summary.total_bytes)
+        {
+            self.summary.total_bytes -= entry.compute_size_bytes();
+            self.summary.floor = Some(decode_position(key));
+            if entry.is_chunk_end {
+                chunk_keys.push_key(HISTORY_BY_ROOM_TREE, &build_chunk_key(entry.room, key), ());
+            }
+            expired_count += 1;
+            cursor.advance();
+        }
+        drop(cursor);
+        let floor = self.summary.floor.filter(|_| expired_count > 0).expect("the oldest event has expired");
+        let end = encode_exclusive_start(floor);
+        for tree in [HISTORY_TREE, EVICTION_MARKERS_TREE] {
+            self.trees.remove_range(tree, KeyRange::between(&[], &end));
+        }
+        let (summary, unwritten, config) = (&mut *self.summary, &mut *self.unwritten, self.config);
+        chunk_keys.drain_prefetched(self.trees, |trees, _, key, ()| {
+            HistoryWriter { trees, summary, unwritten, config }.remove_chunk(key, None);
+        });
+        self.sweep_rooms(floor, 2 * expired_count);
     }
 
-    /// Replaces the largest room's oldest event by its marker. Returns false if no room is ranked, or
-    /// if the largest holds nothing but a marker.
+    /// Examines the next `room_count` rooms, and removes those whose last event is not after `floor`. An
+    /// expired event can make one room stale, so a sweep must examine more than one for each.
+    fn sweep_rooms(&mut self, floor: Position, room_count: usize) {
+        let start = self.trees.get(ROOM_SWEEP_TREE, &[]).unwrap_or_default();
+        let mut cursor =
+            self.trees.get_tree(ROOM_BYTES_TREE).range(KeyRange::starting_at(start), Direction::Ascending);
+        let mut stale_rooms = KeyList::default();
+        for _ in 0..room_count {
+            let Some((room, value)) = cursor.get_entry() else { break };
+            if decode_value::<Position>(value) <= floor {
+                stale_rooms.push_key(ROOM_BYTES_TREE, room, ());
+            }
+            cursor.advance();
+        }
+        let next_start = Key::from_slice(cursor.get_entry().map_or(&[], |(room, _)| room));
+        drop(cursor);
+        self.trees.put(ROOM_SWEEP_TREE, &[], &next_start);
+        stale_rooms.drain_prefetched(self.trees, |trees, tree, room, ()| trees.delete(tree, room));
+    }
+
+    /// Removes the first chunk of the largest room with its events, and moves the room's marker to the
+    /// last of them. Returns false if no room is hot, or if there are too many markers.
     fn evict_from_largest_room(&mut self) -> bool {
         let ranking = self.trees.range(ROOMS_BY_SIZE_TREE, KeyRange::ALL, Direction::Descending);
-        let Some(room) = ranking.get_entry().map(|(key, _)| Key::from_slice(split_numbered_key(key).1))
+        let room = ranking.get_entry().map(|(key, _)| Key::from_slice(split_numbered_key(key).1));
+        drop(ranking);
+        let Some(room) = room.filter(|_| self.trees.get_tree(EVICTION_MARKERS_TREE).len() < MAX_MARKER_COUNT)
         else {
             return false;
         };
-        drop(ranking);
-        let room = str::from_utf8(&room).expect("a room address is text");
-        let prefix = build_room_key(room, &[]);
-        let mut entries =
-            self.trees.range(HISTORY_BY_ROOM_TREE, KeyRange::starting_at(&prefix), Direction::Ascending);
-        let mut old_marker = None;
-        let (position, time_ms) = loop {
-            let Some((key, _)) = entries.get_entry().filter(|(key, _)| key.starts_with(&prefix)) else {
-                return false;
-            };
-            let position = decode_position(key);
-            let entry = get_entry(self.trees, position);
-            if entry.event.is_some() {
-                break (position, entry.time_ms);
-            }
-            old_marker = Some(position);
-            entries.advance();
-        };
-        drop(entries);
-        for removed_position in old_marker.into_iter().chain([position]) {
-            self.remove_entry(removed_position);
+        let chunk = list_sealed_chunks(self.trees, &room, Room::EMPTY.last_position).next();
+        let positions = chunk.expect("a hot room has a sealed chunk").list_positions();
+        let (mut keys, mut marker) = (KeyList::default(), None);
+        for position in positions.filter(|position| Some(*position) > self.summary.floor) {
+            keys.push_key(HISTORY_TREE, &encode_position(position), ());
+            marker = Some(position);
         }
-        self.insert_entry(position, &HistoryEntry { time_ms, room, event: None });
+        keys.drain_prefetched(self.trees, |trees, tree, key, ()| {
+            trees.update(tree, key, |value| {
+                let entry: HistoryEntry<'_> = decode_value(value.expect("an indexed position has an entry"));
+                self.summary.total_bytes -= entry.compute_size_bytes();
+                Change::<&[u8]>::Remove
+            });
+        });
+        let marker_key = encode_position(marker.expect("a chunk expires with its last event"));
+        self.remove_chunk(&build_chunk_key(&room, &marker_key), marker);
         true
     }
 
-    fn insert_entry(&mut self, position: Position, entry: &HistoryEntry<'_>) {
-        let key = encode_position(position);
-        let value = encode_value(entry);
-        self.trees.put(HISTORY_TREE, &key, &value);
-        self.trees.put(HISTORY_BY_ROOM_TREE, &build_room_key(entry.room, &key), &[]);
-        if entry.event.is_none() {
-            self.trees.put(EVICTION_MARKERS_TREE, &key, entry.room.as_bytes());
-        }
-        self.add_room_bytes(entry.room, compute_entry_bytes(entry.room, &value));
-    }
-
-    fn remove_entry(&mut self, position: Position) {
-        let key = encode_position(position);
-        let value = self.trees.get(HISTORY_TREE, &key).expect("the removed position has an entry");
-        let entry: HistoryEntry<'_> = decode_value(value);
-        let (room, is_marker) = (entry.room.to_owned(), entry.event.is_none());
-        let removed_bytes = compute_entry_bytes(&room, value);
-        self.trees.delete(HISTORY_TREE, &key);
-        self.trees.delete(HISTORY_BY_ROOM_TREE, &build_room_key(&room, &key));
-        if is_marker {
-            self.trees.delete(EVICTION_MARKERS_TREE, &key);
-        }
-        self.add_room_bytes(&room, -removed_bytes);
-    }
-
-    fn add_room_bytes(&mut self, room: &str, added_bytes: i64) {
-        let room = room.as_bytes();
-        let (mut old_bytes, mut new_bytes) = (0u64, 0);
-        self.trees.update(ROOM_BYTES_TREE, room, |value| {
-            old_bytes = value.map_or(0, decode_value);
-            new_bytes = old_bytes.checked_add_signed(added_bytes).expect("a room loses only counted bytes");
-            (new_bytes > 0).then(|| encode_value(&new_bytes)).into()
+    /// Removes a sealed chunk, and replaces its room's marker if there is a `new_marker`.
+    fn remove_chunk(&mut self, key: &[u8], new_marker: Option<Position>) {
+        let room: &[u8] = decode_value(key);
+        let (mut chunk_bytes, mut new_room_bytes, mut old_marker) = (0, 0, None);
+        self.trees.update(HISTORY_BY_ROOM_TREE, key, |chunk| {
+            chunk_bytes = decode_value(chunk.expect("a chunk is removed once"));
+            Change::<&[u8]>::Remove
         });
-        self.summary.total_bytes = self.summary.total_bytes - old_bytes + new_bytes;
-        let class_bytes = (self.config.max_history_bytes / SIZE_CLASS_COUNT).max(1);
-        let (old_class, new_class) = (old_bytes / class_bytes, new_bytes / class_bytes);
+        self.trees.update(ROOM_BYTES_TREE, room, |value| {
+            let room: Room<'_> = decode_value(value.expect("a room outlasts its sealed chunks"));
+            (new_room_bytes, old_marker) = (room.size_bytes - chunk_bytes, room.marker);
+            Change::Put(encode_value(&Room {
+                size_bytes: new_room_bytes,
+                marker: new_marker.or(old_marker),
+                ..room
+            }))
+        });
+        self.rank_room(room, new_room_bytes + chunk_bytes, new_room_bytes);
+        if let Some(new_marker) = new_marker {
+            if let Some(old_marker) = old_marker {
+                self.trees.delete(EVICTION_MARKERS_TREE, &encode_position(old_marker));
+            }
+            self.trees.put(EVICTION_MARKERS_TREE, &encode_position(new_marker), room);
+        }
+    }
+
+    fn get_class_bytes(&self) -> u64 {
+        (self.config.max_history_bytes / SIZE_CLASS_COUNT).max(1)
+    }
+
+    fn rank_room(&mut self, room: &[u8], old_bytes: u64, new_bytes: u64) {
+        let [old_class, new_class] = [old_bytes, new_bytes].map(|bytes| bytes / self.get_class_bytes());
         if old_class != new_class {
             self.trees.delete(ROOMS_BY_SIZE_TREE, &build_numbered_key(old_class, room));
             if new_class > 0 {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use curlew_btree::{Change, Direction, Forest, KeyRange, prefetch_keys};
+use curlew_btree::{Change, Direction, Forest, KeyRange};
 
 use super::{ReadStore, StoreCursor, TreeId, WriteStore};
 
@@ -26,12 +26,10 @@ impl<T> KeyList<T> {
         trees: &mut Forest,
         mut visit: impl FnMut(&mut Forest, TreeId, &[u8], &T),
     ) {
-        // More leaves than this would evict each other from the cache before they are used.
-        const CHUNK_LENGTH: usize = 64;
+        // The inner nodes of more keys would evict each other from the cache before they are used.
+        const CHUNK_LENGTH: usize = 128;
         for chunk in self.keys.chunks(CHUNK_LENGTH) {
-            prefetch_keys(
-                chunk.iter().map(|(tree, key, _)| (trees.get_tree(*tree), &self.bytes[key.clone()])),
-            );
+            trees.prefetch_writes(chunk.iter().map(|(tree, key, _)| (*tree, &self.bytes[key.clone()])));
             for (tree, key, item) in chunk {
                 visit(trees, *tree, &self.bytes[key.clone()], item);
             }

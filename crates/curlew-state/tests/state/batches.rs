@@ -74,7 +74,7 @@ proptest! {
     fn arbitrary_bytes_decode_to_no_more_than_their_size(tail in vec(any::<u8>(), 0..200)) {
         let bytes = [&[1], &tail[..]].concat();
         prop_assert!(Batch::decode(&bytes).map_or(0, |batch| batch.records.len()) <= bytes.len());
-        prop_assert!(matches!(load_metadata(&bytes), Ok(()) | Err(LoadError::Malformed("metadata"))));
+        prop_assert!(matches!(load_metadata(&[&[2], &tail[..]].concat()), Ok(()) | Err(LoadError::Malformed("metadata"))));
     }
 
     #[test]

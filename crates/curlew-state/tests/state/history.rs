@@ -67,19 +67,53 @@ fn events_expire_at_the_retention_and_with_the_epoch() {
 }
 
 #[test]
-fn page_that_examines_too_many_markers_still_reports_every_room() {
-    const ROOM_COUNT: u32 = 17_000;
-    let mut fixture =
-        Fixture::with_config(StateConfig { max_history_bytes: 1_500_000, ..Default::default() });
-    for zone in 0..ROOM_COUNT {
-        fixture.execute(|transaction| transaction.emit_text(zone, &"x".repeat(1_000))).unwrap();
+fn full_history_of_ordinary_rooms_loses_its_oldest_events() {
+    let mut fixture = Fixture::with_config(StateConfig { max_history_bytes: 1 << 20, ..Default::default() });
+    for round in 0..20_000 {
+        // Zone 0 is the largest room, but has less than 1/256 of the history.
+        let zone = if round % 400 == 0 { 0 } else { 1 + round % 2_000 };
+        fixture.execute(|transaction| transaction.emit_text(zone, &"x".repeat(100))).unwrap();
     }
-    let events: Vec<_> = fixture.apply_all().into_iter().flat_map(|record| record.events).collect();
+    let emitted: Vec<_> = fixture.apply_all().into_iter().flat_map(|record| record.events).collect();
     let version = fixture.drain();
     let page = version.read_history(BEGINNING, version.cursor().position, |_| true, usize::MAX, usize::MAX);
-    assert_eq!(page.gaps.len(), 2);
-    let oldest_missing = events.iter().filter(|event| !page.events.contains(event)).take(500);
-    assert!(oldest_missing.into_iter().all(|event| is_covered(&page.gaps, event)));
+    assert!(page.events.len() > 6_000 && emitted.ends_with(&page.events));
+    assert!(matches!(page.gaps[..], [Gap { rooms: GapRooms::All, .. }]));
+}
+
+#[test]
+fn rooms_whose_events_have_expired_leave_the_index() {
+    let mut fixture = Fixture::with_config(StateConfig { history_retention_ms: 500, ..Default::default() });
+    let count_entries = |version: Version| version.trees().map(|(_, tree)| tree.len()).sum::<usize>();
+    let mut entry_counts = Vec::new();
+    for zone in 1..=20_000 {
+        fixture.time_ms += 1;
+        fixture.overlay.commit_time(fixture.time_ms);
+        fixture.execute(|transaction| transaction.emit_text(zone * 7919 % 20_000, "x")).unwrap();
+        // Each call also leaves an outcome and its expiry entry.
+        entry_counts.push(count_entries(fixture.drain()) - 2 * zone as usize);
+    }
+    assert!(entry_counts.iter().all(|count| *count < 4 * 500), "{:?}", entry_counts.iter().max());
+}
+
+#[test]
+fn marker_count_is_bounded_and_every_missing_event_has_a_notice() {
+    let mut fixture = Fixture::with_config(StateConfig { max_history_bytes: 100_000, ..Default::default() });
+    let mut events = Vec::new();
+    // The first event is too small for eviction, and holds the floor until the markers reach their limit.
+    for zone in 0..6_000 {
+        let text = "x".repeat(if zone == 0 { 1 } else { 1_000 });
+        fixture.execute(|transaction| transaction.emit_text(zone, &text)).unwrap();
+        events.extend(fixture.apply_all().remove(0).events);
+    }
+    let version = fixture.drain();
+    let page = version.read_history(BEGINNING, version.cursor().position, |_| true, usize::MAX, usize::MAX);
+    let [Gap { rooms: GapRooms::All, .. }, Gap { rooms: GapRooms::Listed(rooms), .. }] = &page.gaps[..]
+    else {
+        panic!("{} gaps", page.gaps.len())
+    };
+    assert!(rooms.len() <= 4_096);
+    assert!(events.iter().all(|event| page.events.contains(event) || is_covered(&page.gaps, event)));
 }
 
 proptest! {
@@ -87,8 +121,11 @@ proptest! {
 
     #[test]
     fn pages_hold_each_event_or_a_notice(
-        records in vec((0u64..40, vec((0u32..4, 0usize..150), 0..4), any::<bool>()), 1..60),
-        max_history_bytes in 0u64..8_000,
+        (records, max_history_bytes) in prop_oneof![
+            (vec((0u64..40, vec((0u32..4, 0usize..150), 0..4), any::<bool>()), 1..60), 0u64..8_000),
+            // Chunks of several events, of which some have expired when the chunk is read or evicted.
+            (vec((0u64..12, vec((0u32..4, 0usize..50), 0..16), any::<bool>()), 1..200), 40_000u64..200_000),
+        ],
         (first_index, last_index) in any::<(prop::sample::Index, prop::sample::Index)>(),
         (max_bytes, max_examined_events) in (0usize..500, 0usize..8),
     ) {
@@ -125,10 +162,10 @@ proptest! {
                     .iter()
                     .filter(|event| is_subscribed(&event.room) && after < event.position && event.position <= page.through)
                     .cloned()
-                    .partition(|event| retained.contains(event));
+                    .partition(|event| retained.binary_search_by_key(&event.position, |event| event.position).is_ok());
                 prop_assert_eq!(&page.events, &expected);
                 prop_assert!(missing.iter().all(|event| is_covered(&page.gaps, event)));
-                prop_assert!(page.gaps.is_empty() || emitted.iter().any(|event| event.position > after && !retained.contains(event)));
+                prop_assert!(page.gaps.is_empty() || emitted.iter().any(|event| event.position > after && retained.binary_search_by_key(&event.position, |event| event.position).is_err()));
                 prop_assert!(page.events.iter().rev().skip(1).map(|event| event.data.0.len()).sum::<usize>() <= max_bytes);
                 after = page.through;
             }

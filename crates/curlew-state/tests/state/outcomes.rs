@@ -74,6 +74,26 @@ fn session_calls_run_in_order_and_the_low_mark_frees_outcomes() {
 }
 
 #[test]
+fn pipelined_session_keeps_awaited_outcomes_in_bounded_memory() {
+    const IN_FLIGHT_COUNT: u64 = 20;
+    let mut fixture = Fixture::new();
+    let (initial_bytes, mut outcomes) = (fixture.drain().outcome_bytes(), Vec::new());
+    for number in 1..=2_000u64 {
+        let lowest = number.saturating_sub(IN_FLIGHT_COUNT).max(1);
+        assert_eq!(fixture.submit_call(&create_session_call(number, number - 1, lowest)), Admission::Run);
+        outcomes.push(fixture.apply_all().remove(0).call.unwrap().outcome);
+        let version = fixture.drain();
+        for awaited in lowest..=number {
+            let outcome = version.get_outcome(Some("ann"), &create_session_call(awaited, 0, 0).call_id);
+            assert_eq!(outcome.as_ref(), Some(&outcomes[awaited as usize - 1]));
+        }
+        assert!(version.outcome_bytes() < initial_bytes + 2 * IN_FLIGHT_COUNT * 200);
+    }
+    fixture.submit_call(&create_session_call(2_001, 0, 2_001));
+    assert_eq!(fixture.drain().outcome_bytes(), initial_bytes + 512);
+}
+
+#[test]
 fn low_mark_above_the_call_keeps_its_own_outcome() {
     let mut fixture = Fixture::new();
     fixture.submit_call(&create_session_call(1, 0, 1));
