@@ -13,7 +13,7 @@ use curlew_gateway::LinkSink;
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, InspectorInput, LinkId,
-    LogWriterInput, Now, Outbox, Output, PeerMessage, QueryJob, Router, RouterInput,
+    LogWriterInput, Now, Outbox, Output, PeerMessage, QueryJob, Router, RouterInput, SpeculationJob,
 };
 use curlew_storage::WalMaintenance;
 use curlew_types::NodeName;
@@ -48,6 +48,7 @@ pub(crate) struct PendingSteps {
 #[derive(Default)]
 pub(crate) struct Mailboxes {
     pub executor: Mailbox<ExecutorInput>,
+    pub speculation_workers: Mailbox<SpeculationJob>,
     pub log_writer: Mailbox<LogWriterInput>,
     pub log_maintainer: Mailbox<WalMaintenance>,
     pub applier: Mailbox<ApplierInput>,
@@ -169,6 +170,7 @@ impl Dispatcher {
                 pending.router = true;
             }
             Output::Executor(input) => mailboxes.executor.send(input),
+            Output::SpeculationWorker(job) => mailboxes.speculation_workers.send(job),
             Output::Driver(input) => {
                 self.driver.mailbox.send(input);
                 pending.driver = true;

@@ -38,6 +38,10 @@ pub struct NodeOptions {
     #[arg(long, env = "CURLEW_QUERY_THREADS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
     pub query_threads: Option<u16>,
+    /// The threads that run a leader's backlog of mutations and tasks in parallel [default: a quarter of the cores, at most 8].
+    #[arg(long, env = "CURLEW_SPECULATION_THREADS", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u16).range(0..=256))]
+    pub speculation_threads: Option<u16>,
     /// The flags of the embedded gateway.
     #[command(flatten)]
     pub server: ServerOptions,
@@ -116,6 +120,10 @@ impl NodeOptions {
 
     pub(crate) fn get_query_thread_count(&self) -> usize {
         self.query_threads.map_or_else(|| (count_cores() / 2).clamp(2, 16), usize::from)
+    }
+
+    pub(crate) fn get_speculation_thread_count(&self) -> usize {
+        self.speculation_threads.map_or_else(|| (count_cores() / 4).min(8), usize::from)
     }
 }
 

@@ -93,7 +93,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
     spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
     spawn_machine("inspector", Inspector, |mailboxes| &mailboxes.inspector, &dispatcher);
-    spawn_workers(&dispatcher, options.get_query_thread_count());
+    spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     let connector = NodeConnector {
         local_node: Some(Arc::clone(&dispatcher)),
         transport_config: transport_config.clone(),

@@ -3,13 +3,16 @@
 //! It also keeps their clock, by counting its own ticks. That clock stands still while the process
 //! is paused, so a pause does not fail the calls that were running.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use curlew_replica::{Activity, Executor, ExecutorWork, QueryWork, QueryWorker, SharedInterpreter};
+use curlew_replica::{
+    Activity, Executor, ExecutorWork, QueryWork, QueryWorker, SharedInterpreter, SpeculationConfig,
+    SpeculationWorker,
+};
 use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_types::limits::MAX_CALL_DURATION_MS;
 
@@ -27,6 +30,7 @@ const ABANDON_AFTER_MS: u64 = MAX_CALL_DURATION_MS * 3 / 2;
 struct Watchdog {
     dispatcher: Arc<Dispatcher>,
     clock_ms: Arc<AtomicU64>,
+    has_speculation_workers: bool,
 }
 
 /// A worker, and the work in which the watchdog last saw it.
@@ -36,11 +40,21 @@ struct WatchedWorker<Work> {
     running: Option<(u64, u64)>,
 }
 
-/// Starts the executor, the query workers and their watchdog.
-pub(crate) fn spawn_workers(dispatcher: &Arc<Dispatcher>, query_thread_count: usize) {
-    let watchdog = Watchdog { dispatcher: Arc::clone(dispatcher), clock_ms: Arc::default() };
+/// Starts the executor, the other workers and their watchdog.
+pub(crate) fn spawn_workers(
+    dispatcher: &Arc<Dispatcher>,
+    query_thread_count: usize,
+    speculation_thread_count: usize,
+) {
+    let watchdog = Watchdog {
+        dispatcher: Arc::clone(dispatcher),
+        clock_ms: Arc::default(),
+        has_speculation_workers: speculation_thread_count > 0,
+    };
     let mut executor = watchdog.spawn_executor(None);
     let mut query_workers: Vec<_> = (0..query_thread_count).map(|_| watchdog.spawn_query_worker()).collect();
+    let mut speculation_workers: Vec<_> =
+        (0..speculation_thread_count).map(|_| watchdog.spawn_speculation_worker()).collect();
     spawn_thread("watchdog", move || {
         let mut outbox = watchdog.dispatcher.create_outbox();
         loop {
@@ -48,6 +62,11 @@ pub(crate) fn spawn_workers(dispatcher: &Arc<Dispatcher>, query_thread_count: us
             let now_ms = watchdog.clock_ms.fetch_add(TICK_MS, Ordering::Relaxed);
             if let Some(work) = executor.abandon_if_stuck(now_ms) {
                 executor = watchdog.spawn_executor(Some(work));
+            }
+            for worker in &mut speculation_workers {
+                if worker.abandon_if_stuck(now_ms).is_some() {
+                    *worker = watchdog.spawn_speculation_worker();
+                }
             }
             for worker in &mut query_workers {
                 if let Some(work) = worker.abandon_if_stuck(now_ms) {
@@ -76,35 +95,52 @@ impl Watchdog {
     fn spawn_worker<Work: Send + 'static>(
         &self,
         name: &str,
-        run: impl FnOnce(SharedInterpreter, Activity<Work>, &Dispatcher) + Send + 'static,
+        run: impl FnOnce(WorkerHost<Work>, Activity<Work>, &Watchdog) + Send + 'static,
     ) -> WatchedWorker<Work> {
         let activity = Activity::default();
         let (watchdog, worker_activity) = (self.clone(), activity.clone());
         spawn_thread(name, move || {
-            let host = WorkerHost { clock_ms: watchdog.clock_ms, activity: worker_activity.clone() };
-            let interpreter = Interpreter::new(host);
-            run(Rc::new(RefCell::new(interpreter)), worker_activity, &watchdog.dispatcher);
+            let (clock_ms, activity) = (Arc::clone(&watchdog.clock_ms), worker_activity.clone());
+            run(WorkerHost { clock_ms, activity, has_logged: None }, worker_activity, &watchdog);
         });
         WatchedWorker { activity, running: None }
     }
 
     fn spawn_executor(&self, abandoned_work: Option<ExecutorWork>) -> WatchedWorker<ExecutorWork> {
-        self.spawn_worker("executor", |interpreter, activity, dispatcher| {
-            let mut executor = Executor::new(interpreter, activity.clone(), rand::random());
-            let mut outbox = dispatcher.create_outbox();
-            if let Some(work) = abandoned_work {
-                executor.take_over(dispatcher.read_clocks(), work, &mut outbox);
-            }
-            let mailbox = &dispatcher.mailboxes.executor;
-            run_machine(executor, mailbox, MAX_EXECUTOR_INPUTS_PER_STEP, outbox, dispatcher, || {
+        self.spawn_worker(
+            "executor",
+            |host, activity, Watchdog { dispatcher, has_speculation_workers, .. }| {
+                let mut executor = Executor::new(host.create_interpreter(), activity.clone(), rand::random());
+                if *has_speculation_workers {
+                    executor.enable_speculation(SpeculationConfig::default());
+                }
+                let mut outbox = dispatcher.create_outbox();
+                if let Some(work) = abandoned_work {
+                    executor.take_over(dispatcher.read_clocks(), work, &mut outbox);
+                }
+                let mailbox = &dispatcher.mailboxes.executor;
+                run_machine(executor, mailbox, MAX_EXECUTOR_INPUTS_PER_STEP, outbox, dispatcher, || {
+                    activity.is_abandoned()
+                });
+            },
+        )
+    }
+
+    fn spawn_speculation_worker(&self) -> WatchedWorker<ExecutorWork> {
+        self.spawn_worker("speculator", |host, activity, Watchdog { dispatcher, .. }| {
+            let has_logged = Rc::default();
+            let host = WorkerHost { has_logged: Some(Rc::clone(&has_logged)), ..host };
+            let worker = SpeculationWorker::new(host.create_interpreter(), activity.clone(), has_logged);
+            let mailbox = &dispatcher.mailboxes.speculation_workers;
+            run_machine(worker, mailbox, 1, dispatcher.create_outbox(), dispatcher, || {
                 activity.is_abandoned()
             });
         })
     }
 
     fn spawn_query_worker(&self) -> WatchedWorker<QueryWork> {
-        self.spawn_worker("query-worker", |interpreter, activity, dispatcher| {
-            let worker = QueryWorker::new(interpreter, activity.clone(), rand::random());
+        self.spawn_worker("query-worker", |host, activity, Watchdog { dispatcher, .. }| {
+            let worker = QueryWorker::new(host.create_interpreter(), activity.clone(), rand::random());
             let mailbox = &dispatcher.mailboxes.query_workers;
             run_machine(worker, mailbox, 1, dispatcher.create_outbox(), dispatcher, || {
                 activity.is_abandoned()
@@ -116,6 +152,14 @@ impl Watchdog {
 struct WorkerHost<Work> {
     clock_ms: Arc<AtomicU64>,
     activity: Activity<Work>,
+    /// If there is one, it is set instead of writing to the log.
+    has_logged: Option<Rc<Cell<bool>>>,
+}
+
+impl<Work: 'static> WorkerHost<Work> {
+    fn create_interpreter(self) -> SharedInterpreter {
+        Rc::new(RefCell::new(Interpreter::new(self)))
+    }
 }
 
 impl<Work> Host for WorkerHost<Work> {
@@ -130,6 +174,9 @@ impl<Work> Host for WorkerHost<Work> {
     }
 
     fn write_log(&self, level: LogLevel, source: &str, text: &str) {
+        if let Some(has_logged) = &self.has_logged {
+            return has_logged.set(true);
+        }
         // `Debug` escapes line breaks and control characters, so the text cannot forge a log line.
         tracing::info!(target: "application", ?level, ?source, ?text);
     }
@@ -141,7 +188,7 @@ mod tests {
 
     #[test]
     fn the_interpreter_of_an_abandoned_worker_is_interrupted() {
-        let host = WorkerHost { clock_ms: Arc::default(), activity: Activity::default() };
+        let host = WorkerHost { clock_ms: Arc::default(), activity: Activity::default(), has_logged: None };
         host.activity.run((), || {
             assert!(!host.is_interrupted());
             host.activity.abandon(host.activity.get_running_id().unwrap());

@@ -13,10 +13,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use crossbeam_channel::Sender;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
 use curlew_replica::{
     Activity, ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Now, Outbox, Output, Permit,
-    SharedInterpreter, StateMachine,
+    SharedInterpreter, SpeculationConfig, SpeculationJob, SpeculationWorker, StateMachine,
 };
 use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_state::{State, StateConfig};
@@ -75,8 +76,23 @@ fn create_interpreter() -> SharedInterpreter {
     Rc::new(RefCell::new(Interpreter::new(SilentHost)))
 }
 
+fn spawn_workers(worker_count: usize) -> Sender<SpeculationJob> {
+    let (sender, receiver) = crossbeam_channel::unbounded();
+    for jobs in vec![receiver; worker_count] {
+        let run_jobs = move || {
+            let mut worker = SpeculationWorker::new(create_interpreter(), Activity::default(), Rc::default());
+            let (now, mut outbox) = (Now { monotonic: Duration::ZERO, wall_ms: 0 }, Outbox::new("n1".into()));
+            jobs.iter().for_each(|job| worker.handle_input(now, job, &mut outbox));
+        };
+        let builder = std::thread::Builder::new().name("speculator".into());
+        builder.stack_size(curlew_script::THREAD_STACK_BYTES).spawn(run_jobs).unwrap();
+    }
+    sender
+}
+
 struct Leader {
     executor: Executor,
+    jobs: Sender<SpeculationJob>,
     state: State,
     random: ChaCha8Rng,
     /// The time that the executor has run for, which is also its monotonic time.
@@ -93,9 +109,10 @@ fn format_driver_id(index: usize) -> String {
 }
 
 impl Leader {
-    fn start(application: &Path) -> Self {
+    fn start(application: &Path, worker_count: usize) -> Self {
         let mut leader = Self {
             executor: Executor::new(create_interpreter(), Activity::default(), [0; 32]),
+            jobs: spawn_workers(worker_count),
             state: State::new(),
             random: ChaCha8Rng::seed_from_u64(1),
             busy_time: Duration::ZERO,
@@ -104,6 +121,9 @@ impl Leader {
             calls: Vec::new(),
             unapplied_batches: Vec::new(),
         };
+        if worker_count > 0 {
+            leader.executor.enable_speculation(SpeculationConfig::default());
+        }
         leader.state.set_epoch(EPOCH, StateConfig::default());
         let permit = Permit { term: Term(1), generation: 1, start_index: LogIndex(0) };
         leader.run_executor(vec![ExecutorInput::SetPermit(Some(permit))]);
@@ -144,6 +164,7 @@ impl Leader {
             for output in outbox.drain() {
                 match output {
                     Output::Driver(DriverInput::Propose { batch, .. }) => batches.push(batch),
+                    Output::SpeculationWorker(job) => self.jobs.send(job).unwrap(),
                     _ => unreachable!("the executor keeps its permit"),
                 }
             }
@@ -190,11 +211,17 @@ impl Leader {
     /// Prints the executor's time for each record of `run`.
     fn measure(&mut self, name: &str, run: impl FnOnce(&mut Self)) {
         let (start_time, start_seq) = (self.busy_time, self.state.publish().seq().0);
+        let start_counts = self.executor.get_speculation_counts();
         run(self);
         self.run_until_idle();
         let record_count = self.state.publish().seq().0 - start_seq;
         let record_ns = (self.busy_time - start_time).as_nanos() / u128::from(record_count);
-        println!("{name}: {record_ns} ns for each of {record_count} records");
+        let counts = self.executor.get_speculation_counts();
+        let valid_percent = 100 * (counts.valid_count - start_counts.valid_count) / record_count;
+        let repeated_percent = 100 * (counts.repeated_count - start_counts.repeated_count) / record_count;
+        println!(
+            "{name}: {record_ns} ns a record; {valid_percent}% from workers, {repeated_percent}% run twice"
+        );
     }
 
     fn measure_calls(&mut self, name: &str, mut add_calls: impl FnMut(&mut Self)) {
@@ -218,10 +245,10 @@ impl Leader {
     }
 }
 
-fn measure_transfers() {
+fn measure_transfers(worker_count: usize) {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), TRANSFER_APPLICATION).unwrap();
-    let mut leader = Leader::start(directory.path());
+    let mut leader = Leader::start(directory.path(), worker_count);
     leader.seed_table("seed", ACCOUNT_COUNT, |_, id| json!({ "id": id, "balance": 1_000_000 }));
     let draw_uniform = |leader: &mut Leader, count| leader.random.random_range(0..count);
     type DrawIndex = fn(&mut Leader, usize) -> usize;
@@ -236,8 +263,9 @@ fn measure_transfers() {
     }
 }
 
-fn measure_dispatch(job_count: usize) {
-    let mut leader = Leader::start(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/dispatch"));
+fn measure_dispatch(worker_count: usize, job_count: usize) {
+    let mut leader =
+        Leader::start(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/dispatch"), worker_count);
     let (lat, lng, first_live_id) = (52.123, 4.567, job_count.saturating_sub(LIVE_JOB_COUNT));
     let deadline_ms = START_MS + 10 * TIMEOUT_MS;
     leader.seed_table(
@@ -292,11 +320,12 @@ fn measure_dispatch(job_count: usize) {
 fn main() {
     let get_argument =
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
-    let (job_count, workload) = (get_argument(2, 1_000_000), std::env::args().nth(3));
+    let (worker_count, job_count, workload) =
+        (get_argument(1, 4), get_argument(2, 1_000_000), std::env::args().nth(3));
     if workload.as_deref() != Some("dispatch") {
-        measure_transfers();
+        measure_transfers(worker_count);
     }
     if workload.as_deref() != Some("transfer") {
-        measure_dispatch(job_count);
+        measure_dispatch(worker_count, job_count);
     }
 }

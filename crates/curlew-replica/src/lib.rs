@@ -3,7 +3,8 @@
 //! A mutation passes through them in this order:
 //!
 //! 1. The [`Router`] of the node that a gateway is linked to accepts it and forwards it to the leader.
-//! 2. The leader's [`Executor`] runs it on the overlay and adds its record to a batch.
+//! 2. The leader's [`Executor`] runs it on the overlay and adds its record to a batch. Under a
+//!    backlog, a [`SpeculationWorker`] may have run it already.
 //! 3. The [`Driver`] proposes the batch, and each node's [`LogWriter`] makes it durable.
 //! 4. Once a majority has it, each node's [`Applier`] applies it and publishes a version.
 //! 5. Each router streams the record's events, and the first one answers the call.
@@ -40,7 +41,10 @@ pub use checkpointer::{Checkpointer, CheckpointerInput, RunParallel};
 pub use cluster_clock::ClockOffset;
 pub use config::{AdmissionConfig, ReplicaConfig};
 pub use driver::{Driver, DriverInput};
-pub use executor::{Executor, ExecutorInput, ExecutorWork, Permit};
+pub use executor::{
+    Executor, ExecutorInput, ExecutorWork, Permit, SpeculationConfig, SpeculationCounts, SpeculationJob,
+    SpeculationWorker,
+};
 pub use inspector::{Inspector, InspectorInput};
 pub use log_writer::{LogMaintainer, LogWriter, LogWriterInput};
 pub use message::{LinkId, Now, Outbox, Output, ReplyAddress, StateMachine};

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::{
     ApplierInput, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LogWriterInput, PeerMessage,
-    QueryJob, RouterInput,
+    QueryJob, RouterInput, SpeculationJob,
 };
 
 /// The host's two clocks.
@@ -54,6 +54,8 @@ pub enum Output {
     Router(RouterInput),
     /// An input for the executor.
     Executor(ExecutorInput),
+    /// An input for any one speculation worker. It may be lost.
+    SpeculationWorker(SpeculationJob),
     /// An input for the driver.
     Driver(DriverInput),
     /// An input for the log writer.

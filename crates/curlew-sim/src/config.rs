@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_consensus::Timeouts;
-use curlew_replica::AdmissionConfig;
+use curlew_replica::{AdmissionConfig, SpeculationConfig};
 use curlew_state::StateConfig;
 use curlew_storage::{CheckpointConfig, WalConfig};
 use rand::Rng;
@@ -49,6 +49,7 @@ pub(crate) struct Config {
     pub checkpoint: CheckpointConfig,
     pub state: StateConfig,
     pub admission: AdmissionConfig,
+    pub speculation: Option<SpeculationConfig>,
     pub heartbeat_interval: Duration,
     pub stall_timeout: Duration,
     pub room_buffer_bytes: usize,
@@ -100,6 +101,10 @@ impl Config {
                 min_pending_mutations: random.draw_item(&[2, 64]),
                 max_inline_check_bytes: random.draw_item(&[0, 4 << 10]),
             },
+            speculation: random.random_bool(0.8).then(|| SpeculationConfig {
+                min_lead: Duration::from_micros(random.draw_item(&[0, 0, 0, 50])),
+                min_job_time: Duration::from_micros(random.draw_item(&[0, 0, 0, 100])),
+            }),
             heartbeat_interval: random.draw_millis(400, 3000),
             stall_timeout: random.draw_item(&[Duration::from_millis(500), Duration::from_secs(30)]),
             room_buffer_bytes: random.draw_item(&[256, 4 << 10, 256 << 20]),

@@ -98,6 +98,8 @@ define_kinds! {
         TokenExpired,
         RejectedCall,
         AbandonedWorkFailed,
+        SpeculationCommitted,
+        SpeculationRepeated,
         UniqueIndexViolation,
         DeployRefused,
         TaskRun,

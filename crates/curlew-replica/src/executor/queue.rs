@@ -23,13 +23,12 @@ type SessionKey = (SessionId, Option<Arc<str>>);
 #[derive(Default)]
 pub(super) struct CallQueue {
     ready: FairQueue<QueuedCall>,
-    /// The caller of the last popped call, until it is charged.
-    running: Option<Caller>,
     /// Calls that arrived ahead of an earlier call of their session, by session and number.
     parked: BTreeMap<(SessionKey, u64), QueuedCall>,
     parked_bytes: usize,
 }
 
+#[derive(Clone)]
 pub(super) struct QueuedCall {
     pub call: Arc<ForwardedCall>,
     pub deadline: Duration,
@@ -43,7 +42,7 @@ impl QueuedCall {
 
 impl QueueItem for QueuedCall {
     fn get_caller(&self) -> &Caller {
-        &self.call.auth.subject
+        self.call.auth.get_caller()
     }
 
     fn size_bytes(&self) -> usize {
@@ -70,21 +69,23 @@ impl CallQueue {
     }
 
     pub fn pop(&mut self) -> Option<QueuedCall> {
-        let queued = self.ready.pop(|_| true)?;
-        self.running = Some(queued.get_caller().clone());
-        Some(queued)
+        self.ready.pop(|_| true)
     }
 
-    /// Records that the work that ended at `now` took `run_time`, if it was a call.
-    pub fn charge_caller(&mut self, now: Duration, run_time: Duration) {
-        let Some(caller) = self.running.take() else { return };
+    /// Makes a call that was taken out the next of its caller to be popped.
+    pub fn push_front(&mut self, queued: QueuedCall) {
+        self.ready.push_front(queued);
+    }
+
+    /// Charges `run_time` to the caller of `queued`.
+    pub fn charge_caller(&mut self, now: Duration, queued: &QueuedCall, run_time: Duration) {
         if self.ready.peek().is_some_and(|next| now + MAX_WAIT >= next.deadline + FAIRNESS_DELAY) {
             self.ready.enable_fairness();
         }
-        self.ready.charge(&caller, run_time);
+        self.ready.charge(queued.get_caller(), run_time);
     }
 
-    /// Holds a call until `release_successor` is called for an earlier call of its session.
+    /// Holds a call until `take_successor` is called for an earlier call of its session.
     pub fn park(&mut self, queued: QueuedCall) {
         let position = get_session_position(&queued.call).expect("only a session's call waits for another");
         self.parked_bytes += queued.size_bytes();
@@ -93,16 +94,13 @@ impl CallQueue {
         }
     }
 
-    /// Makes the parked call that follows `call` in its session the next of its caller to be popped.
-    pub fn release_successor(&mut self, call: &ForwardedCall) {
-        let Some(position) = (!self.parked.is_empty()).then(|| get_session_position(call)).flatten() else {
-            return;
-        };
+    /// Removes the parked call that follows `call` in its session.
+    pub fn take_successor(&mut self, call: &ForwardedCall) -> Option<QueuedCall> {
+        let position = (!self.parked.is_empty()).then(|| get_session_position(call)).flatten()?;
         let end = (position.0.clone(), u64::MAX);
-        if let Some((_, successor)) = self.parked.extract_if(position..=end, |_, _| true).next() {
-            self.parked_bytes -= successor.size_bytes();
-            self.ready.push_front(successor);
-        }
+        let (_, successor) = self.parked.extract_if(position..=end, |_, _| true).next()?;
+        self.parked_bytes -= successor.size_bytes();
+        Some(successor)
     }
 
     pub fn remove_expired(&mut self, now: Duration) {

@@ -23,7 +23,6 @@ pub(super) enum WorkKind {
 pub(super) struct Turns {
     /// How much longer tasks have run than calls.
     task_lead_us: i64,
-    running: Option<(WorkKind, Duration)>,
 }
 
 impl Turns {
@@ -40,20 +39,12 @@ impl Turns {
         }
     }
 
-    pub fn start_work(&mut self, now: Duration, kind: WorkKind) {
-        self.pass_turn(kind);
-        self.running = Some((kind, now));
-    }
-
-    /// Charges and returns the time since `start_work`, which is at least 1 µs even on a simulated clock.
-    pub fn finish_work(&mut self, now: Duration) -> Duration {
-        let Some((kind, started_at)) = self.running.take() else { return Duration::ZERO };
-        let elapsed_us = (now.saturating_sub(started_at).as_micros() as i64).max(1);
+    pub fn charge(&mut self, kind: WorkKind, run_time: Duration) {
+        let run_time_us = run_time.as_micros() as i64;
         let lead_us = match kind {
-            WorkKind::Call => self.task_lead_us - elapsed_us,
-            WorkKind::Task => self.task_lead_us + elapsed_us,
+            WorkKind::Call => self.task_lead_us - run_time_us,
+            WorkKind::Task => self.task_lead_us + run_time_us,
         };
         self.task_lead_us = lead_us.clamp(-MAX_CALL_LEAD_US, MAX_TASK_LEAD_US);
-        Duration::from_micros(elapsed_us as u64)
     }
 }

@@ -140,6 +140,7 @@ impl World {
                 let host = self.find_leader().filter(|_| fault == Fault::AbandonedExecutor).unwrap_or(node);
                 let Some(replica) = self.servers[host].get_replica_mut() else { return false };
                 replica.executor.should_hang |= fault == Fault::AbandonedExecutor;
+                replica.speculation_worker.should_hang |= fault == Fault::AbandonedExecutor;
                 replica.query_workers[0].should_hang |= fault == Fault::AbandonedQueryWorker;
             }
             Fault::StalledDisk => self.stall_threads(node, &ThreadKind::DISK, duration),

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use curlew_replica::{
     Activity, Applier, Checkpointer, Driver, Executor, ExecutorWork, Inspector, LinkId, LogMaintainer,
-    LogWriter, Now, Outbox, Output, PeerMessage, QueryWork, QueryWorker, ReplicaConfig, Router, StateMachine,
-    boot_from_disk,
+    LogWriter, Now, Outbox, Output, PeerMessage, QueryWork, QueryWorker, ReplicaConfig, Router,
+    SpeculationWorker, StateMachine, boot_from_disk,
 };
 use rand::Rng;
 
 use super::gateway::LinkAddress;
 use super::{Exit, Observations, ThreadKind, parse_host};
 use crate::application::{abandon_during, get_interpreter};
-use crate::coverage::Fault;
+use crate::coverage::{Fault, Path};
 use crate::random::{Draw, Random};
 use crate::world::{HostId, World, trace};
 
@@ -73,6 +73,10 @@ impl<Machine: StateMachine, Work: 'static> Worker<Machine, Work> {
         work.map_or(Ok(wake_at), Err)
     }
 
+    fn get_machine(&mut self) -> &mut Machine {
+        self.slot.machine.as_mut().expect("a worker has a machine")
+    }
+
     /// Replaces the abandoned machine, whose outputs are never sent.
     fn replace(
         &mut self,
@@ -84,12 +88,17 @@ impl<Machine: StateMachine, Work: 'static> Worker<Machine, Work> {
         let inbox = std::mem::take(&mut self.slot.inbox);
         *self = Self::new(create_machine, random);
         self.slot.inbox = inbox;
-        self.slot.machine.as_mut().expect("a worker has a machine")
+        self.get_machine()
     }
 }
 
+/// The simulated hosts share one interpreter, so this worker's log lines are written.
+const CREATE_SPECULATION_WORKER: CreateMachine<SpeculationWorker, ExecutorWork> =
+    |interpreter, activity, _| SpeculationWorker::new(interpreter, activity, Rc::default());
+
 pub(crate) struct Replica {
     pub executor: Worker<Executor, ExecutorWork>,
+    pub speculation_worker: Worker<SpeculationWorker, ExecutorWork>,
     pub query_workers: [Worker<QueryWorker, QueryWork>; 2],
     pub driver: Slot<Driver>,
     pub applier: Slot<Applier>,
@@ -128,8 +137,11 @@ impl World {
             admission: self.config.admission,
             ..ReplicaConfig::new(self.servers[host].name.clone(), peers.collect(), self.random.random())
         };
+        let mut executor = Worker::new(Executor::new, &mut self.random);
+        self.config.speculation.inspect(|&config| executor.get_machine().enable_speculation(config));
         Replica {
-            executor: Worker::new(Executor::new, &mut self.random),
+            executor,
+            speculation_worker: Worker::new(CREATE_SPECULATION_WORKER, &mut self.random),
             query_workers: std::array::from_fn(|_| Worker::new(QueryWorker::new, &mut self.random)),
             driver: Slot::new(None),
             applier: Slot::new(None),
@@ -186,11 +198,24 @@ impl World {
             ThreadKind::Checkpointer => replica.checkpointer.run_step(now, input_limit, outbox),
             ThreadKind::Inspector => replica.inspector.run_step(now, input_limit, outbox),
             ThreadKind::Executor => {
-                replica.executor.run_step(now, input_limit, outbox).unwrap_or_else(|work| {
-                    replica
-                        .executor
-                        .replace(Executor::new, &mut self.random, outbox)
-                        .take_over(now, work, outbox);
+                let old_counts = replica.executor.get_machine().get_speculation_counts();
+                let result = replica.executor.run_step(now, input_limit, outbox);
+                let (counts, coverage) =
+                    (replica.executor.get_machine().get_speculation_counts(), &mut self.checker.coverage);
+                coverage.record_if(counts.valid_count > old_counts.valid_count, Path::SpeculationCommitted);
+                coverage
+                    .record_if(counts.repeated_count > old_counts.repeated_count, Path::SpeculationRepeated);
+                result.unwrap_or_else(|work| {
+                    let executor = replica.executor.replace(Executor::new, &mut self.random, outbox);
+                    self.config.speculation.inspect(|&config| executor.enable_speculation(config));
+                    executor.take_over(now, work, outbox);
+                    is_abandoned = true;
+                    Some(now.monotonic)
+                })
+            }
+            ThreadKind::SpeculationWorker => {
+                replica.speculation_worker.run_step(now, 1, outbox).unwrap_or_else(|_| {
+                    replica.speculation_worker.replace(CREATE_SPECULATION_WORKER, &mut self.random, outbox);
                     is_abandoned = true;
                     Some(now.monotonic)
                 })
@@ -241,6 +266,9 @@ impl World {
         match output {
             Output::Router(input) => enqueue!(replica.router, input, ThreadKind::Router),
             Output::Executor(input) => enqueue!(replica.executor.slot, input, ThreadKind::Executor),
+            Output::SpeculationWorker(job) => {
+                enqueue!(replica.speculation_worker.slot, job, ThreadKind::SpeculationWorker)
+            }
             Output::Driver(input) => enqueue!(replica.driver, input, ThreadKind::Driver),
             Output::LogWriter(input) => enqueue!(replica.log_writer, input, ThreadKind::LogWriter),
             Output::LogMaintainer(input) => {

@@ -14,6 +14,7 @@ pub(crate) enum ThreadKind {
     Gateway,
     Router,
     Executor,
+    SpeculationWorker,
     Driver,
     LogWriter,
     LogMaintainer,
@@ -25,10 +26,11 @@ pub(crate) enum ThreadKind {
 }
 
 impl ThreadKind {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Gateway,
         Self::Router,
         Self::Executor,
+        Self::SpeculationWorker,
         Self::Driver,
         Self::LogWriter,
         Self::LogMaintainer,

@@ -1,0 +1,101 @@
+//! What each procedure has lately cost the executor, and whether running it ahead has paid.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_types::Catalog;
+
+/// The speculations over which the share of valid ones is measured.
+const SAMPLE_COUNT: u32 = 256;
+/// With fewer valid ones in a sample, the workers waste more time than they save the executor.
+const MIN_VALID_COUNT: u32 = SAMPLE_COUNT * 2 / 5;
+/// The calls that are then not offered. It is 32 windows, so that trying again wastes about 3%.
+const BACKOFF_CALL_COUNT: u32 = 32 * super::window::MAX_ITEM_COUNT as u32;
+
+/// Names a procedure's profile. All tasks share one.
+#[derive(Clone, Copy)]
+pub(super) struct ProfileId(usize);
+
+impl ProfileId {
+    pub const TASKS: Self = Self(0);
+}
+
+#[derive(Default)]
+pub(super) struct Profile {
+    /// The moving average of the runs on the executor's own thread.
+    pub run_time: Option<Duration>,
+    speculation_count: u32,
+    valid_count: u32,
+    backoff_count: u32,
+}
+
+impl Profile {
+    pub fn record_run(&mut self, run_time: Duration) {
+        // One long run is more often a preempted thread than a change in the procedure.
+        let update = |average: Duration| (average * 7 + run_time.min(average * 4)) / 8;
+        self.run_time = Some(self.run_time.map_or(run_time, update));
+    }
+
+    pub fn record_speculation(&mut self, is_valid: bool) {
+        if self.backoff_count > 0 {
+            return;
+        }
+        self.speculation_count += 1;
+        self.valid_count += u32::from(is_valid);
+        if self.speculation_count == SAMPLE_COUNT {
+            self.backoff_count = if self.valid_count < MIN_VALID_COUNT { BACKOFF_CALL_COUNT } else { 0 };
+            (self.speculation_count, self.valid_count) = (0, 0);
+        }
+    }
+
+    /// Returns whether to offer the next call to the workers.
+    pub fn should_offer(&mut self) -> bool {
+        self.backoff_count = self.backoff_count.saturating_sub(1);
+        self.backoff_count == 0
+    }
+}
+
+pub(super) struct Profiles {
+    /// Never iterated, so its order cannot affect behaviour. Only deployed names enter it.
+    ids: HashMap<Arc<str>, ProfileId>,
+    profiles: Vec<Profile>,
+}
+
+impl Default for Profiles {
+    fn default() -> Self {
+        Self { ids: HashMap::new(), profiles: vec![Profile::default()] }
+    }
+}
+
+impl Profiles {
+    /// Returns the profile of the procedure `name`, or `None` for a deploy or an unknown name.
+    pub fn find_id(&mut self, catalog: &Catalog, name: &Arc<str>) -> Option<ProfileId> {
+        self.ids.get(name).copied().or_else(|| {
+            catalog.get_procedure(name).filter(|_| &**name != DEPLOY_PROCEDURE)?;
+            let id = ProfileId(self.profiles.len());
+            self.profiles.push(Profile::default());
+            self.ids.insert(Arc::clone(name), id);
+            Some(id)
+        })
+    }
+
+    pub fn get_mut(&mut self, id: ProfileId) -> &mut Profile {
+        &mut self.profiles[id.0]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_procedure_that_mostly_conflicts_is_offered_again_after_a_backoff() {
+        let mut profile = Profile::default();
+        (0..SAMPLE_COUNT).for_each(|index| profile.record_speculation(index % 2 == 0));
+        assert!(profile.should_offer());
+        (0..SAMPLE_COUNT).for_each(|index| profile.record_speculation(index % 4 == 0));
+        assert_eq!((1..).find(|_| profile.should_offer()), Some(BACKOFF_CALL_COUNT));
+    }
+}

@@ -1,0 +1,131 @@
+//! Runs one call or task on an overlay, under the watchdog.
+
+use std::sync::Arc;
+
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_script::CallContext;
+use curlew_state::{CallOrigin, DueTask, Overlay, TaskOccurrence, Version};
+use curlew_types::{CallError, ProcedureKind};
+
+use super::deploy::{self, check_deploy_call};
+use crate::call::{check_call, create_abandoned_error};
+use crate::{Activity, ForwardedCall, SharedInterpreter};
+
+/// The failed attempts of tasks that the node's log shows in one second. `curlew log` has all of them.
+const MAX_LOGGED_FAILURES_PER_S: u32 = 10;
+
+/// What an executor was running when it was abandoned.
+pub enum ExecutorWork {
+    /// A mutation or a deploy.
+    Call(Arc<ForwardedCall>),
+    /// A task.
+    Task(TaskOccurrence),
+    /// The top level of a bundle, for [`ExecutorInput::LoadBundle`].
+    Load,
+}
+
+/// What a run depends on, besides the state and its arguments.
+#[derive(Clone, Copy)]
+pub(super) struct Inputs {
+    pub time_ms: u64,
+    /// A second run keeps it. A new one would favour the random choices that cause no conflict.
+    pub random_seed: [u8; 32],
+}
+
+pub(super) struct Runner {
+    interpreter: SharedInterpreter,
+    activity: Activity<ExecutorWork>,
+    /// Work that hung this executor's predecessor. It fails instead of running again.
+    pub abandoned_work: Option<ExecutorWork>,
+    /// A second of cluster time, and the attempts of tasks that failed in it.
+    recent_failures: (u64, u32),
+}
+
+impl Runner {
+    pub fn new(interpreter: SharedInterpreter, activity: Activity<ExecutorWork>) -> Self {
+        Self { interpreter, activity, abandoned_work: None, recent_failures: (0, 0) }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.activity.is_abandoned()
+    }
+
+    pub fn run_call(
+        &mut self,
+        overlay: &mut Overlay,
+        Inputs { time_ms, random_seed }: Inputs,
+        call: &Arc<ForwardedCall>,
+        origin: CallOrigin,
+    ) {
+        let was_abandoned = (self.abandoned_work)
+            .take_if(|work| matches!(work, ExecutorWork::Call(hung) if hung.to_origin() == origin))
+            .is_some();
+        if was_abandoned {
+            overlay.begin(time_ms).commit_call(origin, Err(create_abandoned_error()));
+            return;
+        }
+        let (work, interpreter) = (ExecutorWork::Call(Arc::clone(call)), &mut *self.interpreter.borrow_mut());
+        if &*call.name == DEPLOY_PROCEDURE {
+            let describe_bundle = || {
+                let arguments = check_deploy_call(&call.auth, &call.arguments)?;
+                let manifest = interpreter.describe_bundle(&arguments.code, &arguments.source_map)?;
+                Ok((arguments, manifest))
+            };
+            if let Some(bundle) = self.activity.run(work, describe_bundle) {
+                deploy::commit_deploy(overlay, time_ms, origin, bundle);
+            }
+            return;
+        }
+        let catalog = Arc::clone(overlay.base().catalog());
+        let mut transaction = overlay.begin(time_ms);
+        let run_procedure = || {
+            let (procedure, arguments) =
+                check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;
+            let context = CallContext { auth: &call.auth, random_seed };
+            interpreter.run_procedure(&mut transaction, procedure, &arguments, &context)
+        };
+        if let Some(result) = self.activity.run(work, run_procedure) {
+            transaction.commit_call(origin, result);
+        }
+    }
+
+    /// Returns the error of the attempt, if it failed.
+    pub fn run_task(&mut self, overlay: &mut Overlay, inputs: Inputs, task: &DueTask) -> Option<CallError> {
+        let was_abandoned = (self.abandoned_work)
+            .take_if(|work| matches!(work, ExecutorWork::Task(hung) if *hung == task.occurrence))
+            .is_some();
+        let mut transaction = overlay.begin_task(inputs.time_ms, task);
+        let run_handler = || {
+            if was_abandoned {
+                return Err(create_abandoned_error());
+            }
+            self.interpreter.borrow_mut().run_task(&mut transaction, task, inputs.random_seed)
+        };
+        let result = self.activity.run(ExecutorWork::Task(task.occurrence.clone()), run_handler)?;
+        let error = result.as_ref().err().cloned();
+        transaction.commit_task(result);
+        error
+    }
+
+    pub fn log_task_failure(&mut self, time_ms: u64, occurrence: &TaskOccurrence, error: &CallError) {
+        let (time_s, failure_count) = &mut self.recent_failures;
+        if std::mem::replace(time_s, time_ms / 1000) != *time_s {
+            *failure_count = 0;
+        }
+        *failure_count = failure_count.saturating_add(1);
+        if *failure_count <= MAX_LOGGED_FAILURES_PER_S {
+            let TaskOccurrence { name, attempt, .. } = occurrence;
+            let message = error.admin_message.as_ref().unwrap_or(&error.message);
+            tracing::warn!(task = ?name, attempt, code = ?error.code, error = ?message, "a task failed");
+        } else if *failure_count == MAX_LOGGED_FAILURES_PER_S + 1 {
+            tracing::warn!("more tasks failed in this second; `curlew log` shows all of them");
+        }
+    }
+
+    pub fn load_bundle(&mut self, version: &Version) {
+        let load = || self.interpreter.borrow_mut().load_bundle(version);
+        if let Some(Err(error)) = self.activity.run(ExecutorWork::Load, load) {
+            tracing::warn!(%error, "cannot load the application");
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Chooses the next call or task for the window, and executes the item at its front.
+
+use std::time::Duration;
+
+use curlew_state::{Admission, Overlay};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::SpeculationCounts;
+use super::pipeline::Pipeline;
+use super::profiles::{ProfileId, Profiles};
+use super::queue::{CallQueue, QueuedCall};
+use super::runner::{Inputs, Runner};
+use super::speculation::Attempt;
+use super::turns::{Turns, WorkKind};
+use super::window::{Item, Window, Work};
+use crate::Outbox;
+
+pub(super) struct Scheduler {
+    pub calls: CallQueue,
+    pub turns: Turns,
+    pub window: Window,
+    pub runner: Runner,
+    pub counts: SpeculationCounts,
+    profiles: Profiles,
+    random: ChaCha8Rng,
+    /// The item that ran in the last step, and when that began. The next step's time tells how long it took.
+    last_run: Option<(Item, Duration)>,
+}
+
+impl Scheduler {
+    pub fn new(runner: Runner, seed: [u8; 32]) -> Self {
+        let (calls, turns, window, counts, profiles) = Default::default();
+        let random = ChaCha8Rng::from_seed(seed);
+        Self { calls, turns, window, runner, counts, profiles, random, last_run: None }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.calls.peek().is_none() && self.window.peek().is_none()
+    }
+
+    pub fn start_step(&mut self, now: Duration) {
+        if let Some((item, started_at)) = self.last_run.take() {
+            // Time must pass even on a simulated clock.
+            let run_time = now.saturating_sub(started_at).max(Duration::from_micros(1));
+            if let Some(id) = item.profile {
+                self.profiles.get_mut(id).record_run(run_time);
+            }
+            self.charge_work(now, &item.work, run_time.saturating_sub(item.charged_time));
+        }
+        // The queue shares time fairly, which the window does only while its predictions hold.
+        if self.window.is_stale(now) {
+            self.clear_window();
+        }
+    }
+
+    /// Returns the window's calls to the queue.
+    pub fn clear_window(&mut self) {
+        self.window.take_calls().rev().for_each(|queued| self.calls.push_front(queued));
+    }
+
+    fn charge_work(&mut self, now: Duration, work: &Work, run_time: Duration) {
+        match work {
+            Work::Call(queued) => {
+                self.turns.charge(WorkKind::Call, run_time);
+                self.calls.charge_caller(now, queued, run_time);
+            }
+            Work::Task(_) => self.turns.charge(WorkKind::Task, run_time),
+        }
+    }
+
+    /// Moves work into the window. Returns whether it stopped because it has sent a job to the workers.
+    pub fn fill_window(
+        &mut self,
+        now: Duration,
+        time_ms: u64,
+        pipeline: &mut Pipeline,
+        outbox: &mut Outbox,
+    ) -> bool {
+        while !self.window.is_full() {
+            let may_add_task = match self.calls.peek() {
+                Some(_) => self.turns.is_turn_of_tasks(),
+                None => pipeline.has_capacity_for_task(self.window.len()),
+            };
+            let overlay = &mut pipeline.overlay;
+            let task = may_add_task.then(|| overlay.find_due_task(self.window.get_last_task(), time_ms));
+            let (work, profile) = if let Some(position) = task.flatten() {
+                self.turns.pass_turn(WorkKind::Task);
+                (Work::Task(position), Some(ProfileId::TASKS))
+            } else if let Some(queued) = self.calls.pop() {
+                self.turns.pass_turn(WorkKind::Call);
+                let profile = self.profiles.find_id(overlay.base().catalog(), &queued.call.name);
+                (Work::Call(queued), profile)
+            } else {
+                break;
+            };
+            // An item that runs at once is charged afterwards. Any other is chosen before those ahead of it
+            // have run, so each is charged in advance.
+            let run_time = profile.and_then(|id| self.profiles.get_mut(id).run_time);
+            let charged_time = run_time.filter(|_| self.window.len() > 0).unwrap_or_default();
+            self.charge_work(now, &work, charged_time);
+            let inputs = Inputs { time_ms, random_seed: self.random.random() };
+            let item = Item { work, inputs, profile, charged_time, entered_at: now };
+            if self.window.push_back(item, profile.map(|id| self.profiles.get_mut(id)), overlay, outbox) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Adds the record of the window's next item, unless it is a duplicate, too early or a cancelled task.
+    pub fn execute_item(&mut self, now: Duration, overlay: &mut Overlay) {
+        let next_item = self.window.peek().expect("the window has an item");
+        let mut first_task = None;
+        if let Work::Task(position) = &next_item.work {
+            first_task = overlay.find_due_task(None, next_item.inputs.time_ms);
+            // A record has since scheduled a task ahead of this one.
+            if let Some(earlier) = first_task.clone().filter(|first| first < position) {
+                self.insert_item(
+                    Work::Task(earlier),
+                    Some(ProfileId::TASKS),
+                    next_item.inputs,
+                    next_item.entered_at,
+                );
+            }
+        }
+        let (item, attempt) = self.window.pop().expect("the window has an item");
+        let has_run = match &item.work {
+            Work::Call(queued) => self.execute_call(overlay, &item, queued, attempt),
+            Work::Task(position) if first_task.as_ref() != Some(position) => false,
+            Work::Task(_) if self.commit_attempt(overlay, &item, attempt) => false,
+            Work::Task(position) => {
+                let task = overlay.read_task_at(position).expect("each time index entry has its task");
+                if let Some(error) = self.runner.run_task(overlay, item.inputs, &task) {
+                    self.runner.log_task_failure(item.inputs.time_ms, &task.occurrence, &error);
+                }
+                true
+            }
+        };
+        self.last_run = has_run.then_some((item, now));
+    }
+
+    /// Returns whether the procedure ran on this thread.
+    fn execute_call(
+        &mut self,
+        overlay: &mut Overlay,
+        item: &Item,
+        queued: &QueuedCall,
+        attempt: Attempt,
+    ) -> bool {
+        let (call, origin) = (&queued.call, queued.call.to_origin());
+        let is_same_epoch = call.epoch == overlay.base().epoch();
+        let admission =
+            if is_same_epoch { overlay.admit_call(&origin, item.inputs.time_ms) } else { Admission::Expired };
+        let should_run = match admission {
+            Admission::Run => !self.commit_attempt(overlay, item, attempt),
+            Admission::WaitForPrevious => {
+                self.calls.park(queued.clone());
+                return false;
+            }
+            // The node that forwarded it finds the answer in its own state.
+            Admission::AlreadyExecuted | Admission::Expired => false,
+        };
+        if should_run {
+            self.runner.run_call(overlay, item.inputs, call, origin);
+        }
+        match self.calls.take_successor(call) {
+            Some(successor) if self.window.len() == 0 => self.calls.push_front(successor),
+            // From the queue, each of the session's parked calls would wait for a whole window.
+            Some(successor) => {
+                let profile = self.profiles.find_id(overlay.base().catalog(), &successor.call.name);
+                self.insert_item(Work::Call(successor), profile, item.inputs, item.entered_at);
+            }
+            None => {}
+        }
+        should_run
+    }
+
+    /// Makes `work` the next item, with the time and the age of its neighbour.
+    fn insert_item(
+        &mut self,
+        work: Work,
+        profile: Option<ProfileId>,
+        neighbour: Inputs,
+        entered_at: Duration,
+    ) {
+        let inputs = Inputs { random_seed: self.random.random(), ..neighbour };
+        self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
+    }
+
+    /// Commits a worker's result for `item` if there is a valid one, and returns whether it did.
+    fn commit_attempt(&mut self, overlay: &mut Overlay, item: &Item, attempt: Attempt) -> bool {
+        let is_valid = match attempt {
+            Attempt::Missing => return false,
+            Attempt::Discarded => false,
+            Attempt::Finished(speculation) => overlay.commit_speculation(*speculation),
+        };
+        *if is_valid { &mut self.counts.valid_count } else { &mut self.counts.repeated_count } += 1;
+        if let Some(id) = item.profile {
+            self.profiles.get_mut(id).record_speculation(is_valid);
+        }
+        is_valid
+    }
+}

@@ -1,0 +1,183 @@
+//! The calls and tasks whose order and time are decided, and that the executor has yet to reach.
+//!
+//! Without a backlog it holds one item, which runs at once. The items of a backlog are offered to the
+//! speculation workers. See `journal/parallel-execution.md`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_state::{Overlay, TaskPosition};
+use curlew_types::Seq;
+
+use super::profiles::{Profile, ProfileId};
+use super::queue::QueuedCall;
+use super::runner::Inputs;
+use super::speculation::{Attempt, JobHandle, Offer, OfferedWork};
+use crate::{Outbox, Output};
+
+pub(super) const MAX_ITEM_COUNT: usize = 1024;
+/// The window is in arrival order, so it holds only the work that the executor alone would do in this time.
+const MAX_RUN_TIME: Duration = Duration::from_millis(8);
+/// An item that has waited this long is behind slower work than was predicted, and its time is stale.
+const MAX_ITEM_AGE: Duration = Duration::from_millis(25);
+
+/// When calls and tasks are offered to the speculation workers. The simulator lowers the times.
+#[derive(Clone, Copy, Debug)]
+pub struct SpeculationConfig {
+    /// The work that must be ahead of an item. It is about the time that a worker takes to wake and start.
+    pub min_lead: Duration,
+    /// The work in one job. Waking a worker costs the executor several microseconds.
+    pub min_job_time: Duration,
+}
+
+impl Default for SpeculationConfig {
+    fn default() -> Self {
+        Self { min_lead: Duration::from_micros(150), min_job_time: Duration::from_micros(300) }
+    }
+}
+
+pub(super) enum Work {
+    Call(QueuedCall),
+    Task(TaskPosition),
+}
+
+pub(super) struct Item {
+    pub work: Work,
+    pub inputs: Inputs,
+    pub profile: Option<ProfileId>,
+    /// The predicted run time that its caller was charged when it entered.
+    pub charged_time: Duration,
+    pub entered_at: Duration,
+}
+
+struct Entry {
+    item: Item,
+    /// The offers of `jobs`, followed by `unsent_offers`, are those of the offered entries in their order.
+    is_offered: bool,
+    run_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    /// `None` if the host runs no workers.
+    config: Option<SpeculationConfig>,
+    entries: VecDeque<Entry>,
+    /// The predicted run time of `entries`.
+    run_time: Duration,
+    /// The offers of the next job, and their predicted run time.
+    unsent_offers: VecDeque<Offer>,
+    unsent_time: Duration,
+    jobs: VecDeque<JobHandle>,
+    /// The last task that entered, while it is in the window.
+    last_task: Option<TaskPosition>,
+}
+
+impl Window {
+    pub fn new(config: SpeculationConfig) -> Self {
+        Self { config: Some(config), ..Self::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let max_count = if self.config.is_some() { MAX_ITEM_COUNT } else { 1 };
+        self.entries.len() >= max_count || self.run_time >= MAX_RUN_TIME
+    }
+
+    pub fn is_stale(&self, now: Duration) -> bool {
+        self.peek().is_some_and(|item| now >= item.entered_at + MAX_ITEM_AGE)
+    }
+
+    pub fn peek(&self) -> Option<&Item> {
+        self.entries.front().map(|entry| &entry.item)
+    }
+
+    pub fn get_last_task(&self) -> Option<&TaskPosition> {
+        self.last_task.as_ref()
+    }
+
+    /// Returns the version that the oldest job reads.
+    pub fn get_oldest_base_seq(&self) -> Option<Seq> {
+        self.jobs.front().map(JobHandle::get_base_seq)
+    }
+
+    /// Adds `item` at the back, and returns whether that completed a job for the workers.
+    pub fn push_back(
+        &mut self,
+        mut item: Item,
+        profile: Option<&mut Profile>,
+        overlay: &Overlay,
+        outbox: &mut Outbox,
+    ) -> bool {
+        // A record's time is never before its predecessor's, and a speculation must know its record's time.
+        let last_time_ms = self.entries.back().map_or(0, |entry| entry.item.inputs.time_ms);
+        item.inputs.time_ms = item.inputs.time_ms.max(last_time_ms).max(overlay.time_ms());
+        // Nothing enters behind work of unknown length, such as a deploy or a procedure's first call.
+        let run_time = profile.as_ref().and_then(|profile| profile.run_time).unwrap_or(MAX_RUN_TIME);
+        let is_offered = self.config.is_some_and(|config| self.run_time >= config.min_lead)
+            && run_time < MAX_RUN_TIME
+            && profile.is_some_and(Profile::should_offer);
+        if is_offered {
+            self.unsent_time += run_time;
+            self.unsent_offers.push_back(Offer {
+                work: match &item.work {
+                    Work::Call(queued) => OfferedWork::Call(Arc::clone(&queued.call)),
+                    Work::Task(position) => OfferedWork::Task(position.clone()),
+                },
+                inputs: item.inputs,
+                expected_seq: Seq(overlay.last_seq().0 + self.entries.len() as u64 + 1),
+                attempt: Default::default(),
+            });
+        }
+        if let Work::Task(position) = &item.work {
+            self.last_task = Some(position.clone());
+        }
+        self.run_time += run_time;
+        self.entries.push_back(Entry { item, is_offered, run_time });
+
+        let has_job = is_offered && self.config.is_some_and(|config| self.unsent_time >= config.min_job_time);
+        if has_job {
+            self.unsent_time = Duration::ZERO;
+            let (handle, job) =
+                JobHandle::new(overlay.base().clone(), self.unsent_offers.drain(..).collect());
+            self.jobs.push_back(handle);
+            outbox.push(Output::SpeculationWorker(job));
+        }
+        has_job
+    }
+
+    /// Makes `item` the next. Its time must not be after that of the item behind it.
+    pub fn push_front(&mut self, item: Item) {
+        self.entries.push_front(Entry { item, is_offered: false, run_time: Duration::ZERO });
+    }
+
+    /// Removes the next item, with what a worker has made of it so far.
+    pub fn pop(&mut self) -> Option<(Item, Attempt)> {
+        let Entry { item, is_offered, run_time } = self.entries.pop_front()?;
+        self.run_time -= run_time;
+        if let Work::Task(position) = &item.work {
+            self.last_task.take_if(|last| last == position);
+        }
+        let mut attempt = Attempt::Missing;
+        if is_offered && let Some(job) = self.jobs.front() {
+            attempt = job.take_attempt();
+            self.jobs.pop_front_if(|job| job.is_exhausted());
+        } else if is_offered {
+            self.unsent_offers.pop_front();
+            self.unsent_time -= run_time;
+        }
+        Some((item, attempt))
+    }
+
+    /// Cancels the jobs, and returns the calls. The tasks are still in the state.
+    pub fn take_calls(&mut self) -> impl DoubleEndedIterator<Item = QueuedCall> + use<> {
+        let window = std::mem::replace(self, Self { config: self.config, ..Self::default() });
+        window.entries.into_iter().filter_map(|entry| match entry.item.work {
+            Work::Call(queued) => Some(queued),
+            Work::Task(_) => None,
+        })
+    }
+}
