@@ -42,6 +42,7 @@ pub struct Forest {
 pub struct Snapshot {
     roots: Box<[Root]>,
     version: u64,
+    is_pin_cap_reached: bool,
     shared: Arc<Shared>,
 }
 
@@ -166,12 +167,12 @@ impl Forest {
         }
         self.compact_slab(compaction_step_count);
 
-        let MemoryUsage { live_bytes, pinned_bytes, .. } = self.memory.get_usage();
-        let is_exceeded = pinned_bytes > self.memory.config.min_pin_limit_bytes.max(live_bytes / 4);
+        let (is_exceeded, is_pin_cap_reached) = self.memory.check_pin_limits();
         self.shared.is_pin_limit_exceeded.store(is_exceeded, Ordering::Relaxed);
         Snapshot {
             roots: self.roots.as_slice().into(),
             version: self.memory.pin_version(),
+            is_pin_cap_reached,
             shared: self.shared.clone(),
         }
     }
@@ -231,6 +232,12 @@ impl Snapshot {
     /// A snapshot cannot be revoked, so whoever has held one for long must then finish with it.
     pub fn is_pin_limit_exceeded(&self) -> bool {
         self.shared.is_pin_limit_exceeded.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether older snapshots pinned twice that limit when this one was taken. To hold the cap,
+    /// the writer must write nothing until it takes a snapshot for which this is false.
+    pub fn is_pin_cap_reached(&self) -> bool {
+        self.is_pin_cap_reached
     }
 }
 

@@ -18,6 +18,7 @@ mod editor;
 mod entry_buffer;
 mod forest;
 mod loader;
+mod mapping;
 mod memory;
 mod node;
 #[cfg(any(test, feature = "oracles"))]
@@ -32,6 +33,7 @@ pub use cursor::{Cursor, Direction, KeyRange};
 pub use editor::Change;
 pub use forest::{Forest, Snapshot};
 pub use loader::{ForestLoader, LoadError};
+pub use mapping::supply_tree_memory;
 pub use memory::{MemoryConfig, MemoryUsage};
 pub use view::{TreeId, TreeView};
 

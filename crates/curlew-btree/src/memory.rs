@@ -36,7 +36,8 @@ pub struct MemoryConfig {
     /// Compaction starts when the slab's free space exceeds a tenth of its used space by this much.
     pub compaction_slack_bytes: usize,
     /// Snapshots may pin this much, or a quarter of the live size if that is more, before
-    /// [`Snapshot::is_pin_limit_exceeded`](crate::Snapshot::is_pin_limit_exceeded) is true.
+    /// [`Snapshot::is_pin_limit_exceeded`](crate::Snapshot::is_pin_limit_exceeded) is true. The cap of
+    /// [`Snapshot::is_pin_cap_reached`](crate::Snapshot::is_pin_cap_reached) is twice that limit.
     pub min_pin_limit_bytes: usize,
 }
 
@@ -73,6 +74,7 @@ pub(crate) struct DeadNode {
 /// A snapshot that has not been released, and its dead list.
 struct PinnedVersion {
     version: u64,
+    live_bytes: usize,
     full_chunks: Vec<Vec<DeadNode>>,
     last_chunk: Vec<DeadNode>,
 }
@@ -145,6 +147,17 @@ impl Memory {
             pinned_bytes: self.pinned_bytes,
             reserved_bytes: self.heap_bytes + self.slab.mapped_bytes,
         }
+    }
+
+    /// Returns whether snapshots have added more than their limit to the memory, and more than their cap.
+    pub(crate) fn check_pin_limits(&self) -> (bool, bool) {
+        let MemoryUsage { live_bytes, pinned_bytes, .. } = self.get_usage();
+        // Deleting what a snapshot holds pins it, but takes no more memory than before.
+        let base_bytes = self.pinned_versions.front().map_or(0, |oldest| oldest.live_bytes).max(live_bytes);
+        let added_bytes = (live_bytes + pinned_bytes).saturating_sub(base_bytes);
+        let limit_bytes = self.config.min_pin_limit_bytes.max(base_bytes / 4);
+        // Reclamation outpaces the writes, so while it has work the memory does not grow.
+        (added_bytes > limit_bytes, added_bytes / 2 > limit_bytes && self.released_chunks.is_empty())
     }
 
     /// Allocates a node of the current version.
@@ -246,7 +259,13 @@ impl Memory {
     pub(crate) fn pin_version(&mut self) -> u64 {
         let version = std::mem::replace(&mut self.version, NEXT_VERSION.fetch_add(1, Ordering::Relaxed));
         let last_chunk = self.spare_chunks.pop().unwrap_or_default();
-        self.pinned_versions.push_back(PinnedVersion { version, full_chunks: Vec::new(), last_chunk });
+        let live_bytes = self.get_usage().live_bytes;
+        self.pinned_versions.push_back(PinnedVersion {
+            version,
+            live_bytes,
+            full_chunks: Vec::new(),
+            last_chunk,
+        });
         version
     }
 

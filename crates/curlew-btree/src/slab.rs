@@ -1,15 +1,11 @@
 //! The allocator of nodes: size classes in 64 KiB pages, in segments of one 2 MiB huge page each.
 
-use std::alloc::{Layout, handle_alloc_error};
-use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-
+use crate::mapping::{Mapping, SEGMENT_BYTES, SEGMENT_POOL};
 use crate::node::{CACHE_LINE_BYTES, MAX_NODE_BYTES, NodePointer};
 
-pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
 const PAGE_BYTES: usize = 64 << 10;
 const PAGES_PER_SEGMENT: u32 = (SEGMENT_BYTES / PAGE_BYTES) as u32;
 /// Class `n` has slots of `n` cache lines, so that a write never invalidates a reader's line.
@@ -19,50 +15,8 @@ const EMPTY_CLASS: usize = 0;
 /// An empty segment is unmapped only above this many empty pages, so that it is not mapped again at once.
 const MAX_SPARE_PAGES: usize = 2 * PAGES_PER_SEGMENT as usize;
 /// Covers the nodes that a large batch copies.
-const MAX_CACHED_SLOTS_PER_CLASS: usize = 2048;
+const MAX_CACHED_SLOTS_PER_CLASS: usize = 1024;
 const NO_SLOT: u32 = u32::MAX;
-
-/// One aligned anonymous mapping of [`SEGMENT_BYTES`].
-struct Mapping(NodePointer);
-
-impl Mapping {
-    fn new() -> Self {
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: A mapping at an address that the kernel chooses overlaps no existing memory.
-        let result =
-            unsafe { mmap_anonymous(ptr::null_mut(), 2 * SEGMENT_BYTES, protection, MapFlags::PRIVATE) };
-        let Some(start) = result.ok().and_then(|start| NonNull::new(start.cast::<u8>())) else {
-            handle_alloc_error(Layout::new::<[u8; SEGMENT_BYTES]>())
-        };
-        // Linux maps downwards, so the highest aligned address adjoins the previous segment, and the
-        // kernel merges the two.
-        let trailing_bytes = start.addr().get() % SEGMENT_BYTES;
-        let leading_bytes = SEGMENT_BYTES - trailing_bytes;
-        // SAFETY: All three ranges are parts of the new mapping, to which nothing refers. A failure
-        // leaves untouched address space, or ordinary pages, and both are harmless.
-        unsafe {
-            let aligned = start.add(leading_bytes);
-            let _ = munmap(start.as_ptr().cast(), leading_bytes);
-            if trailing_bytes > 0 {
-                let _ = munmap(aligned.add(SEGMENT_BYTES).as_ptr().cast(), trailing_bytes);
-            }
-            #[cfg(target_os = "linux")]
-            let _ = rustix::mm::madvise(
-                aligned.as_ptr().cast(),
-                SEGMENT_BYTES,
-                rustix::mm::Advice::LinuxHugepage,
-            );
-            Self(NodePointer(aligned))
-        }
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: A segment is dropped only when it has no node, or with the memory of the whole forest.
-        let _ = unsafe { munmap(self.0.0.as_ptr().cast(), SEGMENT_BYTES) };
-    }
-}
 
 /// Offsets are from the start of the segment.
 #[derive(Clone, Copy, Default)]
@@ -300,7 +254,7 @@ impl Slab {
             let id = self.unused_segment_ids.pop();
             let id = id.unwrap_or_else(|| self.next_segment_id.fetch_add(1, Ordering::Relaxed));
             let segment = Segment {
-                mapping: Mapping::new(),
+                mapping: SEGMENT_POOL.take_mapping(),
                 used_bytes: 0,
                 is_evacuating: false,
                 pages: Default::default(),
@@ -336,7 +290,8 @@ impl Slab {
 
     fn unmap_segment(&mut self, id: u32) {
         list_page_ids(id).for_each(|page_id| self.unlink_page(page_id));
-        self.segments[id as usize] = None;
+        let segment = self.segments[id as usize].take().expect("a segment is unmapped once");
+        SEGMENT_POOL.return_mapping(segment.mapping);
         self.unused_segment_ids.push(id);
         self.mapped_bytes -= SEGMENT_BYTES;
     }

@@ -5,8 +5,8 @@ use std::sync::mpsc::sync_channel;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::mapping::SEGMENT_BYTES;
 use crate::oracles::{check_invariants, check_operations};
-use crate::slab::SEGMENT_BYTES;
 use crate::{Direction, Forest, ForestLoader, KeyRange, LoadError, MAX_KEY_BYTES, MemoryConfig, Snapshot};
 
 const SLAB_ONLY: MemoryConfig = MemoryConfig {
@@ -103,6 +103,65 @@ fn old_snapshot_pins_only_what_it_can_reach() {
     run_maintenance(&mut forest);
     assert_eq!(forest.get_memory_usage().pinned_bytes, 0);
     assert!(!forest.take_snapshot().is_pin_limit_exceeded());
+}
+
+#[test]
+fn writer_that_stops_at_the_pin_cap_adds_half_the_live_size() {
+    let mut forest = create_forest(SLAB_ONLY, 5_000, &[0; 100]);
+    let live_bytes = forest.get_memory_usage().live_bytes;
+    let old_snapshot = forest.take_snapshot();
+    let mut keys = (0..5_000u64).map(u64::to_be_bytes);
+    while !forest.take_snapshot().is_pin_cap_reached() {
+        forest.insert(0, &keys.next().unwrap(), &[1; 100]);
+    }
+    let pinned_bytes = forest.get_memory_usage().pinned_bytes;
+    assert!(
+        (live_bytes / 2..live_bytes * 51 / 100).contains(&pinned_bytes),
+        "{pinned_bytes} of {live_bytes}"
+    );
+    drop(old_snapshot);
+    assert!(!forest.take_snapshot().is_pin_cap_reached());
+}
+
+#[test]
+fn removing_what_a_snapshot_holds_counts_for_no_pin_limit() {
+    let mut forest = create_forest(SLAB_ONLY, 5_000, &[0; 100]);
+    let old_snapshot = forest.take_snapshot();
+    forest.remove_tree(0);
+    run_maintenance(&mut forest);
+    assert!(!old_snapshot.is_pin_limit_exceeded());
+    drop(old_snapshot);
+    assert!((0..100).all(|_| !forest.take_snapshot().is_pin_cap_reached()));
+}
+
+/// Rows are appended, deleted from the start and resized at random, and their mean size drifts, so that
+/// free slots of one size class are of no use later. A checkpoint pins a version now and then.
+#[test]
+fn compaction_bounds_the_free_space_under_churn() {
+    const ROW_COUNT: u64 = 200_000;
+    let mut forest = create_forest(SLAB_ONLY, ROW_COUNT, &[0; 100]);
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut pinned_snapshot = None;
+    for first_number in 0..4 * ROW_COUNT {
+        let (turnover_count, step) = (first_number / ROW_COUNT, first_number % ROW_COUNT);
+        let mean_bytes = [140, 40, 90, 20][turnover_count as usize];
+        assert!(forest.remove(0, &first_number.to_be_bytes()));
+        for number in [first_number + ROW_COUNT, first_number + random.random_range(1..ROW_COUNT)] {
+            forest.insert(0, &number.to_be_bytes(), &[0; 280][..random.random_range(0..2 * mean_bytes)]);
+        }
+        if step % 16 == 0 {
+            let snapshot = forest.take_snapshot();
+            if step % 40_000 == 0 {
+                pinned_snapshot = (step == 0).then_some(snapshot);
+            }
+        }
+        if step == ROW_COUNT - 1 {
+            let usage = forest.get_memory_usage();
+            assert!(usage.reserved_bytes <= usage.live_bytes * 11 / 10 + 4 * SEGMENT_BYTES, "{usage:?}");
+        }
+    }
+    assert!(pinned_snapshot.is_none());
+    check_invariants(&forest);
 }
 
 #[test]
