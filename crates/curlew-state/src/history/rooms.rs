@@ -1,8 +1,8 @@
 //! The index of the history by room.
 //!
 //! A room's positions are packed into chunks. The newest chunk is *open*, and is part of the room's entry
-//! in `ROOM_BYTES_TREE`, so that indexing an event is one update. A full chunk is *sealed*: it moves to
-//! `HISTORY_BY_ROOM_TREE`, and is removed when its last event expires or is evicted. So a room's first chunk
+//! in `ROOMS_TREE`, so that indexing an event is one update. A full chunk is *sealed*: it moves to
+//! `ROOM_CHUNKS_TREE`, and is removed when its last event expires or is evicted. So a room's first chunk
 //! may start with expired positions, which still count for its size.
 
 use curlew_btree::{Direction, KeyRange};
@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::encode_exclusive_start;
 use crate::encoding::{Key, Value, append_encoded, decode_value};
-use crate::store::{HISTORY_BY_ROOM_TREE, ROOM_BYTES_TREE, ReadStore, StoreCursor};
+use crate::store::{ROOM_CHUNKS_TREE, ROOMS_TREE, ReadStore, StoreCursor};
 
-/// A value of `ROOM_BYTES_TREE`.
+/// A value of `ROOMS_TREE`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Room<'a> {
     /// The room's last event. It is the first field, so that it can be read without the others.
@@ -68,7 +68,7 @@ impl<'a> Chunk<'a> {
     }
 }
 
-/// Returns a key of `HISTORY_BY_ROOM_TREE`. The room's length comes first, so rooms never interleave.
+/// Returns a key of `ROOM_CHUNKS_TREE`. The room's length comes first, so rooms never interleave.
 pub(super) fn build_chunk_key(room: &[u8], suffix: &[u8]) -> Key {
     let mut key = Key::new();
     append_encoded(&mut key, &serde_bytes::Bytes::new(room));
@@ -77,7 +77,7 @@ pub(super) fn build_chunk_key(room: &[u8], suffix: &[u8]) -> Key {
 }
 
 pub(super) fn get_room<'a>(store: &'a impl ReadStore, room: &[u8]) -> Option<Room<'a>> {
-    store.get(ROOM_BYTES_TREE, room).map(decode_value)
+    store.get(ROOMS_TREE, room).map(decode_value)
 }
 
 /// Returns the room's sealed chunks that end after `after`.
@@ -89,7 +89,7 @@ pub(super) fn list_sealed_chunks<'a, S: ReadStore>(
     let start = build_chunk_key(room, &encode_exclusive_start(after));
     let end = build_chunk_key(room, &[u8::MAX; 13]);
     let mut cursor: StoreCursor<'a> =
-        store.range(HISTORY_BY_ROOM_TREE, KeyRange::between(&start, &end), Direction::Ascending);
+        store.range(ROOM_CHUNKS_TREE, KeyRange::between(&start, &end), Direction::Ascending);
     std::iter::from_fn(move || {
         let chunk = decode_value(cursor.get_entry()?.1);
         cursor.advance();

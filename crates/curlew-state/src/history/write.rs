@@ -14,12 +14,9 @@ use crate::encoding::{
     Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
 use crate::store::{
-    EVICTION_MARKERS_TREE, HISTORY_BY_ROOM_TREE, HISTORY_TREE, KeyList, ROOM_BYTES_TREE, ROOMS_BY_SIZE_TREE,
-    ReadStore, TreeId, WriteStore,
+    EVICTION_MARKERS_TREE, HISTORY_TREE, HOT_ROOMS_TREE, KeyList, ROOM_CHUNKS_TREE, ROOM_SWEEP_TREE,
+    ROOMS_TREE, ReadStore, WriteStore,
 };
-
-/// One entry, with the empty key: the room at which the search for rooms without events continues.
-const ROOM_SWEEP_TREE: TreeId = 32;
 
 /// Rooms are ranked by size in this many steps of the size limit. A room is hot from the first step on.
 const SIZE_CLASS_COUNT: u64 = 256;
@@ -46,7 +43,7 @@ pub(crate) struct HistoryWriter<'a> {
 
 /// Adds the keys that appending an event to `room` searches for.
 pub(crate) fn list_event_keys(room: &str, keys: &mut KeyList) {
-    keys.push_key(ROOM_BYTES_TREE, room.as_bytes(), ());
+    keys.push_key(ROOMS_TREE, room.as_bytes(), ());
 }
 
 impl HistoryWriter<'_> {
@@ -64,7 +61,7 @@ impl HistoryWriter<'_> {
         let (size_bytes, class_bytes) = (entry.compute_size_bytes(), self.get_class_bytes());
         let (mut old_room_bytes, mut sealed_chunk) = (0, None);
         let (mut positions, mut value) = (Value::new(), Value::new());
-        self.trees.update(ROOM_BYTES_TREE, room, |old_value| {
+        self.trees.update(ROOMS_TREE, room, |old_value| {
             let mut room = old_value.map_or(Room::EMPTY, decode_value);
             old_room_bytes = room.size_bytes;
             room.add_event(position, size_bytes, &mut positions);
@@ -77,7 +74,7 @@ impl HistoryWriter<'_> {
             Change::Put(&value)
         });
         if let Some(chunk) = &sealed_chunk {
-            self.trees.put(HISTORY_BY_ROOM_TREE, &build_chunk_key(room, &key), chunk);
+            self.trees.put(ROOM_CHUNKS_TREE, &build_chunk_key(room, &key), chunk);
             entry.is_chunk_end = true;
         }
         self.rank_room(room, old_room_bytes, old_room_bytes + size_bytes);
@@ -113,7 +110,7 @@ impl HistoryWriter<'_> {
             }
         }
         // No later expiry would remove the rooms and markers that are left.
-        if self.summary.total_bytes == 0 && !self.trees.get_tree(ROOM_BYTES_TREE).is_empty() {
+        if self.summary.total_bytes == 0 && !self.trees.get_tree(ROOMS_TREE).is_empty() {
             let markers = self.trees.range(EVICTION_MARKERS_TREE, KeyRange::ALL, Direction::Descending);
             let last_marker = markers.get_entry().map(|(key, _)| decode_position(key));
             drop(markers);
@@ -129,10 +126,10 @@ impl HistoryWriter<'_> {
     fn remove_trees(&mut self, floor: Option<Position>) {
         for tree in [
             HISTORY_TREE,
-            HISTORY_BY_ROOM_TREE,
+            ROOM_CHUNKS_TREE,
             EVICTION_MARKERS_TREE,
-            ROOM_BYTES_TREE,
-            ROOMS_BY_SIZE_TREE,
+            ROOMS_TREE,
+            HOT_ROOMS_TREE,
             ROOM_SWEEP_TREE,
         ] {
             self.trees.remove_tree(tree);
@@ -152,7 +149,7 @@ impl HistoryWriter<'_> {
             self.summary.total_bytes -= entry.compute_size_bytes();
             self.summary.floor = Some(decode_position(key));
             if entry.is_chunk_end {
-                chunk_keys.push_key(HISTORY_BY_ROOM_TREE, &build_chunk_key(entry.room, key), ());
+                chunk_keys.push_key(ROOM_CHUNKS_TREE, &build_chunk_key(entry.room, key), ());
             }
             expired_count += 1;
             cursor.advance();
@@ -175,12 +172,12 @@ impl HistoryWriter<'_> {
     fn sweep_rooms(&mut self, floor: Position, room_count: usize) {
         let start = self.trees.get(ROOM_SWEEP_TREE, &[]).unwrap_or_default();
         let mut cursor =
-            self.trees.get_tree(ROOM_BYTES_TREE).range(KeyRange::starting_at(start), Direction::Ascending);
+            self.trees.get_tree(ROOMS_TREE).range(KeyRange::starting_at(start), Direction::Ascending);
         let mut stale_rooms = KeyList::default();
         for _ in 0..room_count {
             let Some((room, value)) = cursor.get_entry() else { break };
             if decode_value::<Position>(value) <= floor {
-                stale_rooms.push_key(ROOM_BYTES_TREE, room, ());
+                stale_rooms.push_key(ROOMS_TREE, room, ());
             }
             cursor.advance();
         }
@@ -193,7 +190,7 @@ impl HistoryWriter<'_> {
     /// Removes the first chunk of the largest room with its events, and moves the room's marker to the
     /// last of them. Returns false if no room is hot, or if there are too many markers.
     fn evict_from_largest_room(&mut self) -> bool {
-        let ranking = self.trees.range(ROOMS_BY_SIZE_TREE, KeyRange::ALL, Direction::Descending);
+        let ranking = self.trees.range(HOT_ROOMS_TREE, KeyRange::ALL, Direction::Descending);
         let room = ranking.get_entry().map(|(key, _)| Key::from_slice(split_numbered_key(key).1));
         drop(ranking);
         let Some(room) = room.filter(|_| self.trees.get_tree(EVICTION_MARKERS_TREE).len() < MAX_MARKER_COUNT)
@@ -223,11 +220,11 @@ impl HistoryWriter<'_> {
     fn remove_chunk(&mut self, key: &[u8], new_marker: Option<Position>) {
         let room: &[u8] = decode_value(key);
         let (mut chunk_bytes, mut new_room_bytes, mut old_marker) = (0, 0, None);
-        self.trees.update(HISTORY_BY_ROOM_TREE, key, |chunk| {
+        self.trees.update(ROOM_CHUNKS_TREE, key, |chunk| {
             chunk_bytes = decode_value(chunk.expect("a chunk is removed once"));
             Change::<&[u8]>::Remove
         });
-        self.trees.update(ROOM_BYTES_TREE, room, |value| {
+        self.trees.update(ROOMS_TREE, room, |value| {
             let room: Room<'_> = decode_value(value.expect("a room outlasts its sealed chunks"));
             (new_room_bytes, old_marker) = (room.size_bytes - chunk_bytes, room.marker);
             Change::Put(encode_value(&Room {
@@ -252,9 +249,9 @@ impl HistoryWriter<'_> {
     fn rank_room(&mut self, room: &[u8], old_bytes: u64, new_bytes: u64) {
         let [old_class, new_class] = [old_bytes, new_bytes].map(|bytes| bytes / self.get_class_bytes());
         if old_class != new_class {
-            self.trees.delete(ROOMS_BY_SIZE_TREE, &build_numbered_key(old_class, room));
+            self.trees.delete(HOT_ROOMS_TREE, &build_numbered_key(old_class, room));
             if new_class > 0 {
-                self.trees.put(ROOMS_BY_SIZE_TREE, &build_numbered_key(new_class, room), &[]);
+                self.trees.put(HOT_ROOMS_TREE, &build_numbered_key(new_class, room), &[]);
             }
         }
     }

@@ -36,16 +36,18 @@ pub(crate) const OUTCOME_EXPIRY_TREE: TreeId = 7;
 pub(crate) const SUBJECT_BYTES_TREE: TreeId = 8;
 /// A position to its history entry.
 pub(crate) const HISTORY_TREE: TreeId = 9;
-/// A room, followed by the position of one of its history entries.
-pub(crate) const HISTORY_BY_ROOM_TREE: TreeId = 10;
+/// A room, followed by the last position of a sealed chunk of its events, to that chunk.
+pub(crate) const ROOM_CHUNKS_TREE: TreeId = 10;
 /// The position of an eviction marker to its room.
 pub(crate) const EVICTION_MARKERS_TREE: TreeId = 11;
-/// A room to the size of its history.
-pub(crate) const ROOM_BYTES_TREE: TreeId = 12;
-/// The size class of a room with a large history, followed by the room.
-pub(crate) const ROOMS_BY_SIZE_TREE: TreeId = 13;
+/// A room to the size of its history, its marker and its open chunk.
+pub(crate) const ROOMS_TREE: TreeId = 12;
+/// The size class of a hot room, followed by the room.
+pub(crate) const HOT_ROOMS_TREE: TreeId = 13;
 /// A ring of the unkeyed tasks that failed last: a slot to a task's key, and the empty key to the next slot.
 pub(crate) const FAILED_TASKS_TREE: TreeId = 20;
+/// One entry, with the empty key: the room at which the search for rooms without events continues.
+pub(crate) const ROOM_SWEEP_TREE: TreeId = 32;
 /// Lower ids are reserved for system trees. Tables and indexes have the rest.
 pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;
 
