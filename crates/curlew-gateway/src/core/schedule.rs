@@ -10,7 +10,12 @@ use super::ConnectionId;
 
 /// How much unused budget of writes accumulates. A large room whose events are too far apart to be batched
 /// is thus written to at once, for as long as its average rate is within the budget.
-const WRITE_BURST_DURATION: Duration = Duration::from_secs(1);
+const WRITE_BURST_DURATION: Duration = Duration::from_secs(4);
+/// Somewhat more than a write takes. Connections with one deadline start this far apart ahead of it, which
+/// also spreads their later sweeps.
+const WRITE_DURATION: Duration = Duration::from_micros(20);
+/// How early a paced write may be made by a shard that is awake anyway.
+const PACING_SLACK: Duration = Duration::from_millis(2);
 /// The granularity of waiting for budget, which keeps the caller from waking for each unit.
 const REFILL_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -34,6 +39,11 @@ impl RateLimiter {
     /// Returns a time at which the limiter has budget.
     pub fn get_refill_time(&self) -> Duration {
         self.spent_through + REFILL_INTERVAL
+    }
+
+    /// Forgives the debt that it would take longer than `duration` to repay.
+    fn limit_debt(&mut self, now: Duration, duration: Duration) {
+        self.spent_through = self.spent_through.min(now + duration);
     }
 
     pub fn spend(&mut self, now: Duration, units: u64) {
@@ -63,11 +73,24 @@ pub(super) enum FlushState {
     Blocked,
 }
 
+struct Cohort {
+    /// When all of its connections have been written to, regardless of the budget.
+    deadline: Duration,
+    connection_count: u32,
+}
+
+impl Cohort {
+    fn get_start_time(&self) -> Duration {
+        self.deadline.saturating_sub(WRITE_DURATION * self.connection_count)
+    }
+}
+
 pub(super) struct FlushQueue {
     urgent: VecDeque<ConnectionId>,
     backlog: VecDeque<ConnectionId>,
-    /// Each with the time at which it is written to regardless of the budget.
-    paced: VecDeque<(ConnectionId, Duration)>,
+    paced: VecDeque<ConnectionId>,
+    /// Divides `paced` into the groups that were queued together.
+    cohorts: VecDeque<Cohort>,
     paced_writes: RateLimiter,
     max_delay: Duration,
 }
@@ -78,6 +101,7 @@ impl FlushQueue {
             urgent: VecDeque::new(),
             backlog: VecDeque::new(),
             paced: VecDeque::new(),
+            cohorts: VecDeque::new(),
             paced_writes: RateLimiter::new(paced_writes_per_s, WRITE_BURST_DURATION),
             max_delay,
         }
@@ -93,7 +117,14 @@ impl FlushQueue {
         match priority {
             Priority::Urgent => self.urgent.push_back(id),
             Priority::Backlog => self.backlog.push_back(id),
-            Priority::Paced => self.paced.push_back((id, now + self.max_delay)),
+            Priority::Paced => {
+                self.paced.push_back(id);
+                let deadline = now + self.max_delay;
+                match self.cohorts.back_mut().filter(|cohort| cohort.deadline == deadline) {
+                    Some(cohort) => cohort.connection_count += 1,
+                    None => self.cohorts.push_back(Cohort { deadline, connection_count: 1 }),
+                }
+            }
         }
     }
 
@@ -107,14 +138,16 @@ impl FlushQueue {
 
     /// Returns the next paced connection if the budget or its deadline allows.
     pub fn pop_paced(&mut self, now: Duration) -> Option<ConnectionId> {
-        let &(id, deadline) = self.paced.front()?;
-        if self.paced_writes.has_budget(now) {
-            self.paced_writes.spend(now, 1);
-        } else if now < deadline {
+        let cohort = self.cohorts.front_mut()?;
+        if !self.paced_writes.has_budget(now) && now + PACING_SLACK < cohort.get_start_time() {
             return None;
         }
-        self.paced.pop_front();
-        Some(id)
+        // Writes that a deadline forces count too, or the budget would come on top of them.
+        self.paced_writes.spend(now, 1);
+        self.paced_writes.limit_debt(now, self.max_delay);
+        cohort.connection_count -= 1;
+        self.cohorts.pop_front_if(|cohort| cohort.connection_count == 0);
+        self.paced.pop_front()
     }
 
     /// Returns when a connection can next be popped.
@@ -122,11 +155,11 @@ impl FlushQueue {
         if !self.urgent.is_empty() || !self.backlog.is_empty() {
             return Some(now);
         }
-        let &(_, deadline) = self.paced.front()?;
+        let start_time = self.cohorts.front()?.get_start_time();
         Some(if self.paced_writes.has_budget(now) {
             now
         } else {
-            deadline.min(self.paced_writes.get_refill_time())
+            start_time.min(self.paced_writes.get_refill_time())
         })
     }
 }

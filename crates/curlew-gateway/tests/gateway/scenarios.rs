@@ -414,10 +414,10 @@ fn hot_room_is_batched_while_a_quiet_room_is_not_delayed() {
         check_transcript(&mut simulation, 1, &[&expected]);
         simulation.run_for_ms(1);
     }
-    simulation.run_for_ms(80);
+    simulation.run_for_ms(90);
     for client in &mut simulation.clients[1..] {
         assert_eq!(client.take_transcript().len(), 501);
-        assert!((14..25).contains(&client.write_count), "{} writes", client.write_count);
+        assert!((12..22).contains(&client.write_count), "{} writes", client.write_count);
     }
 }
 
