@@ -132,7 +132,7 @@ impl Core {
             call_count: 0,
             heard_at: now,
             stalled_since: None,
-            heartbeat_at: now + self.config.heartbeat_interval,
+            heartbeat_at: self.get_next_heartbeat_time(),
             drain_at: self.is_draining.then_some(now),
             timer_at: Duration::MAX,
         });
@@ -180,9 +180,18 @@ impl Core {
         self.advance_operations(id);
     }
 
+    /// Returns when a connection that gets a heartbeat now needs the next. That is slightly after the next
+    /// ping of an idle client, whose answer then takes its place. Many connections share each such time.
+    fn get_next_heartbeat_time(&self) -> Duration {
+        let (interval, step) = (self.config.heartbeat_interval, self.config.heartbeat_interval / 100);
+        let time = self.now + interval + 2 * step;
+        time - Duration::from_nanos((time.as_nanos() % step.as_nanos().max(1)) as u64)
+    }
+
     pub(super) fn send_heartbeat(&mut self, id: ConnectionId) {
-        let limit = self.get_stream_limit(id);
+        let (limit, heartbeat_at) = (self.get_stream_limit(id), self.get_next_heartbeat_time());
         let connection = &mut self.connections[id];
+        connection.heartbeat_at = heartbeat_at;
         let Some(limit) =
             limit.filter(|_| connection.phase == Phase::Open && !connection.needs_response_head)
         else {
@@ -287,7 +296,6 @@ impl Core {
             self.disconnect(id, DisconnectReason::SlowConsumer);
         } else {
             if now >= connection.heartbeat_at {
-                self.connections[id].heartbeat_at = now + self.config.heartbeat_interval;
                 self.send_heartbeat(id);
             }
             self.close_if_drained(id);

@@ -25,7 +25,7 @@ mod upstream;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkResponse, NodeStatus, RequestId, Role};
+use curlew_protocol::link::{LinkResponse, NodeStatus, RequestId, Role, STATUS_INTERVAL_MS};
 use curlew_types::{Cursor, Epoch, Position, Seq};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -49,6 +49,9 @@ use crate::token::TokenKey;
 
 /// How often the core checks its links, requests and buffers.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while the active link is healthy. Its statuses then bring each tick forward, so that an idle
+/// shard wakes for nothing else.
+const HEALTHY_TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS + 50);
 /// A tick that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
@@ -172,6 +175,9 @@ impl Core {
         match response {
             LinkResponse::Status(status) => {
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
+                if self.stream_link == Some(link) {
+                    self.next_tick_at = self.next_tick_at.min(now);
+                }
                 self.update_upstream();
             }
             _ if self.stream_link != Some(link) => {}
@@ -201,6 +207,7 @@ impl Core {
         self.now = now;
         self.fail_admin_request(link);
         self.upstream.close_link(now, link, &mut self.outputs);
+        self.next_tick_at = self.next_tick_at.min(now + TICK_INTERVAL);
         self.update_upstream();
     }
 
@@ -214,6 +221,9 @@ impl Core {
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_upstream();
+            if self.upstream.is_healthy(now) {
+                self.next_tick_at = now + HEALTHY_TICK_INTERVAL;
+            }
             self.expire_requests();
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);

@@ -153,6 +153,10 @@ impl Upstream {
         self.get_active_link().is_some_and(|link| link.is_serving(now))
     }
 
+    pub fn is_healthy(&self, now: Duration) -> bool {
+        self.get_active_link().is_some_and(|link| link.is_healthy(now))
+    }
+
     /// Returns why calls, joins and new connections are refused instead of held for a switch.
     pub fn get_call_refusal(&self, now: Duration) -> Option<DisconnectReason> {
         self.get_refusal(now, self.served_at)
@@ -290,7 +294,7 @@ impl Upstream {
             }
             self.active = Some(replacement);
         }
-        let is_healthy = self.get_active_link().is_some_and(|link| link.is_healthy(now));
+        let is_healthy = self.is_healthy(now);
         for index in 0..self.candidates.len() {
             let candidate = &mut self.candidates[index];
             let is_needed = !is_healthy || candidate.target == LinkTarget::Local;
