@@ -27,6 +27,9 @@ const MAX_POLL_DURATION: Duration = Duration::from_millis(20);
 /// The pause after a turn with few reads. On loopback the server's write would pay for waking a worker that
 /// waits for each socket, which a server with remote clients does not.
 const IDLE_PAUSE: Duration = Duration::from_micros(200);
+/// On Linux it applies to the worker's thread alone.
+#[cfg(target_os = "linux")]
+const LISTENER_NICE_INCREMENT: i32 = 5;
 const GOLDEN_RATIO: f64 = 1.618_034;
 const MIN_BUSY_READ_COUNT: u64 = 64;
 const RECONNECT_DELAYS_US: std::ops::Range<u64> = 50_000..1_000_000;
@@ -122,6 +125,9 @@ impl WorkerKind for ListenWorker {
         send_report: impl Fn(Report<ListenerResults>) + Clone + 'static,
     ) -> Result<(), BenchError> {
         let mut worker = Self::new(&context, &setup)?;
+        // Real listeners run on other machines, and take no CPU from the servers or from the other clients.
+        #[cfg(target_os = "linux")]
+        rustix::process::nice(LISTENER_NICE_INCREMENT).map_err(io::Error::from)?;
         let mut buffers = ReadBuffers::default();
         let (mut command, mut next_progress_us, mut next_check_us) = (None, 0, 0);
         // When a listener last joined or got an event, and the count of those.
