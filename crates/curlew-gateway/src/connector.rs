@@ -1,5 +1,6 @@
 //! How a gateway reaches nodes. The process that hosts it supplies the transport.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use curlew_protocol::link::{LinkRequest, LinkResponse};
@@ -16,7 +17,7 @@ pub enum LinkTarget {
 /// Opens links. Each shard of a gateway holds its own, and may hold several to one node.
 pub trait Connector: Send + Sync {
     /// Starts to open a link, without blocking. A failure is reported by [`LinkSink::close`].
-    fn connect(&self, target: LinkTarget, sink: Arc<dyn LinkSink>) -> Box<dyn LinkSender>;
+    fn connect(&self, target: LinkTarget, sink: Arc<dyn GatewaySink>) -> Box<dyn LinkSender>;
 }
 
 /// The gateway's end of a link. Dropping it closes the link.
@@ -33,4 +34,27 @@ pub trait LinkSink: Send + Sync {
 
     /// Reports that the link has closed or could not be opened. Later calls have no effect.
     fn close(&self);
+}
+
+/// A gateway's own [`LinkSink`], which can also read a link's socket on the gateway's thread.
+pub trait GatewaySink: LinkSink {
+    /// Hands over the receiving half of a link that has opened. It takes the place of [`LinkSink::deliver`].
+    fn attach_reader(&self, reader: Box<dyn LinkReader>);
+}
+
+/// The receiving half of a link, which the gateway reads whenever its descriptor becomes readable.
+pub trait LinkReader: AsFd + Send {
+    /// Reads once without blocking, and passes on the responses that are then complete.
+    fn read_responses(&mut self, handle_response: &mut dyn FnMut(LinkResponse)) -> InputState;
+}
+
+/// What follows the bytes of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputState {
+    /// Nothing until the next readiness event.
+    Drained,
+    /// Possibly more input.
+    Pending,
+    /// The end of the connection.
+    Closed,
 }

@@ -22,7 +22,7 @@ mod wire;
 
 pub use certificate::{CertificateError, CertificateStore};
 pub use config::{GatewayConfig, Topology};
-pub use connector::{Connector, LinkSender, LinkSink, LinkTarget};
+pub use connector::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget};
 pub use rate_limits::RateLimits;
 pub use server::{Gateway, GatewayHandle};
 pub use wire::FrameDecoder;

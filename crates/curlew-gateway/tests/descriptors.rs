@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_gateway::{Connector, Gateway, GatewayConfig, LinkSender, LinkSink, LinkTarget, Topology};
+use curlew_gateway::{Connector, Gateway, GatewayConfig, GatewaySink, LinkSender, LinkTarget, Topology};
 use curlew_protocol::link::LinkRequest;
 use curlew_types::ClusterSecret;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -21,7 +21,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 struct SilentNode;
 
 impl Connector for SilentNode {
-    fn connect(&self, _target: LinkTarget, _sink: Arc<dyn LinkSink>) -> Box<dyn LinkSender> {
+    fn connect(&self, _target: LinkTarget, _sink: Arc<dyn GatewaySink>) -> Box<dyn LinkSender> {
         Box::new(SilentNode)
     }
 }

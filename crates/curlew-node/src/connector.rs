@@ -1,8 +1,9 @@
 //! Carries gateway links: through channels to the embedding node, and over the peer port to any other.
 
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use curlew_gateway::{Connector, LinkSender, LinkSink, LinkTarget};
+use curlew_gateway::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget};
 use curlew_protocol::codec::{CodecError, encode_link_message, take_link_message};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use parking_lot::Mutex;
@@ -10,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::dispatcher::{Dispatcher, RouterLink};
-use crate::transport::{Connection, MessageSender, TransportConfig, dial_gateway_link};
+use crate::transport::{Connection, MessageSender, PolledConnection, TransportConfig, dial_gateway_link};
 
 /// Link messages are packed into one transport message until it has this size.
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
@@ -26,7 +27,7 @@ pub(crate) struct NodeConnector {
 }
 
 impl Connector for NodeConnector {
-    fn connect(&self, target: LinkTarget, sink: Arc<dyn LinkSink>) -> Box<dyn LinkSender> {
+    fn connect(&self, target: LinkTarget, sink: Arc<dyn GatewaySink>) -> Box<dyn LinkSender> {
         let LinkTarget::Remote(address) = target else {
             return Box::new(
                 self.local_node.as_ref().expect("only an embedded gateway has a local node").open_link(sink),
@@ -35,15 +36,22 @@ impl Connector for NodeConnector {
         let state = Arc::new(Mutex::new(RemoteState::Dialing(Vec::new())));
         let (config, thread_state, thread_sink) =
             (self.transport_config.clone(), Arc::clone(&state), Arc::clone(&sink));
-        let run_link = move || {
-            match dial_gateway_link(&config, &address) {
-                Ok(connection) => receive_responses(connection, &thread_state, &*thread_sink),
-                Err(error) => tracing::debug!(%address, %error, "cannot open a link to a node"),
+        let open_link = move || match dial_gateway_link(&config, &address) {
+            Ok(connection) => {
+                let mut state = thread_state.lock();
+                let RemoteState::Dialing(queued) = &*state else { return };
+                send_messages(&connection.get_sender(), queued);
+                *state = RemoteState::Open(connection.get_sender());
+                thread_sink
+                    .attach_reader(Box::new(RemoteReader { address, connection: connection.into_polled() }));
             }
-            *thread_state.lock() = RemoteState::Closed;
-            thread_sink.close();
+            Err(error) => {
+                tracing::debug!(%address, %error, "cannot open a link to a node");
+                *thread_state.lock() = RemoteState::Closed;
+                thread_sink.close();
+            }
         };
-        if let Err(error) = std::thread::Builder::new().name("gateway-link".to_owned()).spawn(run_link) {
+        if let Err(error) = std::thread::Builder::new().name("gateway-dial".to_owned()).spawn(open_link) {
             tracing::warn!(%error, "cannot start the thread of a link");
             sink.close();
         }
@@ -85,14 +93,35 @@ impl Drop for RemoteLink {
     }
 }
 
-fn receive_responses(connection: Connection, state: &Mutex<RemoteState>, sink: &dyn LinkSink) {
-    {
-        let mut state = state.lock();
-        let RemoteState::Dialing(queued) = &*state else { return };
-        send_messages(&connection.get_sender(), queued);
-        *state = RemoteState::Open(connection.get_sender());
+struct RemoteReader {
+    address: Arc<str>,
+    connection: PolledConnection,
+}
+
+impl AsFd for RemoteReader {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.connection.as_fd()
     }
-    receive_messages(connection, |responses| sink.deliver(responses));
+}
+
+impl LinkReader for RemoteReader {
+    fn read_responses(&mut self, handle_response: &mut dyn FnMut(LinkResponse)) -> InputState {
+        let mut decoded = Ok(());
+        let received = self.connection.read_messages(|bytes| {
+            if decoded.is_ok() {
+                decoded =
+                    decode_messages(bytes).map(|batch| batch.into_iter().for_each(&mut *handle_response));
+            }
+        });
+        let address = &self.address;
+        match (decoded, received) {
+            (Ok(()), Ok(true)) => return InputState::Pending,
+            (Ok(()), Ok(false)) => return InputState::Drained,
+            (Ok(()), Err(reason)) => tracing::debug!(%address, %reason, "a link to a node has closed"),
+            (Err(error), _) => tracing::warn!(%address, %error, "closing a link after an unreadable message"),
+        }
+        InputState::Closed
+    }
 }
 
 /// Serves a link that a gateway in another process has opened, until it closes.

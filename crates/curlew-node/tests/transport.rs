@@ -431,3 +431,22 @@ fn stopping_a_node_closes_its_gateway_links() {
     drop(node);
     assert!(matches!(link.receive_messages(drop), TransportError::Closed));
 }
+
+#[test]
+fn a_polled_link_gets_messages_of_any_size_and_then_its_end() {
+    let node = TestNode::start(create_config("n1"));
+    let mut link = dial_gateway_link(&create_config("g1"), &node.address).unwrap().into_polled();
+    let accepted = node.links.recv_timeout(TIMEOUT).unwrap();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let create_message = |index: usize| vec![index as u8; random.random_range(0..1 << (index % 20))];
+    let expected: Vec<_> = (0..100).map(create_message).collect();
+    expected.iter().for_each(|message| accepted.get_sender().send(message.clone()).unwrap());
+    let mut messages = Vec::new();
+    wait_until(|| {
+        while link.read_messages(|message| messages.push(message.to_vec())).unwrap() {}
+        messages.len() == expected.len()
+    });
+    assert!(messages == expected);
+    drop(accepted);
+    wait_until(|| link.read_messages(|_| panic!("no further message was sent")).is_err());
+}

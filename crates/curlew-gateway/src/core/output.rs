@@ -11,7 +11,7 @@ use crate::LinkTarget;
 
 /// Names a link. A core never reuses one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(u64);
+pub struct LinkId(pub(crate) u64);
 
 /// An action for the core's caller, from [`Core::poll_output`](super::Core::poll_output).
 #[derive(Debug)]

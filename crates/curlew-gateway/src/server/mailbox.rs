@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::socket::ClientSocket;
-use crate::LinkSink;
 use crate::core::{EventStreamRequest, LinkId};
+use crate::{GatewaySink, LinkReader, LinkSink};
 
 /// What an HTTP connection becomes when a shard takes it.
 pub(super) enum Handover {
@@ -41,6 +41,7 @@ pub(super) enum ShardMessage {
     Admin(AdminRequest, AdminResponder),
     Status(oneshot::Sender<NodeStatus>),
     LinkResponses(LinkId, Vec<LinkResponse>),
+    LinkOpened(LinkId, Box<dyn LinkReader>),
     LinkClosed(LinkId),
     Drain,
     /// Exit when idle, or at `deadline`.
@@ -111,5 +112,11 @@ impl LinkSink for MailboxSink {
 
     fn close(&self) {
         self.mailbox.push(ShardMessage::LinkClosed(self.link));
+    }
+}
+
+impl GatewaySink for MailboxSink {
+    fn attach_reader(&self, reader: Box<dyn LinkReader>) {
+        self.mailbox.push(ShardMessage::LinkOpened(self.link, reader));
     }
 }

@@ -5,6 +5,7 @@
 
 mod accept;
 mod body;
+mod links;
 mod mailbox;
 mod routes;
 mod send_ring;

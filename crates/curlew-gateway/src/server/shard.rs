@@ -11,16 +11,17 @@ use slotmap::{Key, KeyData, SecondaryMap};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::accept::LINGER_TIMEOUT;
+use super::links::Links;
 use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
 };
-use super::socket::{ClientSocket, InputState, ReadBuffers};
+use super::socket::{ClientSocket, ReadBuffers};
 use super::writer::Writer;
-use crate::core::{ConnectionId, Core, LinkId, Output};
+use crate::core::{ConnectionId, Core, Output};
 use crate::token::read_unix_time_ms;
-use crate::{Connector, GatewayConfig, LinkSender};
+use crate::{Connector, GatewayConfig, InputState};
 
-/// No connection's token is 0, because a key's version is odd.
+/// No connection's or link's token is 0.
 const WAKER_TOKEN: Token = Token(0);
 const EVENT_CAPACITY: usize = 1024;
 
@@ -43,7 +44,7 @@ pub(super) struct Shard {
     stall_timeout: Duration,
     stop_deadline: Option<Instant>,
 
-    links: HashMap<LinkId, Box<dyn LinkSender>>,
+    links: Links,
     call_responders: HashMap<RequestId, CallResponder>,
     admin_responders: HashMap<RequestId, AdminResponder>,
 
@@ -72,7 +73,7 @@ impl Shard {
             poll,
             connector,
             stop_deadline: None,
-            links: HashMap::new(),
+            links: Links::default(),
             call_responders: HashMap::new(),
             admin_responders: HashMap::new(),
             sockets: SecondaryMap::new(),
@@ -94,7 +95,8 @@ impl Shard {
         let mut writer = Writer::new(self.allows_io_uring);
         while !self.should_stop() {
             let mut timeout = self.core.poll_timeout().saturating_sub(self.started_at.elapsed());
-            if timeout.is_zero() || !self.readable.is_empty() || !self.mailbox.request_wakeup() {
+            let has_input = !self.readable.is_empty() || self.links.has_input();
+            if timeout.is_zero() || has_input || !self.mailbox.request_wakeup() {
                 timeout = Duration::ZERO;
             }
             if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
@@ -113,6 +115,10 @@ impl Shard {
             for message in messages.drain(..) {
                 self.handle_message(now, message);
             }
+            self.links.read_links(|link, response| match response {
+                Some(response) => self.core.handle_link_response(now, link, response),
+                None => self.core.handle_link_closed(now, link),
+            });
             self.read_sockets(now);
             self.core.handle_timeout(now);
             // Calls go to the node before the writes to clients, which take much longer.
@@ -143,7 +149,7 @@ impl Shard {
     }
 
     fn handle_event(&mut self, now: Duration, event: &mio::event::Event) {
-        if event.token() == WAKER_TOKEN {
+        if event.token() == WAKER_TOKEN || self.links.handle_event(event) {
             return;
         }
         let id = ConnectionId::from(KeyData::from_ffi(event.token().0 as u64));
@@ -176,6 +182,12 @@ impl Shard {
             ShardMessage::LinkResponses(link, responses) => {
                 for response in responses {
                     self.core.handle_link_response(now, link, response);
+                }
+            }
+            ShardMessage::LinkOpened(link, reader) => {
+                if let Err(error) = self.links.attach_reader(self.poll.registry(), link, reader) {
+                    tracing::warn!(%error, "cannot poll a link's socket");
+                    self.core.handle_link_closed(now, link);
                 }
             }
             ShardMessage::LinkClosed(link) => self.core.handle_link_closed(now, link),
@@ -247,12 +259,10 @@ impl Shard {
             match output {
                 Output::Connect { link, target } => {
                     let sink = Arc::new(MailboxSink { mailbox: self.mailbox.clone(), link });
-                    self.links.insert(link, self.connector.connect(target, sink));
+                    self.links.add_link(link, self.connector.connect(target, sink));
                 }
-                Output::Send { link, requests } => {
-                    self.links.get_mut(&link).expect("the core sends on open links only").send(requests);
-                }
-                Output::Disconnect { link } => drop(self.links.remove(&link)),
+                Output::Send { link, requests } => self.links.send_requests(link, requests),
+                Output::Disconnect { link } => self.links.remove_link(link),
                 Output::Close { connection, is_graceful } => self.close_socket(now, connection, is_graceful),
                 Output::CallReply { request, result, cursor } => {
                     drop(

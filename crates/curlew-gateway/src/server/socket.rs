@@ -10,6 +10,8 @@ use mio::{Interest, Registry, Token};
 use rustls::ServerConnection;
 use socket2::SockRef;
 
+use crate::InputState;
+
 /// One turn of a shard's loop reads at most this from a socket, so that no client can monopolize it.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// The plaintext that is encrypted for one system call. A stalled client holds at most this in its session.
@@ -25,17 +27,6 @@ impl ReadBuffers {
     pub fn new() -> Self {
         Self { received: vec![0; READ_BUFFER_BYTES].into(), decrypted: Vec::new() }
     }
-}
-
-/// What follows the bytes of a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum InputState {
-    /// Nothing until the next readiness event.
-    Drained,
-    /// Possibly more input.
-    Pending,
-    /// The end of the connection.
-    Closed,
 }
 
 pub(super) struct ClientSocket {

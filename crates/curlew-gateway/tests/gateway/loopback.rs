@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_gateway::{
-    Connector, Gateway, GatewayConfig, GatewayHandle, LinkSender, LinkSink, LinkTarget, Topology,
+    Connector, Gateway, GatewayConfig, GatewayHandle, GatewaySink, LinkSender, LinkSink, LinkTarget, Topology,
 };
 use curlew_protocol::link::LinkRequest;
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ struct ModelSender {
 }
 
 impl Connector for ModelConnector {
-    fn connect(&self, target: LinkTarget, sink: Arc<dyn LinkSink>) -> Box<dyn LinkSender> {
+    fn connect(&self, target: LinkTarget, sink: Arc<dyn GatewaySink>) -> Box<dyn LinkSender> {
         let link = Arc::new(Mutex::new(NodeLink::new(&target)));
         let (cluster, weak_link) = (self.0.clone(), Arc::downgrade(&link));
         thread::spawn(move || run_link(&cluster, &weak_link, &*sink));

@@ -8,15 +8,15 @@ use curlew_types::NodeName;
 
 use super::handshake::Session;
 use super::record::Decoder;
-use super::{MessageSender, TransportConfig, TransportError};
+use super::{MessageSender, PolledConnection, TransportConfig, TransportError};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
 /// A reliable, ordered, authenticated stream of messages in both directions. Dropping it closes it.
 pub struct Connection {
-    socket: Arc<TcpStream>,
+    pub(super) socket: Arc<TcpStream>,
     remote_name: NodeName,
-    decoder: Decoder,
+    pub(super) decoder: Decoder,
     sender: MessageSender,
 }
 
@@ -36,6 +36,11 @@ impl Connection {
     /// Returns a handle that sends on this connection, or closes it.
     pub fn get_sender(&self) -> MessageSender {
         self.sender.clone()
+    }
+
+    /// Prepares a connection that has received nothing yet for an event loop.
+    pub fn into_polled(self) -> PolledConnection {
+        PolledConnection::new(self)
     }
 
     /// Calls `handle_message` on this thread for each message until the connection ends, and returns why

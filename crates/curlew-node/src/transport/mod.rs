@@ -10,6 +10,7 @@ mod listener;
 #[cfg(feature = "oracles")]
 pub mod oracles;
 mod peers;
+mod polled;
 mod record;
 mod sender;
 
@@ -21,6 +22,7 @@ pub use self::connection::Connection;
 pub use self::error::{SendError, TransportError};
 use self::handshake::Purpose;
 pub use self::peers::{Lane, PeerTransport, TransportHandler};
+pub use self::polled::PolledConnection;
 pub use self::sender::MessageSender;
 
 /// The size of one message.

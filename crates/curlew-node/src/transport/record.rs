@@ -120,6 +120,23 @@ impl Decoder {
         Ok(())
     }
 
+    /// Appends the plaintext of the complete records that start `input`, and returns their length.
+    pub fn open_complete_records(
+        &mut self,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<usize, TransportError> {
+        let mut rest = input;
+        while let Some((length, record)) = rest.split_first_chunk()
+            && record.len() >= u16::from_le_bytes(*length).into()
+        {
+            self.open_record(&mut rest)?;
+            output.extend_from_slice(&self.plaintext);
+            self.consumed_bytes = self.plaintext.len();
+        }
+        Ok(input.len() - rest.len())
+    }
+
     /// Reads and authenticates the next record.
     pub fn open_record(&mut self, input: &mut impl Read) -> Result<(), TransportError> {
         read_record(input, &mut self.ciphertext)?;
