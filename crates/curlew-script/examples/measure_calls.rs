@@ -23,7 +23,8 @@ const CALLS_PER_CLOCK_READING: usize = 50;
 const RUN_COUNT: usize = 15;
 const WORKLOADS: [&str; 5] = ["empty", "read", "list", "write", "reject"];
 /// The workloads of which each application has one procedure.
-const LARGE_WORKLOADS: [&str; 4] = ["stringKey", "largeRead", "largeWrite", "scan1000"];
+const SINGLE_WORKLOADS: [&str; 6] =
+    ["builtins", "nested", "stringKey", "largeRead", "largeWrite", "scan1000"];
 /// The name of the run that rotates through every procedure.
 const MIXED_WORKLOAD: &str = "mixed";
 
@@ -39,6 +40,13 @@ export const expire = task({ args: { jobId: t.int() }, handler() {} });
 export const files = table({ path: t.string(), text: t.string(), version: t.int() }, { primaryKey: "path" });
 const getPath = (id) => `/customers/${id}/contracts/current.txt`;
 const args = { id: t.int() };
+export const builtins = query({
+  args,
+  handler: (ctx, { id }) => Object.keys({ id }).map((name) => name.toUpperCase()).concat(Math.max(id, 1).toFixed(1)).join(),
+});
+const stop = t.object({ name: t.string(), atMs: t.int(), position: t.object({ lat: t.float(), lng: t.float() }) });
+export const routes = table({ id: t.int(), stops: t.array(stop) }, { primaryKey: "id" });
+export const nested = query({ args, returns: t.array(stop), handler: (ctx) => ctx.db.get(routes, 0).stops });
 export const stringKey = query({ args, handler: (ctx, { id }) => ctx.db.get(files, getPath(id)) });
 export const largeRead = query({ args, handler: (ctx, { id }) => ctx.db.get(files, getPath(-1 - id % 10)) });
 export const largeWrite = mutation({ args, handler: (ctx, { id }) => ctx.db.update(files, getPath(-1 - id % 10), { version: id }).version });
@@ -47,6 +55,8 @@ export const seed = mutation({
   args: { count: t.int() },
   handler(ctx, { count }) {
     ctx.db.insert(drivers, { id: ctx.auth.subject, count: 0 });
+    const createStop = (_, index) => ({ name: `Stop ${index}`, atMs: ctx.now + index, position: { lat: 48.1, lng: 2.3 } });
+    ctx.db.insert(routes, { id: 0, stops: Array.from({ length: 20 }, createStop) });
     for (let id = -10; id < count; id++) {
       ctx.db.insert(files, { path: getPath(id), text: "lorem ".repeat(id < 0 ? 10_000 : 10), version: 0 });
     }
@@ -120,7 +130,7 @@ fn main() {
         fixture.call("seed", &format!(r#"{{"count":{JOB_COUNT}}}"#)).unwrap();
         let catalog = fixture.overlay.base().catalog().clone();
 
-        let workloads = WORKLOADS.into_iter().chain([MIXED_WORKLOAD]).chain(LARGE_WORKLOADS);
+        let workloads = WORKLOADS.into_iter().chain([MIXED_WORKLOAD]).chain(SINGLE_WORKLOADS);
         for workload in
             workloads.filter(|name| selected_workload.as_ref().is_none_or(|selected| selected == name))
         {
