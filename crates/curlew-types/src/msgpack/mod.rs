@@ -9,6 +9,7 @@ mod writer;
 pub use deserializer::from_slice;
 pub use reader::{Reader, Token, validate_value};
 pub use serializer::append_value;
+pub(crate) use writer::write_utf8;
 pub use writer::{
     PendingHeader, write_array_len, write_bigint, write_bin, write_bool, write_float, write_int,
     write_map_len, write_null, write_str, write_token,

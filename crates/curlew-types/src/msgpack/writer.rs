@@ -61,11 +61,17 @@ pub fn write_float(output: &mut Vec<u8>, value: f64) {
 /// Appends a string.
 #[inline]
 pub fn write_str(output: &mut Vec<u8>, value: &str) {
+    write_utf8(output, value.as_bytes());
+}
+
+/// Appends a string whose bytes the caller knows to be UTF-8.
+#[inline]
+pub(crate) fn write_utf8(output: &mut Vec<u8>, value: &[u8]) {
     match value.len() {
         length @ ..32 => output.push(0xa0 | length as u8),
         length => encode::write_str_len(output, length as u32).map(drop).expect(INFALLIBLE),
     }
-    output.extend_from_slice(value.as_bytes());
+    output.extend_from_slice(value);
 }
 
 /// Appends a byte string.

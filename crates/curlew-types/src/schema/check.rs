@@ -97,7 +97,40 @@ impl<'a> Checker<'a> {
     }
 
     /// Checks the next value of `reader`, which is nested in `depth` arrays and objects.
+    #[inline(always)]
     pub(crate) fn check_next(
+        &mut self,
+        value_type: &Type,
+        reader: &mut Reader<'_>,
+        depth: usize,
+    ) -> Result<(), TypeError> {
+        // Most values are one of these, and branching on the type first spares them two more dispatches.
+        let mut rest = *reader;
+        match value_type {
+            Type::Int
+                if let Ok(Token::Int(value)) = rest.read_token()
+                    && is_safe_integer(value) =>
+            {
+                msgpack::write_int(self.output, value)
+            }
+            Type::Float if let Ok(Token::Float(value)) = rest.read_token() => {
+                msgpack::write_float(self.output, value)
+            }
+            Type::String
+                if let Some(text) = rest.read_string_bytes()
+                    && text.is_ascii() =>
+            {
+                msgpack::write_utf8(self.output, text)
+            }
+            _ => return self.check_any(value_type, reader, depth),
+        }
+        *reader = rest;
+        Ok(())
+    }
+
+    /// [`Self::check_next`] for every type and token.
+    #[inline(never)]
+    fn check_any(
         &mut self,
         value_type: &Type,
         reader: &mut Reader<'_>,
@@ -272,19 +305,26 @@ pub(crate) fn visit_fields<'a, F>(
     }
 
     let mut values: SmallVec<[Option<Reader<'a>>; 16]> = smallvec![None; fields.len() - visited_count];
+    let mut next_index = visited_count;
     for _ in 0..entry_count {
-        let key = reader.read_key()?;
-        let Some(index) = fields.iter().position(|field| get_name(field) == Some(key)) else {
-            let names = join_names(fields.iter().filter_map(&get_name).map(str::to_owned));
-            return Err(
-                TypeError::new(format!("only the fields {{{names}}}"), "an unknown field").in_field(key)
-            );
+        // The entries of a patch skip fields, but tend to be in order, so the search starts after the last match.
+        let mut lookahead = *reader;
+        let key = lookahead.read_string_bytes();
+        let find_name = |index: usize| {
+            Some((index, get_name(&fields[index]).filter(|name| Some(name.as_bytes()) == key)?))
         };
+        let Some((index, key)) = (next_index..fields.len()).chain(0..next_index).find_map(find_name) else {
+            let names = join_names(fields.iter().filter_map(&get_name).map(str::to_owned));
+            let error = TypeError::new(format!("only the fields {{{names}}}"), "an unknown field");
+            return Err(error.in_field(reader.read_key()?));
+        };
+        (*reader, next_index) = (lookahead, index + 1);
         match index.checked_sub(visited_count).map(|index| &mut values[index]) {
             Some(slot @ None) => *slot = Some(*reader),
             _ => return Err(TypeError::new("the field once", "a duplicate field").in_field(key)),
         }
-        reader.skip_value().map_err(|error| TypeError::from(error).in_field(key))?;
+        // `visit` checks the value.
+        reader.skip_trusted_value().map_err(|error| TypeError::from(error).in_field(key))?;
     }
     fields[visited_count..]
         .iter()
