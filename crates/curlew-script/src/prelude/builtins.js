@@ -167,4 +167,11 @@
   ]) {
     delete globalThis[name];
   }
+
+  // The engine creates a builtin method when it is first read. After the snapshot, every call would repeat that.
+  for (const type of [Array, Date, Function, JSON, Map, Math, Number, Object, RegExp, Set, String]) {
+    Object.getOwnPropertyDescriptors(type);
+    Object.getOwnPropertyDescriptors(type.prototype ?? {});
+  }
+  Object.getOwnPropertyDescriptors(Object.getPrototypeOf([].values()));
 });
