@@ -17,6 +17,9 @@ const MAX_TRACKED_PAGES: usize = 1024;
 /// The page copies after which all pages become read-only again, so that pages which the workload no longer
 /// writes stop being copied. A fault costs about as much as a hundred copies.
 const COPIES_PER_PROTECTION: usize = 500_000;
+/// A copy counts this many times less if the previous period ended with as many writable pages. A steady workload
+/// would only fault the same pages in again, and each fault also interrupts the process's other threads.
+const STEADY_COPY_DISCOUNT: usize = 16;
 /// The signals that a write to a read-only page raises: Linux uses the first and macOS the second.
 const FAULT_SIGNALS: [c_int; 2] = [libc::SIGSEGV, libc::SIGBUS];
 
@@ -38,6 +41,8 @@ pub(super) struct Memory {
     writable_pages: Vec<Cell<usize>>,
     writable_count: Cell<usize>,
     copy_count: Cell<usize>,
+    /// The value of `writable_count` when the pages last became read-only.
+    previous_writable_count: Cell<usize>,
 }
 
 impl Memory {
@@ -55,6 +60,7 @@ impl Memory {
             writable_pages: Vec::new(),
             writable_count: Cell::new(0),
             copy_count: Cell::new(0),
+            previous_writable_count: Cell::new(0),
         })
     }
 
@@ -108,13 +114,15 @@ impl Memory {
                     .copy_from_nonoverlapping(self.base.add(self.capacity + offset), self.page_bytes)
             };
         }
-        self.copy_count.set(self.copy_count.get() + pages.len());
+        let steady_count = pages.len().min(self.previous_writable_count.get());
+        let weighted_count = pages.len() - steady_count + steady_count.div_ceil(STEADY_COPY_DISCOUNT);
+        self.copy_count.set(self.copy_count.get() + weighted_count);
         if self.copy_count.get() >= COPIES_PER_PROTECTION {
             self.copy_count.set(0);
             let is_protected = self.protect_pages(0, self.is_writable.len(), libc::PROT_READ);
             assert!(is_protected, "mprotect failed to merge mappings: {}", io::Error::last_os_error());
             pages.iter().for_each(|page| self.is_writable[page.get()].set(false));
-            self.writable_count.set(0);
+            self.previous_writable_count.set(self.writable_count.replace(0));
         }
     }
 
@@ -257,6 +265,17 @@ mod tests {
         proptest!(config, |(offsets in prop::collection::vec(0..SNAPSHOT_BYTES, 0..40))| {
             check_restore(&memory, &offsets);
         });
+    }
+
+    #[test]
+    fn a_steady_workload_is_protected_less_often() {
+        let memory = create_memory();
+        let offsets: Vec<_> = (0..STEADY_COPY_DISCOUNT).map(|page| page * memory.page_bytes).collect();
+        check_restore(&memory, &offsets);
+        assert_eq!(memory.copy_count.replace(COPIES_PER_PROTECTION), offsets.len());
+        check_restore(&memory, &offsets);
+        check_restore(&memory, &offsets);
+        assert_eq!(memory.copy_count.get(), 1);
     }
 
     #[test]
