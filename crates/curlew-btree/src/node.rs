@@ -287,16 +287,17 @@ impl<'a> Node<'a> {
         };
         let head = load_head(key, key.len() - suffix.len()..key.len());
         let short_head = (head >> 32) as u32;
-        let heads: &[[u8; 4]] = self.as_bytes()[HEADER_BYTES..HEADER_BYTES + HEADS_BYTES].as_chunks().0;
-        // Unused heads are `u32::MAX`, so the loop has a fixed length and compiles to vector compares.
-        let (mut lower_count, mut not_higher_count) = (0u32, 0u32);
-        for stored_head in heads.iter().map(|bytes| u32::from_ne_bytes(*bytes)) {
-            lower_count += u32::from(stored_head < short_head);
-            not_higher_count += u32::from(stored_head <= short_head);
+        let heads: &[[u8; 4]; MAX_CHILDREN] =
+            self.as_bytes()[HEADER_BYTES..].as_chunks().0.first_chunk().expect("an inner node has heads");
+        let get_head = |bytes: &[u8; 4]| u32::from_ne_bytes(*bytes);
+        // Unused heads are `u32::MAX`, so both searches have a fixed length and compile without branches.
+        let end = heads.partition_point(|stored| get_head(stored) <= short_head).min(self.entry_count());
+        // The first head is 0 and the first suffix is empty, so at least one of each is not greater.
+        if get_head(&heads[end - 1]) != short_head {
+            return end - 1;
         }
-        let ties = lower_count as usize..self.entry_count().min(not_higher_count as usize);
-        // The first suffix is empty, so at least one is not greater.
-        if ties.is_empty() { ties.start - 1 } else { self.find_upper_bound(suffix, head, ties) - 1 }
+        let start = heads.partition_point(|stored| get_head(stored) < short_head);
+        self.find_upper_bound(suffix, head, start..end) - 1
     }
 
     /// Returns the index of `key` in a leaf, or the index at which it would be inserted.
