@@ -39,6 +39,14 @@ pub const BUGS: &[Bug] = &[
         edits: &[("curlew-replica/src/executor/mod.rs", " if index >= permit.start_index", "")],
     },
     Bug {
+        name: "skip-speculation-validation",
+        edits: &[(
+            "curlew-state/src/store/pending.rs",
+            "&& footprint.list_read_keys().all(is_key_unchanged)",
+            "",
+        )],
+    },
+    Bug {
         name: "forget-outcomes-in-checkpoint",
         edits: &[(
             "curlew-state/src/loader.rs",
