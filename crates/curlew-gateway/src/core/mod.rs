@@ -13,6 +13,7 @@ mod connection;
 mod delivery;
 mod frames;
 mod history;
+mod moderation;
 mod operations;
 mod output;
 mod requests;
@@ -36,6 +37,7 @@ use self::batch::Batch;
 use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
 use self::history::HistoryQueue;
+use self::moderation::Moderation;
 pub(crate) use self::output::DisconnectReason;
 use self::output::OutputQueue;
 pub use self::output::{LinkId, Output};
@@ -94,6 +96,7 @@ pub struct Core {
     /// epoch starts. It outlives a link.
     frontier: Option<Cursor>,
     requests: RequestTable,
+    moderation: Moderation,
     /// The rooms of each unanswered `Subscribe`.
     subscriptions: BTreeMap<RequestId, Vec<RoomKey>>,
     admin_links: BTreeMap<LinkId, AdminLink>,
@@ -135,6 +138,7 @@ impl Core {
             has_refused_listeners: false,
             frontier: None,
             requests: RequestTable::default(),
+            moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
             admin_links: BTreeMap::new(),
             rooms: RoomTable::default(),
@@ -236,6 +240,11 @@ impl Core {
         let first_timer = self.timers.first().map(|&(timer_at, _)| timer_at);
         let times = [first_timer, self.flush_queue.get_next_time(self.now), self.get_next_history_time()];
         times.into_iter().flatten().fold(self.next_tick_at, Duration::min)
+    }
+
+    /// Returns the least time that the caller should leave between two batches of inputs, to save CPU.
+    pub fn get_moderation_interval(&self) -> Duration {
+        self.moderation.get_interval(self.requests.count_pending())
     }
 
     /// Returns the next action for the caller.

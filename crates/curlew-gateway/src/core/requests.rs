@@ -84,6 +84,10 @@ impl RequestTable {
         self.last_id
     }
 
+    pub fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }
@@ -215,6 +219,7 @@ impl Core {
             return;
         }
         if let Some(pending) = self.requests.remove(id) {
+            self.moderation.record_latency(self.now.saturating_sub(pending.created_at));
             self.answer_call(id, &pending, result, cursor);
         }
     }

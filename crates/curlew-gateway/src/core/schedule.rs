@@ -156,7 +156,7 @@ impl FlushQueue {
             return Some(now);
         }
         let start_time = self.cohorts.front()?.get_start_time();
-        Some(if self.paced_writes.has_budget(now) {
+        Some(if self.paced_writes.has_budget(now) || start_time <= now + PACING_SLACK {
             now
         } else {
             start_time.min(self.paced_writes.get_refill_time())

@@ -95,8 +95,7 @@ impl Shard {
         let mut writer = Writer::new(self.allows_io_uring);
         while !self.should_stop() {
             let mut timeout = self.core.poll_timeout().saturating_sub(self.started_at.elapsed());
-            let has_input = !self.readable.is_empty() || self.links.has_input();
-            if timeout.is_zero() || has_input || !self.mailbox.request_wakeup() {
+            if timeout.is_zero() || self.has_input() || !self.mailbox.request_wakeup() {
                 timeout = Duration::ZERO;
             }
             if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
@@ -126,6 +125,27 @@ impl Shard {
             self.write_sockets(now, &mut writer);
             self.dispatch_outputs(now);
             self.expire_lingering_sockets(now);
+            self.release_processor(now);
+        }
+    }
+
+    fn has_input(&self) -> bool {
+        !self.readable.is_empty() || self.links.has_input()
+    }
+
+    /// Ends the turn that began at `turn_start`.
+    fn release_processor(&self, turn_start: Duration) {
+        let next_work_at = self.core.poll_timeout();
+        if next_work_at <= turn_start {
+            // A sweep has more slices. Threads that wait for this processor, such as those of the commit
+            // path, would otherwise wait for all of them.
+            std::thread::yield_now();
+        } else if let interval = self.core.get_moderation_interval()
+            && !interval.is_zero()
+            && !self.has_input()
+        {
+            let resume_at = next_work_at.min(turn_start + interval);
+            std::thread::sleep(resume_at.saturating_sub(self.started_at.elapsed()));
         }
     }
 
