@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
-use curlew_state::{AppliedRecord, State, StateConfig, Version};
+use curlew_state::{AppliedRecord, Batch, State, StateConfig, Version};
 
 use crate::checkpointer::StoredCheckpoint;
 use crate::{DriverInput, ExecutorInput, Now, Outbox, Output, RouterInput, StateMachine};
@@ -80,7 +80,8 @@ impl Applier {
                 true
             }
             EntryPayload::Data(bytes) => {
-                let batch = (self.state.apply_batch(bytes)).unwrap_or_else(|error| {
+                let batch = Batch::decompress(bytes).and_then(|batch| self.state.apply_batch(&batch));
+                let batch = batch.unwrap_or_else(|error| {
                     panic!("committed entry {} cannot be applied: {error}", entry.index)
                 });
                 if batch.is_skipped {

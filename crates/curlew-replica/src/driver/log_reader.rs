@@ -10,7 +10,9 @@ const TARGET_PAGE_BYTES: usize = 512 << 10;
 
 fn read_batches(consensus: &Consensus, first_index: u64) -> impl Iterator<Item = (LogIndex, Bytes)> {
     consensus.read_committed(LogIndex(first_index)).filter_map(|entry| match entry.payload {
-        EntryPayload::Data(bytes) => Some((entry.index, bytes)),
+        EntryPayload::Data(bytes) => {
+            Some((entry.index, Batch::decompress(&bytes).expect("a committed batch can be decompressed")))
+        }
         EntryPayload::Empty | EntryPayload::Epoch(_) => None,
     })
 }

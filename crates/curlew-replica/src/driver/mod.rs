@@ -156,7 +156,9 @@ impl Driver {
         let expected = execution.last_batch_id.replace(id).unwrap_or(predecessor);
         assert_eq!(predecessor, expected, "batch {id:?} does not follow the last proposed batch");
         // A refusal ends consensus's generation, and `update_permit` then ends the permit.
-        if let Ok(index) = self.consensus.propose(id.term, execution.writable.generation, batch) {
+        if let Ok(index) =
+            self.consensus.propose(id.term, execution.writable.generation, Batch::compress(batch))
+        {
             execution.last_index = index;
         }
     }
@@ -206,8 +208,11 @@ impl Driver {
             ConsensusOutput::AdoptWalFiles => Output::LogWriter(LogWriterInput::AdoptFiles),
             ConsensusOutput::Committed(entries) => {
                 for entry in &entries {
-                    let data_bytes =
-                        if let EntryPayload::Data(data) = &entry.payload { data.len() } else { 0 };
+                    let data_bytes = if let EntryPayload::Data(data) = &entry.payload {
+                        Batch::get_decompressed_size(data)
+                    } else {
+                        0
+                    };
                     self.checkpoints.add_log_bytes(data_bytes as u64 + ENTRY_OVERHEAD_BYTES);
                 }
                 Output::Applier(ApplierInput::Entries(entries))

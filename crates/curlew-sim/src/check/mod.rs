@@ -114,6 +114,7 @@ impl Checker {
         let epoch = if let EntryPayload::Epoch(epoch) = entry.payload { epoch } else { last.epoch };
         let id = EntryId { epoch, index: entry.index, term: entry.term };
         let parent = std::mem::replace(last, id);
+        let entry = &decompress_entry(entry);
         if let Some((_, expected_parent)) = self.entries.get(&id) {
             let is_same = parent == *expected_parent && *entry == self.get_entry(id).0;
             assert!(is_same, "P2: n{host} commits {id:?} with other contents, or after another entry");
@@ -203,4 +204,12 @@ impl Checker {
             .filter(|version| version.seq() == seq)
             .any(|version| format!("{:032x}", version.compute_hash()) == hash)
     }
+}
+
+fn decompress_entry(entry: &CommittedEntry) -> CommittedEntry {
+    let mut entry = entry.clone();
+    if let EntryPayload::Data(bytes) = &mut entry.payload {
+        *bytes = curlew_state::Batch::decompress(bytes).expect("a committed batch can be decompressed");
+    }
+    entry
 }

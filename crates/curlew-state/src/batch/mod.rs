@@ -3,6 +3,8 @@
 //! The encoding is a format version byte, the batch's id and its predecessor's as little-endian
 //! 64-bit integers, and then the postcard encodings of the records until the end of the input.
 
+mod compression;
+
 use curlew_types::{CallResult, Seq, Term};
 use serde::{Deserialize, Serialize};
 
