@@ -227,6 +227,21 @@ fn only_ranges_near_a_change_are_reported_as_changed() {
 }
 
 #[test]
+fn get_many_agrees_with_get() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for (row_count, key_count) in [(0, 3), (1, 5), (20_000, 0), (20_000, 100)] {
+        let mut forest = Forest::default();
+        for key in (0..row_count).map(|row| u64::to_be_bytes(2 * row)) {
+            forest.insert(0, &key, &key.repeat(random.random_range(0..120)));
+        }
+        let keys: Vec<_> =
+            (0..key_count).map(|_| random.random_range(0..=2 * row_count).to_be_bytes()).collect();
+        let (tree, keys) = (forest.get_tree(0), Vec::from_iter(keys.iter().map(|key| &key[..])));
+        assert_eq!(tree.get_many(&keys), Vec::from_iter(keys.iter().map(|key| tree.get(key))));
+    }
+}
+
+#[test]
 fn runs_load_on_several_threads() {
     let loader = ForestLoader::new(SLAB_ONLY);
     std::thread::scope(|scope| {
