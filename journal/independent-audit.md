@@ -137,7 +137,7 @@ These were **not audited**:
 | A3 | The pages do not say that a refusal leaves an idempotency key unused | 403 under a key, then the same key with the role: 200 | Documented |
 | A4 | An isolated node's gateway kept serving, because it dialed the membership's addresses and not those in `--peers`, and so bypassed the blocked proxies. Its answers were right. | Promises 19 and 20 in any run on the first binary | Fixed separately in 882efcc |
 | A5 | A 413 for a large body lacks `Connection: close`, but the connection closes. A pooling client loses its next request: 10 of 20 with aiohttp. | On one socket, post 4 MiB + 8 bytes, read the 413, then `GET /healthz`: end of file | Fixed |
-| A6 | At the onset of one caller's overload, other callers' mutations are refused too. The admission limit shrinks below the backlog, so nobody has a share until that drains. | 700 concurrent callers of one subject, with a mutation of about 7 ms. A second subject, with one call at a time, got 429 for 33 and 44 of 60 calls in two runs, for about 4 s. | Open; documented in `docs/limits.md` |
+| A6 | At the onset of one caller's overload, other callers' mutations are refused too. The admission limit shrinks below the backlog, so nobody has a share until that drains. | 700 concurrent callers of one subject, with a mutation of about 7 ms. A second subject, with one call at a time, got 429 for 33 and 44 of 60 calls in two runs, for about 4 s. | Fixed; see [overload.md](overload.md#a-second-round) |
 
 **H1, a fault of the harness.** In seed 4 on the first binary, another program on the machine took the port of a stopped
 node, which then failed to start 12 times. Each run now binds a random loopback address of its own. Seeds 1 to 4 on

@@ -68,3 +68,30 @@ run, at a load average of 240, still had 217 calls unanswered after 30 s of drai
   time. The load average fell at the same time, so this cause is likely but not proven.
 - **Resident memory is a noisy test.** A gateway with no stalled listener varied from 146 to 200 MB, as much as a stalled tenth was
   owed. The test therefore also stalls nine tenths.
+
+## A second round
+
+| Problem | How it showed | Change | Rejected, and why |
+|---|---|---|---|
+| One caller's backlog got every caller refused | The audit's A6: 33 and 44 of 60 calls of a second subject, for about 4 s | The executor is fair, so a call waits for at most as many calls of each caller as its own has pending. Admission now predicts with `callers × (own + 1)` where that is less than all pending calls. | The exact sum of `min(pending, own + 1)` over callers needs a histogram on the router's hot path. |
+| The onset of an overload got a burst's 1 s | Admitted calls waited up to 3.6 s | What is left of a burst shrinks, and an overload grows. After three delayed windows with growth, the allowed delay starts to fall from the present one. | A shorter grace for both refuses the backlog of an 800 ms stall. |
+| Idle time counted as low capacity | Simulator seed 21322 | The rate is taken over busy time. | |
+| Retries moved the queue into the client | `max-writes` showed a p99 of 4 s past the capacity | The clients can report `overloaded` at once. A session's mutations run in order, so each retried one holds up all later ones, and an open loop above capacity has no bounded latency while nothing is dropped. | Making that the default would fail calls that existing programs expect to succeed. |
+| All anonymous callers had one share | Reading | 16 groups by a hash of the address | A share for each address lets one host with many addresses outweigh every subject. |
+| 256 slow uploads of 4 MiB filled the input pool, and blocked deploys | Reading | Shares by subject and by address, one more for all anonymous callers, and none for admins | A least upload rate also fails honest phones. |
+
+`scripts/measure_overload.py BINARY mutate 25000 7000 8`, release builds, alternated on the busy 32-core machine. The load is
+about three times the capacity. "After" is `05d6c63`, which has the first three changes; they were not measured apart.
+
+| Version | Completed/s | p50 ms | p99 ms | Longest admitted call, onset included, ms |
+|---|---|---|---|---|
+| before | 2,928, 2,116, 1,880 | 151, 160, 246 | 404, 527, 379 | 1,377, 1,843, 1,713 |
+| after | 2,432, 1,992, 1,935 | 236, 200, 263 | 458, 618, 428 | 1,045, 1,097, 1,078 |
+
+The onset is shorter, but still holds what arrives before three windows are measured. The settled latency was higher in all three
+pairs, by 17 to 85 ms at p50. A likely cause is that a caller with nothing pending now passes a full limit, and the least limit
+dominates at this capacity.
+
+**A native crash in the interpreter is not contained.** Parking the faulting thread in the signal handler would let the watchdog
+fail the call, but a wild write may already have changed the state, and stopping is the only safe answer to that. A note on the
+crashing node's disk would protect only that node, so a majority would still crash once each. The fault model states the case.

@@ -96,17 +96,20 @@ two of three in a cluster that grew to five. Waiting for the names in `--peers` 
 and would delay every restart after a removal. The fault model wrongly included this case, and now excludes it. This is
 an argument from the code, and no test runs it.
 
-## Open failures
+## Four failures after overload control
 
-Seeds 0 to 99,999 ran once at `9c8ada0`, which has rate limits and overload control. Four failed. They were diagnosed from
-their traces. None is fixed, and no check or limit was changed for them.
+Seeds 0 to 99,999 ran at `9c8ada0`, which added rate limits and overload control, and four failed. The first diagnosis blamed
+the simulator for two, and proposed to lighten its load and to make its operator more careful. All four were the product's.
+No check, limit or schedule was changed.
 
-| Seed | Diagnosis | Possible fix |
-|--:|---|---|
-| 15279 | Product, availability. A node started on a full disk, after a move of its directory. Opening the log rewrites its tail, which needed space, so the node exited with "the disk is full". | Wait for space at boot, as a running node does |
-| 21322 | Product, throughput. The rate was 8 calls a second and the least admission limit 2. Each second a session resent all its refused calls. One was admitted, one was shed, and six were refused as blocked behind it, which used up the rate. So it committed one call a second, and missed the 60 s deadline. | Resend fewer calls after a refusal, or do not count refused calls against the rate |
-| 17757 | Probably the test's load. The rate was 8 calls a second, and a session was still getting 6 outcomes a second at the deadline. | Bound a simulated session's backlog by the drawn rate |
-| 29387 | The simulator left the fault model. A member was removed and added again at once, and still reported ready under its old id, as it can for 1 s. The operator took it for a voter, removed another member, and wiped one of the two voters. The cluster stopped, as documented. | End a membership change only when the leader lists every member as a voter |
+| Seed | Cause | Fix | Test |
+|--:|---|---|---|
+| 15279 | A full disk cut a frame's write off inside its padding. Recovery completed the padding, which extends the file, so the node could not start. | The padding stays cut off, and opening the log only overwrites. Waiting for space, the first idea, would have kept the node down. | `the_log_opens_on_a_full_disk_wherever_its_last_write_was_cut_off` |
+| 21322 | A session committed one call a second under a rate of 8. Admission took completions per second of wall time for the capacity, although the node was idle between retries. So a low limit confirmed itself. Default settings had the same fault with any client that retries in bursts. | The rate is measured over the time in which calls were pending. | `idle_time_between_retries_does_not_lower_the_measured_capacity` |
+| 17757 | A session got 6 outcomes a second under a rate of 8, and missed the deadline by a second. The other two were calls that the gateway counted and the node then shed. | A shed call is refunded. | Scenario `session_under_rate_limit` |
+| 29387 | A member was removed and added again at once, and still reported ready under its old id. The operator took it for a voter, removed another member, and wiped one of the two voters. An operator's script would do the same. | A removed name is added only once its node cannot report ready any more, and a status lists only voters as ready. | `node_that_missed_its_removal_is_not_ready_once_it_is_added_again` |
+
+With those fixes, seeds 0 to 99,999 ran once at `7a0a81a`, and all passed.
 
 ## Planted bugs
 
