@@ -79,6 +79,8 @@ pub struct HttpClient {
     /// For the others. It honours the proxy environment variables.
     proxied_client: reqwest::Client,
     endpoint_index: Arc<AtomicUsize>,
+    /// Whether retries stay on that endpoint.
+    is_pinned: bool,
 }
 
 struct Request<'a> {
@@ -108,17 +110,27 @@ impl HttpClient {
                 .build()
                 .map_err(|error| HttpError::InvalidRequest(describe_error(&error)))
         };
-        let mut authorization =
-            token.map(|token| parse_header("token", &format!("Bearer {token}"))).transpose()?;
-        authorization.iter_mut().for_each(|value| value.set_sensitive(true));
         Ok(Self {
             direct_client: build_client(reqwest::Client::builder().no_proxy())?,
             proxied_client: build_client(reqwest::Client::builder())?,
             endpoints,
-            authorization,
+            authorization: create_authorization(token)?,
             timeout: DEFAULT_TIMEOUT,
             endpoint_index: Arc::default(),
+            is_pinned: false,
         })
+    }
+
+    /// Returns a clone that authenticates with `token`.
+    pub fn with_token(&self, token: Option<&str>) -> Result<Self, HttpError> {
+        Ok(Self { authorization: create_authorization(token)?, ..self.clone() })
+    }
+
+    /// Returns a clone that never leaves the current endpoint, for requests that must reach one node.
+    #[must_use]
+    pub fn pin_endpoint(&self) -> Self {
+        let endpoint_index = Arc::new(self.endpoint_index.load(Ordering::Relaxed).into());
+        Self { endpoint_index, is_pinned: true, ..self.clone() }
     }
 
     /// Sets how long a request is retried: 30 s by default, and at most 5 min.
@@ -181,7 +193,13 @@ impl HttpClient {
             headers: HeaderMap::new(),
             body: serde_json::to_vec(request).expect("an admin request is valid JSON").into(),
             attempt_timeout: self.timeout,
-            is_idempotent: matches!(request, AdminRequest::Verify {} | AdminRequest::ReadLog { .. }),
+            is_idempotent: matches!(
+                request,
+                AdminRequest::Verify {}
+                    | AdminRequest::ReadLog { .. }
+                    | AdminRequest::Backup(_)
+                    | AdminRequest::Table(_)
+            ),
         };
         let response = self.send_with_retries(&request).await?;
         decode_response(self.get_current_url(), response)
@@ -223,7 +241,7 @@ impl HttpClient {
     /// Tries the endpoints in turn until the timeout, but only once each if none can be reached.
     async fn send_with_retries(&self, request: &Request<'_>) -> Result<Response, HttpError> {
         let deadline = Instant::now() + self.timeout;
-        let endpoint_count = self.endpoints.urls().len();
+        let endpoint_count = if self.is_pinned { 1 } else { self.endpoints.urls().len() };
         let mut index = self.endpoint_index.load(Ordering::Relaxed);
         let (mut attempt_count, mut has_connected, mut may_have_run) = (0, false, false);
         // The last result from a node that was reached says more than a refused connection does.
@@ -261,7 +279,9 @@ impl HttpClient {
                 };
             }
             last_failure = Some(failure);
-            index = (index + 1) % endpoint_count;
+            if !self.is_pinned {
+                index = (index + 1) % endpoint_count;
+            }
             self.endpoint_index.store(index, Ordering::Relaxed);
             tokio::time::sleep(delay).await;
         }
@@ -321,6 +341,13 @@ fn decode_body<T: DeserializeOwned>(url: &Url, body: &[u8]) -> Result<T, HttpErr
     Encoding::Json
         .decode(body)
         .map_err(|error| HttpError::NoResponse { url: url.to_string(), reason: error.to_string() })
+}
+
+fn create_authorization(token: Option<&str>) -> Result<Option<HeaderValue>, HttpError> {
+    let mut authorization =
+        token.map(|token| parse_header("token", &format!("Bearer {token}"))).transpose()?;
+    authorization.iter_mut().for_each(|value| value.set_sensitive(true));
+    Ok(authorization)
 }
 
 fn parse_header(parameter: &str, text: &str) -> Result<HeaderValue, HttpError> {

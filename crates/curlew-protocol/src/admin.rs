@@ -4,8 +4,12 @@
 //! `{"init": {}}`. Success is status 200 with the documented response, and failure is the error
 //! body of a call. A deploy is a mutation instead: see [`DEPLOY_PROCEDURE`].
 
+mod bulk;
+
 use curlew_types::{NodeName, Seq};
 use serde::{Deserialize, Serialize};
+
+pub use self::bulk::*;
 
 /// The built-in, admin-only mutation that deploys. It takes [`DeployArguments`] and returns
 /// [`DeployReport`].
@@ -39,6 +43,12 @@ pub enum AdminRequest {
     /// Starts a new epoch from the newest log among the members that answer, though acknowledged
     /// writes may be missing from it. Responds `{}`.
     Recover {},
+    /// A step of `curlew backup`.
+    Backup(BackupRequest),
+    /// A step of `curlew restore`.
+    Restore(RestoreRequest),
+    /// A step of `curlew export` or `curlew import`.
+    Table(TableRequest),
 }
 
 /// The arguments of [`DEPLOY_PROCEDURE`].

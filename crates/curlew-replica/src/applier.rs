@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
 use curlew_state::{AppliedRecord, Batch, State, StateConfig, Version};
 
-use crate::checkpointer::StoredCheckpoint;
+use crate::checkpointer::Replacement;
 use crate::{DriverInput, ExecutorInput, Now, Outbox, Output, RouterInput, StateMachine};
 
 /// A version is published after at most about this many records, so that the first of them is not
@@ -21,8 +21,8 @@ pub enum ApplierInput {
     FeedExecutor(bool),
     /// Asks for the current version, to write a checkpoint from.
     PinVersion,
-    /// Replaces the state with this checkpoint's, or with the empty state.
-    ReplaceState(Option<StoredCheckpoint>),
+    /// Replaces the state.
+    ReplaceState(Replacement),
     /// The router has let go of the state that is to be replaced.
     StateReleased,
 }
@@ -38,7 +38,7 @@ pub struct Applier {
     entries: VecDeque<CommittedEntry>,
     is_feeding_executor: bool,
     /// What replaces the state once the router has released it.
-    replacement: Option<StoredCheckpoint>,
+    replacement: Option<Replacement>,
 }
 
 impl Applier {
@@ -48,6 +48,8 @@ impl Applier {
         state_config: StateConfig,
         outbox: &mut Outbox,
     ) -> Self {
+        // Only the checkpoint of a restore holds the state of another epoch than its own.
+        state.set_epoch(applied.get_epoch(), state_config);
         let version = state.publish();
         outbox.push(Output::Router(RouterInput::Applied {
             version: version.clone(),
@@ -107,10 +109,8 @@ impl Applier {
         // The old state is freed first, so that the node never holds two.
         self.state = State::new();
         self.version = self.state.publish();
-        let loaded = self.replacement.take().map(|checkpoint| checkpoint.load()).transpose();
-        match loaded {
-            Ok(loaded) => {
-                let (state, applied) = loaded.unwrap_or_default();
+        match self.replacement.take().unwrap_or(Replacement::Empty).load() {
+            Ok((state, applied)) => {
                 *self = Self::new(state, applied.clone(), self.state_config, outbox);
                 outbox.push(Output::Driver(DriverInput::StateReplaced(applied)));
             }
@@ -137,7 +137,7 @@ impl StateMachine for Applier {
             }
             ApplierInput::ReplaceState(replacement) => {
                 self.entries.clear();
-                self.replacement = replacement;
+                self.replacement = Some(replacement);
                 outbox.push(Output::Router(RouterInput::ReleaseState));
             }
             ApplierInput::StateReleased => self.replace_state(outbox),

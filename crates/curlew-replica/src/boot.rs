@@ -6,12 +6,13 @@ use std::time::Duration;
 use curlew_consensus::{AppliedState, Config, Consensus, LocalCheckpoint, StartError, StoredLog};
 use curlew_state::State;
 use curlew_storage::{CheckpointStore, Disk, StorageError, Wal};
+use curlew_types::parallel::RunParallel;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::checkpointer::{LoadCheckpointError, StoredCheckpoint, summarize_checkpoint};
+use crate::checkpointer::{LoadCheckpointError, Replacement, summarize_checkpoint};
 use crate::driver::CheckpointSummary;
-use crate::{Applier, Checkpointer, Driver, LogWriter, Outbox, ReplicaConfig, RunParallel};
+use crate::{Applier, Checkpointer, Driver, LogWriter, Outbox, ReplicaConfig};
 
 /// Why a node cannot start. Damage is not among the reasons: a damaged node starts, and repairs itself.
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +77,6 @@ fn load_latest(
 ) -> Result<Option<(State, AppliedState, CheckpointSummary)>, LoadCheckpointError> {
     let Some(checkpoint) = store.recover()? else { return Ok(None) };
     let summary = summarize_checkpoint(&checkpoint);
-    let (state, applied) = StoredCheckpoint { checkpoint, run_parallel }.load()?;
+    let (state, applied) = Replacement::Stored(checkpoint, run_parallel).load()?;
     Ok(Some((state, applied, summary)))
 }

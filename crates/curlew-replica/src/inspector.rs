@@ -1,10 +1,15 @@
-//! Does admins' slow reads, so that they delay no call: state hashes and pages of the log.
+//! Does admins' slow reads, so that they delay no call: state hashes, pages of the log, and tables.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_protocol::admin::LogPage;
-use curlew_state::{Batch, LogFormatter, Version};
-use curlew_types::{CallError, Seq, SystemCode};
+use curlew_protocol::admin::{BulkSessionId, LogPage, TableRequest};
+use curlew_state::{Batch, LogFormatter, Overlay, Version};
+use curlew_types::parallel::RunParallel;
+use curlew_types::{CallError, Payload, Seq, SystemCode};
 
+use crate::export::Exports;
+use crate::import::write_rows;
 use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, StateMachine};
 
 /// An input of the [`Inspector`].
@@ -22,10 +27,39 @@ pub enum InspectorInput {
         /// Consecutive committed batches, from the last one that starts at or before `from`.
         batches: Vec<Bytes>,
     },
+    /// Answers a step of an export or an import.
+    ReadTable {
+        /// Where the answer goes.
+        address: ReplyAddress,
+        /// The step.
+        request: TableRequest,
+        /// The id for an export that it opens.
+        new_id: BulkSessionId,
+        /// The node's current version.
+        version: Version,
+    },
+    /// Unpins every version, because the node is about to load another state.
+    ReleaseState,
 }
 
 /// The state machine that does admins' slow reads.
-pub struct Inspector;
+pub struct Inspector {
+    run_parallel: RunParallel,
+    exports: Exports,
+}
+
+impl Inspector {
+    /// Creates an inspector that hashes on the threads of `run_parallel`.
+    pub fn new(run_parallel: RunParallel) -> Self {
+        Self { run_parallel, exports: Exports::new() }
+    }
+}
+
+/// Runs an import's call on an overlay that is then dropped.
+fn check_import(version: Version, arguments: &Payload) -> Result<(), CallError> {
+    let time_ms = version.time_ms();
+    write_rows(&mut Overlay::new(version).begin(time_ms), arguments).map(drop)
+}
 
 fn format_log_page(from: Option<Seq>, version: &Version, batches: &[Bytes]) -> Result<LogPage, CallError> {
     let mut records = Vec::new();
@@ -53,20 +87,37 @@ fn format_log_page(from: Option<Seq>, version: &Version, batches: &[Bytes]) -> R
 impl StateMachine for Inspector {
     type Input = InspectorInput;
 
-    fn handle_input(&mut self, _now: Now, input: InspectorInput, outbox: &mut Outbox) {
+    fn handle_input(&mut self, now: Now, input: InspectorInput, outbox: &mut Outbox) {
         match input {
             InspectorInput::ComputeHash(version) => {
                 outbox.push(Output::Router(RouterInput::HashComputed(
                     version.cursor(),
-                    version.compute_hash(),
+                    version.compute_hash_in_parallel(self.run_parallel),
                 )));
             }
             InspectorInput::FormatLog { address, from, version, batches } => {
-                match format_log_page(from, &version, &batches) {
-                    Ok(page) => outbox.answer_admin(address, &page),
-                    Err(error) => outbox.refuse_admin(address, error),
-                }
+                outbox.finish_admin(address, format_log_page(from, &version, &batches));
             }
+            InspectorInput::ReadTable { address, request, new_id, version } => match request {
+                TableRequest::Open { table, .. } => {
+                    outbox.finish_admin(address, self.exports.open(now.monotonic, new_id, version, &table));
+                }
+                TableRequest::ReadRows { id, start_key } => {
+                    outbox.finish_admin(address, self.exports.read_rows(now.monotonic, id, &start_key.0));
+                }
+                TableRequest::Close(id) => {
+                    self.exports.close(id);
+                    outbox.acknowledge_admin(address, Ok(()));
+                }
+                TableRequest::CheckImport(arguments) => {
+                    outbox.acknowledge_admin(address, check_import(version, &Payload(arguments.0)));
+                }
+            },
+            InspectorInput::ReleaseState => self.exports.close_all(),
         }
+    }
+
+    fn run_step(&mut self, now: Now, _outbox: &mut Outbox) -> Option<Duration> {
+        self.exports.remove_expired(now.monotonic)
     }
 }

@@ -46,6 +46,8 @@ pub enum PeerMessage {
     TransferRequest(TransferRequest),
     /// Answers `TransferRequest`.
     TransferResponse(TransferResponse),
+    /// The sender is writing a checkpoint, so the receiver should postpone its own.
+    WritingCheckpoint,
 }
 
 /// What a node tells the others about itself.
@@ -116,6 +118,7 @@ impl PeerMessage {
             Self::Report(report) => Output::Router(RouterInput::MemberReported(from, report)),
             Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),
             Self::Hash { cursor, hash } => Output::Router(RouterInput::HashReported(from, cursor, hash)),
+            Self::WritingCheckpoint => Output::Driver(DriverInput::PeerWritingCheckpoint),
             Self::TransferRequest(request) => Output::Checkpointer(CheckpointerInput::Request(from, request)),
             Self::TransferResponse(response) => {
                 Output::Checkpointer(CheckpointerInput::Response(from, response))
@@ -148,7 +151,7 @@ mod tests {
         })]
 
         #[test]
-        fn whatever_decodes_survives_a_round_trip(variant in 0u8..8, body in prop::collection::vec(0u8..6, 0..96)) {
+        fn whatever_decodes_survives_a_round_trip(variant in 0u8..9, body in prop::collection::vec(0u8..6, 0..96)) {
             if let Ok(message) = PeerMessage::decode(&[&[FORMAT_VERSION, MESSAGE_VERSION as u8, variant], &body[..]].concat()) {
                 let bytes = message.encode();
                 prop_assert_eq!(PeerMessage::decode(&bytes).unwrap().encode(), bytes);

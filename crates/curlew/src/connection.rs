@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use curlew_client::{Endpoints, HttpClient, TokenSource};
+use curlew_client::{Client, ClientOptions, CoreConfig, Endpoints, HttpClient, TokenSource};
 use curlew_gateway::token::{TokenKey, read_unix_time_ms};
 use curlew_types::{ADMIN_ROLE, ClusterSecret};
 
@@ -115,16 +115,28 @@ impl Connection {
 
     /// Creates a client. With a secret file, it can be used for [`MINTED_TOKEN_TTL`].
     pub fn create_http_client(&self) -> anyhow::Result<HttpClient> {
-        let token = match &self.credential {
+        Ok(HttpClient::new(self.endpoints.clone(), self.create_token().as_deref())?
+            .with_timeout(self.timeout))
+    }
+
+    pub fn create_token(&self) -> Option<String> {
+        match &self.credential {
             Credential::Anonymous => None,
             Credential::Token(token) => Some(token.clone()),
             Credential::Signer(signer) => Some(signer.mint_token()),
-        };
-        Ok(HttpClient::new(self.endpoints.clone(), token.as_deref())?.with_timeout(self.timeout))
+        }
+    }
+
+    /// Creates a client that starts with the first endpoint.
+    pub fn create_websocket_client(&self) -> Client {
+        let core =
+            CoreConfig { first_endpoint_index: Some(0), call_timeout: self.timeout, ..CoreConfig::default() };
+        let options = ClientOptions { token: self.create_token_source(), core, ..ClientOptions::default() };
+        Client::new(self.endpoints.clone(), options)
     }
 
     /// Returns the tokens for a WebSocket client. With a secret file, they never run out.
-    pub fn create_token_source(&self) -> TokenSource {
+    fn create_token_source(&self) -> TokenSource {
         match &self.credential {
             Credential::Anonymous => TokenSource::Anonymous,
             Credential::Token(token) => TokenSource::Fixed(token.clone()),

@@ -1,16 +1,21 @@
 //! The `curlew` binary: parses the command line and runs one command. `docs/cli.md` is its manual.
 
+mod admin_session;
+mod backup_directory;
 mod commands;
 mod connection;
 mod local;
 mod output;
+mod progress;
+mod table_snapshot;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 
 use crate::commands::{
-    call, demo, deploy, dev, init, listen, log, member, recover, secret, status, token, verify,
+    backup, call, demo, deploy, dev, export, import, init, listen, log, member, recover, restore, secret,
+    status, token, verify,
 };
 
 #[global_allocator]
@@ -46,6 +51,14 @@ enum Command {
     Log(log::Options),
     /// Compare the state hashes of all nodes
     Verify(verify::Options),
+    /// Load a table's rows from a CSV or JSON Lines file
+    Import(import::Options),
+    /// Print a table's rows as JSON Lines
+    Export(export::Options),
+    /// Copy the running cluster's data and application into a directory
+    Backup(backup::Options),
+    /// Create the cluster from a backup, in place of `init`
+    Restore(restore::Options),
     /// List, add or remove members
     Member(member::Options),
     /// Restart a cluster that has permanently lost its majority
@@ -67,6 +80,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(options) => run_async(status::run(options)),
         Command::Log(options) => run_async(log::run(options)),
         Command::Verify(options) => run_async(verify::run(options)),
+        Command::Import(options) => run_on_all_cores(import::run(options)),
+        Command::Export(options) => run_on_all_cores(export::run(options)),
+        Command::Backup(options) => run_on_all_cores(backup::run(options)),
+        Command::Restore(options) => run_on_all_cores(restore::run(options)),
         Command::Member(options) => run_async(member::run(options)),
         Command::Recover(options) => run_async(recover::run(options)),
     }
@@ -74,6 +91,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 
 fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn run_on_all_cores(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(command)
 }
 
 fn main() -> ExitCode {

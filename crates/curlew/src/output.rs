@@ -13,7 +13,12 @@ pub struct OutputClosed;
 
 /// Writes one line of the command's result.
 pub fn print_result(line: impl Display) -> anyhow::Result<()> {
-    match writeln!(io::stdout(), "{line}") {
+    write_result(format!("{line}\n").as_bytes())
+}
+
+/// Writes whole lines of the command's result.
+pub fn write_result(lines: &[u8]) -> anyhow::Result<()> {
+    match io::stdout().write_all(lines) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
         result => result.context("cannot write to standard output"),
     }

@@ -1,23 +1,35 @@
-//! Owns the checkpoint files: writes this node's, serves them to peers, and fetches a peer's.
+//! Owns the checkpoint files: writes this node's, serves them to peers, and fetches a peer's. Backups
+//! and restores are checkpoints too.
 
+mod backup;
 mod fetch;
+mod restore;
 mod stored;
+mod write;
 
 use std::time::Duration;
 
 use curlew_consensus::AppliedState;
+use curlew_protocol::admin::{BackupRequest, BulkSessionId, RestoreRequest};
 use curlew_state::Version;
 use curlew_storage::{
     CheckpointConfig, CheckpointStore, CheckpointWriter, StorageError, TransferRequest, TransferResponse,
     TransferServer, WriterStep,
 };
-use curlew_types::{LogIndex, NodeName};
+use curlew_types::parallel::RunParallel;
+use curlew_types::{LogIndex, NodeName, Seq};
 
+use self::backup::Backups;
 use self::fetch::Fetch;
-pub use self::stored::RunParallel;
-pub(crate) use self::stored::{LoadCheckpointError, StoredCheckpoint, summarize_checkpoint};
+use self::restore::Restore;
+pub(crate) use self::restore::VerifiedBackup;
+pub(crate) use self::stored::{LoadCheckpointError, Replacement, summarize_checkpoint};
 use self::stored::{VersionSource, encode_metadata};
-use crate::{ApplierInput, DriverInput, Now, Outbox, Output, PeerMessage, ReplicaConfig, StateMachine};
+use self::write::PacedWrite;
+use crate::bulk_sessions::create_precondition_error;
+use crate::{
+    ApplierInput, DriverInput, Now, Outbox, Output, PeerMessage, ReplicaConfig, ReplyAddress, StateMachine,
+};
 
 /// How long a superseded checkpoint's files are kept after a peer last asked for one of them.
 const PIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -43,6 +55,23 @@ pub enum CheckpointerInput {
     Request(NodeName, TransferRequest),
     /// A peer answers this node's request.
     Response(NodeName, TransferResponse),
+    /// Whether the cluster commits so little that a checkpoint need not be throttled.
+    SetIdle(bool),
+    /// A step of a backup.
+    Backup {
+        /// Where the answer goes.
+        address: ReplyAddress,
+        /// The step.
+        request: BackupRequest,
+        /// The id for a backup that it begins.
+        new_id: BulkSessionId,
+        /// The record that such a backup must hold.
+        min_seq: Seq,
+    },
+    /// A step of a restore.
+    Restore(ReplyAddress, RestoreRequest),
+    /// Commits a backup as the checkpoint of this founding entry, and passes its state to the applier.
+    CommitRestore(VerifiedBackup, AppliedState),
 }
 
 /// The state machine that owns the checkpoint files.
@@ -52,9 +81,11 @@ pub struct Checkpointer {
     bytes_per_s: u64,
     run_parallel: RunParallel,
     server: TransferServer,
-    /// The checkpoint that is being written, and the time of its next step.
-    write: Option<(CheckpointWriter<VersionSource>, Duration)>,
+    write: Option<PacedWrite>,
+    is_cluster_idle: bool,
     fetch: Option<Fetch>,
+    backups: Backups,
+    restore: Option<Restore>,
 }
 
 impl Checkpointer {
@@ -66,7 +97,10 @@ impl Checkpointer {
             bytes_per_s: config.checkpoint_bytes_per_s,
             run_parallel,
             write: None,
+            is_cluster_idle: false,
             fetch: None,
+            backups: Backups::new(),
+            restore: None,
         }
     }
 
@@ -79,10 +113,10 @@ impl Checkpointer {
         match input {
             CheckpointerInput::Write(version, applied) => {
                 let (source, metadata) = (VersionSource(version), encode_metadata(&applied).into());
-                self.write = Some((
-                    CheckpointWriter::new(&self.store, source, applied.index, metadata, self.config)?,
-                    now,
-                ));
+                let writer =
+                    CheckpointWriter::new(&self.store, source, applied.index, metadata, self.config)?;
+                // The files of a restore that was abandoned for `init` become garbage.
+                (self.write, self.restore) = (Some(PacedWrite { writer, step_at: now }), None);
             }
             CheckpointerInput::Fetch { min_index, peers } => match &mut self.fetch {
                 Some(fetch) => fetch.renew_request(now, min_index, peers),
@@ -93,9 +127,10 @@ impl Checkpointer {
             CheckpointerInput::Install(applied) => self.install_fetched(&applied, outbox)?,
             CheckpointerInput::Discard => {
                 (self.write, self.fetch) = (None, None);
+                self.backups.fail_waiting("it is discarding its state");
                 self.server = TransferServer::new(&self.store, PIN_TIMEOUT);
                 self.store.discard_current()?;
-                outbox.push(Output::Applier(ApplierInput::ReplaceState(None)));
+                outbox.push(Output::Applier(ApplierInput::ReplaceState(Replacement::Empty)));
             }
             CheckpointerInput::Request(from, request) => {
                 outbox.send(&from, PeerMessage::TransferResponse(self.server.handle_request(now, &request)?));
@@ -109,18 +144,84 @@ impl Checkpointer {
                     fetch.handle_response(now, &from, response);
                 }
             }
+            CheckpointerInput::SetIdle(is_idle) => self.is_cluster_idle = is_idle,
+            CheckpointerInput::Backup { address, request, new_id, min_seq } => match request {
+                BackupRequest::Begin {} => {
+                    let result = self.backups.begin(now, new_id, min_seq, outbox);
+                    outbox.finish_admin(address, result);
+                }
+                BackupRequest::GetStatus(id) => {
+                    let finished_bytes =
+                        self.write.as_ref().map_or(0, |write| write.writer.get_finished_bytes());
+                    outbox
+                        .finish_admin(address, self.backups.get_status(now, id, &self.store, finished_bytes));
+                }
+                BackupRequest::ReadChunk { id, range_index, offset } => {
+                    let result = self.backups.read_chunk(now, id, (range_index, offset), &self.store, outbox);
+                    outbox.finish_admin(address, result);
+                }
+                BackupRequest::End(id) => {
+                    self.backups.end(id);
+                    outbox.acknowledge_admin(address, Ok(()));
+                }
+            },
+            CheckpointerInput::Restore(address, request) => {
+                self.handle_restore_request(address, request, outbox)
+            }
+            CheckpointerInput::CommitRestore(backup, applied) => match backup.commit(&self.store, applied) {
+                Ok(replacement) => outbox.push(Output::Applier(ApplierInput::ReplaceState(replacement))),
+                Err(error) if error.is_disk_full() => outbox.push(Output::Driver(DriverInput::InstallFailed)),
+                Err(error) => return Err(error.into()),
+            },
         }
         Ok(())
     }
 
+    fn handle_restore_request(
+        &mut self,
+        address: ReplyAddress,
+        request: RestoreRequest,
+        outbox: &mut Outbox,
+    ) {
+        let create_missing_error = || {
+            create_precondition_error(
+                "no restore is in progress: the node has restarted, or the request reached another",
+            )
+        };
+        match request {
+            RestoreRequest::Begin { manifest } => {
+                let begun = Restore::begin(&self.store, manifest.0, self.run_parallel);
+                let result = begun.map(|(restore, missing_indexes)| {
+                    self.restore = Some(restore);
+                    missing_indexes
+                });
+                outbox.finish_admin(address, result);
+            }
+            RestoreRequest::WriteChunk { range_index, offset, data } => {
+                let restore = self.restore.as_mut().ok_or_else(create_missing_error);
+                let write_chunk =
+                    |restore: &mut Restore| restore.write_chunk(&self.store, (range_index, offset), &data.0);
+                outbox.acknowledge_admin(address, restore.and_then(write_chunk));
+            }
+            RestoreRequest::Finish(expected) => {
+                let restore = self.restore.take().ok_or_else(create_missing_error);
+                match restore.and_then(|restore| restore.verify(&expected, self.run_parallel)) {
+                    Ok(backup) => outbox.push(Output::Driver(DriverInput::BackupVerified(address, backup))),
+                    Err(error) => outbox.refuse_admin(address, error),
+                }
+            }
+        }
+    }
+
     fn install_fetched(&mut self, applied: &AppliedState, outbox: &mut Outbox) -> Result<(), StorageError> {
         self.write = None;
+        self.backups.fail_waiting("it is installing a peer's");
         let fetch = self.fetch.take().filter(|fetch| fetch.has_received(applied));
         match fetch.map_or(Ok(None), |mut fetch| fetch.receiver.commit()) {
             Ok(Some(checkpoint)) => {
                 tracing::info!(index = applied.index.0, "installing a checkpoint");
-                let checkpoint = StoredCheckpoint { checkpoint, run_parallel: self.run_parallel };
-                outbox.push(Output::Applier(ApplierInput::ReplaceState(Some(checkpoint))));
+                let replacement = Replacement::Stored(checkpoint, self.run_parallel);
+                outbox.push(Output::Applier(ApplierInput::ReplaceState(replacement)));
             }
             Err(error) if !error.is_disk_full() => return Err(error),
             Ok(None) | Err(_) => outbox.push(Output::Driver(DriverInput::InstallFailed)),
@@ -128,22 +229,17 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// Writes one range if the throttle allows it, and returns when to write the next.
+    /// Takes a step of the write if the throttle allows it, and returns when to take the next.
     fn step_write(&mut self, now: Duration, outbox: &mut Outbox) -> Result<Option<Duration>, StorageError> {
-        let Some((writer, step_at)) = &mut self.write else { return Ok(None) };
-        if now < *step_at {
-            return Ok(Some(*step_at));
+        let Some(write) = &mut self.write else { return Ok(None) };
+        if now < write.step_at {
+            return Ok(Some(write.step_at));
         }
-        let summary = match writer.step() {
-            Ok(WriterStep::Advanced { scanned_bytes, .. }) => {
-                // The pinned version holds more memory the longer it is kept, so past the limit the
-                // checkpoint runs at full speed.
-                let is_urgent = writer.source().0.store().is_pin_limit_exceeded();
-                let throttled_bytes = if is_urgent { 0 } else { scanned_bytes };
-                *step_at = now + Duration::from_secs_f64(throttled_bytes as f64 / self.bytes_per_s as f64);
-                return Ok(Some(*step_at));
-            }
+        let bytes_per_s = (!self.is_cluster_idle).then_some(self.bytes_per_s);
+        let summary = match write.run_step(now, bytes_per_s, self.run_parallel) {
+            Ok(WriterStep::Advanced { .. }) => return Ok(Some(write.step_at)),
             Ok(WriterStep::Committed(checkpoint)) => {
+                self.backups.handle_written(&checkpoint, &write.writer.source().0, self.run_parallel);
                 let summary = summarize_checkpoint(&checkpoint);
                 tracing::info!(
                     index = summary.index.0,
@@ -155,6 +251,7 @@ impl Checkpointer {
             Ok(WriterStep::Superseded) => None,
             Err(error @ (StorageError::DiskFull { .. } | StorageError::Damaged(_))) => {
                 tracing::warn!(%error, "cannot write a checkpoint, and will try again");
+                self.backups.fail_waiting(error);
                 None
             }
             Err(error) => return Err(error),
@@ -173,7 +270,8 @@ impl Checkpointer {
         self.fetch.take_if(|fetch| fetch.is_obsolete(now));
         let unpin_at = self.server.get_lowest_pinned_index().map(|_| now + PIN_TIMEOUT);
         let fetch_at = self.fetch.as_mut().map_or(Ok(None), |fetch| fetch.run_step(now, outbox))?;
-        Ok([unpin_at, fetch_at, self.step_write(now, outbox)?].into_iter().flatten().min())
+        let expire_at = self.backups.remove_expired(now);
+        Ok([unpin_at, fetch_at, expire_at, self.step_write(now, outbox)?].into_iter().flatten().min())
     }
 }
 

@@ -6,15 +6,13 @@ use curlew_btree::{Direction, KeyRange};
 use curlew_consensus::AppliedState;
 use curlew_state::{LoadError, State, StateLoader, Version};
 use curlew_storage::{Checkpoint, CheckpointSource, KeyBounds, StorageError};
+use curlew_types::parallel::RunParallel;
 use parking_lot::Mutex;
 
 use crate::driver::CheckpointSummary;
 
 /// The first byte of a manifest's metadata.
 const METADATA_VERSION: u8 = 1;
-
-/// Calls the function once with each number below the count, on as many threads as the host likes.
-pub type RunParallel = fn(usize, &(dyn Fn(usize) + Sync));
 
 /// Why a checkpoint cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -47,29 +45,46 @@ pub(crate) fn summarize_checkpoint(checkpoint: &Checkpoint) -> CheckpointSummary
     CheckpointSummary { index: manifest.index, size_bytes: manifest.get_total_bytes() }
 }
 
-/// A committed checkpoint, ready to be loaded.
-pub struct StoredCheckpoint {
-    pub(crate) checkpoint: Checkpoint,
-    pub(crate) run_parallel: RunParallel,
+/// What takes the place of the applier's state.
+pub enum Replacement {
+    /// The state before the first entry.
+    Empty,
+    /// A committed checkpoint, and the threads to load it on.
+    Stored(Checkpoint, RunParallel),
+    /// The state of a committed checkpoint, already in memory.
+    Loaded(Box<State>, AppliedState),
 }
 
-impl StoredCheckpoint {
-    pub(crate) fn load(&self) -> Result<(State, AppliedState), LoadCheckpointError> {
-        let applied = decode_metadata(&self.checkpoint)?;
-        let ranges = &self.checkpoint.get_manifest().ranges;
-        let (loader, outcome) = (StateLoader::new(), Mutex::new(Ok(())));
-        let load_range = |range_index: usize| -> Result<(), LoadCheckpointError> {
-            Ok(loader.add_run(ranges[range_index].tree, self.checkpoint.load_range(range_index)?.iter())?)
-        };
-        (self.run_parallel)(ranges.len(), &|range_index| {
-            let has_failed = outcome.lock().is_err();
-            if !has_failed && let Err(error) = load_range(range_index) {
-                *outcome.lock() = Err(error);
+impl Replacement {
+    pub(crate) fn load(self) -> Result<(State, AppliedState), LoadCheckpointError> {
+        match self {
+            Self::Empty => Ok(Default::default()),
+            Self::Stored(checkpoint, run_parallel) => {
+                let applied = decode_metadata(&checkpoint)?;
+                Ok((load_state(&checkpoint, run_parallel)?, applied))
             }
-        });
-        outcome.into_inner()?;
-        Ok((loader.finish()?, applied))
+            Self::Loaded(state, applied) => Ok((*state, applied)),
+        }
     }
+}
+
+pub(super) fn load_state(
+    checkpoint: &Checkpoint,
+    run_parallel: RunParallel,
+) -> Result<State, LoadCheckpointError> {
+    let ranges = &checkpoint.get_manifest().ranges;
+    let (loader, outcome) = (StateLoader::new(), Mutex::new(Ok(())));
+    let load_range = |range_index: usize| -> Result<(), LoadCheckpointError> {
+        Ok(loader.add_run(ranges[range_index].tree, checkpoint.load_range(range_index)?.iter())?)
+    };
+    run_parallel(ranges.len(), &|range_index| {
+        let has_failed = outcome.lock().is_err();
+        if !has_failed && let Err(error) = load_range(range_index) {
+            *outcome.lock() = Err(error);
+        }
+    });
+    outcome.into_inner()?;
+    Ok(loader.finish()?)
 }
 
 /// A pinned version, as the checkpoint writer reads it.

@@ -9,7 +9,10 @@ use curlew_consensus::{AppliedState, Consensus, Status};
 use curlew_state::Version;
 use curlew_types::{LogIndex, NodeName};
 
-use crate::{ApplierInput, CheckpointerInput, Outbox, Output};
+use super::convert_admin_error;
+use crate::bulk_sessions::create_precondition_error;
+use crate::checkpointer::VerifiedBackup;
+use crate::{ApplierInput, CheckpointerInput, Outbox, Output, PeerMessage, ReplicaConfig, ReplyAddress};
 
 /// A checkpoint is due once the log since the last one is this fraction of that one's size, so that
 /// writing checkpoints costs a bounded multiple of writing the log.
@@ -17,6 +20,16 @@ const CHECKPOINT_BYTES_PER_LOG_BYTE: u64 = 8;
 /// But the log since the last checkpoint, which a restart replays, stays within these bounds.
 const MIN_LOG_BYTES: u64 = 64 << 20;
 const MAX_LOG_BYTES: u64 = 256 << 20;
+/// A checkpoint that is due waits for its turn, until the log is this multiple of the threshold.
+const OVERDUE_FACTOR: u64 = 4;
+/// After a checkpoint, the next waits for this multiple of its duration, so that a high rate of writes
+/// does not keep the disk busy with checkpoints.
+const REST_FACTOR: u32 = 3;
+/// How often a node that writes a checkpoint tells its peers and measures the cluster's load. Peers wait,
+/// so that a majority always has a quiet disk.
+const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
+/// With less log than this in one such interval, a checkpoint is not throttled.
+const MAX_IDLE_LOG_BYTES: u64 = 4 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often the log that was kept for a lagging peer is considered for compaction again.
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +42,7 @@ pub struct CheckpointSummary {
 }
 
 pub(super) struct CheckpointScheduler {
+    name: NodeName,
     phase: Phase,
     latest: CheckpointSummary,
     retention_bytes: u64,
@@ -36,40 +50,54 @@ pub(super) struct CheckpointScheduler {
     /// nodes' checkpoints drift apart.
     threshold_percent: u64,
     log_bytes_since_checkpoint: u64,
+    /// Whether a backup waits for a checkpoint that has not started yet.
+    is_requested: bool,
     next_write_at: Duration,
+    /// The end of this node's rest, or of a peer's checkpoint.
+    next_turn_at: Duration,
     next_compaction_at: Duration,
 }
 
 enum Phase {
     Idle,
-    Pinning,
+    Pinning {
+        is_requested: bool,
+    },
     /// A checkpoint must not be ahead of the local log, or a crash would leave them disconnected.
     AwaitingDurability(Version, AppliedState),
     Writing {
         covered_log_bytes: u64,
+        started_at: Duration,
+        /// The time of the last notice to the peers, and the size of the log then.
+        notice: (Duration, u64),
     },
     Installing {
         must_discard: bool,
     },
     Discarding,
+    /// The admin at this address has sent a backup, which is becoming the state.
+    Restoring(ReplyAddress),
 }
 
 impl CheckpointScheduler {
-    pub fn new(latest: CheckpointSummary, retention_bytes: u64, threshold_percent: u64) -> Self {
+    pub fn new(latest: CheckpointSummary, config: &ReplicaConfig, threshold_percent: u64) -> Self {
         Self {
+            name: config.name.clone(),
             phase: Phase::Idle,
             latest,
-            retention_bytes,
+            retention_bytes: config.log_retention_bytes,
             threshold_percent,
             log_bytes_since_checkpoint: 0,
+            is_requested: false,
             next_write_at: Duration::ZERO,
+            next_turn_at: Duration::ZERO,
             next_compaction_at: Duration::ZERO,
         }
     }
 
     /// Returns whether the applier's reports concern a state that is being replaced.
     pub fn is_replacing_state(&self) -> bool {
-        matches!(self.phase, Phase::Installing { .. } | Phase::Discarding)
+        matches!(self.phase, Phase::Installing { .. } | Phase::Discarding | Phase::Restoring(_))
     }
 
     pub fn add_log_bytes(&mut self, size_bytes: u64) {
@@ -77,31 +105,67 @@ impl CheckpointScheduler {
     }
 
     pub fn handle_pinned(&mut self, version: Version, applied: AppliedState) {
-        if matches!(self.phase, Phase::Pinning) {
+        if let Phase::Pinning { is_requested } = self.phase {
             // While the applier is behind, a checkpoint would cover little of the counted log.
-            let is_new = applied.index > self.latest.index;
-            self.phase = if is_new { Phase::AwaitingDurability(version, applied) } else { Phase::Idle };
+            let is_useful = is_requested || applied.index > self.latest.index;
+            self.phase = if is_useful { Phase::AwaitingDurability(version, applied) } else { Phase::Idle };
         }
     }
 
     /// Notes the end of a write, which failed if there is no `summary`.
     pub fn handle_written(&mut self, now: Duration, summary: Option<CheckpointSummary>) {
-        let Phase::Writing { covered_log_bytes } = self.phase else { return };
+        let Phase::Writing { covered_log_bytes, started_at, .. } = self.phase else { return };
         self.phase = Phase::Idle;
         match summary {
             Some(summary) => {
                 self.latest = summary;
                 self.log_bytes_since_checkpoint -= covered_log_bytes;
                 self.next_compaction_at = now;
+                self.next_turn_at = self.next_turn_at.max(now + (now - started_at) * REST_FACTOR);
             }
-            None => self.next_write_at = now + RETRY_DELAY,
+            None => {
+                self.next_write_at = now + RETRY_DELAY;
+                // The latest checkpoint is damaged, or there is none.
+                self.is_requested |= self.latest.index == LogIndex(0);
+            }
         }
     }
 
     /// Asks for a new checkpoint, because the latest one turned out to be damaged.
     pub fn request_rewrite(&mut self) {
         self.latest.index = LogIndex(0);
-        self.log_bytes_since_checkpoint += MAX_LOG_BYTES;
+        self.request_checkpoint();
+    }
+
+    /// Asks for a checkpoint of a version that is pinned after this call.
+    pub fn request_checkpoint(&mut self) {
+        self.is_requested = true;
+    }
+
+    /// Postpones this node's checkpoint. The waiting nodes' delays differ, so that one of them starts first.
+    pub fn handle_peer_writing(&mut self, now: Duration) {
+        let delay = NOTICE_INTERVAL * 2 + Duration::from_millis(self.threshold_percent % 26 * 10);
+        self.next_turn_at = self.next_turn_at.max(now + delay);
+    }
+
+    pub fn begin_restore(
+        &mut self,
+        now: Duration,
+        consensus: &mut Consensus,
+        (address, backup): (ReplyAddress, VerifiedBackup),
+        outbox: &mut Outbox,
+    ) {
+        if self.is_replacing_state() {
+            return outbox
+                .refuse_admin(address, create_precondition_error("the node is loading another state"));
+        }
+        match consensus.begin_restore(now, backup.term) {
+            Ok(applied) => {
+                self.phase = Phase::Restoring(address);
+                outbox.push(Output::Checkpointer(CheckpointerInput::CommitRestore(backup, applied)));
+            }
+            Err(error) => outbox.refuse_admin(address, convert_admin_error(&error)),
+        }
     }
 
     pub fn fetch(&self, min_index: LogIndex, peers: Vec<NodeName>, outbox: &mut Outbox) {
@@ -134,7 +198,11 @@ impl CheckpointScheduler {
         match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Installing { must_discard: false } => consensus.cancel_checkpoint_install(),
             Phase::Installing { must_discard: true } => self.discard(outbox),
-            _ => unreachable!("only an install can fail"),
+            Phase::Restoring(address) => {
+                consensus.cancel_checkpoint_install();
+                outbox.refuse_admin(address, create_precondition_error("the node's disk is full"));
+            }
+            _ => unreachable!("only an install or a restore can fail"),
         }
     }
 
@@ -163,7 +231,11 @@ impl CheckpointScheduler {
             Phase::Installing { must_discard: false } => consensus.install_checkpoint(now, applied),
             Phase::Installing { must_discard: true } => self.discard(outbox),
             Phase::Discarding => consensus.handle_applied_state_discarded(now),
-            _ => unreachable!("only an install or a discard replaces the state"),
+            Phase::Restoring(address) => {
+                consensus.finish_restore(now, applied);
+                outbox.acknowledge_admin(address, Ok(()));
+            }
+            _ => unreachable!("only an install, a discard or a restore replaces the state"),
         }
     }
 
@@ -175,15 +247,27 @@ impl CheckpointScheduler {
         status: &Status,
         outbox: &mut Outbox,
     ) {
+        let log_bytes = self.log_bytes_since_checkpoint;
         match &self.phase {
             Phase::Idle if self.is_checkpoint_due(now) => {
-                self.phase = Phase::Pinning;
+                self.phase = Phase::Pinning { is_requested: std::mem::take(&mut self.is_requested) };
                 self.next_write_at = now + Duration::from_millis(50);
                 outbox.push(Output::Applier(ApplierInput::PinVersion));
             }
             Phase::AwaitingDurability(version, applied) if applied.index <= status.durable_index => {
                 outbox.push(Output::Checkpointer(CheckpointerInput::Write(version.clone(), applied.clone())));
-                self.phase = Phase::Writing { covered_log_bytes: self.log_bytes_since_checkpoint };
+                self.phase = Phase::Writing {
+                    covered_log_bytes: log_bytes,
+                    started_at: now,
+                    notice: (now, log_bytes),
+                };
+                self.send_notices(status, false, outbox);
+            }
+            &Phase::Writing { covered_log_bytes, started_at, notice: (noticed_at, noticed_bytes) }
+                if now >= noticed_at + NOTICE_INTERVAL =>
+            {
+                self.phase = Phase::Writing { covered_log_bytes, started_at, notice: (now, log_bytes) };
+                self.send_notices(status, log_bytes - noticed_bytes < MAX_IDLE_LOG_BYTES, outbox);
             }
             _ => {}
         }
@@ -196,12 +280,20 @@ impl CheckpointScheduler {
         }
     }
 
+    fn send_notices(&self, status: &Status, is_idle: bool, outbox: &mut Outbox) {
+        outbox.push(Output::Checkpointer(CheckpointerInput::SetIdle(is_idle)));
+        for member in status.membership.get_members().filter(|member| *member.name != self.name) {
+            outbox.send(member.name, PeerMessage::WritingCheckpoint);
+        }
+    }
+
     fn is_checkpoint_due(&self, now: Duration) -> bool {
         let min_bytes = MIN_LOG_BYTES.min(self.retention_bytes);
         let threshold_bytes =
             (self.latest.size_bytes / CHECKPOINT_BYTES_PER_LOG_BYTE).clamp(min_bytes, MAX_LOG_BYTES);
-        now >= self.next_write_at
-            && self.log_bytes_since_checkpoint > threshold_bytes * self.threshold_percent / 100
+        let factor = if now >= self.next_turn_at { 1 } else { OVERDUE_FACTOR };
+        let due_bytes = factor * threshold_bytes * self.threshold_percent / 100;
+        now >= self.next_write_at && (self.is_requested || self.log_bytes_since_checkpoint > due_bytes)
     }
 }
 

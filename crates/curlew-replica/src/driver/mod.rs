@@ -20,6 +20,7 @@ use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode};
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
 use self::rounds::RoundPacer;
+use crate::checkpointer::VerifiedBackup;
 use crate::executor::Permit;
 use crate::router::ConsensusView;
 use crate::{
@@ -80,6 +81,12 @@ pub enum DriverInput {
     InstallFailed,
     /// An install or a discard has ended, with the state at this entry.
     StateReplaced(AppliedState),
+    /// A backup needs a new checkpoint.
+    CheckpointRequested,
+    /// A peer is writing a checkpoint.
+    PeerWritingCheckpoint,
+    /// An admin has sent a backup to found the cluster on.
+    BackupVerified(ReplyAddress, VerifiedBackup),
 }
 
 /// An admin's request that consensus carries out.
@@ -123,7 +130,7 @@ impl Driver {
     ) -> Self {
         Self {
             consensus,
-            checkpoints: CheckpointScheduler::new(latest, config.log_retention_bytes, 75 + seed % 26),
+            checkpoints: CheckpointScheduler::new(latest, config, 75 + seed % 26),
             configured_addresses: config.peers.clone(),
             execution: None,
             rounds: RoundPacer::new(config.round_interval),
@@ -227,10 +234,8 @@ impl Driver {
             ConsensusOutput::DiscardAppliedState => return self.checkpoints.discard(outbox),
             ConsensusOutput::AdminResult { id, result } => {
                 let address = self.admin_requests.remove(&id).expect("an admin operation has one result");
-                return match result {
-                    Ok(()) => outbox.answer_admin(address, &serde_json::Map::new()),
-                    Err(error) => outbox.refuse_admin(address, convert_admin_error(&error)),
-                };
+                return outbox
+                    .acknowledge_admin(address, result.map_err(|error| convert_admin_error(&error)));
             }
         };
         outbox.push(output);
@@ -333,6 +338,11 @@ impl StateMachine for Driver {
             }
             DriverInput::CheckpointReceived(applied) => {
                 self.checkpoints.handle_received(consensus, applied, outbox)
+            }
+            DriverInput::CheckpointRequested => self.checkpoints.request_checkpoint(),
+            DriverInput::PeerWritingCheckpoint => self.checkpoints.handle_peer_writing(now),
+            DriverInput::BackupVerified(address, backup) => {
+                self.checkpoints.begin_restore(now, consensus, (address, backup), outbox)
             }
             DriverInput::InstallFailed => self.checkpoints.handle_install_failed(consensus, outbox),
             DriverInput::StateReplaced(applied) => {

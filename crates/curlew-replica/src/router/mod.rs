@@ -4,6 +4,7 @@
 
 mod admission;
 mod barriers;
+mod bulk;
 mod fingerprint;
 mod lag;
 mod members;
@@ -37,8 +38,8 @@ use self::verification::Verifications;
 use crate::peer_message::{MemberReport, StateHash};
 use crate::query_queue::QueryQueue;
 use crate::{
-    ApplierInput, DriverInput, ExecutorInput, LinkId, Now, Outbox, Output, PeerMessage, ReplicaConfig,
-    StateMachine,
+    ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, Now, Outbox, Output, PeerMessage,
+    ReplicaConfig, StateMachine,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
@@ -208,6 +209,7 @@ impl Router {
         self.lag.reset();
         self.barriers.reset();
         self.verifications.release_versions();
+        outbox.push(Output::Inspector(InspectorInput::ReleaseState));
         outbox.push(Output::Applier(ApplierInput::StateReleased));
     }
 

@@ -14,6 +14,7 @@ use curlew_types::{
 use rand::Rng;
 
 use super::barriers::Released;
+use super::bulk::BulkRequest;
 use super::mutations::Resolution;
 use super::streams::HistoryRequest;
 use super::{Router, UncheckedCall, Verdict, describe_reason};
@@ -43,6 +44,7 @@ enum RequestKind {
     ReadLog {
         from: Option<Seq>,
     },
+    Bulk(BulkRequest),
 }
 
 impl Request {
@@ -50,7 +52,7 @@ impl Request {
         match self.kind {
             RequestKind::Call(_) => outbox.refuse(self.address, error),
             RequestKind::Authorize { .. } => outbox.refuse_authorization(self.address, error),
-            RequestKind::ReadLog { .. } => outbox.refuse_admin(self.address, error),
+            RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => outbox.refuse_admin(self.address, error),
         }
     }
 }
@@ -122,6 +124,15 @@ impl Router {
                     outbox,
                 );
             }
+            AdminRequest::Backup(request) => {
+                return self.accept_bulk_request(now, address, BulkRequest::Backup(request), outbox);
+            }
+            AdminRequest::Restore(request) => {
+                return self.accept_bulk_request(now, address, BulkRequest::Restore(request), outbox);
+            }
+            AdminRequest::Table(request) => {
+                return self.accept_bulk_request(now, address, BulkRequest::Table(request), outbox);
+            }
             AdminRequest::Verify {} => {
                 return match self.check_available() {
                     Ok(()) => self.verifications.start(now.monotonic, address, self.random.random(), outbox),
@@ -130,6 +141,20 @@ impl Router {
             }
         };
         outbox.push(Output::Driver(DriverInput::Admin(address, operation)));
+    }
+
+    fn accept_bulk_request(
+        &mut self,
+        now: Now,
+        address: ReplyAddress,
+        request: BulkRequest,
+        outbox: &mut Outbox,
+    ) {
+        if request.needs_barrier() {
+            self.accept_request(now, Request { address, kind: RequestKind::Bulk(request) }, outbox);
+        } else {
+            self.dispatch_bulk_request(address, request, outbox);
+        }
     }
 
     fn check_available(&self) -> Result<(), CallError> {
@@ -148,7 +173,9 @@ impl Router {
         let route = match &request.kind {
             RequestKind::Call(call) => self.choose_call_route(call, passed_barrier, None),
             RequestKind::Authorize { after, .. } => self.choose_read_route(*after, passed_barrier),
-            RequestKind::ReadLog { .. } => self.choose_read_route(None, passed_barrier),
+            RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => {
+                self.choose_read_route(None, passed_barrier)
+            }
         };
         self.follow_route(now, route, request, passed_barrier, outbox);
     }
@@ -294,6 +321,7 @@ impl Router {
                 self.streams.send_frontier(address.link, outbox);
                 (QueryWork::Authorize(address), auth, rooms, query)
             }
+            RequestKind::Bulk(request) => return self.dispatch_bulk_request(address, request, outbox),
             RequestKind::ReadLog { from } => {
                 return outbox.push(Output::Driver(DriverInput::ReadLog(
                     address,

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use curlew_client::{Client, ClientOptions, ConnectionState, CoreConfig, RoomEvent, SubscriptionItem};
+use curlew_client::{Client, ConnectionState, RoomEvent, SubscriptionItem};
 use curlew_types::inline::Inline;
 use curlew_types::{RoomAddress, Seq};
 use serde_json::json;
@@ -23,17 +23,7 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let connection = options.connection.resolve()?;
-    let client_options = ClientOptions {
-        token: connection.create_token_source(),
-        core: CoreConfig {
-            first_endpoint_index: Some(0),
-            call_timeout: connection.timeout,
-            ..CoreConfig::default()
-        },
-        ..ClientOptions::default()
-    };
-    let client = Client::new(connection.endpoints, client_options);
+    let client = options.connection.resolve()?.create_websocket_client();
     let rooms = options.rooms.into_iter().map(RoomAddress::from).collect();
     tokio::select! {
         result = print_events(&client, rooms, options.count) => result,

@@ -1,14 +1,18 @@
 //! One module for each command. `node` and `gateway` are in `curlew-node`.
 
+pub mod backup;
 pub mod call;
 pub mod demo;
 pub mod deploy;
 pub mod dev;
+pub mod export;
+pub mod import;
 pub mod init;
 pub mod listen;
 pub mod log;
 pub mod member;
 pub mod recover;
+pub mod restore;
 pub mod secret;
 pub mod status;
 pub mod token;

@@ -1,0 +1,178 @@
+//! The administrative requests that move data in bulk: backup, restore, export and import.
+//!
+//! A backup, a restore and an export are sessions on one node, so all their requests must reach it.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use curlew_types::Seq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The built-in, admin-only mutation that writes rows. It takes [`ImportArguments`]. If a row is
+/// refused, the error's `data` is its index.
+pub const IMPORT_PROCEDURE: &str = "$import";
+
+/// The size of a chunk of a backup's file. In base64 it fits in a request.
+pub const BACKUP_CHUNK_BYTES: usize = 2 << 20;
+
+/// Bytes, which are base64 in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Binary(pub Bytes);
+
+impl Serialize for Binary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Binary {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Bytes::deserialize(deserializer).map(Self);
+        }
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?);
+        bytes.map(|bytes| Self(bytes.into())).map_err(serde::de::Error::custom)
+    }
+}
+
+/// Names a backup or an export on its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BulkSessionId(pub u32);
+
+/// A step of a backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum BackupRequest {
+    /// Starts a checkpoint that holds every write acknowledged so far. Responds [`BulkSessionId`].
+    Begin {},
+    /// Responds [`BackupStatus`].
+    GetStatus(BulkSessionId),
+    /// Reads up to [`BACKUP_CHUNK_BYTES`] of a file. Responds [`Binary`].
+    ReadChunk {
+        /// The backup.
+        id: BulkSessionId,
+        /// The index of the file's range in the manifest.
+        range_index: usize,
+        /// The offset in the file.
+        offset: u64,
+    },
+    /// Lets the node delete the files. Responds `{}`.
+    End(BulkSessionId),
+}
+
+/// The response to [`BackupRequest::GetStatus`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum BackupStatus {
+    /// The node is writing a checkpoint.
+    Writing {
+        /// The size of its files so far.
+        finished_bytes: u64,
+        /// The size of the previous checkpoint.
+        estimated_bytes: u64,
+    },
+    /// The files can be read.
+    Ready {
+        /// The state that they hold.
+        summary: BackupSummary,
+        /// The checkpoint's manifest file.
+        manifest: Binary,
+    },
+}
+
+/// Describes the state in a backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BackupSummary {
+    /// Its last record.
+    pub seq: Seq,
+    /// That record's cluster time.
+    pub time_ms: u64,
+    /// Its hash, in hexadecimal.
+    pub state_hash: String,
+}
+
+/// A step of a restore. Only a node that belongs to no cluster accepts one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum RestoreRequest {
+    /// Starts a restore, in place of any other. Responds the indexes of the ranges that the node lacks.
+    Begin {
+        /// The backup's manifest file.
+        manifest: Binary,
+    },
+    /// Sends the next part of a file. Responds `{}`.
+    WriteChunk {
+        /// The index of the file's range in the manifest.
+        range_index: usize,
+        /// The offset in the file.
+        offset: u64,
+        /// The bytes.
+        data: Binary,
+    },
+    /// Loads the files, and creates the cluster from them if they hold this state. Responds `{}`.
+    Finish(BackupSummary),
+}
+
+/// A read of one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum TableRequest {
+    /// Pins the current version. Responds [`TableSnapshot`].
+    Open {
+        /// The table's name.
+        table: String,
+        /// Whether to read the node's copy as it is, without a read barrier.
+        local: bool,
+    },
+    /// Responds [`RowPage`].
+    ReadRows {
+        /// The snapshot.
+        id: BulkSessionId,
+        /// [`RowPage::next_key`] of the previous page, or empty for the first.
+        start_key: Binary,
+    },
+    /// Unpins the version. Responds `{}`.
+    Close(BulkSessionId),
+    /// Runs [`IMPORT_PROCEDURE`] with these arguments, as MessagePack, and discards its writes. Responds `{}`.
+    CheckImport(Binary),
+}
+
+/// The response to [`TableRequest::Open`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TableSnapshot {
+    /// Names the snapshot.
+    pub id: BulkSessionId,
+    /// Its last record.
+    pub seq: Seq,
+    /// The rows in the table.
+    pub row_count: u64,
+    /// The table's `TableSchema`, in the encoding of a link.
+    pub schema: Binary,
+}
+
+/// The response to [`TableRequest::ReadRows`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RowPage {
+    /// Stored rows in the order of their primary keys, each as a byte string in the encoding of a link.
+    pub rows: Binary,
+    /// Where the next page starts, unless this is the last.
+    pub next_key: Option<Binary>,
+}
+
+/// The arguments of [`IMPORT_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportArguments {
+    /// The table's name.
+    pub table: String,
+    /// Whether a row replaces an existing one with its primary key, instead of being refused.
+    pub replace: bool,
+    /// Consecutive MessagePack objects.
+    pub rows: Bytes,
+}

@@ -1,0 +1,115 @@
+//! Serves backups. A backup is a checkpoint that is written on request, and pinned while it is read.
+
+use std::time::Duration;
+
+use curlew_protocol::admin::{BACKUP_CHUNK_BYTES, BackupStatus, BackupSummary, Binary, BulkSessionId};
+use curlew_state::Version;
+use curlew_storage::{Checkpoint, CheckpointStore, StorageError};
+use curlew_types::parallel::RunParallel;
+use curlew_types::{CallError, Seq};
+
+use crate::bulk_sessions::{BulkSessions, create_precondition_error};
+use crate::{DriverInput, Outbox, Output};
+
+enum Backup {
+    /// It needs a checkpoint that holds this record.
+    Waiting(Seq),
+    Ready(Checkpoint, BackupSummary),
+    Failed(String),
+}
+
+pub(super) struct Backups(BulkSessions<Backup>);
+
+pub(super) fn summarize_version(version: &Version, run_parallel: RunParallel) -> BackupSummary {
+    let state_hash = format!("{:032x}", version.compute_hash_in_parallel(run_parallel));
+    BackupSummary { seq: version.seq(), time_ms: version.time_ms(), state_hash }
+}
+
+impl Backups {
+    pub fn new() -> Self {
+        Self(BulkSessions::new("backup"))
+    }
+
+    pub fn begin(
+        &mut self,
+        now: Duration,
+        id: BulkSessionId,
+        min_seq: Seq,
+        outbox: &mut Outbox,
+    ) -> Result<BulkSessionId, CallError> {
+        self.0.insert(now, id, Backup::Waiting(min_seq))?;
+        outbox.push(Output::Driver(DriverInput::CheckpointRequested));
+        Ok(id)
+    }
+
+    /// Hands `checkpoint`, which holds `version`, to the backups that wait for it.
+    pub fn handle_written(&mut self, checkpoint: &Checkpoint, version: &Version, run_parallel: RunParallel) {
+        let mut summary = None;
+        for backup in self.0.iter_mut() {
+            if matches!(backup, Backup::Waiting(min_seq) if *min_seq <= version.seq()) {
+                let summary = summary.get_or_insert_with(|| summarize_version(version, run_parallel));
+                *backup = Backup::Ready(checkpoint.clone(), summary.clone());
+            }
+        }
+    }
+
+    pub fn fail_waiting(&mut self, reason: impl std::fmt::Display) {
+        for backup in self.0.iter_mut().filter(|backup| matches!(backup, Backup::Waiting(_))) {
+            *backup = Backup::Failed(format!("the node cannot write the backup's checkpoint: {reason}"));
+        }
+    }
+
+    pub fn get_status(
+        &mut self,
+        now: Duration,
+        id: BulkSessionId,
+        store: &CheckpointStore,
+        finished_bytes: u64,
+    ) -> Result<BackupStatus, CallError> {
+        match self.0.renew(now, id)? {
+            Backup::Waiting(_) => {
+                let previous_bytes =
+                    store.get_current().map(|current| current.get_manifest().get_total_bytes());
+                Ok(BackupStatus::Writing { finished_bytes, estimated_bytes: previous_bytes.unwrap_or(0) })
+            }
+            Backup::Ready(checkpoint, summary) => Ok(BackupStatus::Ready {
+                summary: summary.clone(),
+                manifest: Binary(checkpoint.get_encoded_manifest()),
+            }),
+            Backup::Failed(reason) => Err(create_precondition_error(reason)),
+        }
+    }
+
+    pub fn read_chunk(
+        &mut self,
+        now: Duration,
+        id: BulkSessionId,
+        (range_index, offset): (usize, u64),
+        store: &CheckpointStore,
+        outbox: &mut Outbox,
+    ) -> Result<Binary, CallError> {
+        let Backup::Ready(checkpoint, _) = self.0.renew(now, id)? else {
+            return Err(create_precondition_error("the backup's checkpoint is not complete"));
+        };
+        let range = (checkpoint.get_manifest().ranges.get(range_index))
+            .ok_or_else(|| create_precondition_error(format!("the backup has no range {range_index}")))?;
+        // A file that earlier checkpoints shared may have decayed. Scrubbing removes it, so that the
+        // next backup writes it again.
+        let scrubbed = if offset == 0 { store.scrub_range(range) } else { Ok(()) };
+        let result = scrubbed.and_then(|()| store.read_chunk(range, offset, BACKUP_CHUNK_BYTES as u64));
+        result.map(|data| Binary(data.into())).map_err(|error| {
+            if matches!(error, StorageError::Damaged(_)) {
+                outbox.push(Output::Driver(DriverInput::CheckpointDamaged));
+            }
+            create_precondition_error(format!("the node cannot read its checkpoint; try again: {error}"))
+        })
+    }
+
+    pub fn end(&mut self, id: BulkSessionId) {
+        self.0.remove(id);
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) -> Option<Duration> {
+        self.0.remove_expired(now)
+    }
+}

@@ -1,0 +1,106 @@
+//! Receives a backup on an empty node, and verifies it before a cluster is founded on it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use curlew_consensus::AppliedState;
+use curlew_protocol::admin::BackupSummary;
+use curlew_state::State;
+use curlew_storage::{Checkpoint, CheckpointStore, Manifest, StorageError};
+use curlew_types::parallel::{RunParallel, map_in_parallel};
+use curlew_types::{CallError, Term};
+
+use super::backup::summarize_version;
+use super::stored::{Replacement, decode_metadata, encode_metadata, load_state};
+use crate::bulk_sessions::create_precondition_error;
+
+/// The files that may be partly received. They are held in memory.
+const MAX_PARTIAL_FILES: usize = 16;
+
+pub(super) struct Restore {
+    /// Pins the files. It never becomes current, because its metadata is the old cluster's.
+    backup: Checkpoint,
+    backup_term: Term,
+    /// By range index.
+    partial_files: BTreeMap<usize, Vec<u8>>,
+}
+
+/// A backup that is loaded, and holds the expected state.
+pub struct VerifiedBackup {
+    backup: Checkpoint,
+    state: Box<State>,
+    /// The term of the backup's last entry.
+    pub(crate) term: Term,
+}
+
+fn create_backup_error(error: impl std::fmt::Display) -> CallError {
+    create_precondition_error(format!("cannot restore the backup: {error}"))
+}
+
+impl Restore {
+    /// Also returns the ranges whose files are missing. Those of an interrupted restore are reused.
+    pub fn begin(
+        store: &CheckpointStore,
+        manifest: Bytes,
+        run_parallel: RunParallel,
+    ) -> Result<(Self, Vec<usize>), CallError> {
+        let backup = store.pin_encoded_manifest(manifest).map_err(create_backup_error)?;
+        let backup_term = decode_metadata(&backup).map_err(create_backup_error)?.term;
+        store.collect_garbage().map_err(create_backup_error)?;
+        let ranges = &backup.get_manifest().ranges;
+        let is_stored = map_in_parallel(run_parallel, ranges, |range| store.scrub_range(range).is_ok());
+        let missing_indexes = (0..ranges.len()).filter(|&index| !is_stored[index]).collect();
+        Ok((Self { backup, backup_term, partial_files: BTreeMap::new() }, missing_indexes))
+    }
+
+    pub fn write_chunk(
+        &mut self,
+        store: &CheckpointStore,
+        (range_index, offset): (usize, u64),
+        data: &[u8],
+    ) -> Result<(), CallError> {
+        let range = (self.backup.get_manifest().ranges.get(range_index))
+            .ok_or_else(|| create_backup_error(format!("it has no range {range_index}")))?;
+        let mut contents = self.partial_files.remove(&range_index).unwrap_or_default();
+        if offset != contents.len() as u64 || offset + data.len() as u64 > range.file_bytes {
+            let reason = format!("the chunk at offset {offset} does not continue range {range_index}");
+            return Err(create_backup_error(reason));
+        }
+        contents.extend_from_slice(data);
+        if contents.len() as u64 == range.file_bytes {
+            return store.store_range(range, &contents).map_err(create_backup_error);
+        }
+        if self.partial_files.len() == MAX_PARTIAL_FILES {
+            return Err(create_backup_error(format!("more than {MAX_PARTIAL_FILES} files are incomplete")));
+        }
+        self.partial_files.insert(range_index, contents);
+        Ok(())
+    }
+
+    pub fn verify(
+        self,
+        expected: &BackupSummary,
+        run_parallel: RunParallel,
+    ) -> Result<VerifiedBackup, CallError> {
+        let mut state = load_state(&self.backup, run_parallel).map_err(create_backup_error)?;
+        let actual = summarize_version(&state.publish(), run_parallel);
+        if actual != *expected {
+            return Err(create_backup_error(format!("its files hold {actual:?}, expected {expected:?}")));
+        }
+        Ok(VerifiedBackup { backup: self.backup, state: Box::new(state), term: self.backup_term })
+    }
+}
+
+impl VerifiedBackup {
+    /// Makes the backup this node's checkpoint, at the founding entry `applied`.
+    pub(super) fn commit(
+        self,
+        store: &CheckpointStore,
+        applied: AppliedState,
+    ) -> Result<Replacement, StorageError> {
+        let (metadata, ranges) =
+            (encode_metadata(&applied).into(), self.backup.get_manifest().ranges.clone());
+        store.commit_manifest(Manifest { index: applied.index, metadata, ranges })?;
+        Ok(Replacement::Loaded(self.state, applied))
+    }
+}

@@ -1,0 +1,78 @@
+//! Serves the rows of a table from a pinned version, a page at a time.
+
+use std::time::Duration;
+
+use curlew_btree::{Direction, KeyRange};
+use curlew_protocol::admin::{Binary, BulkSessionId, RowPage, TableSnapshot};
+use curlew_protocol::codec::encode_link_message;
+use curlew_state::Version;
+use curlew_types::{CallError, TableId};
+
+use crate::bulk_sessions::{BULK_SESSION_TIMEOUT, BulkSessions, create_precondition_error};
+use crate::import::find_table;
+
+/// A page ends with the first row that takes it to this size.
+const TARGET_PAGE_BYTES: usize = 1 << 20;
+
+struct Export {
+    version: Version,
+    table: TableId,
+    /// The last request at which the node's pinned versions were within their memory limit.
+    within_limit_at: Duration,
+}
+
+pub(crate) struct Exports(BulkSessions<Export>);
+
+impl Exports {
+    pub fn new() -> Self {
+        Self(BulkSessions::new("export"))
+    }
+
+    pub fn open(
+        &mut self,
+        now: Duration,
+        id: BulkSessionId,
+        version: Version,
+        table_name: &str,
+    ) -> Result<TableSnapshot, CallError> {
+        let schema = find_table(version.catalog(), table_name)?;
+        let (table, seq, mut encoded_schema) = (schema.id, version.seq(), Vec::new());
+        encode_link_message(schema, &mut encoded_schema);
+        let row_count = version.get_rows(table).len() as u64;
+        self.0.insert(now, id, Export { version, table, within_limit_at: now })?;
+        Ok(TableSnapshot { id, seq, row_count, schema: Binary(encoded_schema.into()) })
+    }
+
+    pub fn read_rows(&mut self, now: Duration, id: BulkSessionId, start_key: &[u8]) -> Result<RowPage, CallError> {
+        let export = self.0.renew(now, id)?;
+        if !export.version.store().is_pin_limit_exceeded() {
+            export.within_limit_at = now;
+        } else if now >= export.within_limit_at + BULK_SESSION_TIMEOUT {
+            self.0.remove(id);
+            return Err(create_precondition_error(
+                "the export was read so slowly that its snapshot held too much of the node's memory",
+            ));
+        }
+        let tree = export.version.get_rows(export.table);
+        let mut cursor = tree.range(KeyRange::starting_at(start_key), Direction::Ascending);
+        let mut rows = Vec::new();
+        while let Some((_, row)) = cursor.get_entry().filter(|_| rows.len() < TARGET_PAGE_BYTES) {
+            encode_link_message(&serde_bytes::Bytes::new(row), &mut rows);
+            cursor.advance();
+        }
+        let next_key = cursor.get_entry().map(|(key, _)| Binary(key.to_vec().into()));
+        Ok(RowPage { rows: Binary(rows.into()), next_key })
+    }
+
+    pub fn close(&mut self, id: BulkSessionId) {
+        self.0.remove(id);
+    }
+
+    pub fn close_all(&mut self) {
+        self.0.clear();
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) -> Option<Duration> {
+        self.0.remove_expired(now)
+    }
+}

@@ -1,0 +1,33 @@
+//! The requests of a backup, restore, export or import, which must all reach one node.
+
+use std::sync::Arc;
+
+use curlew_client::{HttpClient, HttpError};
+use curlew_protocol::admin::AdminRequest;
+use serde::de::DeserializeOwned;
+
+use crate::connection::Connection;
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct AdminSession {
+    pub connection: Arc<Connection>,
+    client: HttpClient,
+}
+
+impl AdminSession {
+    /// Creates a session that tries each endpoint until it is pinned.
+    pub fn new(connection: Connection) -> anyhow::Result<Self> {
+        Ok(Self { client: connection.create_http_client()?, connection: Arc::new(connection) })
+    }
+
+    /// Sends all further requests to the endpoint that answered last, or else to the first.
+    pub fn pin_endpoint(&mut self) {
+        self.client = self.client.pin_endpoint();
+    }
+
+    /// Sends `request`. A session may outlast a minted token, so each request has a new one.
+    pub async fn send<T: DeserializeOwned>(&self, request: AdminRequest) -> Result<T, HttpError> {
+        self.client.with_token(self.connection.create_token().as_deref())?.send_admin(&request).await
+    }
+}

@@ -1,0 +1,61 @@
+//! Reads a CSV cell as its field's type. It never guesses what a separator in a number means.
+
+use anyhow::{anyhow, bail};
+use curlew_types::{Payload, Type, msgpack};
+
+const MAX_QUOTED_BYTES: usize = 64;
+
+pub fn quote_cell(cell: &str) -> String {
+    format!("{:?}", &cell[..cell.floor_char_boundary(MAX_QUOTED_BYTES)])
+}
+
+/// Appends `cell` as a MessagePack value in the JSON dialect. The table's schema checks it afterwards.
+pub fn write_cell(
+    value_type: &Type,
+    cell: &str,
+    has_decimal_comma: bool,
+    output: &mut Vec<u8>,
+) -> anyhow::Result<()> {
+    let text = cell.trim();
+    match value_type.strip_modifiers().0 {
+        Type::String => msgpack::write_str(output, cell),
+        Type::Enum(values) if values.iter().any(|value| **value == *cell) => msgpack::write_str(output, cell),
+        Type::Int | Type::Serial => msgpack::write_int(output, parse_integer(text)?),
+        Type::BigInt => msgpack::write_str(output, &parse_integer(text)?.to_string()),
+        Type::Float => msgpack::write_float(output, parse_float(text, has_decimal_comma)?),
+        Type::Bool => match text.to_ascii_lowercase().as_str() {
+            "true" | "t" | "yes" | "1" => msgpack::write_bool(output, true),
+            "false" | "f" | "no" | "0" => msgpack::write_bool(output, false),
+            _ => bail!("expected true or false, got {}", quote_cell(text)),
+        },
+        Type::Json | Type::Array(_) | Type::Object(_) => {
+            let value = Payload::from_json(text)
+                .map_err(|error| anyhow!("expected JSON, got {}: {error}", quote_cell(text)))?;
+            output.extend_from_slice(&value.0);
+        }
+        _ => msgpack::write_str(output, text),
+    }
+    Ok(())
+}
+
+/// Tools that hold integers as floats write `7.0`. But `7.000` may be seven thousand.
+fn parse_integer(text: &str) -> anyhow::Result<i64> {
+    let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);
+    digits.parse().map_err(|_| {
+        anyhow!("expected a 64-bit integer without separators or units, got {}", quote_cell(text))
+    })
+}
+
+fn parse_float(text: &str, has_decimal_comma: bool) -> anyhow::Result<f64> {
+    let (value, hint) = if has_decimal_comma {
+        ((!text.contains('.')).then(|| text.replace(',', ".").parse().ok()).flatten(), "")
+    } else {
+        (
+            text.parse().ok(),
+            if text.contains(',') { "; pass --decimal-comma if the comma is a decimal point" } else { "" },
+        )
+    };
+    (value.filter(|value: &f64| value.is_finite())).ok_or_else(|| {
+        anyhow!("expected a number without thousands separators or units, got {}{hint}", quote_cell(text))
+    })
+}

@@ -1,0 +1,113 @@
+//! `curlew restore`: sends a backup to one empty node, which verifies it and founds the cluster on it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use curlew_protocol::admin::{AdminRequest, BACKUP_CHUNK_BYTES, Binary, RestoreRequest};
+use curlew_storage::{CheckpointStore, RangeInfo};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::de::IgnoredAny;
+use tokio::task::block_in_place;
+use tokio::time::Instant;
+
+use super::backup::PARALLEL_FILE_COUNT;
+use crate::admin_session::AdminSession;
+use crate::backup_directory::read_backup;
+use crate::connection::{Connection, ConnectionOptions};
+use crate::output::print_result;
+use crate::progress::{create_byte_bar, create_spinner};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The rate of loading and transferring that the timeouts allow for, beyond `--timeout`.
+const MIN_BYTES_PER_S: u64 = 5 << 20;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The directory that `curlew backup` wrote
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let (store, checkpoint, summary) = read_backup(&options.directory)?;
+    let manifest = checkpoint.get_manifest();
+    let mut connection = options.connection.resolve()?;
+    wait_for_any_endpoint(&connection).await?;
+    connection.timeout += Duration::from_secs(manifest.get_total_bytes() / MIN_BYTES_PER_S);
+    let mut session = AdminSession::new(connection)?;
+    let begin = RestoreRequest::Begin { manifest: Binary(checkpoint.get_encoded_manifest()) };
+    let missing_indexes: Vec<usize> = session.send(AdminRequest::Restore(begin)).await?;
+    session.pin_endpoint();
+
+    let missing_ranges =
+        || missing_indexes.iter().filter_map(|&index| Some((index, manifest.ranges.get(index)?)));
+    let bar = create_byte_bar("uploading", missing_ranges().map(|(_, range)| range.file_bytes).sum());
+    let uploads = stream::iter(missing_ranges()).map(|(range_index, range)| {
+        let upload = tokio::spawn(upload_file(session.clone(), store.clone(), range_index, range.clone()));
+        async { upload.await? }
+    });
+    (uploads.buffer_unordered(PARALLEL_FILE_COUNT))
+        .try_for_each(|file_bytes| {
+            bar.inc(file_bytes);
+            std::future::ready(Ok(()))
+        })
+        .await
+        .context("nothing was restored")?;
+    drop(bar);
+
+    let spinner = create_spinner("loading the backup and verifying its state hash");
+    session.send::<IgnoredAny>(AdminRequest::Restore(RestoreRequest::Finish(summary.clone()))).await?;
+    spinner.set_message("copying it to the other nodes");
+    wait_for_members(&session.connection).await?;
+    drop(spinner);
+    print_result(serde_json::to_string(&summary)?)
+}
+
+async fn upload_file(
+    session: AdminSession,
+    store: CheckpointStore,
+    range_index: usize,
+    range: RangeInfo,
+) -> anyhow::Result<u64> {
+    let contents =
+        Bytes::from(block_in_place(|| store.read_range_file(&range)).context("the backup is damaged")?);
+    for offset in (0..contents.len()).step_by(BACKUP_CHUNK_BYTES) {
+        let data = Binary(contents.slice(offset..contents.len().min(offset + BACKUP_CHUNK_BYTES)));
+        let request = RestoreRequest::WriteChunk { range_index, offset: offset as u64, data };
+        session.send::<IgnoredAny>(AdminRequest::Restore(request)).await?;
+    }
+    Ok(range.file_bytes)
+}
+
+/// Like `init`, a restore may be started together with its nodes.
+async fn wait_for_any_endpoint(connection: &Connection) -> anyhow::Result<()> {
+    let (client, deadline) = (connection.create_http_client()?, Instant::now() + connection.timeout);
+    loop {
+        match client.get_status().await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return Ok(result.map(drop)?),
+        }
+    }
+}
+
+/// Waits until every member votes, which is when the cluster starts to take writes.
+async fn wait_for_members(connection: &Connection) -> anyhow::Result<()> {
+    let (client, deadline) = (connection.create_http_client()?, Instant::now() + connection.timeout);
+    loop {
+        let reason = match client.get_status().await {
+            Ok(status) => match status.members.iter().find(|member| !member.ready) {
+                None if status.ready => return Ok(()),
+                member => format!("{} is not ready", member.map_or(&status.name, |member| &member.name)),
+            },
+            Err(error) => error.to_string(),
+        };
+        if Instant::now() >= deadline {
+            bail!("the backup is restored, but {reason} after {:?}; see `curlew status`", connection.timeout);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

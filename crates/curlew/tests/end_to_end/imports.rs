@@ -1,0 +1,126 @@
+//! `curlew import` and `curlew export`.
+
+use std::process::Command;
+
+use curlew_launcher::LocalCluster;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+struct Importer {
+    cluster: LocalCluster,
+    admin: Caller,
+    directory: TempDir,
+}
+
+impl Importer {
+    fn start(node_count: usize) -> Self {
+        let (cluster, admin) = start_cluster(node_count);
+        Self { cluster, admin, directory: TempDir::new().unwrap() }
+    }
+
+    fn create_command(&self, arguments: &[&str]) -> Command {
+        let mut command = self.cluster.create_command();
+        command.args(arguments).args(["--url", &self.cluster.urls().join(",")]);
+        command.arg("--secret-file").arg(self.cluster.secret_file());
+        command
+    }
+
+    fn create_import(&self, table: &str, file_name: &str, text: &str) -> Command {
+        let path = self.directory.path().join(file_name);
+        std::fs::write(&path, text).unwrap();
+        self.create_command(&["import", table, path.to_str().unwrap()])
+    }
+
+    fn export_table(&self, table: &str) -> String {
+        run_successful(&mut self.create_command(&["export", table]))
+    }
+}
+
+fn create_job_lines(ids: std::ops::RangeInclusive<u32>) -> String {
+    ids.map(|id| format!("{{\"id\":{id},\"zone\":{},\"state\":\"open\",\"code\":\"c{id}\"}}\n", id % 7)).collect()
+}
+
+#[test]
+fn export_and_import_round_trip_every_type() {
+    let (source, target) = (Importer::start(1), Importer::start(1));
+    let ratios = [0.1, -0.0, 5e-324, f64::MAX, 1e21, 9_007_199_254_740_994.0, 3.0];
+    for (big, ratio) in [i64::MIN, -1, 0, 1, 2, 3, i64::MAX - 1].into_iter().zip(ratios) {
+        let sample = json!({
+            "group": "a\u{0}é🚲\"\r\n\u{2028}", "big": (big + 1).to_string(), "ratio": ratio, "flag": true, "blob": "AP8=",
+            "stops": [{ "zone": -9_007_199_254_740_991_i64 }], "extra": { "z": [1, ratio, null, "1"], "a": {} },
+        });
+        source.admin.call("storeSample", sample);
+    }
+    let exported = source.export_table("samples");
+    let parse_ratio = |line| serde_json::from_str::<Value>(line).unwrap()["ratio"].as_f64().unwrap();
+    assert_eq!(exported.lines().map(parse_ratio).collect::<Vec<_>>(), ratios);
+    assert_eq!(run_successful(&mut target.create_import("samples", "s.jsonl", &exported)), "imported 7 rows");
+    assert_eq!(target.export_table("samples"), exported);
+}
+
+#[test]
+fn a_large_import_fills_indexes_and_exports_in_pages() {
+    let importer = Importer::start(3);
+    let text = create_job_lines(1..=100_000);
+    run_successful(&mut importer.create_import("jobs", "jobs.jsonl", &text));
+    assert!(importer.export_table("jobs") == text.trim_end());
+    let options = json!({ "options": { "index": "byCode", "prefix": ["c77777"] } });
+    assert_eq!(importer.admin.call("scanJobs", options), json!([77777]));
+    assert_eq!(importer.admin.call("createJob", json!({ "zone": 1 }))["id"], 100_001);
+    importer.cluster.run_admin_command(["verify"]).unwrap();
+}
+
+#[test]
+fn an_invalid_row_names_its_line_and_nothing_is_imported() {
+    let importer = Importer::start(1);
+    let existing = importer.admin.call("createJob", json!({ "zone": 1, "code": "taken" })).to_string();
+    for (last_line, expected) in [
+        (r#"{"id":9000,"zone":"x"}"#, "line 2000: jobs.zone"),
+        (r#"{"id":9000,"zone":1"#, "line 2000: expected one whole JSON object"),
+        (r#"{"id":2,"zone":1}"#, "line 2000: line 1 has the same primary key"),
+        (r#"{"id":9000,"zone":1,"code":"c3"}"#, "line 2000: line 2 has the same fields in the unique index byCode"),
+        (r#"{"id":1,"zone":1}"#, "line 2000: the inserted row already exists"),
+        (r#"{"id":9000,"zone":1,"code":"taken"}"#, "line 2000: another row has the same fields"),
+        (r#"{"zone":1}"#, "line 2000: the serial primary key is missing"),
+    ] {
+        let error = run_failing(&mut importer.create_import("jobs", "j.jsonl", &(create_job_lines(2..=2000) + last_line)));
+        assert_contains(error, expected);
+        assert_eq!(importer.export_table("jobs"), existing);
+    }
+    assert_contains(run_failing(&mut importer.create_import("job", "j.jsonl", "")), "no table named \"job\"");
+}
+
+#[test]
+fn a_csv_file_gets_serial_keys_in_order_and_can_replace_rows() {
+    let importer = Importer::start(1);
+    let text = "\u{feff}Open jobs\r\n\r\nZone; Code\r\n5;a\r\n;\r\n6;\r\n";
+    run_successful(importer.create_import("jobs", "jobs.csv", text).arg("--dry-run"));
+    assert_eq!(run_successful(&mut importer.create_import("jobs", "jobs.csv", text)), "imported 2 rows");
+    run_successful(importer.create_import("jobs", "jobs.csv", "id,zone,state\n2,7,expired").arg("--replace"));
+    let expected = [r#"{"id":1,"zone":5,"state":"open","code":"a"}"#, r#"{"id":2,"zone":7,"state":"expired","code":null}"#];
+    assert_eq!(importer.export_table("jobs"), expected.join("\n"));
+}
+
+#[test]
+fn an_import_commits_each_row_once_when_the_leader_dies() {
+    let mut importer = Importer::start(3);
+    let text: String = std::iter::once("zone\n".to_owned()).chain((1..=200_000).map(|zone| format!("{zone}\n"))).collect();
+    let leader_index = importer.cluster.wait_for_leader().unwrap();
+    let mut import = BackgroundCommand::spawn(&mut importer.create_import("jobs", "jobs.csv", &text));
+    wait_until("the first rows commit", || importer.admin.call("scanJobs", json!({ "options": { "limit": 1 } })) != json!([]));
+    importer.cluster.nodes_mut()[leader_index].kill().unwrap();
+    assert!(import.wait_for_exit().success());
+    let format_row = |id| format!(r#"{{"id":{id},"zone":{id},"state":"open","code":null}}"#);
+    assert!(importer.export_table("jobs").lines().eq((1..=200_000).map(format_row)));
+}
+
+#[test]
+fn a_local_export_needs_no_majority() {
+    let mut importer = Importer::start(2);
+    let job = importer.admin.call("createJob", json!({ "zone": 1 })).to_string();
+    importer.cluster.nodes_mut()[1].kill().unwrap();
+    run_failing(&mut importer.create_command(&["export", "jobs", "--timeout", "1s"]));
+    assert_eq!(run_successful(&mut importer.create_command(&["export", "jobs", "--local"])), job);
+}
