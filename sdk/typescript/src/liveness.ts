@@ -6,6 +6,9 @@ import { getMonotonicMs, Timer } from "./platform.ts";
 const PROBE_DELAY_MS = 2_000;
 /** How long that ping may stay unanswered, unless earlier ones timed out too. */
 const PROBE_TIMEOUT_MS = 1_000;
+/** On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms. */
+const MIN_PROBE_DELAY_MS = 150;
+const MIN_PROBE_TIMEOUT_MS = 300;
 const SILENCE_REASON = "the node sent nothing for two heartbeat intervals";
 
 interface LivenessListener {
@@ -23,22 +26,32 @@ export class Liveness {
   private isProbeSent = false;
   private readonly timer = new Timer();
   private timerAtMs = Infinity;
+  private readonly probeDelayMs: number;
+  private readonly probeTimeoutMs: number;
 
   /**
    * Each of `failedProbeCount` doubles the ping's timeout: on a slow link the ping queues behind a
    * large request, which a fixed timeout would never let through.
+   *
+   * `handshakeMs` measures both the link and the node's load, and scales the probe. It is infinite if
+   * there is no other URL to leave for.
    */
   constructor(
     private readonly heartbeatMs: number,
-    private readonly failedProbeCount: number,
+    failedProbeCount: number,
+    handshakeMs: number,
     private readonly listener: LivenessListener,
   ) {
+    const scaleMs = failedProbeCount === 0 ? handshakeMs : Infinity;
+    this.probeDelayMs = Math.min(Math.max(2 * scaleMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS);
+    const maxTimeoutMs = PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5);
+    this.probeTimeoutMs = Math.min(Math.max(4 * scaleMs, MIN_PROBE_TIMEOUT_MS), maxTimeoutMs);
     this.armTimer();
   }
 
   recordRequest(): void {
     this.lastSentMs = getMonotonicMs();
-    if (this.probeAtMs === Infinity) this.probeAtMs = this.lastSentMs + PROBE_DELAY_MS;
+    if (this.probeAtMs === Infinity) this.probeAtMs = this.lastSentMs + this.probeDelayMs;
     this.armTimer();
   }
 
@@ -46,7 +59,7 @@ export class Liveness {
     this.lastReceivedMs = getMonotonicMs();
     this.lastReceivedWallMs = Date.now();
     this.isProbeSent = false;
-    this.probeAtMs = this.listener.isAnswerOwed() ? this.lastReceivedMs + PROBE_DELAY_MS : Infinity;
+    this.probeAtMs = this.listener.isAnswerOwed() ? this.lastReceivedMs + this.probeDelayMs : Infinity;
     // A background tab's timers may fire once a minute, but its messages still arrive.
     if (this.lastReceivedMs - this.lastSentMs >= this.heartbeatMs / 2) this.sendPing();
     this.armTimer();
@@ -90,7 +103,7 @@ export class Liveness {
     } else {
       if (isProbeDue) {
         this.isProbeSent = true;
-        this.probeAtMs = nowMs + PROBE_TIMEOUT_MS * 2 ** Math.min(this.failedProbeCount, 5);
+        this.probeAtMs = nowMs + this.probeTimeoutMs;
       }
       if (isProbeDue || nowMs >= this.lastSentMs + this.heartbeatMs) this.sendPing();
       this.armTimer();

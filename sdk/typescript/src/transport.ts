@@ -65,6 +65,7 @@ export class Transport {
   private failureCount = 0;
   /** The connections since the last answer that were dropped for an unanswered ping. */
   private failedProbeCount = 0;
+  private connectStartedAtMs = 0;
 
   constructor(
     private readonly options: TransportOptions,
@@ -148,6 +149,7 @@ export class Transport {
       return;
     }
     this.socket = socket;
+    this.connectStartedAtMs = getMonotonicMs();
     socket.binaryType = "arraybuffer";
     socket.onopen = () =>
       this.sendFrame({ hello: { version: PROTOCOL_VERSION, token: this.token.takeValue() } });
@@ -213,7 +215,8 @@ export class Transport {
 
   private handleWelcome(welcome: WelcomeFrame): void {
     this.connectTimer.cancel();
-    const liveness = new Liveness(welcome.heartbeatMs, this.failedProbeCount, {
+    const handshakeMs = this.socketUrls.length > 1 ? getMonotonicMs() - this.connectStartedAtMs : Infinity;
+    const liveness = new Liveness(welcome.heartbeatMs, this.failedProbeCount, handshakeMs, {
       isAnswerOwed: () => this.listener.isAnswerOwed(),
       sendPing: () => this.sendFrame({ ping: {} }),
       onDead: (reason, isProbeFailure) => {

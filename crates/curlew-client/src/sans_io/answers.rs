@@ -33,7 +33,7 @@ impl ClientCore {
                 self.handle_connection_error(now, convert_error_body(error))
             }
             (
-                Phase::Connecting { .. },
+                &mut Phase::Connecting { started_at, .. },
                 ServerFrame::Welcome { name, epoch, subject, time_ms, heartbeat_ms, token_expires_ms },
             ) => {
                 // Call ids are scoped to the subject, so a mutation resent under another could run twice.
@@ -41,10 +41,11 @@ impl ClientCore {
                     let message = "the new token must have the subject of the client's first token";
                     return self.close_with(CallError::system(SystemCode::InvalidToken, message));
                 }
+                let handshake_time = (self.endpoint_count > 1).then(|| now.saturating_sub(started_at));
                 self.phase = Phase::Open(Connection {
                     node: name,
                     opened_at: now,
-                    liveness: Liveness::new(now, heartbeat_ms, self.failed_probe_count),
+                    liveness: Liveness::new(now, heartbeat_ms, self.failed_probe_count, handshake_time),
                     clock: (time_ms, now),
                     resume: Resume::Done,
                     unanswered_joins: BTreeMap::new(),

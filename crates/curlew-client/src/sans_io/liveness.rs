@@ -6,6 +6,9 @@ use std::time::Duration;
 const PROBE_DELAY: Duration = Duration::from_secs(2);
 /// How long that ping may stay unanswered, unless earlier ones timed out too.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(150);
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The shortest heartbeat interval that is honoured, so that a node cannot cause a busy loop.
 const MIN_HEARTBEAT_MS: u64 = 10;
 /// The longest one, so that deadlines cannot overflow.
@@ -31,6 +34,7 @@ enum Probe {
 /// The timers of one open connection.
 pub(super) struct Liveness {
     heartbeat_interval: Duration,
+    probe_delay: Duration,
     probe_timeout: Duration,
     last_sent: Duration,
     last_received: Duration,
@@ -40,10 +44,26 @@ pub(super) struct Liveness {
 impl Liveness {
     /// Each of `failed_probe_count` doubles the ping's timeout: on a slow link the ping queues
     /// behind a large request, which a fixed timeout would never let through.
-    pub(super) fn new(now: Duration, heartbeat_ms: u64, failed_probe_count: u32) -> Self {
+    ///
+    /// `handshake_time` measures both the link and the node's load, and scales the probe. It is `None` if
+    /// there is no other endpoint to leave for.
+    pub(super) fn new(
+        now: Duration,
+        heartbeat_ms: u64,
+        failed_probe_count: u32,
+        handshake_time: Option<Duration>,
+    ) -> Self {
+        let (probe_delay, probe_timeout) = match handshake_time.filter(|_| failed_probe_count == 0) {
+            Some(time) => (
+                (time * 2).clamp(MIN_PROBE_DELAY, PROBE_DELAY),
+                (time * 4).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT),
+            ),
+            None => (PROBE_DELAY, PROBE_TIMEOUT * (1 << failed_probe_count.min(5))),
+        };
         Self {
             heartbeat_interval: Duration::from_millis(heartbeat_ms.clamp(MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS)),
-            probe_timeout: PROBE_TIMEOUT * (1 << failed_probe_count.min(5)),
+            probe_delay,
+            probe_timeout,
             last_sent: now,
             last_received: now,
             probe: Probe::Idle,
@@ -53,13 +73,13 @@ impl Liveness {
     pub(super) fn record_request(&mut self, now: Duration) {
         self.last_sent = now;
         if let Probe::Idle = self.probe {
-            self.probe = Probe::DueAt(now + PROBE_DELAY);
+            self.probe = Probe::DueAt(now + self.probe_delay);
         }
     }
 
     pub(super) fn record_received(&mut self, now: Duration, is_answer_owed: bool) {
         self.last_received = now;
-        self.probe = if is_answer_owed { Probe::DueAt(now + PROBE_DELAY) } else { Probe::Idle };
+        self.probe = if is_answer_owed { Probe::DueAt(now + self.probe_delay) } else { Probe::Idle };
     }
 
     pub(super) fn next_timeout(&self) -> Duration {

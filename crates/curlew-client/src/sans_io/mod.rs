@@ -38,6 +38,7 @@ enum Phase {
     },
     /// Between `Command::Connect` and `welcome`.
     Connecting {
+        started_at: Duration,
         deadline: Duration,
     },
     Open(Connection),
@@ -272,7 +273,7 @@ impl ClientCore {
         let phase_timeout = match &self.phase {
             Phase::Closed(_) => return None,
             Phase::Waiting { connect_at } => Some(*connect_at).filter(|_| !self.token.is_missing()),
-            Phase::Connecting { deadline } => Some(*deadline),
+            Phase::Connecting { deadline, .. } => Some(*deadline),
             Phase::Open(Connection { liveness, resume: Resume::Waiting { retry_at, .. }, .. }) => {
                 Some(liveness.next_timeout().min(*retry_at))
             }
@@ -354,10 +355,10 @@ impl ClientCore {
         match &mut self.phase {
             Phase::Waiting { connect_at } if now >= *connect_at && !self.token.is_missing() => {
                 let timeout = CONNECT_TIMEOUT + Duration::from_secs(self.failure_count.min(7).into());
-                self.phase = Phase::Connecting { deadline: now + timeout };
+                self.phase = Phase::Connecting { started_at: now, deadline: now + timeout };
                 self.commands.push_back(Command::Connect { endpoint_index: self.endpoint_index });
             }
-            Phase::Connecting { deadline } if now >= *deadline => {
+            Phase::Connecting { deadline, .. } if now >= *deadline => {
                 self.handle_disconnected(now, "the connection attempt timed out");
             }
             Phase::Open(connection) => {

@@ -68,12 +68,29 @@ fn node_that_owes_a_reply_is_kept_only_while_it_answers_pings() {
     let mut harness = Harness::connect();
     harness.start_query();
     harness.take_commands();
-    harness.advance_time(2_000);
+    harness.advance_time(150);
     harness.deliver_frame(create_heartbeat(None));
-    harness.advance_time(2_999);
+    harness.advance_time(449);
     assert_eq!(harness.take_commands(), [PING, PING]);
     harness.advance_time(1);
     assert_eq!(harness.take_commands(), [Command::Close]);
+}
+
+#[test]
+fn slow_handshake_or_single_endpoint_lengthens_the_probe() {
+    for (endpoint_count, handshake_ms, expected_ms) in [(1, 0, 3_000), (3, 200, 1_200), (3, 1_500, 3_000)] {
+        let mut harness = Harness::new(ClientCore::new(CoreConfig::default(), endpoint_count, None, 1));
+        harness.run_next_timeout();
+        harness.core.handle_connected();
+        harness.advance_time(handshake_ms);
+        harness.deliver_frame(create_welcome(EPOCH, None));
+        harness.start_query();
+        harness.take_commands();
+        harness.advance_time(expected_ms - 1);
+        assert_eq!(harness.take_commands(), [PING]);
+        harness.advance_time(1);
+        assert_eq!(harness.take_commands(), [Command::Close]);
+    }
 }
 
 #[test]
@@ -82,7 +99,8 @@ fn node_that_keeps_refusing_a_call_as_unavailable_is_replaced() {
     let id = harness.start_query();
     for _ in 0..3 {
         harness.advance_time(200);
-        assert!(matches!(harness.take_commands()[..], [Command::Send(ClientFrame::Query { .. })]));
+        let commands: Vec<_> = harness.take_commands().into_iter().filter(|command| *command != PING).collect();
+        assert!(matches!(commands[..], [Command::Send(ClientFrame::Query { .. })]));
         harness.refuse_request(id, SystemCode::Unavailable);
     }
     assert_eq!(harness.take_commands(), [Command::Close]);

@@ -47,10 +47,10 @@ test("a node that owes a reply is kept only while it answers pings", async () =>
   const harness = new Harness();
   const socket = await harness.acceptConnection();
   harness.client.query("get");
-  await vi.advanceTimersByTimeAsync(2_000);
+  await vi.advanceTimersByTimeAsync(150);
   expect(socket.takeFrames("ping")).toHaveLength(1);
   socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
-  await vi.advanceTimersByTimeAsync(2_999);
+  await vi.advanceTimersByTimeAsync(449);
   expect(socket.isClosed).toBe(false);
   await vi.advanceTimersByTimeAsync(1);
   expect(socket.isClosed).toBe(true);
