@@ -1,1 +1,112 @@
+//! Files as people save them give the clean file's rows, or an error that names the line and the cause.
 
+use curlew_protocol::admin::ImportArguments;
+use curlew_types::msgpack::Reader;
+use curlew_types::{Catalog, Payload, plan_deploy};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use super::*;
+
+const CLEAN_CSV: &str = "id,driverName,rate,isActive,tags\n1,Zoë,1.5,true,\"[\"\"a\"\"]\"\n2,\"Lee, \"\"B\"\"\",2,false,\n";
+const CLEAN_ROWS: &str = r#"{"id":1,"driverName":"Zoë","rate":1.5,"isActive":true,"tags":["a"]}
+{"id":2,"driverName":"Lee, \"B\"","rate":2,"isActive":false,"tags":null}
+"#;
+
+fn create_schema() -> TableSchema {
+    let fields = json!([
+        { "name": "id", "type": "int" }, { "name": "driverName", "type": "string" },
+        { "name": "rate", "type": "float" }, { "name": "isActive", "type": "bool" },
+        { "name": "tags", "type": { "nullable": { "array": "string" } } },
+    ]);
+    let manifest = json!({ "tables": [{ "name": "drivers", "fields": fields, "primaryKey": { "field": "id" } }] });
+    let plan = plan_deploy(&Catalog::default(), serde_json::from_value(manifest).unwrap(), &[]).unwrap();
+    plan.catalog.get_table("drivers").unwrap().clone()
+}
+
+/// Returns the rows that would be imported, or the error.
+async fn read_rows(file: impl Into<Vec<u8>>, format: Format, has_decimal_comma: bool) -> Result<Vec<String>, String> {
+    let (file, schema) = (std::io::Cursor::new(file.into()), create_schema());
+    let check_file = async { check_rows(RowSource::open(file, format, &schema, has_decimal_comma)?, &schema, false, None).await };
+    let mut rows = Vec::new();
+    for batch in check_file.await.map_err(|error| format!("{error:#}"))?.read_batches().unwrap() {
+        let arguments: ImportArguments = batch.unwrap().arguments.to_value().unwrap();
+        let mut reader = Reader::new(&arguments.rows);
+        while !reader.is_empty() {
+            rows.push(Payload::copy_from_slice(reader.skip_value().unwrap()).to_json().unwrap());
+        }
+    }
+    Ok(rows)
+}
+
+#[tokio::test]
+async fn variants_give_the_clean_files_rows() {
+    let expected = read_rows(CLEAN_ROWS, Format::Jsonl, false).await;
+    assert_eq!(expected.as_ref().map(Vec::len), Ok(2));
+    let replace_delimiter = |delimiter: &str| CLEAN_CSV.replace(',', delimiter).replace(&format!("Lee{delimiter}"), "Lee,");
+    let utf16: Vec<u8> = format!("\u{feff}{CLEAN_CSV}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(read_rows(utf16, Format::Csv, false).await, expected);
+    assert_eq!(read_rows(replace_delimiter(";").replace("1.5", "1,5"), Format::Csv, true).await, expected);
+    for text in [
+        CLEAN_CSV.trim_end().to_owned(),
+        format!("\u{feff}{CLEAN_CSV}"),
+        CLEAN_CSV.replace('\n', "\r\n"),
+        CLEAN_CSV.replace('\n', "\r"),
+        CLEAN_CSV.replace('\n', "\n\n,,,,\n  \n"),
+        CLEAN_CSV.replace('\n', ",,\n"),
+        CLEAN_CSV.replace("id,driverName,rate,isActive", " ID , Driver Name,RATE,is_active"),
+        CLEAN_CSV.replace("true", " TRUE").replace("\n1,", "\n1.0,"),
+        format!("Drivers, by id\nid\n\n{CLEAN_CSV}"),
+        format!("sep=;\n{}", replace_delimiter(";")),
+        replace_delimiter("\t"),
+    ] {
+        assert_eq!(read_rows(&*text, Format::Csv, false).await, expected, "{text}");
+    }
+    let text = format!("\u{feff}\n{}", CLEAN_ROWS.replace('\n', "\r\n \r\n"));
+    assert_eq!(read_rows(text, Format::Jsonl, false).await, expected);
+}
+
+#[tokio::test]
+async fn an_ambiguous_file_is_refused_with_its_line_and_cause() {
+    let append_row = |row: &str| format!("{CLEAN_CSV}\n3,\"two\nlines\",1,1,\n{row}\n").replace('\n', "\r\n");
+    for (text, expected) in [
+        (append_row("4,a,\"1,5\",1,"), "line 7: rate: expected a number without thousands separators or units, got \"1,5\"; pass --decimal-comma"),
+        (append_row("4.000,a,1,1,"), "line 7: id: expected a 64-bit integer"),
+        (append_row("9007199254740992,a,1,1,"), "line 7: drivers.id"),
+        (append_row("4,a,NaN,1,"), "line 7: rate"),
+        (append_row("4,a,b,1,1,x"), "line 7: rate"),
+        (append_row("4,a,1,1,[],x"), "line 7: it has 6 cells, and the header has 5"),
+        (append_row("Total,3"), "line 7: it has 2 cells"),
+        (append_row("4,a,1,1,\"[]"), "line 7: a quote is never closed"),
+        (append_row("2,a,1,1,"), "line 7: line 3 has the same primary key"),
+        (append_row(CLEAN_CSV), "line 7: it repeats the header of line 1"),
+        (format!("0,a,1,1,[]\n{CLEAN_CSV}"), "line 1: it has as many cells as a row"),
+        (CLEAN_CSV.replace("tags", "labels"), "line 1: the heading \"labels\" is no field of drivers"),
+        (CLEAN_CSV.replace("tags", "Rate"), "line 1: two columns have the heading \"Rate\""),
+        (CLEAN_CSV.replace("tags", ""), "line 2: column 5 has the value"),
+        ("id,rate\n1,1".into(), "line 1: the header lacks the required fields driverName, isActive"),
+        ("1,a,1,1,".into(), "line 1: the file has no header row"),
+    ] {
+        let error = read_rows(&*text, Format::Csv, false).await.unwrap_err();
+        assert!(error.starts_with(expected), "expected {expected:?}, got {error:?}");
+    }
+    let latin1: Vec<u8> = CLEAN_CSV.chars().map(|character| character as u8).collect();
+    assert_eq!(read_rows(latin1, Format::Csv, false).await.unwrap_err(), "line 2: the text is not UTF-8; save the file as UTF-8");
+}
+
+#[tokio::test]
+async fn mutated_files_give_valid_rows_or_name_a_line() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (text, format) in [(CLEAN_CSV, Format::Csv), (CLEAN_ROWS, Format::Jsonl)].repeat(500) {
+        let mut bytes = text.as_bytes().to_vec();
+        for _ in 0..random.random_range(1..4) {
+            let (offset, alphabet) = (random.random_range(0..bytes.len()), b"\",;\r\n 1.{\xc3\xab");
+            bytes[offset] = alphabet[random.random_range(0..alphabet.len())];
+        }
+        match read_rows(bytes, format, false).await {
+            Ok(rows) => assert_eq!(read_rows(rows.join("\n"), Format::Jsonl, false).await, Ok(rows)),
+            Err(error) => assert!(error.starts_with("line "), "{error}"),
+        }
+    }
+}
