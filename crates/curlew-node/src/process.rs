@@ -32,6 +32,10 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a stopping leader waits for a successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The highest nice value.
+#[cfg(target_os = "linux")]
+const LOWEST_PRIORITY: i32 = 19;
+
 /// Why a node or gateway could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -92,7 +96,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let dispatcher = Arc::new(Dispatcher::new(config.name.clone()));
     let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
     spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
-    spawn_machine("inspector", Inspector, |mailboxes| &mailboxes.inspector, &dispatcher);
+    spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     let connector = NodeConnector {
         local_node: Some(Arc::clone(&dispatcher)),
@@ -216,12 +220,18 @@ fn start_storage_machines(
     Ok(())
 }
 
+/// Its threads have the lowest priority, so that loading or hashing the state delays no commit.
 fn run_parallel(count: usize, run: &(dyn Fn(usize) + Sync)) {
     let next_index = AtomicUsize::new(0);
     let take_index = || Some(next_index.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < count);
     std::thread::scope(|scope| {
         for _ in 0..count.min(count_cores()) {
-            scope.spawn(|| std::iter::from_fn(take_index).for_each(run));
+            scope.spawn(|| {
+                // Only Linux gives each thread a priority of its own. A failure costs latency, and nothing else.
+                #[cfg(target_os = "linux")]
+                let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
+                std::iter::from_fn(take_index).for_each(run);
+            });
         }
     });
 }

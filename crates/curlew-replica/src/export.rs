@@ -43,7 +43,12 @@ impl Exports {
         Ok(TableSnapshot { id, seq, row_count, schema: Binary(encoded_schema.into()) })
     }
 
-    pub fn read_rows(&mut self, now: Duration, id: BulkSessionId, start_key: &[u8]) -> Result<RowPage, CallError> {
+    pub fn read_rows(
+        &mut self,
+        now: Duration,
+        id: BulkSessionId,
+        start_key: &[u8],
+    ) -> Result<RowPage, CallError> {
         let export = self.0.renew(now, id)?;
         if !export.version.store().is_pin_limit_exceeded() {
             export.within_limit_at = now;

@@ -21,14 +21,18 @@ pub(crate) fn run_import(transaction: &mut Transaction<'_>, auth: &Auth, argumen
 
 pub(crate) fn write_rows(transaction: &mut Transaction<'_>, arguments: &Payload) -> CallResult {
     let convert_error = |error| {
-        CallError::system(SystemCode::InvalidArguments, format!("the import's arguments are invalid: {error}"))
+        CallError::system(
+            SystemCode::InvalidArguments,
+            format!("the import's arguments are invalid: {error}"),
+        )
     };
     let ImportArguments { table, replace, rows } = arguments.to_value().map_err(convert_error)?;
     let table = find_table(transaction.catalog(), &table)?.id;
     let (mut reader, mut row_index) = (Reader::new(&rows), 0u32);
     while !reader.is_empty() {
         let object = reader.skip_value().map_err(convert_error)?;
-        let result = if replace { transaction.upsert(table, object) } else { transaction.insert(table, object) };
+        let result =
+            if replace { transaction.upsert(table, object) } else { transaction.insert(table, object) };
         result.map_err(|error| CallError { data: Payload::from_value(&row_index).ok(), ..error })?;
         row_index += 1;
     }

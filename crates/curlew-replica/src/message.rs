@@ -131,6 +131,18 @@ impl Outbox {
         self.respond(address.link, LinkResponse::Admin { id: address.id, result: Ok(body) });
     }
 
+    pub(crate) fn finish_admin(&mut self, address: ReplyAddress, result: Result<impl Serialize, CallError>) {
+        match result {
+            Ok(body) => self.answer_admin(address, &body),
+            Err(error) => self.refuse_admin(address, error),
+        }
+    }
+
+    /// Finishes a request whose response is `{}`.
+    pub(crate) fn acknowledge_admin(&mut self, address: ReplyAddress, result: Result<(), CallError>) {
+        self.finish_admin(address, result.map(|()| serde_json::Map::new()));
+    }
+
     pub(crate) fn refuse_admin(&mut self, address: ReplyAddress, error: CallError) {
         self.respond(address.link, LinkResponse::Admin { id: address.id, result: Err(error) });
     }

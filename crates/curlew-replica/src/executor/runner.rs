@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
 use curlew_script::CallContext;
 use curlew_state::{CallOrigin, DueTask, Overlay, TaskOccurrence, Version};
 use curlew_types::{CallError, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
 use crate::call::{check_call, create_abandoned_error};
+use crate::import::run_import;
 use crate::{Activity, ForwardedCall, SharedInterpreter};
 
 /// The failed attempts of tasks that the node's log shows in one second. `curlew log` has all of them.
@@ -79,6 +80,9 @@ impl Runner {
         let catalog = Arc::clone(overlay.base().catalog());
         let mut transaction = overlay.begin(time_ms);
         let run_procedure = || {
+            if &*call.name == IMPORT_PROCEDURE {
+                return run_import(&mut transaction, &call.auth, &call.arguments.payload);
+            }
             let (procedure, arguments) =
                 check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;
             let context = CallContext { auth: &call.auth, random_seed };

@@ -9,6 +9,7 @@ use curlew_replica::{
     LogWriter, Now, Outbox, Output, PeerMessage, QueryWork, QueryWorker, ReplicaConfig, Router,
     SpeculationWorker, StateMachine, boot_from_disk,
 };
+use curlew_types::parallel::run_serially;
 use rand::Rng;
 
 use super::gateway::LinkAddress;
@@ -149,7 +150,7 @@ impl World {
             log_writer: Slot::new(None),
             log_maintainer: Slot::new(Some(LogMaintainer::default())),
             checkpointer: Slot::new(None),
-            inspector: Slot::new(Some(Inspector)),
+            inspector: Slot::new(Some(Inspector::new(run_serially))),
             outbox: Outbox::new(config.name.clone()),
             peers: BTreeSet::new(),
             links: BTreeMap::new(),
@@ -164,7 +165,6 @@ impl World {
         let now = self.read_clocks(host).monotonic;
         let disk = self.servers[host].disk.to_shared();
         let replica = self.servers[host].get_replica_mut().expect("a node's process has a replica");
-        let run_serially = |count, run: &(dyn Fn(usize) + Sync)| (0..count).for_each(run);
         let machines = match boot_from_disk(&replica.config, disk, run_serially, || now, &mut replica.outbox)
         {
             Ok(machines) => machines,

@@ -39,7 +39,8 @@ impl Importer {
 }
 
 fn create_job_lines(ids: std::ops::RangeInclusive<u32>) -> String {
-    ids.map(|id| format!("{{\"id\":{id},\"zone\":{},\"state\":\"open\",\"code\":\"c{id}\"}}\n", id % 7)).collect()
+    ids.map(|id| format!("{{\"id\":{id},\"zone\":{},\"state\":\"open\",\"code\":\"c{id}\"}}\n", id % 7))
+        .collect()
 }
 
 #[test]
@@ -80,12 +81,19 @@ fn an_invalid_row_names_its_line_and_nothing_is_imported() {
         (r#"{"id":9000,"zone":"x"}"#, "line 2000: jobs.zone"),
         (r#"{"id":9000,"zone":1"#, "line 2000: expected one whole JSON object"),
         (r#"{"id":2,"zone":1}"#, "line 2000: line 1 has the same primary key"),
-        (r#"{"id":9000,"zone":1,"code":"c3"}"#, "line 2000: line 2 has the same fields in the unique index byCode"),
+        (
+            r#"{"id":9000,"zone":1,"code":"c3"}"#,
+            "line 2000: line 2 has the same fields in the unique index byCode",
+        ),
         (r#"{"id":1,"zone":1}"#, "line 2000: the inserted row already exists"),
         (r#"{"id":9000,"zone":1,"code":"taken"}"#, "line 2000: another row has the same fields"),
         (r#"{"zone":1}"#, "line 2000: the serial primary key is missing"),
     ] {
-        let error = run_failing(&mut importer.create_import("jobs", "j.jsonl", &(create_job_lines(2..=2000) + last_line)));
+        let error = run_failing(&mut importer.create_import(
+            "jobs",
+            "j.jsonl",
+            &(create_job_lines(2..=2000) + last_line),
+        ));
         assert_contains(error, expected);
         assert_eq!(importer.export_table("jobs"), existing);
     }
@@ -99,17 +107,23 @@ fn a_csv_file_gets_serial_keys_in_order_and_can_replace_rows() {
     run_successful(importer.create_import("jobs", "jobs.csv", text).arg("--dry-run"));
     assert_eq!(run_successful(&mut importer.create_import("jobs", "jobs.csv", text)), "imported 2 rows");
     run_successful(importer.create_import("jobs", "jobs.csv", "id,zone,state\n2,7,expired").arg("--replace"));
-    let expected = [r#"{"id":1,"zone":5,"state":"open","code":"a"}"#, r#"{"id":2,"zone":7,"state":"expired","code":null}"#];
+    let expected = [
+        r#"{"id":1,"zone":5,"state":"open","code":"a"}"#,
+        r#"{"id":2,"zone":7,"state":"expired","code":null}"#,
+    ];
     assert_eq!(importer.export_table("jobs"), expected.join("\n"));
 }
 
 #[test]
 fn an_import_commits_each_row_once_when_the_leader_dies() {
     let mut importer = Importer::start(3);
-    let text: String = std::iter::once("zone\n".to_owned()).chain((1..=200_000).map(|zone| format!("{zone}\n"))).collect();
+    let text: String =
+        std::iter::once("zone\n".to_owned()).chain((1..=200_000).map(|zone| format!("{zone}\n"))).collect();
     let leader_index = importer.cluster.wait_for_leader().unwrap();
     let mut import = BackgroundCommand::spawn(&mut importer.create_import("jobs", "jobs.csv", &text));
-    wait_until("the first rows commit", || importer.admin.call("scanJobs", json!({ "options": { "limit": 1 } })) != json!([]));
+    wait_until("the first rows commit", || {
+        importer.admin.call("scanJobs", json!({ "options": { "limit": 1 } })) != json!([])
+    });
     importer.cluster.nodes_mut()[leader_index].kill().unwrap();
     assert!(import.wait_for_exit().success());
     let format_row = |id| format!(r#"{{"id":{id},"zone":{id},"state":"open","code":null}}"#);

@@ -1,6 +1,6 @@
 //! Reads CSV records in bounded memory. `csv_core` parses them, and this file counts their lines.
 
-use std::io::{BufRead, Chain, Read};
+use std::io::{BufRead, Chain};
 
 use anyhow::{bail, ensure};
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};

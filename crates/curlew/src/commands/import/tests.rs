@@ -9,7 +9,8 @@ use serde_json::json;
 
 use super::*;
 
-const CLEAN_CSV: &str = "id,driverName,rate,isActive,tags\n1,Zoë,1.5,true,\"[\"\"a\"\"]\"\n2,\"Lee, \"\"B\"\"\",2,false,\n";
+const CLEAN_CSV: &str =
+    "id,driverName,rate,isActive,tags\n1,Zoë,1.5,true,\"[\"\"a\"\"]\"\n2,\"Lee, \"\"B\"\"\",2,false,\n";
 const CLEAN_ROWS: &str = r#"{"id":1,"driverName":"Zoë","rate":1.5,"isActive":true,"tags":["a"]}
 {"id":2,"driverName":"Lee, \"B\"","rate":2,"isActive":false,"tags":null}
 "#;
@@ -20,15 +21,22 @@ fn create_schema() -> TableSchema {
         { "name": "rate", "type": "float" }, { "name": "isActive", "type": "bool" },
         { "name": "tags", "type": { "nullable": { "array": "string" } } },
     ]);
-    let manifest = json!({ "tables": [{ "name": "drivers", "fields": fields, "primaryKey": { "field": "id" } }] });
+    let manifest =
+        json!({ "tables": [{ "name": "drivers", "fields": fields, "primaryKey": { "field": "id" } }] });
     let plan = plan_deploy(&Catalog::default(), serde_json::from_value(manifest).unwrap(), &[]).unwrap();
     plan.catalog.get_table("drivers").unwrap().clone()
 }
 
 /// Returns the rows that would be imported, or the error.
-async fn read_rows(file: impl Into<Vec<u8>>, format: Format, has_decimal_comma: bool) -> Result<Vec<String>, String> {
+async fn read_rows(
+    file: impl Into<Vec<u8>>,
+    format: Format,
+    has_decimal_comma: bool,
+) -> Result<Vec<String>, String> {
     let (file, schema) = (std::io::Cursor::new(file.into()), create_schema());
-    let check_file = async { check_rows(RowSource::open(file, format, &schema, has_decimal_comma)?, &schema, false, None).await };
+    let check_file = async {
+        check_rows(RowSource::open(file, format, &schema, has_decimal_comma)?, &schema, false, None).await
+    };
     let mut rows = Vec::new();
     for batch in check_file.await.map_err(|error| format!("{error:#}"))?.read_batches().unwrap() {
         let arguments: ImportArguments = batch.unwrap().arguments.to_value().unwrap();
@@ -44,7 +52,8 @@ async fn read_rows(file: impl Into<Vec<u8>>, format: Format, has_decimal_comma: 
 async fn variants_give_the_clean_files_rows() {
     let expected = read_rows(CLEAN_ROWS, Format::Jsonl, false).await;
     assert_eq!(expected.as_ref().map(Vec::len), Ok(2));
-    let replace_delimiter = |delimiter: &str| CLEAN_CSV.replace(',', delimiter).replace(&format!("Lee{delimiter}"), "Lee,");
+    let replace_delimiter =
+        |delimiter: &str| CLEAN_CSV.replace(',', delimiter).replace(&format!("Lee{delimiter}"), "Lee,");
     let utf16: Vec<u8> = format!("\u{feff}{CLEAN_CSV}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(read_rows(utf16, Format::Csv, false).await, expected);
     assert_eq!(read_rows(replace_delimiter(";").replace("1.5", "1,5"), Format::Csv, true).await, expected);
@@ -71,7 +80,10 @@ async fn variants_give_the_clean_files_rows() {
 async fn an_ambiguous_file_is_refused_with_its_line_and_cause() {
     let append_row = |row: &str| format!("{CLEAN_CSV}\n3,\"two\nlines\",1,1,\n{row}\n").replace('\n', "\r\n");
     for (text, expected) in [
-        (append_row("4,a,\"1,5\",1,"), "line 7: rate: expected a number without thousands separators or units, got \"1,5\"; pass --decimal-comma"),
+        (
+            append_row("4,a,\"1,5\",1,"),
+            "line 7: rate: expected a number without thousands separators or units, got \"1,5\"; pass --decimal-comma",
+        ),
         (append_row("4.000,a,1,1,"), "line 7: id: expected a 64-bit integer"),
         (append_row("9007199254740992,a,1,1,"), "line 7: drivers.id"),
         (append_row("4,a,NaN,1,"), "line 7: rate"),
@@ -92,7 +104,10 @@ async fn an_ambiguous_file_is_refused_with_its_line_and_cause() {
         assert!(error.starts_with(expected), "expected {expected:?}, got {error:?}");
     }
     let latin1: Vec<u8> = CLEAN_CSV.chars().map(|character| character as u8).collect();
-    assert_eq!(read_rows(latin1, Format::Csv, false).await.unwrap_err(), "line 2: the text is not UTF-8; save the file as UTF-8");
+    assert_eq!(
+        read_rows(latin1, Format::Csv, false).await.unwrap_err(),
+        "line 2: the text is not UTF-8; save the file as UTF-8"
+    );
 }
 
 #[tokio::test]
