@@ -23,14 +23,15 @@ impl Batch<'_> {
         if !COMPRESSED_SIZES.contains(&batch.len()) {
             return batch;
         }
-        let entry = [&[MARKER][..], &lz4_flex::compress_prepend_size(&batch)].concat();
+        let entry = [&[MARKER][..], &lz4_flex::block::compress_prepend_size(&batch)].concat();
         if entry.len() < batch.len() { entry.into() } else { batch }
     }
 
     /// Returns the encoded batch that a log `entry` holds.
     pub fn decompress(entry: &Bytes) -> Result<Bytes, BatchError> {
         let Some((size_bytes, block)) = split_entry(entry) else { return Ok(entry.clone()) };
-        let batch = COMPRESSED_SIZES.contains(&size_bytes).then(|| lz4_flex::decompress(block, size_bytes));
+        let batch =
+            COMPRESSED_SIZES.contains(&size_bytes).then(|| lz4_flex::block::decompress(block, size_bytes));
         let batch = batch.and_then(Result::ok).filter(|batch| batch.len() == size_bytes);
         batch.map(Bytes::from).ok_or(BatchError::Malformed)
     }
