@@ -10,6 +10,7 @@ use curlew_protocol::link::{NodeStatus, Role};
 use curlew_types::{ADMIN_ROLE, ClusterSecret, Payload, Seq};
 use futures_util::future::join_all;
 
+use crate::valkey::ValkeyAccess;
 use crate::{BenchError, app};
 
 /// How long preparing and verifying wait for a cluster that is down, loading or catching up.
@@ -24,6 +25,8 @@ pub struct ClusterAccess {
     pub(crate) endpoints: Endpoints,
     pub(crate) secret: ClusterSecret,
     pub(crate) ca_file: Option<std::path::PathBuf>,
+    /// Present if the servers are the peer's. They have no statuses, state hashes or deploys.
+    pub(crate) valkey: Option<std::sync::Arc<ValkeyAccess>>,
     token_key: std::sync::Arc<TokenKey>,
     admin_token: String,
     http: HttpClient,
@@ -49,6 +52,7 @@ impl ClusterAccess {
             endpoints,
             ca_file: ca_file.map(Into::into),
             secret: secret.clone(),
+            valkey: None,
             token_key: token_key.into(),
             admin_token,
             http,
@@ -110,7 +114,8 @@ impl ClusterAccess {
         let get_status = async |index| {
             tokio::time::timeout(STATUS_TIMEOUT, self.http.get_endpoint_status(index)).await.ok()?.ok()
         };
-        join_all((0..self.endpoints.urls().len()).map(get_status)).await
+        let url_count = if self.valkey.is_some() { 0 } else { self.endpoints.urls().len() };
+        join_all((0..url_count).map(get_status)).await
     }
 
     /// Polls the statuses until `find` returns a value. `description` says what is awaited.
@@ -147,6 +152,9 @@ impl ClusterAccess {
 
     /// Returns every member's state hash at one sequence number, retrying while any is missing.
     pub(crate) async fn read_state_hashes(&self) -> Result<Vec<(String, Option<String>)>, BenchError> {
+        if self.valkey.is_some() {
+            return Ok(Vec::new());
+        }
         let deadline = tokio::time::Instant::now() + RECOVERY_TIMEOUT;
         loop {
             let report = self.http.send_admin::<VerifyReport>(&AdminRequest::Verify {}).await;

@@ -10,8 +10,8 @@ use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Parser, ValueEnum};
 use curlew_bench::{
     Action, BroadcastSpec, BunOptions, Clock, FanOut, LoadShape, LocalOptions, PoolOptions, Profile,
-    Transfers, Transport, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields, read_secret,
-    run_on_urls, serve_worker,
+    Transfers, Transport, ValkeyOptions, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields,
+    read_secret, run_on_urls, run_on_valkey, serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -53,9 +53,11 @@ fn build_profile_parser() -> impl TypedValueParser<Value = ProfileName> {
     })
 }
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Peer {
-    /// Bun's WebSocket publish/subscribe. npm installs it beside this program if it is missing.
+    /// For peak, max-writes and transfer: a primary and replicas that sync every write.
+    Valkey,
+    /// For fan-out: Bun's WebSocket publish/subscribe. npm installs it beside this program if it is missing.
     Bun,
 }
 
@@ -94,7 +96,10 @@ struct Arguments {
     writes_per_s: Option<u32>,
     /// The nodes to start [default: 5].
     #[arg(long, value_name = "N", conflicts_with = "url")]
-    nodes: Option<usize>,
+    nodes: Option<std::num::NonZeroUsize>,
+    /// Restores the zones, drivers and finished jobs from this directory, or seeds them and stores them there.
+    #[arg(long, value_name = "DIR", conflicts_with = "url")]
+    seed_cache: Option<PathBuf>,
     /// One more flag of every node, such as --node-argument=--log-retention=64MiB. May be repeated.
     #[arg(long, value_name = "FLAG", conflicts_with = "url")]
     node_argument: Vec<std::ffi::OsString>,
@@ -134,12 +139,37 @@ struct Arguments {
     /// Runs the workers on these hosts, each of which runs `curlew-bench worker --listen`.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "url")]
     remote_workers: Vec<String>,
+    /// Then runs the same load on this server, and reports it in the fields that start with peer_.
+    #[arg(long, conflicts_with = "url")]
+    peer: Option<Peer>,
+    #[command(flatten)]
+    valkey: ValkeyArguments,
     #[command(flatten)]
     broadcast: BroadcastArguments,
     #[command(flatten)]
     fan_out: FanOutArguments,
     #[command(flatten)]
     transfer: TransferArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of --peer valkey")]
+struct ValkeyArguments {
+    /// The server's program.
+    #[arg(long, value_name = "FILE", default_value = "valkey-server", requires = "peer")]
+    valkey_binary: PathBuf,
+    /// The io-threads of each server.
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "peer", value_parser = clap::value_parser!(u32).range(1..=128))]
+    peer_io_threads: u32,
+    /// Each worker's pipelined connections to each server, in peak and max-writes.
+    #[arg(long, value_name = "N", default_value_t = 4, requires = "peer", value_parser = clap::value_parser!(u32).range(1..=512))]
+    peer_connections: u32,
+    /// The most rows that the peer holds in peak and max-writes.
+    #[arg(long, value_name = "N", default_value_t = 2_000_000, requires = "peer")]
+    peer_rows: u32,
+    /// Runs only the peer.
+    #[arg(long, requires = "peer")]
+    peer_only: bool,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
@@ -185,9 +215,6 @@ struct FanOutArguments {
     /// Connects the clients over TLS, with a self-signed certificate.
     #[arg(long, conflicts_with = "url")]
     tls: bool,
-    /// Then runs the same load on this server, and reports it in the fields that start with peer_.
-    #[arg(long, conflicts_with = "url")]
-    peer: Option<Peer>,
     /// The peer's processes, each of which has one thread.
     #[arg(long, value_name = "N", default_value_t = 3, requires = "peer", value_parser = clap::value_parser!(u32).range(1..=256))]
     peer_processes: u32,
@@ -275,12 +302,21 @@ impl Arguments {
                 self.tasks.or(self.kills).is_some() || self.calls_per_s.is_some(),
                 profile.is_some(),
             ),
-            ("--action or --restart", self.action.is_some() || self.restart, profile.is_some()),
+            (
+                "--action, --restart or --seed-cache",
+                self.action.is_some() || self.restart || self.seed_cache.is_some(),
+                profile.is_some(),
+            ),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
             ("--worker-processes or --remote-workers", uses_processes, !is_transfer),
             ("--in-flight or --zipf-exponent", self.transfer != TransferArguments::default(), is_transfer),
-            ("--tls or --peer", self.fan_out.tls || self.fan_out.peer.is_some(), is_fan_out),
+            ("--tls or --peer bun", self.fan_out.tls || self.peer == Some(Peer::Bun), is_fan_out),
+            (
+                "--peer valkey",
+                self.peer == Some(Peer::Valkey) || self.valkey.peer_only,
+                is_transfer || matches!(profile, Some(Profile::Peak | Profile::MaxWrites)),
+            ),
             (
                 "options for listeners and events",
                 self.broadcast != BroadcastArguments::default(),
@@ -310,8 +346,7 @@ impl Arguments {
         let duration = Duration::from_secs_f64(self.duration_s.unwrap_or(FAN_OUT_DURATION_S));
         let install_directory =
             std::env::current_exe().context("locating this program")?.with_file_name("bun");
-        let FanOutArguments { tls, peer, peer_processes: process_count, peer_batch_ms: batch_ms } =
-            self.fan_out;
+        let FanOutArguments { tls, peer_processes: process_count, peer_batch_ms: batch_ms } = self.fan_out;
         let pool = PoolOptions {
             worker_count: self.workers.unwrap_or(
                 FanOut::count_needed_workers(&spec, duration)?.max(self.remote_workers.len() as u32),
@@ -320,7 +355,7 @@ impl Arguments {
             host_addresses: self.remote_workers.clone(),
             shows_progress: true,
         };
-        let peer = peer.map(|Peer::Bun| BunOptions { install_directory, process_count, batch_ms });
+        let peer = self.peer.map(|_| BunOptions { install_directory, process_count, batch_ms });
         Ok(FanOut { seed: self.seed, duration, spec, uses_tls: tls, peer, pool })
     }
 
@@ -344,42 +379,79 @@ impl Arguments {
         Ok(workload)
     }
 
-    /// Returns the profile's name, the summary's fields and the violations.
-    async fn run_profile(&self) -> anyhow::Result<(Value, Map<String, Value>, Violations)> {
+    fn get_profile_name(&self) -> Value {
+        match self.profile {
+            ProfileName::Dispatch(profile) => serde_json::json!(profile),
+            ProfileName::FanOut => FAN_OUT_NAME.into(),
+            ProfileName::Transfer => TRANSFER_NAME.into(),
+        }
+    }
+
+    /// Returns the summary's fields, Valkey's included, and Curlew's violations.
+    async fn run_profile(&self) -> anyhow::Result<(Map<String, Value>, Violations)> {
         self.check_flags()?;
-        let binary = self.curlew_binary.clone().map_or_else(curlew_launcher::find_curlew_binary, Ok)?;
         let options = LocalOptions {
             kill_count: self.kills,
-            node_count: self.nodes,
+            node_count: self.nodes.map(usize::from),
             node_arguments: self.node_argument.clone(),
             action: self.action.clone().map(|action| (action, Duration::from_secs_f64(self.action_at_s))),
             times_restart: self.restart,
             gateway_count: self.gateways,
             data_directory: self.data_dir.clone(),
+            seed_cache: self.seed_cache.clone(),
         };
+        if self.peer != Some(Peer::Valkey) {
+            return self.run_curlew(&options).await;
+        }
+        let valkey = ValkeyOptions {
+            program: self.valkey.valkey_binary.clone(),
+            server_count: options.count_nodes(),
+            io_thread_count: self.valkey.peer_io_threads,
+            connection_count: self.valkey.peer_connections,
+        };
+        valkey.check_program()?;
+        let (own_fields, violations) =
+            if self.valkey.peer_only { Default::default() } else { self.run_curlew(&options).await? };
+        let (peer_fields, peer_violations) = match self.profile {
+            ProfileName::Dispatch(profile) => {
+                let workload = self.build_workload(profile)?;
+                let workload =
+                    Workload { row_count: workload.row_count.min(self.valkey.peer_rows), ..workload };
+                let summary = run_on_valkey(&workload, &valkey).await?;
+                (summary.list_fields(), summary.violations)
+            }
+            _ => self.build_transfers().run_on_valkey(&valkey).await?,
+        };
+        let counts = ("violation_counts".to_owned(), serde_json::json!(peer_violations.counts));
+        let peer_fields =
+            peer_fields.into_iter().chain([counts]).map(|(name, value)| (format!("peer_{name}"), value));
+        Ok((own_fields.into_iter().chain(peer_fields).collect(), violations))
+    }
+
+    async fn run_curlew(&self, options: &LocalOptions) -> anyhow::Result<(Map<String, Value>, Violations)> {
+        let binary = self.curlew_binary.clone().map_or_else(curlew_launcher::find_curlew_binary, Ok)?;
         if let ProfileName::Transfer = self.profile {
-            let (fields, violations) = match &self.secret_file {
+            return Ok(match &self.secret_file {
                 Some(secret_file) => {
                     self.build_transfers().run_on_urls(&self.url, secret_file, &binary).await?
                 }
-                None => self.build_transfers().run_locally(&binary, &options).await?,
-            };
-            return Ok((TRANSFER_NAME.into(), fields, violations));
+                None => self.build_transfers().run_locally(&binary, options).await?,
+            });
         }
         let ProfileName::Dispatch(profile) = self.profile else {
             let fan_out = self.build_fan_out()?;
             let summary = match &self.secret_file {
                 Some(secret_file) => fan_out.run_on_urls(&self.url, secret_file, &binary).await?,
-                None => fan_out.run_locally(&binary, &options).await?,
+                None => fan_out.run_locally(&binary, options).await?,
             };
-            return Ok((FAN_OUT_NAME.into(), summary.fields, summary.violations));
+            return Ok((summary.fields, summary.violations));
         };
         let workload = self.build_workload(profile)?;
         let summary = match &self.secret_file {
             Some(secret_file) => run_on_urls(&workload, &self.url, secret_file, &binary).await?,
-            None => profile.run_locally(&workload, &binary, &options).await?,
+            None => profile.run_locally(&workload, &binary, options).await?,
         };
-        Ok((serde_json::to_value(profile)?, summary.list_fields(), summary.violations))
+        Ok((summary.list_fields(), summary.violations))
     }
 }
 
@@ -396,7 +468,7 @@ fn run_program() -> anyhow::Result<ExitCode> {
     }
     let arguments = Arguments::parse();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (profile_name, mut fields, violations) = runtime.block_on(async {
+    let (mut fields, violations) = runtime.block_on(async {
         tokio::select! {
             result = arguments.run_profile() => result,
             // Dropping the run ends its nodes and deletes their data.
@@ -405,7 +477,7 @@ fn run_program() -> anyhow::Result<ExitCode> {
     })?;
     eprint!("{}", violations);
     if arguments.json {
-        fields.shift_insert(0, "profile".to_owned(), profile_name);
+        fields.shift_insert(0, "profile".to_owned(), arguments.get_profile_name());
         println!("{}", Value::Object(fields));
     } else {
         print!("{}", format_fields(&fields));

@@ -75,6 +75,8 @@ impl DeliveryMetrics {
 #[derive(Default)]
 pub struct WriteMetrics {
     pub latencies: Latencies,
+    /// Without the failed writes.
+    pub answered_latencies: Latencies,
     /// How long after their scheduled times the generator sent them.
     pub send_lags: Latencies,
     pub committed_count: u64,
@@ -121,7 +123,10 @@ impl<'a> Measurer<'a> {
                 Outcome::Rejected { .. } => metrics.rejected_count += 1,
                 Outcome::Refused | Outcome::Unknown => metrics.failed_count += 1,
             }
-            self.get_latency_us(write).inspect(|latency_us| metrics.latencies.record_duration(*latency_us));
+            if let Some(latency_us) = self.get_latency_us(write) {
+                metrics.latencies.record_duration(latency_us);
+                metrics.answered_latencies.record_many(latency_us, write.outcome.get_seq().is_some().into());
+            }
         }
         metrics
     }

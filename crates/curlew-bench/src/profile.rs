@@ -10,6 +10,7 @@ use futures_util::future::OptionFuture;
 use crate::cluster::{RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
 use crate::run::watch_for_exits;
+use crate::seed_cache::start_seeded_cluster;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
 use crate::{Action, BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
 
@@ -67,6 +68,8 @@ pub struct LocalOptions {
     pub gateway_count: Option<u32>,
     /// A new directory for the nodes' data and logs, which is kept. Otherwise a temporary one.
     pub data_directory: Option<PathBuf>,
+    /// A directory of backups, from which the zones, drivers and finished jobs are restored if it has them.
+    pub seed_cache: Option<PathBuf>,
     /// Further flags of every node.
     pub node_arguments: Vec<OsString>,
     /// What an administrator does, and how long into the measured time.
@@ -76,8 +79,13 @@ pub struct LocalOptions {
 }
 
 impl LocalOptions {
+    /// Returns the number of nodes.
+    pub fn count_nodes(&self) -> usize {
+        self.node_count.unwrap_or(CLUSTER_SIZE)
+    }
+
     pub(crate) fn build_cluster_config(&self, curlew_binary: &Path) -> ClusterConfig {
-        let config = ClusterConfig::new(curlew_binary, self.node_count.unwrap_or(CLUSTER_SIZE));
+        let config = ClusterConfig::new(curlew_binary, self.count_nodes());
         ClusterConfig {
             directory: self.data_directory.clone(),
             node_arguments: self.node_arguments.clone(),
@@ -153,7 +161,14 @@ impl Profile {
                 (workload.get_write_rate() * pause_s * RETAINED_BYTES_PER_PAUSED_WRITE).ceil();
             config.node_arguments.push(format!("--log-retention={retention_bytes}").into());
         }
-        let mut cluster = LocalCluster::start(config)?;
+        let (mut cluster, preseeded_at_ms) = match &options.seed_cache {
+            Some(directory) => {
+                let (cluster, seeded_at_ms) = start_seeded_cluster(config, workload, directory).await?;
+                (cluster, Some(seeded_at_ms))
+            }
+            None => (LocalCluster::start(config)?, None),
+        };
+        let workload = &Workload { preseeded_at_ms, ..workload.clone() };
         options.start_gateways(&mut cluster, workload.count_sockets())?;
         let kill_count = options.kill_count.unwrap_or((self == Self::Failover).into());
         let mut action = match &options.action {

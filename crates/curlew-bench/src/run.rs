@@ -12,6 +12,7 @@ use crate::broadcast::Broadcast;
 use crate::broadcast::publisher::Destination;
 use crate::broadcast::wire::Protocol;
 use crate::broadcast::worker::ListenSetup;
+use crate::caller::Caller;
 use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
@@ -21,7 +22,7 @@ use crate::timeline::{Observations, Timeline};
 use crate::usage::{MemoryGrowth, sum_rss_bytes};
 use crate::worker::traffic::LoadStep;
 use crate::worker::{Command, LoadPlan, Worker, WorkerResults};
-use crate::{BenchError, Clock, Summary, Workload, check_history};
+use crate::{BenchError, Clock, LoadShape, Summary, ValkeyOptions, Workload, check_history};
 
 /// Gives every worker time to receive the plan before its first call is due.
 pub(crate) const START_DELAY_US: u64 = 100_000;
@@ -50,9 +51,9 @@ pub async fn run_on_cluster<E: From<BenchError>>(
         cluster.ca_file(),
     )?;
     let client_urls = list_client_servers(cluster).iter().map(ServerProcess::url).collect();
-    let curlew_binary = cluster.create_command().get_program().to_owned();
+    access.deploy_app(cluster.create_command().get_program().as_ref()).await?;
     let process_ids = list_client_servers(cluster).iter().filter_map(ServerProcess::pid).collect();
-    let preparation = Run::prepare(workload, access, client_urls, curlew_binary.as_ref(), process_ids);
+    let preparation = Run::prepare(workload, access, client_urls, process_ids);
     let mut run = watch_for_exits(cluster, preparation).await?;
     let mut observations = run
         .run_load(async |timeline| {
@@ -76,9 +77,30 @@ pub async fn run_on_urls(
     curlew_binary: &Path,
 ) -> Result<Summary, BenchError> {
     let access = ClusterAccess::new(urls, &read_secret(secret_file)?)?;
-    let mut run = Run::prepare(workload, access, urls.to_vec(), curlew_binary, Vec::new()).await?;
+    workload.build_dataset_spec(0)?;
+    access.deploy_app(curlew_binary).await?;
+    let mut run = Run::prepare(workload, access, urls.to_vec(), Vec::new()).await?;
     let observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
     run.finish(observations).await
+}
+
+/// Starts the peer, and runs `workload` on it, without faults.
+pub async fn run_on_valkey(workload: &Workload, options: &ValkeyOptions) -> Result<Summary, BenchError> {
+    let cluster = options.start_cluster().await?;
+    let run_workload = async {
+        let mut run =
+            Run::prepare(workload, cluster.access.clone(), cluster.access.list_urls(), Vec::new()).await?;
+        let watch_processes = async |timeline: &Timeline| {
+            timeline.observations.borrow_mut().servers.process_ids.extend(cluster.list_process_ids());
+            Ok::<(), BenchError>(())
+        };
+        let observations = run.run_load(watch_processes).await?;
+        run.finish(observations).await
+    };
+    tokio::select! {
+        result = run_workload => result,
+        result = cluster.run_tasks() => match result? {},
+    }
 }
 
 /// Returns the standalone gateways if there are any, and else the nodes.
@@ -167,16 +189,14 @@ impl<'a> Run<'a> {
         workload: &'a Workload,
         access: ClusterAccess,
         client_urls: Vec<String>,
-        curlew_binary: &Path,
         client_process_ids: Vec<u32>,
     ) -> Result<Self, BenchError> {
         let clock = Clock::start();
-        let spec = workload.build_dataset_spec(clock.read_ms())?;
-        access.deploy_app(curlew_binary).await?;
-        let admin = access.connect_client("bench", ADMIN_ROLE);
+        let spec = workload.build_dataset_spec(workload.preseeded_at_ms.unwrap_or(clock.read_ms()))?;
+        let admin = Caller::connect(&access, None, "bench", ADMIN_ROLE);
         let (zones, _) =
             require_success("listZones", admin.query("listZones", encode_arguments(&json!({}))).await)?;
-        if zones.to_json().is_ok_and(|text| text != "[]") {
+        if workload.preseeded_at_ms.is_none() && zones.to_json().is_ok_and(|text| text != "[]") {
             return Err(BenchError::InvalidOptions(
                 "the cluster already holds dispatch rows, expected none".into(),
             ));
@@ -185,13 +205,17 @@ impl<'a> Run<'a> {
         let mut workers =
             WorkerPool::start(clock, &access, &client_urls, &spec, &workload.build_pool_options())?;
         let seeding_start_us = clock.read_us();
-        workers.run_phase("seeding", Command::SeedStaticRows).await?;
+        if workload.preseeded_at_ms.is_none() {
+            workers.run_phase("seeding", Command::SeedStaticRows).await?;
+        }
         let row_cost_us =
             (clock.read_us() - seeding_start_us) / u64::from(workload.row_count - workload.task_count);
         workers.run_phase("reserving memory", Command::ReserveHistory(workload.estimate_load())).await?;
         // The listeners join before any timeout exists, so that every one that fires is seen.
         let growth = MemoryGrowth::start(client_process_ids);
-        workers.run_phase("connecting", Command::Connect).await?;
+        // Retries of a failed step would only delay the search.
+        let retries_overloaded = workload.shape != LoadShape::WriteSearch;
+        workers.run_phase("connecting", Command::Connect { retries_overloaded }).await?;
         let hot_room = connect_hot_room(workload, clock, &access, &client_urls).await?;
         let rss_bytes_per_connection = growth.measure_bytes_per_connection(workload.count_sockets());
 

@@ -57,6 +57,10 @@ pub struct StepSummary {
     pub write_p50_ms: f64,
     /// Their 99th percentile latency.
     pub write_p99_ms: f64,
+    /// The writes that the system refused or never answered.
+    pub failed_write_count: u64,
+    /// The 99th percentile latency without those.
+    pub admitted_write_p99_ms: Option<f64>,
     /// The 99th percentile of the generator's own delay in sending them.
     pub send_lag_p99_ms: f64,
     /// The CPU use of the local servers.
@@ -154,6 +158,8 @@ fn summarize_search(measurer: &Measurer<'_>, observations: &Observations) -> (Ve
             writes_per_s: compute_write_rate(&writes, &interval_us),
             write_p50_ms: writes.latencies.get_quantile_ms(0.5)?,
             write_p99_ms,
+            failed_write_count: writes.failed_count,
+            admitted_write_p99_ms: writes.answered_latencies.get_quantile_ms(0.99),
             send_lag_p99_ms: writes.send_lags.get_quantile_ms(0.99)?,
             server_cores: observations.servers.compute_core_count(&interval_us),
             is_sustained: !has_aborted && write_p99_ms <= convert_to_ms(MAX_WRITE_P99_US),
@@ -371,7 +377,7 @@ pub fn format_fields(fields: &Map<String, Value>) -> String {
         }
         _ => format!("{name:<32} {value}\n"),
     };
-    fields.iter().filter(|(_, value)| !value.is_object()).map(format_field).collect()
+    fields.iter().filter(|(name, _)| !name.ends_with("series")).map(format_field).collect()
 }
 
 impl fmt::Display for Summary {

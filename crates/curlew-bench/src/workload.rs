@@ -83,6 +83,8 @@ pub struct Workload {
     pub worker_program: Option<PathBuf>,
     /// The addresses of the worker hosts on which the workers run instead, as copies of `worker_program`.
     pub host_addresses: Vec<String>,
+    /// If the cluster already holds the zones, drivers and finished jobs, their `seeded_at_ms`.
+    pub preseeded_at_ms: Option<u64>,
     /// Whether to print progress to standard error.
     pub shows_progress: bool,
 }
@@ -103,6 +105,7 @@ impl Workload {
             worker_count: None,
             worker_program: None,
             host_addresses: Vec::new(),
+            preseeded_at_ms: None,
             shows_progress: false,
         }
     }

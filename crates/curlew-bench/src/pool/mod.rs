@@ -18,6 +18,7 @@ pub use self::remote::WorkerHost;
 use crate::broadcast::worker::{ListenSetup, ListenWorker};
 use crate::cluster::ClusterAccess;
 use crate::error::require_option;
+use crate::valkey::ValkeyAccess;
 use crate::worker::{Counters, Partition, Watermarks, Worker};
 use crate::workload::MAX_SOCKETS_PER_PROCESS;
 use crate::{BenchError, Clock, DatasetSpec};
@@ -67,6 +68,7 @@ pub(crate) struct WorkerContext {
     pub urls: Vec<String>,
     pub secret_text: String,
     pub ca_file: Option<PathBuf>,
+    pub valkey: Option<std::sync::Arc<ValkeyAccess>>,
     pub clock: Clock,
     pub partition: Partition,
 }
@@ -75,7 +77,9 @@ impl WorkerContext {
     pub fn create_access(&self) -> Result<ClusterAccess, BenchError> {
         let secret =
             ClusterSecret::parse(&self.secret_text).map_err(|error| BenchError::Worker(error.to_string()))?;
-        ClusterAccess::with_ca_file(&self.urls, &secret, self.ca_file.as_deref())
+        let mut access = ClusterAccess::with_ca_file(&self.urls, &secret, self.ca_file.as_deref())?;
+        access.valkey.clone_from(&self.valkey);
+        Ok(access)
     }
 }
 
@@ -234,7 +238,14 @@ impl<K: WorkerKind> WorkerPool<K> {
             pool.counters.push(Counters::default());
             let partition = Partition { index: index as u32, count: options.worker_count };
             let (secret_text, ca_file) = (access.secret.expose_text().to_owned(), access.ca_file.clone());
-            let context = WorkerContext { urls: urls.to_vec(), secret_text, ca_file, clock, partition };
+            let context = WorkerContext {
+                urls: urls.to_vec(),
+                secret_text,
+                ca_file,
+                valkey: access.valkey.clone(),
+                clock,
+                partition,
+            };
             let (setup, reports) = (setup.clone(), report_sender.clone());
             if let Some(host) = pool.hosts.iter().cycle().nth(index) {
                 let (input, output) = host.start_worker(urls, partition, K::build_assignment(setup))?;

@@ -74,7 +74,8 @@ impl WorkerHost {
                 Request::StartWorker { urls, partition, clock_shift_us, assignment } => {
                     let (secret_text, clock) =
                         (self.secret.expose_text().to_owned(), self.clock.shift_by(clock_shift_us));
-                    let context = WorkerContext { urls, secret_text, ca_file: None, clock, partition };
+                    let context =
+                        WorkerContext { urls, secret_text, ca_file: None, valkey: None, clock, partition };
                     reader.stream.set_read_timeout(None)?;
                     break spawn_process(&self.program, context, assignment)?;
                 }

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use super::Transfers;
 use super::check::{Answer, Order};
 use crate::app::encode_arguments;
+use crate::caller::Caller;
 use crate::cluster::ClusterAccess;
 use crate::dataset::compute_zipf_weights;
 use crate::worker::Partition;
@@ -103,7 +104,7 @@ impl<'a> Load<'a> {
     }
 
     async fn run_connection(&self, access: &ClusterAccess, index: u32) -> Result<Records, BenchError> {
-        let client = access.connect_client_at(Some(index as usize), &format!("teller{index}"), "teller");
+        let client = Caller::connect(access, Some(index as usize), &format!("teller{index}"), "teller");
         let mut rng = SmallRng::seed_from_u64(self.transfers.seed ^ u64::from(index + 1) << 32);
         let (mut records, mut unanswered) = (Records::default(), VecDeque::new());
         loop {

@@ -15,6 +15,7 @@ use serde_json::{Map, Value, json};
 use self::check::{OPENING_BALANCE, check_transfers};
 use self::load::{Load, Records};
 use crate::app::encode_arguments;
+use crate::caller::Caller;
 use crate::check::check_state_hashes;
 use crate::cluster::{ClusterAccess, require_success};
 use crate::error::require_option;
@@ -24,7 +25,7 @@ use crate::summary::{compute_rate, list_percentiles};
 use crate::usage::{ProcessUsage, SAMPLE_INTERVAL};
 use crate::worker::Partition;
 use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
-use crate::{BenchError, Clock, LocalOptions, Violations};
+use crate::{BenchError, Clock, LocalOptions, ValkeyOptions, Violations};
 
 const SOURCES: &[(&str, &str)] = &[("app.ts", include_str!("app.ts"))];
 const BATCH_ACCOUNT_COUNT: u32 = 1_000;
@@ -106,6 +107,13 @@ impl Transfers {
         self.run_and_check(&access, Vec::new()).await
     }
 
+    /// Starts the peer, and runs the transfers on it.
+    pub async fn run_on_valkey(&self, options: &ValkeyOptions) -> Result<Findings, BenchError> {
+        self.check_options()?;
+        let cluster = options.start_cluster().await?;
+        self.run_and_check(&cluster.access, cluster.list_process_ids()).await
+    }
+
     fn list_batches(&self) -> impl Iterator<Item = Range<u32>> {
         let starts = (0..self.account_count).step_by(BATCH_ACCOUNT_COUNT as usize);
         starts.map(|start| start..self.account_count.min(start + BATCH_ACCOUNT_COUNT))
@@ -116,7 +124,7 @@ impl Transfers {
         access: &ClusterAccess,
         process_ids: Vec<u32>,
     ) -> Result<Findings, BenchError> {
-        let admin = access.connect_client("bench", ADMIN_ROLE);
+        let admin = Caller::connect(access, None, "bench", ADMIN_ROLE);
         for ids in self.list_batches() {
             let arguments = json!({"fromId": ids.start, "toId": ids.end, "balance": OPENING_BALANCE});
             require_success(
@@ -193,7 +201,7 @@ impl Transfers {
 
     /// Reads on a new connection, and so behind a read barrier.
     async fn read_balances(&self, access: &ClusterAccess) -> Result<Vec<Option<i64>>, BenchError> {
-        let admin = access.connect_client("bench", ADMIN_ROLE);
+        let admin = Caller::connect(access, None, "bench", ADMIN_ROLE);
         let mut balances = vec![None; self.account_count as usize];
         for ids in self.list_batches() {
             let arguments = encode_arguments(&json!({"fromId": ids.start, "toId": ids.end}));

@@ -7,26 +7,29 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Poll, Wake, Waker};
 
 use curlew_client::{
-    ConnectionState, CoreConfig, Driver, Endpoints, Notification, Reply, RequestId, RoomEvent,
-    SubscriptionItem, TokenSource,
+    ConnectionState, CoreConfig, Driver, Notification, Reply, RequestId, RoomEvent, SubscriptionItem,
+    TokenSource,
 };
 use curlew_types::{CallError, Seq};
 use tokio::sync::mpsc;
 
 use super::calls::{decode_event, decode_outcome, decode_read, encode_read, encode_write};
+use super::link::Link;
 use super::traffic::{Action, ScheduledAction};
 use super::{Counters, MAX_OPENING_COUNT, Partition, WorkerResults};
 use crate::app::Room;
 use crate::clock::Clock;
+use crate::cluster::ClusterAccess;
 use crate::dataset::Dataset;
 use crate::history::{
     Change, ClientId, Delivery, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome, Read,
     ReadTarget, Write,
 };
 use crate::search::MAX_WRITE_P99_US;
+use crate::valkey::link::{ConnectionPool, ValkeyLink};
 
 const MAX_ANOMALY_COUNT: usize = 1_000;
 /// The slots of the cache that lets the deliveries of one event share its record.
@@ -59,7 +62,7 @@ enum PendingCall {
 }
 
 struct Connection {
-    driver: Driver,
+    link: Link,
     signal: Arc<ReadySignal>,
     waker: Waker,
     node: NodeIndex,
@@ -79,9 +82,8 @@ struct Connection {
 impl Connection {
     fn join_rooms(&mut self, room_count: usize) -> Result<RequestId, CallError> {
         let rooms = self.listener.rooms[..room_count].iter().map(|room| room.to_string().into()).collect();
-        let now = self.driver.now();
         self.waker.wake_by_ref();
-        self.driver.core_mut().join(now, rooms, None)
+        self.link.join_rooms(rooms)
     }
 
     fn take_call(&mut self, id: RequestId) -> Option<PendingCall> {
@@ -104,8 +106,7 @@ impl Connection {
     }
 
     fn force_reconnect(&mut self) {
-        let now = self.driver.now();
-        self.driver.core_mut().handle_disconnected(now, "the workload dropped the connection");
+        self.link.reconnect();
         self.is_away = false;
         self.waker.wake_by_ref();
     }
@@ -114,7 +115,8 @@ impl Connection {
 pub struct Clients {
     clock: Clock,
     partition: Partition,
-    endpoints: Endpoints,
+    access: ClusterAccess,
+    valkey_pool: Option<Arc<ConnectionPool>>,
     ready_queue: mpsc::UnboundedSender<usize>,
     /// In order of their client ids.
     connections: Vec<Connection>,
@@ -137,13 +139,17 @@ impl Clients {
     pub fn new(
         clock: Clock,
         partition: Partition,
-        endpoints: Endpoints,
+        access: ClusterAccess,
     ) -> (Self, mpsc::UnboundedReceiver<usize>) {
         let (ready_queue, receiver) = mpsc::unbounded_channel();
         let clients = Self {
             clock,
             partition,
-            endpoints,
+            valkey_pool: access
+                .valkey
+                .as_ref()
+                .map(|valkey| ConnectionPool::open(valkey, partition.index as usize).into()),
+            access,
             ready_queue,
             connections: Vec::new(),
             deliveries: Vec::new(),
@@ -159,16 +165,35 @@ impl Clients {
     }
 
     /// Connects the partition's next client, and joins `rooms`.
-    pub fn add_client(&mut self, client: ClientId, token: String, rooms: Vec<Room>) -> Result<(), CallError> {
+    pub fn add_client(
+        &mut self,
+        client: ClientId,
+        subject: String,
+        role: &str,
+        rooms: Vec<Room>,
+        retries_overloaded: bool,
+    ) -> Result<(), CallError> {
         let index = self.connections.len();
         assert_eq!(index, self.partition.get_offset(client), "clients are added in order");
-        let node_index = (index + self.partition.index as usize) % self.endpoints.urls().len();
-        let config = CoreConfig { first_endpoint_index: Some(node_index), ..CoreConfig::default() };
+        let node_index = (index + self.partition.index as usize) % self.access.endpoints.urls().len();
+        let config = CoreConfig {
+            first_endpoint_index: Some(node_index),
+            retries_overloaded,
+            ..CoreConfig::default()
+        };
         let signal =
             Arc::new(ReadySignal { index, is_queued: false.into(), queue: self.ready_queue.clone() });
+        let waker = Waker::from(signal.clone());
+        let link = match &self.valkey_pool {
+            Some(pool) => Link::Valkey(ValkeyLink::new(pool.clone(), index, subject, waker.clone())),
+            None => {
+                let token = TokenSource::Fixed(self.access.mint_token(&subject, role));
+                Link::Curlew(Driver::new(self.access.endpoints.clone(), token, config))
+            }
+        };
         let mut connection = Connection {
-            driver: Driver::new(self.endpoints.clone(), TokenSource::Fixed(token), config),
-            waker: signal.clone().into(),
+            link,
+            waker,
             signal,
             node: node_index as NodeIndex,
             is_away: false,
@@ -200,7 +225,7 @@ impl Clients {
         let ScheduledAction { client, scheduled_us, action } = scheduled;
         let index = self.partition.get_offset(client);
         let connection = &mut self.connections[index];
-        let (sent_us, now) = (self.clock.read_us(), connection.driver.now());
+        let sent_us = self.clock.read_us();
         let (request, call) = match action {
             Action::Vanish { .. } => {
                 connection.is_away = true;
@@ -221,12 +246,12 @@ impl Clients {
                     outcome,
                 });
                 let (name, arguments) = encode_write(dataset, change, zone, timeout_ms);
-                let request = connection.driver.core_mut().mutate(now, name.into(), arguments);
+                let request = connection.link.submit_call(true, name, arguments);
                 (request, PendingCall::Write(writes.len() - 1))
             }
             Action::Read(target) => {
                 let (name, arguments) = encode_read(target);
-                let request = connection.driver.core_mut().query(now, name.into(), arguments);
+                let request = connection.link.submit_call(false, name, arguments);
                 (request, PendingCall::Read { target, scheduled_us, known_seq: connection.known_seq })
             }
         };
@@ -247,7 +272,7 @@ impl Clients {
     pub fn drop_connections(&mut self, stride: usize) {
         let now_us = self.clock.read_us();
         // The stride applies to whole rounds of the nodes, so that every node loses its share.
-        let rounds = self.connections.chunks_mut(self.endpoints.urls().len()).step_by(stride);
+        let rounds = self.connections.chunks_mut(self.access.endpoints.urls().len()).step_by(stride);
         for connection in rounds.flatten().filter(|connection| !connection.is_away) {
             connection.start_outage(OutageCause::Dropped, now_us);
             connection.force_reconnect();
@@ -264,7 +289,7 @@ impl Clients {
     pub fn probe_streams(&mut self, seq: Seq) -> usize {
         let mut behind_count = 0;
         for connection in &mut self.connections {
-            let cursor = connection.driver.core_mut().stream_cursor();
+            let cursor = connection.link.get_stream_cursor();
             if cursor.is_none_or(|cursor| cursor.position < curlew_types::Position::end_of(seq)) {
                 behind_count += 1;
                 // All clients' joins at once would be a burst that no part of the workload has.
@@ -283,7 +308,8 @@ impl Clients {
     /// Closes the connections, and returns all records.
     pub fn finish(mut self) -> WorkerResults {
         for index in 0..self.connections.len() {
-            let event_count = self.connections[index].driver.core_mut().ignored_event_count();
+            let event_count =
+                self.connections[index].link.get_core().map_or(0, |core| core.ignored_event_count());
             if event_count > 0 {
                 self.record_anomaly(
                     index,
@@ -310,7 +336,7 @@ impl Clients {
             if connection.is_away {
                 return;
             }
-            match connection.driver.poll_notification(&mut Context::from_waker(&connection.waker)) {
+            match connection.link.poll_notification(&connection.waker) {
                 Poll::Ready(notification) => self.handle_notification(index, notification),
                 Poll::Pending => return,
             }
@@ -327,7 +353,9 @@ impl Clients {
             },
             Notification::Joined { id, .. } if connection.probe == Some(id) => {
                 connection.probe = None;
-                connection.driver.core_mut().leave(id);
+                if let Some(core) = connection.link.get_core() {
+                    core.leave(id);
+                }
             }
             Notification::Joined { id, result: Ok(joined) } => {
                 connection.subscription = Some(id);
@@ -354,7 +382,8 @@ impl Clients {
             }
             Notification::State(ConnectionState::Reconnecting { .. }) => {
                 // Resent calls may be answered before `Connected`, which waits for the rooms to resume.
-                connection.node = connection.driver.core_mut().endpoint_index() as NodeIndex;
+                connection.node =
+                    connection.link.get_core().map_or(0, |core| core.endpoint_index()) as NodeIndex;
                 connection.start_outage(OutageCause::Server, now_us);
             }
             Notification::State(ConnectionState::Connecting) => {}

@@ -5,6 +5,7 @@
 
 pub(crate) mod calls;
 mod clients;
+mod link;
 pub(crate) mod tables;
 pub(crate) mod traffic;
 
@@ -95,7 +96,9 @@ pub(crate) enum Command {
     SeedStaticRows,
     /// Makes room for the records of this much more load.
     ReserveHistory(LoadStep),
-    Connect,
+    Connect {
+        retries_overloaded: bool,
+    },
     SeedLiveJobs {
         live_origin_ms: u64,
     },
@@ -223,7 +226,7 @@ impl Worker {
     ) -> Result<Self, BenchError> {
         let WorkerContext { clock, partition, .. } = *context;
         let access = context.create_access()?;
-        let (clients, ready_indexes) = Clients::new(clock, partition, access.endpoints.clone());
+        let (clients, ready_indexes) = Clients::new(clock, partition, access.clone());
         Ok(Self {
             clock,
             partition,
@@ -260,7 +263,7 @@ impl Worker {
                     self.run_until(tables.seed_static_rows(&dataset)).await??;
             }
             Command::ReserveHistory(step) => self.reserve_history(&step),
-            Command::Connect => self.connect_clients().await?,
+            Command::Connect { retries_overloaded } => self.connect_clients(retries_overloaded).await?,
             Command::SeedLiveJobs { live_origin_ms } => {
                 let dataset = Arc::new(Dataset::new(DatasetSpec { live_origin_ms, ..dataset.spec.clone() }));
                 let seq = self.run_until(tables.seed_jobs(&dataset, dataset.get_live_job_ids())).await??;
@@ -288,7 +291,7 @@ impl Worker {
     }
 
     /// Connects the drivers, the dashboards, and one admin who listens for deletions.
-    async fn connect_clients(&mut self) -> Result<(), BenchError> {
+    async fn connect_clients(&mut self, retries_overloaded: bool) -> Result<(), BenchError> {
         let DatasetSpec { driver_count, dashboard_count, .. } = self.dataset.spec;
         let start_us = self.clock.read_us();
         for client in self.partition.list_members(0..driver_count + dashboard_count + 1) {
@@ -304,7 +307,7 @@ impl Worker {
                 }
                 Some(_) => ("archiver".to_owned(), ADMIN_ROLE, vec![Room::Archive]),
             };
-            let result = self.clients.add_client(client, self.access.mint_token(&subject, role), rooms);
+            let result = self.clients.add_client(client, subject, role, rooms, retries_overloaded);
             result.map_err(|error| BenchError::Call { name: "join", error })?;
             self.wait_for_joins(MAX_OPENING_COUNT).await?;
         }

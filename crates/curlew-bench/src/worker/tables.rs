@@ -3,13 +3,13 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use curlew_client::Client;
 use curlew_types::{ADMIN_ROLE, Payload, Seq};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::Partition;
 use crate::app::{DriverId, DriverRow, JobId, JobRow, Rows, encode_arguments};
+use crate::caller::Caller;
 use crate::cluster::{ClusterAccess, require_success};
 use crate::dataset::Dataset;
 use crate::history::{Digest, FinalPage, Table};
@@ -21,7 +21,7 @@ const CALLS_IN_FLIGHT: usize = 4;
 
 /// One worker's connection for bulk calls.
 pub struct Tables {
-    client: Client,
+    client: Caller,
     partition: Partition,
     /// The rows that were seeded or read so far.
     pub row_count: Cell<u64>,
@@ -30,7 +30,7 @@ pub struct Tables {
 impl Tables {
     pub fn connect(access: &ClusterAccess, partition: Partition) -> Self {
         Self {
-            client: access.connect_client_at(Some(partition.index as usize), "bench", ADMIN_ROLE),
+            client: Caller::connect(access, Some(partition.index as usize), "bench", ADMIN_ROLE),
             partition,
             row_count: Cell::new(0),
         }
