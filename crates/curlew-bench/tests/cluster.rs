@@ -152,3 +152,21 @@ fn a_deploy_during_the_load_and_a_restart_after_it_are_timed() {
     }
     assert_eq!(summary["series"]["time_s"], serde_json::json!([0.0, 1.0, 2.0, 3.0]));
 }
+
+/// A lone server has no stale reads, so any violation is a difference between the two applications.
+#[test]
+fn valkey_gives_the_models_answers_or_the_benchmark_says_how_to_get_it() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_curlew-bench"));
+    let output =
+        command.args("transfer --peer valkey --valkey-binary ./missing".split(' ')).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("conda-forge valkey-server"));
+    if Command::new("valkey-server").arg("--version").output().is_ok() {
+        for profile in
+            [&format!("peak {SMALL_SIZE} --calls-per-s 1000 --nodes 1"), "transfer --rows 50 --connections 2"]
+        {
+            let summary = run_benchmark(&format!("{profile} --duration-s 2 --peer valkey --peer-only"));
+            assert_eq!(summary["peer_violation_count"], 0, "{summary}");
+            assert!(summary["peer_commits_per_s"].as_f64() > Some(0.0), "{summary}");
+        }
+    }
+}
