@@ -92,6 +92,10 @@ The onset is shorter, but still holds what arrives before three windows are meas
 pairs, by 17 to 85 ms at p50. A likely cause is that a caller with nothing pending now passes a full limit, and the least limit
 dominates at this capacity.
 
+One run of `max-writes --calls-per-s 250000 --rows 200000 --tasks 10000 --connections 2000 --duration-s 20` at `7a0a81a`, without
+retries and at a load average of about 80: a step of 50,000 writes a second completed 46,000 a second and refused 1,177 writes.
+The admitted writes had a p99 of 654 ms. Such a short step is all onset, so it misses the 50 ms of a lasting overload.
+
 **A native crash in the interpreter is not contained.** Parking the faulting thread in the signal handler would let the watchdog
 fail the call, but a wild write may already have changed the state, and stopping is the only safe answer to that. A note on the
 crashing node's disk would protect only that node, so a majority would still crash once each. The fault model states the case.

@@ -109,7 +109,7 @@ No check, limit or schedule was changed.
 | 17757 | A session got 6 outcomes a second under a rate of 8, and missed the deadline by a second. The other two were calls that the gateway counted and the node then shed. | A shed call is refunded. | Scenario `session_under_rate_limit` |
 | 29387 | A member was removed and added again at once, and still reported ready under its old id. The operator took it for a voter, removed another member, and wiped one of the two voters. An operator's script would do the same. | A removed name is added only once its node cannot report ready any more, and a status lists only voters as ready. | `node_that_missed_its_removal_is_not_ready_once_it_is_added_again` |
 
-With those fixes, seeds 0 to 99,999 ran once at `7a0a81a`, and all passed.
+Each of the four tests fails with the fixes taken out. With them, seeds 0 to 99,999 ran once at `7a0a81a`, and all passed.
 
 ## Planted bugs
 
