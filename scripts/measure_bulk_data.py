@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times import, verify, export, backup, restart, catch-up and restore on five idle local nodes.
 
-Usage: scripts/measure-bulk-data.py ROW_COUNT, after `cargo build --release`. The rows are jobs of the dispatch example.
+Usage: scripts/measure_bulk_data.py ROW_COUNT, after `cargo build --release`. The rows are jobs of the dispatch example.
 """
 
 import json
