@@ -7,8 +7,10 @@ use curlew_types::parallel::RunParallel;
 
 use super::stored::VersionSource;
 
-/// The ranges that an unthrottled checkpoint compresses and writes at once.
-const PARALLEL_RANGE_COUNT: usize = 16;
+/// The ranges that a checkpoint compresses and writes at once: in an idle cluster, and in a busy one when
+/// its version pins too much memory.
+const IDLE_RANGE_COUNT: usize = 16;
+const URGENT_RANGE_COUNT: usize = 4;
 
 pub(super) struct PacedWrite {
     pub writer: CheckpointWriter<VersionSource>,
@@ -28,7 +30,8 @@ impl PacedWrite {
         let is_urgent = self.writer.source().0.store().is_pin_limit_exceeded();
         let Some(bytes_per_s) = bytes_per_s.filter(|_| !is_urgent) else {
             self.step_at = now;
-            return self.writer.step_in_parallel(PARALLEL_RANGE_COUNT, run_parallel);
+            let range_count = if bytes_per_s.is_some() { URGENT_RANGE_COUNT } else { IDLE_RANGE_COUNT };
+            return self.writer.step_in_parallel(range_count, run_parallel);
         };
         let step = self.writer.step()?;
         if let WriterStep::Advanced { scanned_bytes, .. } = step {

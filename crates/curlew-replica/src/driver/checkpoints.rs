@@ -107,7 +107,7 @@ impl CheckpointScheduler {
     pub fn handle_pinned(&mut self, version: Version, applied: AppliedState) {
         if let Phase::Pinning { is_requested } = self.phase {
             // While the applier is behind, a checkpoint would cover little of the counted log.
-            let is_useful = is_requested || applied.index > self.latest.index;
+            let is_useful = applied.index > if is_requested { LogIndex(0) } else { self.latest.index };
             self.phase = if is_useful { Phase::AwaitingDurability(version, applied) } else { Phase::Idle };
         }
     }
