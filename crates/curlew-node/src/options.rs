@@ -82,10 +82,14 @@ pub struct ServerOptions {
     /// The flags that decide whether clients use TLS.
     #[command(flatten)]
     pub tls: TlsOptions,
-    /// The longest that a hot room's events are held to share a write. A lower value costs more CPU [default: 80].
+    /// The longest that a hot room's events are held to share a write. A lower value costs more CPU [default: 90].
     #[arg(long, env = "CURLEW_MAX_PACING_DELAY_MS", value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u64).range(0..=1000))]
     pub max_pacing_delay_ms: Option<u64>,
+    /// The threads that serve WebSockets and event streams [default: by the cores and the limit on open files].
+    #[arg(long, env = "CURLEW_GATEWAY_THREADS", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub gateway_threads: Option<u16>,
     /// Write to clients with one system call each, even where the kernel offers io_uring.
     #[arg(long, env = "CURLEW_NO_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
     pub no_io_uring: bool,

@@ -180,6 +180,9 @@ fn start_gateway(
     let config = GatewayConfig {
         certificates: prepare_tls(&options.tls, listener.local_addr()?)?,
         max_pacing_delay: options.max_pacing_delay_ms.map_or(config.max_pacing_delay, Duration::from_millis),
+        shard_count: options
+            .gateway_threads
+            .map_or_else(|| Gateway::choose_shard_count(&config.topology, count_cores()), usize::from),
         allows_io_uring: !options.no_io_uring,
         ..config
     };

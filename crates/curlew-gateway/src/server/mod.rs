@@ -28,18 +28,34 @@ use self::mailbox::{Mailbox, ShardMessage};
 use self::routes::Router;
 use self::shard::Shard;
 use self::tls::Handshaker;
-use crate::{Connector, GatewayConfig};
+use crate::{Connector, GatewayConfig, Topology};
 
 /// How long a drain waits after its spread: until every call has timed out and been answered.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
 /// Room for a reconnection storm. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
 
+/// A shard whose connections are all in a hot room saturates its core at about this many.
+const CONNECTIONS_PER_SHARD: usize = 10_000;
+
 /// Starts gateways.
 #[derive(Debug)]
 pub struct Gateway;
 
 impl Gateway {
+    /// Returns the default [`GatewayConfig::shard_count`] on a machine with `core_count` cores.
+    ///
+    /// An embedded gateway leaves cores to its node. A standalone one has no more shards than its sockets
+    /// need, because each link to another process costs writes and wake-ups at both ends.
+    pub fn choose_shard_count(topology: &Topology, core_count: usize) -> usize {
+        match topology {
+            Topology::Embedded => (core_count / 2).clamp(1, 4),
+            Topology::Standalone(_) => {
+                accept::get_descriptor_budget().div_ceil(CONNECTIONS_PER_SHARD).min(core_count).clamp(1, 8)
+            }
+        }
+    }
+
     /// Serves clients on `listener`, on threads of its own, until the handle is drained or dropped.
     pub fn start(
         config: GatewayConfig,
