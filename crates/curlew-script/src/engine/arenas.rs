@@ -1,6 +1,6 @@
 //! The arenas from which a call allocates its first small objects. They lie outside the snapshot.
 //!
-//! Every call writes to most of them, so as part of the snapshot they would be half of the pages to restore. But the
+//! Every call writes to most of them, so as part of the snapshot they would add many pages to each restore. But the
 //! contents of a free block mean nothing, so an arena is as good as new once all of its blocks are free again.
 
 use std::ffi::c_void;

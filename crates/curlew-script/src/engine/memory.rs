@@ -30,7 +30,8 @@ thread_local! {
     static ACTIVE_MEMORY: Cell<*const Memory> = const { Cell::new(ptr::null()) };
 }
 
-/// `capacity` usable bytes, followed by as many that hold the saved pages at the same offsets.
+/// `capacity` usable bytes, followed by as many that hold the saved pages in the order of `writable_pages`, so that a
+/// restore reads one sequential range.
 pub(super) struct Memory {
     base: *mut u8,
     capacity: usize,
@@ -105,14 +106,10 @@ impl Memory {
     /// Nothing may rely on what was written since the snapshot.
     pub(super) unsafe fn restore_snapshot(&self) {
         let pages = &self.writable_pages[..self.writable_count.get()];
-        for page in pages {
-            let offset = page.get() * self.page_bytes;
+        for (slot, page) in pages.iter().enumerate() {
+            let (live, saved) = self.locate_copies(page.get(), slot);
             // SAFETY: the page is writable, and its saved copy is in the other half of the mapping.
-            unsafe {
-                self.base
-                    .add(offset)
-                    .copy_from_nonoverlapping(self.base.add(self.capacity + offset), self.page_bytes)
-            };
+            unsafe { live.copy_from_nonoverlapping(saved, self.page_bytes) };
         }
         let steady_count = pages.len().min(self.previous_writable_count.get());
         let weighted_count = pages.len() - steady_count + steady_count.div_ceil(STEADY_COPY_DISCOUNT);
@@ -150,15 +147,19 @@ impl Memory {
         if self.is_writable[page].replace(true) {
             return;
         }
-        let offset = page * self.page_bytes;
+        let slot = self.writable_count.replace(self.writable_count.get() + 1);
+        self.writable_pages[slot].set(page);
+        let (live, saved) = self.locate_copies(page, slot);
         // SAFETY: the page is readable, and the other half of the mapping is always writable.
-        unsafe {
-            self.base
-                .add(offset)
-                .copy_to_nonoverlapping(self.base.add(self.capacity + offset), self.page_bytes)
-        };
-        self.writable_pages[self.writable_count.get()].set(page);
-        self.writable_count.set(self.writable_count.get() + 1);
+        unsafe { live.copy_to_nonoverlapping(saved, self.page_bytes) };
+    }
+
+    /// Returns the addresses of `page` and of its saved copy, if it is item `slot` of `writable_pages`.
+    fn locate_copies(&self, page: usize, slot: usize) -> (*mut u8, *mut u8) {
+        (
+            self.base.wrapping_add(page * self.page_bytes),
+            self.base.wrapping_add(self.capacity + slot * self.page_bytes),
+        )
     }
 
     /// Makes `address` writable if it is in a read-only page of the snapshot. It neither allocates nor locks.
