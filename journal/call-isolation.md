@@ -61,7 +61,7 @@ With zod 4.7 imported, the snapshot has 1,150 pages and the mix restores 72, so 
 - **Keeping the shapes of declared objects alive.** The best list of 20 went from 24.4 to 20.4 µs, which is within this
   machine's noise. It stays because the prototype measured a similar gain (37.0 to 31.6 µs).
 
-## What is left
+## Since then
 
-Most writes to the snapshot are reference counts, which end each call at their old values. Restoring only the cache lines
-that differ, lazy rows (prototype: a point read from 2.0 to 0.9 µs), and not decoding an unused `update` result are untried.
+The figures above are those of the first version. [interpreter-speed.md](interpreter-speed.md) took the arenas out of the
+snapshot, cut the pages of a typical mix by a third, and tried comparing pages instead of copying them.

@@ -1,0 +1,97 @@
+# The cost of a call in the interpreter
+
+## The problem
+
+A query cost its worker 120 to 150 µs in a running cluster, and a mutation 9 µs or more in a loop. 200,000 reads and
+100,000 writes a second need a point read near 5 µs, a list of 20 near 25 µs, and a write well under 10 µs.
+
+## The roofline
+
+Estimates for a warm core at about 4 GHz, except where a figure is marked as measured.
+
+| Step | Least work | Time |
+|---|---|---|
+| Reset | Only 2 cache lines differ after a call that leaves no state (measured: the runtime's and the context's). But page protection is the only write barrier, so each page on which a reference count moved is copied. | 40 ns a page |
+| Row to object | 2 allocations, and 1 for each string | 100 ns for 8 fields |
+| Object to result | A name and a scalar for each field | 60 ns for 8 fields |
+| Point read | 15 pages, a lookup, one row each way | about 1 µs |
+| List of 20 | 15 pages, 20 lookups, 20 rows each way | about 7 µs |
+| Write (2 reads, 2 updates, a task, an event) | 25 pages, and the prototype's best binding at 3.3 µs | about 4.5 µs |
+
+## How it was measured
+
+`cargo run --release -p curlew-script --example measure_calls all MODULE`, where `MODULE` imports zod 4 and builds a schema.
+**All figures are from a busy 32-core AMD EPYC virtual machine** (load average 30 to 40), where a process ran either at
+full speed or at about 0.6 of it. The tables give the best run of each of three processes, with the versions running
+at the same time. Compare the lowest numbers. The example uses the system allocator and no LTO.
+
+## What each change gave
+
+1. **Shapes and arenas** (94ac476). A row was built by 8 to 13 `JS_DefinePropertyValue` calls, each of which looks up a shape
+   and writes to its reference count, and was read back through `JS_GetOwnPropertyNames`, which writes to every atom's. Now the
+   binding mirrors five of the engine's structs (`engine/layout.rs`): a row takes a template's shape and fills its slots, and
+   encoding walks the shape. Getters, undeclared names and index-like names take the old path. ASCII strings are read in place.
+   The arenas from which a call allocates moved out of the snapshot: one whose blocks were all freed needs only its 32 bytes
+   of links restored, and any other has its free list rebuilt. The two were not timed separately. The price is an exact
+   version pin of the engine. Each new runtime checks the mirrors.
+2. **Inlined scalars** (7761f70). After that a field still took 50 ns, in results that passed through memory and in `rmp`'s
+   two calls per token.
+
+| ns per call | Before | Change 1 | Change 2 |
+|---|---|---|---|
+| **5 procedures** | | | |
+| Empty handler | 558 / 818 / 894 | 412 / 498 / 693 | 380 / 385 / 405 |
+| Point read | 3,200 / 4,152 / 4,624 | 1,507 / 1,823 / 2,496 | 1,356 / 1,384 / 1,393 |
+| Point read by a string key | 2,717 / 2,849 / 4,455 | 1,564 / 1,634 / 1,871 | 1,513 / 1,544 / 1,580 |
+| List of 20 | 35,391 / 38,302 / 41,016 | 13,322 / 13,744 / 16,626 | 11,183 / 11,387 / 11,532 |
+| Write | 10,442 / 14,490 / 16,021 | 6,784 / 6,959 / 8,818 | 6,364 / 6,493 / 6,666 |
+| Rejection | 4,533 / 6,880 / 8,045 | 3,848 / 3,919 / 4,873 | 3,871 / 4,008 / 4,085 |
+| Mix of those five | 9,623 / 15,276 / 17,640 | 6,523 / 6,568 / 8,032 | 5,976 / 6,083 / 6,102 |
+| **300 procedures and zod** | | | |
+| Point read | 3,256 / 3,373 / 5,229 | 1,602 / 1,665 / 1,829 | 1,537 / 2,158 / 2,615 |
+| List of 20 | 23,217 / 37,812 / 42,246 | 14,286 / 15,656 / 22,976 | 11,806 / 16,666 / 20,354 |
+| Write | 10,400 / 10,602 / 19,263 | 9,784 / 12,134 / 12,945 | 7,317 / 7,379 / 12,359 |
+| Mix of all 300 | 10,918 / 12,327 / 19,786 | 8,091 / 9,251 / 12,459 | 7,556 / 7,638 / 9,914 |
+| Read of a 60 KB row | 22,000 / 22,616 / 29,426 | 6,979 / 7,699 / 9,546 | 6,872 / 6,911 / 6,980 |
+| Update of a 60 KB row | 11,370 / 11,615 / 16,003 | 7,772 / 8,488 / 10,500 | 7,679 / 7,830 / 7,897 |
+| Scan of 1,000 rows, µs | 749 / 762 / 1,615 | 416 / 449 / 693 | 314 / 319 / 469 |
+
+The mix restores 31 pages with 5 procedures, and 58 of 1,070 with 300 and zod (48 and 72 before). So a call's cost
+still grows with the number of procedures that are busy, by about 1.5 µs here, but hardly with the bundle's size.
+
+3. **Builtin methods are created before the snapshot.** The engine creates each at its first use, which every call
+   repeated. A handler that uses seven: 3,834 to 2,972 ns at best, and 5,700 to 4,500 in the median of six processes.
+4. **Fewer dispatches in the type checker.** No gain stood out of the noise (11,982 against 11,636 ns for 20 typed objects).
+   It stays because an ordered patch of a wide table no longer takes a quadratic search.
+5. **A steady set of pages is protected 16 times less often.** Each protection makes all of them fault again. It was not timed alone.
+6. **Saved pages are stored next to each other.** See the next section.
+7. **An index scan looks its rows up together** (`TreeView::get_many`). For 20 random rows of 130 bytes in the tree alone:
+   17.3 to 17.8 µs became 6.5 to 6.8 among 15 million, 8.7 to 9.4 became 3.7 to 4.7 among 400,000, and 3.6 to 4.3 became 2.7 to 3.4
+   among 1,000. Prefetching each whole leaf, or only three lines of it, made no clear difference.
+
+## In a running cluster
+
+`curlew-bench peak --rows 300000 --tasks 40000 --connections 4000 --duration-s 10` under `perf record`. With changes 1 and
+2 a query worker still used about 120 µs a query, half of it in the kernel and in spinning on the channel: the guess that the
+reset dominated was wrong. Once the worker that slept last was woken first ([thread-hand-offs.md](thread-hand-offs.md)), it was about 73 µs:
+a third in sleeping and waking threads, 10% in copies, 4% in tree lookups, and the rest spread thinly over cache misses.
+At 4,000 queries a second a node's worker sleeps between any two, so this figure says little about a saturated worker.
+
+Four ways to restore, alternating every 200 calls in the same cluster, in µs (a typical mean of the fastest 95%):
+
+| | Copy | Compare, and copy if different | Copy, saved pages adjacent | Compare, saved pages adjacent |
+|---|---|---|---|---|
+| Query worker, 19 pages | 4.3 | 5.1 | **3.8** | 4.4 |
+| Executor, 46 pages | 6.5 | 7.5 | **6.2** | 6.8 |
+
+Nearly all pages are unchanged, so comparing looked certain to win by writing nothing. It lost, in a loop too.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Lazy rows, and returning unchanged rows without conversion | It would save at most 0.3 µs a row, and a list of 20 is already at half its budget. An exotic object differs from a plain one in ways that applications can see. |
+| Checking the heap once for many calls | Unsound: one call can set a variable, and the next read and clear it. |
+| A checksum of each page instead of a copy | It makes isolation probabilistic. |
+| Skipping the reset of handlers that are proved not to write | The proof must cover getters, coercions and every builtin, and run on the node. It would save 1 to 2 µs warm and 4 to 6 µs cold. |
+| A write barrier inside the engine | It is the only way to reach the 2 cache lines, and needs a fork of the engine. |
