@@ -11,6 +11,24 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The rows that may stand above the header.
 const MAX_TITLE_ROW_COUNT: usize = 30;
 
+#[derive(Clone, Default, clap::Args)]
+pub struct CsvOptions {
+    /// Read the floats of a CSV file as 1,5 instead of 1.5
+    #[arg(long)]
+    pub decimal_comma: bool,
+    /// Leave out the CSV column with this heading; repeat it for several
+    #[arg(long, value_name = "HEADING")]
+    pub ignore_column: Vec<String>,
+}
+
+#[derive(Clone)]
+enum Heading {
+    Field(Column),
+    /// Its cells must be empty too.
+    Empty,
+    Ignored,
+}
+
 #[derive(Clone)]
 pub struct Header {
     pub delimiter: u8,
@@ -18,8 +36,7 @@ pub struct Header {
     pub has_title: bool,
     has_decimal_comma: bool,
     record: Record,
-    /// The field of each cell, or `None` below an empty heading.
-    columns: Vec<Option<Column>>,
+    headings: Vec<Heading>,
 }
 
 /// Makes `Driver ID`, `driver_id` and `driverId` equal.
@@ -52,9 +69,14 @@ fn count_filled_cells(record: &Record) -> usize {
     record.iter_cells().filter(|cell| !cell.trim().is_empty()).count()
 }
 
+/// Returns whether a space follows every delimiter, as in a typed file.
+fn is_padded(record: &Record) -> bool {
+    record.iter_cells().skip(1).all(|cell| cell.is_empty() || cell.starts_with(' '))
+}
+
 impl Header {
     /// The header is the first row of `start` that names the most fields, with any delimiter.
-    pub fn find(start: &[u8], schema: &TableSchema, has_decimal_comma: bool) -> anyhow::Result<Self> {
+    pub fn find(start: &[u8], schema: &TableSchema, options: &CsvOptions) -> anyhow::Result<Self> {
         let (mut best, mut best_count, mut first_error) = (None, 0, None);
         for delimiter in DELIMITERS {
             let (mut reader, mut records) = (CsvReader::new(start, delimiter), Vec::new());
@@ -84,8 +106,9 @@ impl Header {
         {
             bail!("line {title_line}: it has as many cells as a row, but is above the header in line {line}");
         }
-        let columns = resolve_columns(&record, schema).with_context(|| format!("line {line}"))?;
-        Ok(Self { delimiter, line, has_title: !titles.is_empty(), has_decimal_comma, record, columns })
+        let has_decimal_comma = options.decimal_comma;
+        let headings = resolve_headings(&record, schema, options).with_context(|| format!("line {line}"))?;
+        Ok(Self { delimiter, line, has_title: !titles.is_empty(), has_decimal_comma, record, headings })
     }
 
     /// Appends `record` as a MessagePack object in the JSON dialect.
@@ -93,27 +116,36 @@ impl Header {
         ensure!(*record != self.record, "it repeats the header of line {}", self.line);
         let cell_count = record.iter_cells().len();
         let create_count_error = || {
-            let (expected_count, delimiter) = (self.columns.len(), char::from(self.delimiter));
+            let (expected_count, delimiter) = (self.headings.len(), char::from(self.delimiter));
             anyhow!(
                 "it has {cell_count} cells, and the header has {expected_count}; a cell that holds {delimiter:?} \
                  needs double quotes around it"
             )
         };
-        if self.columns.iter().skip(cell_count).any(Option::is_some) {
+        if self.headings.iter().skip(cell_count).any(|heading| !matches!(heading, Heading::Empty)) {
             return Err(create_count_error());
         }
         let (object, mut field_count) = (PendingHeader::reserve(output), 0);
+        let has_padding = is_padded(&self.record) && is_padded(record);
         for (index, cell) in record.iter_cells().enumerate() {
-            match self.columns.get(index) {
-                Some(Some(column)) if is_missing(column, cell) => {}
-                Some(Some(column)) => {
+            let unpadded = cell.strip_prefix(' ').filter(|_| has_padding && index > 0);
+            ensure!(
+                !unpadded.is_some_and(|text| text.starts_with('"')),
+                "column {} has a space before its opening quote; remove the spaces after the delimiters",
+                index + 1
+            );
+            let cell = unpadded.unwrap_or(cell);
+            match self.headings.get(index) {
+                Some(Heading::Ignored) => {}
+                Some(Heading::Field(column)) if is_missing(column, cell) => {}
+                Some(Heading::Field(column)) => {
                     msgpack::write_str(output, &column.name);
                     write_cell(&column.value_type, cell, self.has_decimal_comma, output)
                         .with_context(|| column.name.to_string())?;
                     field_count += 1;
                 }
                 _ if cell.trim().is_empty() => {}
-                Some(None) => {
+                Some(Heading::Empty) => {
                     bail!("column {} has the value {}, but no heading", index + 1, quote_cell(cell))
                 }
                 None => return Err(create_count_error()),
@@ -132,39 +164,42 @@ fn is_missing(column: &Column, cell: &str) -> bool {
     }
 }
 
-fn resolve_columns(header: &Record, schema: &TableSchema) -> anyhow::Result<Vec<Option<Column>>> {
-    let mut columns = Vec::new();
-    for heading in header.iter_cells() {
-        let column = match find_columns(schema, heading)[..] {
-            [] if heading.trim().is_empty() => None,
-            [] => {
-                let names = list_field_names(schema.columns());
+fn resolve_headings(
+    header: &Record,
+    schema: &TableSchema,
+    options: &CsvOptions,
+) -> anyhow::Result<Vec<Heading>> {
+    let (mut headings, mut columns) = (Vec::new(), Vec::new());
+    for text in header.iter_cells() {
+        let quoted = quote_cell(text.trim());
+        headings.push(match find_columns(schema, text)[..] {
+            _ if options.ignore_column.iter().any(|ignored| ignored.trim() == text.trim()) => {
+                Heading::Ignored
+            }
+            [] if text.trim().is_empty() => Heading::Empty,
+            [] => bail!(
+                "the heading {quoted} is no field of {}, which has {}; rename it, or pass --ignore-column",
+                schema.name,
+                list_field_names(schema.columns())
+            ),
+            [column] if columns.contains(&column) => bail!("two columns have the heading {quoted}"),
+            [column] => {
+                columns.push(column);
+                Heading::Field(column.clone())
+            }
+            ref matches => {
                 bail!(
-                    "the heading {} is no field of {}, which has: {names}",
-                    quote_cell(heading),
-                    schema.name
+                    "the heading {quoted} could be any of the fields {}",
+                    list_field_names(matches.iter().copied())
                 )
             }
-            [column] => Some(column.clone()),
-            ref matches => {
-                let names = list_field_names(matches.iter().copied());
-                bail!("the heading {} could be any of the fields {names}", quote_cell(heading))
-            }
-        };
-        ensure!(
-            column.is_none() || !columns.contains(&column),
-            "two columns have the heading {}",
-            quote_cell(heading)
-        );
-        columns.push(column);
+        });
     }
     let is_required = |column: &Column| {
         column.value_type != Type::Serial && column.value_type.get_missing_value().is_none()
     };
-    let missing = schema
-        .columns()
-        .filter(|column| is_required(column) && !columns.iter().flatten().any(|found| found == *column));
+    let missing = schema.columns().filter(|column| is_required(column) && !columns.contains(column));
     let missing_names = list_field_names(missing);
     ensure!(missing_names.is_empty(), "the header lacks the required fields {missing_names}");
-    Ok(columns)
+    Ok(headings)
 }

@@ -26,6 +26,7 @@ use serde::de::IgnoredAny;
 
 use self::batch::{Batch, BatchEncoder, EncodedChunk, Spool};
 use self::duplicates::DuplicateFinder;
+use self::header::CsvOptions;
 use self::source::{Format, RowSource};
 use crate::admin_session::AdminSession;
 use crate::connection::ConnectionOptions;
@@ -47,9 +48,8 @@ pub struct Options {
     /// Replace existing rows that have the same primary key, instead of refusing the file
     #[arg(long)]
     replace: bool,
-    /// Read the floats of a CSV file as 1,5 instead of 1.5
-    #[arg(long)]
-    decimal_comma: bool,
+    #[command(flatten)]
+    csv: CsvOptions,
     /// Check the file without importing it
     #[arg(long)]
     dry_run: bool,
@@ -67,7 +67,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 
     let bar = create_byte_bar("checking", file.metadata()?.len());
     let check_file = async {
-        let source = RowSource::open(bar.wrap_read(file), format, &schema, options.decimal_comma)?;
+        let source = RowSource::open(bar.wrap_read(file), format, &schema, &options.csv)?;
         if let Some(notice) = source.describe_skipped_lines() {
             bar.suspend(|| print_notice(notice));
         }

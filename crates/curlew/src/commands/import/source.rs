@@ -8,7 +8,7 @@ use curlew_types::TableSchema;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::csv::{CsvReader, Record};
-use super::header::Header;
+use super::header::{CsvOptions, Header};
 
 /// The text of one row. JSON may take six bytes for each byte of a stored row.
 pub const MAX_ROW_TEXT_BYTES: usize = 8 << 20;
@@ -59,7 +59,7 @@ impl RowSource {
         file: impl Read + 'static,
         format: Format,
         schema: &TableSchema,
-        has_decimal_comma: bool,
+        csv_options: &CsvOptions,
     ) -> anyhow::Result<Self> {
         let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
         let mut input = BufReader::with_capacity(1 << 16, text);
@@ -68,7 +68,7 @@ impl RowSource {
         }
         let mut start = Vec::new();
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut start)?;
-        let header = Header::find(&start, schema, has_decimal_comma)?;
+        let header = Header::find(&start, schema, csv_options)?;
         let input: Box<dyn BufRead> = Box::new(std::io::Cursor::new(start).chain(input));
         let mut reader = Box::new(CsvReader::new(input, header.delimiter));
         while reader.read_record()?.is_some_and(|(line, _)| line < header.line) {}

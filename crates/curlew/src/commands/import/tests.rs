@@ -34,9 +34,9 @@ async fn read_rows(
     has_decimal_comma: bool,
 ) -> Result<Vec<String>, String> {
     let (file, schema) = (std::io::Cursor::new(file.into()), create_schema());
-    let check_file = async {
-        check_rows(RowSource::open(file, format, &schema, has_decimal_comma)?, &schema, false, None).await
-    };
+    let options = CsvOptions { decimal_comma: has_decimal_comma, ignore_column: vec!["Remarks".into()] };
+    let check_file =
+        async { check_rows(RowSource::open(file, format, &schema, &options)?, &schema, false, None).await };
     let mut rows = Vec::new();
     for batch in check_file.await.map_err(|error| format!("{error:#}"))?.read_batches().unwrap() {
         let arguments: ImportArguments = batch.unwrap().arguments.to_value().unwrap();
@@ -69,9 +69,14 @@ async fn variants_give_the_clean_files_rows() {
         format!("Drivers, by id\nid\n\n{CLEAN_CSV}"),
         format!("sep=;\n{}", replace_delimiter(";")),
         replace_delimiter("\t"),
+        CLEAN_CSV.replace('\n', ",Remarks\n"),
     ] {
         assert_eq!(read_rows(&*text, Format::Csv, false).await, expected, "{text}");
     }
+    let padded = read_rows("id, driverName, rate, isActive\n1, Ann, 1, 1\n2, Bob,1,1", Format::Csv, false)
+        .await
+        .unwrap();
+    assert!(padded[0].contains(r#""Ann""#) && padded[1].contains(r#"" Bob""#), "{padded:?}");
     let text = format!("\u{feff}\n{}", CLEAN_ROWS.replace('\n', "\r\n \r\n"));
     assert_eq!(read_rows(text, Format::Jsonl, false).await, expected);
 }
