@@ -24,6 +24,7 @@ const SERVER_MODULES: &[(&str, &str)] = embed_modules!(
     "link",
     "manifest",
     "options",
+    "publish",
     "types"
 );
 

@@ -67,9 +67,14 @@ pub struct DeployArguments {
 
 /// The result of [`DEPLOY_PROCEDURE`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct DeployReport {
     /// One description for each change.
     pub changes: Vec<String>,
+    /// One description for each change that can break a client of the previous application.
+    pub breaking_changes: Vec<String>,
+    /// The stored rows that the deploy reads, to build indexes and check references.
+    pub backfill_row_count: u64,
 }
 
 /// The response to [`AdminRequest::Verify`].

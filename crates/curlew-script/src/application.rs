@@ -30,8 +30,13 @@ const MAX_KEPT_BUFFER_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy)]
 pub(crate) enum Entry<'a> {
     Access,
-    Handler { returns: Option<&'a Type>, may_write: bool },
+    Handler {
+        returns: Option<&'a Type>,
+        may_write: bool,
+    },
     Task,
+    /// The `publish` functions. Like the top level, they have no time and no `ctx`.
+    Publish,
 }
 
 /// The inputs of the functions of one declaration.
@@ -101,7 +106,7 @@ impl Application {
         let functions = self.bindings.get_functions(name);
         let function = functions.and_then(|functions| match entry {
             Entry::Access => functions.access,
-            Entry::Handler { .. } | Entry::Task => functions.handler,
+            Entry::Handler { .. } | Entry::Task | Entry::Publish => functions.handler,
         });
         let function = function.ok_or_else(|| {
             CallError::system(
@@ -112,7 +117,8 @@ impl Application {
         let may_write = matches!(entry, Entry::Task | Entry::Handler { may_write: true, .. });
         let buffer = std::mem::take(&mut self.buffer);
         let database = Database::new(transaction, &self.catalog, &self.bindings, may_write, buffer);
-        let call = Call::new(host, name, Some((invocation, &database)));
+        let call =
+            Call::new(host, name, (!matches!(entry, Entry::Publish)).then_some((invocation, &database)));
         call.set_prelude(self.prelude);
 
         let result = self.runtime.enter(&call, deadline, |scope| {
@@ -155,6 +161,9 @@ fn convert_result(
     match entry {
         Entry::Access if result.get_kind() != Kind::Bool(true) => Err(Access::create_denial(name).into()),
         Entry::Access | Entry::Task => Ok(Payload::NULL),
+        Entry::Publish => {
+            convert_result(result, Entry::Handler { returns: None, may_write: false }, name, database)
+        }
         Entry::Handler { returns, .. } => database.use_buffer(|buffer| {
             match result.get_kind() {
                 Kind::Undefined => buffer.extend_from_slice(&Payload::NULL.0),

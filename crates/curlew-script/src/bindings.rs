@@ -9,6 +9,9 @@ use crate::call::Native;
 use crate::engine::{Atom, Kind, Pinned, Scope, Template, Thrown, Value};
 use crate::options::OPTION_NAMES;
 
+/// The export whose handler runs the tables' `publish` functions. `sdk/server/src/link.ts` adds it.
+pub(crate) const PUBLISH_EXPORT: &str = "(publish)";
+
 /// The values of `prelude/context.js`.
 #[derive(Clone, Copy)]
 pub(crate) struct Prelude {
@@ -113,6 +116,9 @@ impl Bindings {
         for procedure in catalog.procedures() {
             procedure.returns.iter().try_for_each(|returns| shapes.keep_type(returns).map(drop))?;
             bind_export(&procedure.name, None, shapes.keep_type(&procedure.args)?)?;
+        }
+        if catalog.tables().any(|table| table.is_published) {
+            bind_export(&PUBLISH_EXPORT.into(), None, None)?;
         }
         Ok(bindings)
     }

@@ -4,9 +4,8 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::ffi::CStr;
 
 use curlew_types::limits::{MAX_LOG_LINES_PER_CALL, MAX_NESTED_CONTEXT_CALLS};
-use curlew_types::{CallError, ErrorSource, SystemCode};
+use curlew_types::{CallError, ErrorSource, SystemCode, find_time_zone};
 use jiff::Timestamp;
-use jiff::tz::TimeZoneDatabase;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -137,8 +136,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
     ) -> Result<Value<'s>, Failure> {
         scope.charge_work(WORK_PER_NATIVE_CALL)?;
         let get_inputs = || {
-            let message =
-                "the time, crypto.randomUUID and ctx are available only inside a call, not at the top level";
+            let message = "the time, crypto.randomUUID and ctx are available only inside a call, not at the top level or in publish";
             self.inputs.ok_or_else(|| Failure::from_bug(message))
         };
         let get_database = || get_inputs().map(|(_, database)| database);
@@ -259,11 +257,9 @@ fn convert_to_local_time<'s>(scope: Scope<'s>, arguments: Arguments<'s>) -> Resu
         )
     })?;
     let time_zone = read_text(&arguments.get(1), "timeZone of toLocalTime", |name| {
-        let time_zone =
-            TimeZoneDatabase::bundled().get(name).ok().filter(|time_zone| !time_zone.is_unknown());
-        time_zone.ok_or_else(|| Failure::from_invalid_value(format!("{name:.64} is not an IANA time zone")))
+        find_time_zone(name).map_err(Failure::from_invalid_value)
     })?;
-    let time = timestamp.to_zoned(time_zone);
+    let time = timestamp.to_zoned_datetime(time_zone);
     let fields: [(_, f64); _] = [
         ("year", time.year().into()),
         ("month", time.month().into()),

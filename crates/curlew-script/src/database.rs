@@ -5,8 +5,8 @@
 
 use std::cell::{Cell, RefCell, RefMut};
 
-use curlew_state::{Recurrence, ScanOptions, Transaction};
-use curlew_types::{Catalog, Payload};
+use curlew_state::{ScanOptions, Transaction};
+use curlew_types::{Catalog, CronSchedule, Payload};
 
 use crate::bindings::{Bindings, Declaration, TableBinding};
 use crate::convert::{create_object, decode_value, encode_value, read_text};
@@ -253,9 +253,12 @@ impl<'d, 't> Database<'d, 't> {
         };
         scope.charge_work(task.arguments.0.len())?;
         let schema = self.catalog.get_task_by_id(task.handler).expect("a stored task is declared");
-        let every_ms = match task.recurrence {
-            Recurrence::Once => scope.create_null(),
-            Recurrence::Interval { every_ms } => scope.create_number(every_ms as f64),
+        let every_ms = task.recurrence.get_interval_ms();
+        let every_ms = every_ms.map_or(scope.create_null(), |every_ms| scope.create_number(every_ms as f64));
+        let create_cron_text = |select: fn(&CronSchedule) -> &str| {
+            task.recurrence
+                .get_cron()
+                .map_or(Ok(scope.create_null()), |cron| scope.create_string(select(cron)))
         };
         let properties = [
             ("key", key),
@@ -263,6 +266,8 @@ impl<'d, 't> Database<'d, 't> {
             ("args", decode_value(scope, &task.arguments.0)?),
             ("dueMs", scope.create_number(task.due_ms as f64)),
             ("everyMs", every_ms),
+            ("cron", create_cron_text(|cron| &cron.expression)?),
+            ("timeZone", create_cron_text(|cron| &cron.time_zone)?),
             ("attempt", scope.create_number(task.attempt.into())),
             ("failed", scope.create_bool(task.run_at_ms.is_none())),
         ];

@@ -7,12 +7,13 @@ use std::time::Duration;
 use curlew_state::{Bundle, DueTask, TaskOccurrence, Transaction, Version};
 use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_CALL_STACK_BYTES};
 use curlew_types::{
-    Access, Auth, CallError, CallResult, Catalog, Manifest, Payload, Procedure, ProcedureKind, Room,
-    SystemCode,
+    Access, Auth, CallError, CallResult, Catalog, Manifest, Payload, Procedure, ProcedureKind,
+    RESERVED_PREFIX, Room, SystemCode,
 };
 
 use crate::Host;
 use crate::application::{self, Application, Entry, Invocation};
+use crate::bindings::PUBLISH_EXPORT;
 
 /// The stack size of a thread that runs an interpreter: a call's limit, the engine's margin and the caller's frames.
 pub const THREAD_STACK_BYTES: usize = 4 * MAX_CALL_STACK_BYTES;
@@ -66,6 +67,9 @@ impl Interpreter {
         arguments: &Payload,
         context: &CallContext<'_>,
     ) -> CallResult {
+        if procedure.name.starts_with(RESERVED_PREFIX) {
+            return transaction.run_builtin(&procedure.name, arguments);
+        }
         let entry = Entry::Handler {
             returns: procedure.returns.as_ref(),
             may_write: procedure.kind == ProcedureKind::Mutation,
@@ -124,6 +128,12 @@ impl Interpreter {
         let result = entries.iter().try_fold(Payload::NULL, |_, &entry| {
             application.run_entry(&*self.host, transaction, entry, invocation, deadline)
         });
+        if result.is_ok() && transaction.has_tracked_rows() {
+            transaction.publish_changes(|transaction, arguments| {
+                let invocation = Invocation { name: PUBLISH_EXPORT, arguments, ..invocation };
+                application.run_entry(&*self.host, transaction, Entry::Publish, invocation, deadline)
+            })?;
+        }
         transaction.check_result(result)
     }
 

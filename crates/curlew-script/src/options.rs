@@ -102,10 +102,12 @@ pub(crate) fn parse_schedule_options(bytes: &[u8]) -> Result<ScheduleOptions<'_>
             "atMs" => options.at_ms = read_time()?,
             "delayMs" => options.delay_ms = read_time()?,
             "everyMs" => options.every_ms = Some(property.read_unsigned()?),
-            "cron" | "timeZone" => {
-                return Err(property.create_error("is not supported by this version of Curlew"));
+            "cron" => options.cron = Some(property.read_string()?),
+            "timeZone" => options.time_zone = Some(property.read_string()?),
+            _ => {
+                return Err(property
+                    .create_error("is unknown; expected key, atMs, delayMs, everyMs, cron or timeZone"));
             }
-            _ => return Err(property.create_error("is unknown; expected key, atMs, delayMs or everyMs")),
         }
         Ok(())
     })?;

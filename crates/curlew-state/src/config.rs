@@ -23,6 +23,8 @@ pub struct StateConfig {
     pub history_retention_ms: u64,
     /// The size of the history.
     pub max_history_bytes: u64,
+    /// The stored rows that one record of a deploy in progress reads while calls are running.
+    pub backfill_rows_per_record: u32,
 }
 
 impl Default for StateConfig {
@@ -36,6 +38,7 @@ impl Default for StateConfig {
             max_outcome_bytes_per_subject: limits::MAX_OUTCOME_BYTES_PER_SUBJECT,
             history_retention_ms: limits::HISTORY_RETENTION_MS,
             max_history_bytes: limits::MAX_HISTORY_BYTES,
+            backfill_rows_per_record: limits::BACKFILL_ROWS_PER_RECORD,
         }
     }
 }

@@ -17,6 +17,7 @@ mod metadata;
 mod outcomes;
 mod overlay;
 mod record;
+mod references;
 mod rows;
 mod speculation;
 mod state;
@@ -27,7 +28,7 @@ mod version;
 
 pub use batch::{Batch, BatchError, BatchId};
 pub use config::StateConfig;
-pub use deploy::{Bundle, PreparedDeploy};
+pub use deploy::{Bundle, DeployAdvance, DeployStep, PreparedDeploy};
 pub use history::HistoryPage;
 pub use loader::{LoadError, StateLoader};
 pub use log_formatter::LogFormatter;

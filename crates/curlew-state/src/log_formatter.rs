@@ -35,7 +35,10 @@ impl<'a> LogFormatter<'a> {
                 Effect::Emit { room, name, data } => {
                     events.push(json!({ "room": room, "name": name, "data": convert_to_json(data) }));
                 }
-                Effect::AdvanceSerial { .. } | Effect::WriteTask { .. } | Effect::Deploy { .. } => {}
+                Effect::AdvanceSerial { .. }
+                | Effect::WriteTask { .. }
+                | Effect::Deploy { .. }
+                | Effect::DeployStep(_) => {}
             }
         }
         let (procedure, subject, call_id, task) = match &record.origin {
@@ -47,7 +50,7 @@ impl<'a> LogFormatter<'a> {
                     json!({ "key": task.key.as_str(), "dueMs": task.due_ms, "attempt": task.attempt });
                 (Some(&task.name), None, None, Some(occurrence))
             }
-            Origin::Time | Origin::VerifyMarker { .. } => (None, None, None, None),
+            Origin::Time | Origin::VerifyMarker { .. } | Origin::DeployStep => (None, None, None, None),
         };
         let (outcome, (detail_name, detail)) = match &record.result {
             Ok(result) => (json!("committed"), ("result", convert_to_json(&result.0))),

@@ -6,13 +6,13 @@ use curlew_btree::KeyRange;
 use curlew_types::{CallResult, Payload, Seq};
 
 use crate::batch::{BatchBuilder, EffectBuffer};
-use crate::deploy::PreparedDeploy;
+use crate::deploy::BackfillPace;
 use crate::encoding::{Key, decode_value, split_numbered_key};
 use crate::store::{PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
-    Admission, BatchId, CallOrigin, DueTask, Effect, Origin, Speculation, Transaction, Version, history,
-    outcomes, tasks,
+    Admission, BatchId, CallOrigin, DueTask, Origin, Speculation, Transaction, Version, history, outcomes,
+    tasks,
 };
 
 /// A batch takes no further record once it has this size, so that one Raft entry stays small.
@@ -59,6 +59,7 @@ pub struct Overlay {
     taken_batch_ids: VecDeque<BatchId>,
     /// Whether the last pending record is a deploy, whose effects the overlay does not show.
     is_deploy_pending: bool,
+    pub(crate) backfill_pace: BackfillPace,
     /// The base of the oldest speculation that may still be committed.
     oldest_speculation_seq: Option<Seq>,
     /// What a speculator's overlay holds instead of a record.
@@ -76,6 +77,7 @@ impl Overlay {
             unsent_batches: VecDeque::new(),
             taken_batch_ids: VecDeque::new(),
             is_deploy_pending: false,
+            backfill_pace: BackfillPace::default(),
             oldest_speculation_seq: None,
             speculation: None,
         }
@@ -243,26 +245,9 @@ impl Overlay {
         seq
     }
 
-    /// Adds the record of an admitted deploy call, whose return value is `result`.
-    ///
-    /// # Panics
-    /// If a record was added after [`Overlay::prepare_deploy`] checked `deploy`.
-    pub fn commit_deploy(
-        &mut self,
-        time_ms: u64,
-        call: CallOrigin,
-        deploy: &PreparedDeploy,
-        code: &str,
-        source_map: &str,
-        result: Payload,
-    ) -> Seq {
-        assert_eq!(
-            deploy.checked_seq,
-            self.last_seq(),
-            "a deploy must follow the state that it was checked on"
-        );
-        self.effects.push(&Effect::Deploy { catalog: &deploy.encoded_catalog, code, source_map });
-        let seq = self.append_record(time_ms, &Origin::Call(call), &Ok(result));
+    /// Finishes a record that replaces the catalog. Nothing may follow it until it is applied.
+    pub(crate) fn append_deploy_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
+        let seq = self.append_record(time_ms, origin, result);
         self.is_deploy_pending = true;
         seq
     }

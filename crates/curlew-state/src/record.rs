@@ -5,6 +5,7 @@ use std::sync::Arc;
 use curlew_types::{CallId, CallResult, Seq, SessionCall, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::DeployStep;
 use crate::tasks::{Task, TaskKey};
 
 /// One entry of the global order. Applying it runs no user code, reads no clock and cannot fail.
@@ -37,6 +38,8 @@ pub enum Origin {
         /// The id of the verification.
         id: u128,
     },
+    /// A deploy in progress advances. Only its last record answers its call.
+    DeployStep,
 }
 
 /// Identifies a call, for admission and in its record.
@@ -107,7 +110,7 @@ pub enum Effect<'a> {
         /// The new task, or `None` to remove it.
         task: Option<Task>,
     },
-    /// Replaces the application, drops what it no longer declares, and builds its new indexes.
+    /// Replaces the application, drops what it no longer declares, and ends any deploy in progress.
     Deploy {
         /// The encoded catalog.
         #[serde(with = "serde_bytes")]
@@ -117,4 +120,6 @@ pub enum Effect<'a> {
         /// The bundle's source map.
         source_map: &'a str,
     },
+    /// Starts, advances or cancels a deploy that must read stored rows.
+    DeployStep(#[serde(borrow)] DeployStep<'a>),
 }

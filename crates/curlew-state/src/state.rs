@@ -107,6 +107,7 @@ impl State {
         let time_record_count = records.iter().filter(|record| record.origin == Origin::Time).count();
         let records = self.apply_records(records);
         self.metadata.last_batch_id = batch_id;
+        self.deployment.finish_batch(&mut self.trees, bytes);
 
         // Batches are the same on every node, so their records can pool their expiry work.
         let item_count: usize = records.iter().map(|record| 1 + record.events.len()).sum();
@@ -155,7 +156,7 @@ impl State {
                 Effect::WriteRow { table, key, .. } => keys.push_key(rows::get_table_tree(*table), key, ()),
                 Effect::Emit { room, .. } => list_event_keys(room, keys),
                 Effect::WriteTask { key, .. } => keys.push_key(TASKS_TREE, &encode_value(key), ()),
-                Effect::AdvanceSerial { .. } | Effect::Deploy { .. } => {}
+                Effect::AdvanceSerial { .. } | Effect::Deploy { .. } | Effect::DeployStep(_) => {}
             }
         }
         if let Origin::Call(call) = &record.origin {
@@ -185,7 +186,7 @@ impl State {
                 applied.call = Some(AppliedCall { subject: call.subject, call_id: call.call_id, outcome });
             }
             Origin::VerifyMarker { id } => applied.verify_marker = Some(id),
-            Origin::Task(_) | Origin::Time => {}
+            Origin::Task(_) | Origin::Time | Origin::DeployStep => {}
         }
         applied
     }
@@ -218,6 +219,7 @@ impl State {
             Effect::WriteTask { key, task } => {
                 write_task(&mut self.get_deferring_store(), &key, task.as_ref())
             }
+            Effect::DeployStep(step) => self.deployment.apply_step(&mut self.trees, applied.seq, &step),
             Effect::Deploy { catalog, code, source_map } => {
                 self.get_deferring_store().flush_index_writes();
                 self.deployment.apply_deploy(&mut self.trees, applied.seq, catalog, code, source_map);

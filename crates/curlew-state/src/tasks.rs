@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use curlew_types::{CallError, Catalog, Payload, RetryPolicy, Seq, TaskId};
+use curlew_types::limits::MAX_IDENTIFIER_BYTES;
+use curlew_types::{CallError, Catalog, CronSchedule, Payload, RetryPolicy, Seq, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskOccurrence;
@@ -29,6 +30,8 @@ pub enum TaskKey {
         /// The index among that record's task changes.
         index: u32,
     },
+    /// The one task of a declaration with `cron`, which deploys schedule.
+    Declared(TaskId),
 }
 
 impl TaskKey {
@@ -36,13 +39,35 @@ impl TaskKey {
     pub fn as_str(&self) -> Option<&str> {
         match self {
             Self::Named(key) => Some(key),
-            Self::Unkeyed { .. } => None,
+            Self::Unkeyed { .. } | Self::Declared(_) => None,
+        }
+    }
+
+    /// Returns the id by which admins name the task.
+    pub fn to_id(&self) -> String {
+        match self {
+            Self::Named(key) => format!("key:{key}"),
+            Self::Unkeyed { seq, index } => format!("seq:{seq}.{index}"),
+            Self::Declared(handler) => format!("cron:{}", handler.0),
+        }
+    }
+
+    /// Reverses [`Self::to_id`].
+    pub fn from_id(id: &str) -> Option<Self> {
+        match id.split_once(':')? {
+            ("key", key) if key.len() <= MAX_IDENTIFIER_BYTES => Some(Self::Named(key.into())),
+            ("seq", position) => {
+                let (seq, index) = position.split_once('.')?;
+                Some(Self::Unkeyed { seq: Seq(seq.parse().ok()?), index: index.parse().ok()? })
+            }
+            ("cron", handler) => Some(Self::Declared(TaskId(handler.parse().ok()?))),
+            _ => None,
         }
     }
 }
 
 /// When a task occurs again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recurrence {
     /// Never.
     Once,
@@ -51,6 +76,20 @@ pub enum Recurrence {
         /// The interval, which is not 0.
         every_ms: u64,
     },
+    /// At the wall-clock times of the schedule.
+    Cron(Box<CronSchedule>),
+}
+
+impl Recurrence {
+    /// Returns the interval, if the task recurs at one.
+    pub fn get_interval_ms(&self) -> Option<u64> {
+        if let Self::Interval { every_ms } = *self { Some(every_ms) } else { None }
+    }
+
+    /// Returns the schedule, if the task recurs by one.
+    pub fn get_cron(&self) -> Option<&CronSchedule> {
+        if let Self::Cron(cron) = self { Some(cron) } else { None }
+    }
 }
 
 /// A scheduled task.
@@ -88,9 +127,14 @@ impl Task {
     /// Returns the task at its first occurrence after `time_ms`, if it recurs. Occurrences that were
     /// missed by then coalesce into the one that has just run.
     pub(crate) fn advance_occurrence(self, time_ms: u64) -> Option<Self> {
-        let Recurrence::Interval { every_ms } = self.recurrence else { return None };
-        let elapsed_in_interval_ms = time_ms.saturating_sub(self.due_ms) % every_ms;
-        let due_ms = (time_ms - elapsed_in_interval_ms).saturating_add(every_ms);
+        let due_ms = match self.recurrence {
+            Recurrence::Once => return None,
+            Recurrence::Interval { every_ms } => {
+                let elapsed_in_interval_ms = time_ms.saturating_sub(self.due_ms) % every_ms;
+                (time_ms - elapsed_in_interval_ms).saturating_add(every_ms)
+            }
+            Recurrence::Cron(ref cron) => cron.find_next_ms(time_ms).ok()?,
+        };
         Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })
     }
 

@@ -8,7 +8,7 @@ use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
 use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::deploy::{Bundle, Deployment};
+use crate::deploy::{Bundle, Deployment, StagedDeploy};
 use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
 use crate::rows::get_table_tree;
@@ -75,6 +75,16 @@ impl Version {
     /// Returns the deployed code, or `None` before the first deploy.
     pub fn bundle(&self) -> Option<&Arc<Bundle>> {
         self.0.deployment.bundle.as_ref()
+    }
+
+    /// Returns whether a deploy is in progress.
+    pub fn has_staged_deploy(&self) -> bool {
+        self.get_staged_deploy().is_some()
+    }
+
+    #[inline]
+    pub(crate) fn get_staged_deploy(&self) -> Option<&StagedDeploy> {
+        self.0.deployment.staged.as_deref()
     }
 
     /// Returns every tree that has entries, by ascending id. Together they are the whole state.

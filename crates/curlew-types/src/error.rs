@@ -95,6 +95,8 @@ define_system_codes! {
     InvalidValue = "invalid_value", Rejected, 422;
     /// An insert or update would repeat a primary key or a unique index's key.
     DuplicateKey = "duplicate_key", Rejected, 409;
+    /// A row would refer to one that does not exist.
+    BrokenReference = "broken_reference", Rejected, 409;
     /// An update named a row that does not exist.
     RowNotFound = "row_not_found", Rejected, 404;
     /// The procedure ran for longer than its limit.

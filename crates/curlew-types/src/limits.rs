@@ -105,3 +105,10 @@ pub const BULK_SESSION_TIMEOUT_MS: u64 = 5 * 60_000;
 
 /// How long a node serves without proof of a live majority.
 pub const MAJORITY_TIMEOUT_MS: u64 = 1_000;
+
+/// The stored rows that one record of a deploy in progress reads while calls are running.
+pub const BACKFILL_ROWS_PER_RECORD: u32 = 512;
+/// The tasks in one page of the list that admins read.
+pub const MAX_TASKS_PER_PAGE: usize = 1_000;
+/// The size of the arguments that this list shows.
+pub const MAX_LISTED_ARGUMENT_BYTES: usize = 64 * KIB;

@@ -15,7 +15,7 @@ use clap::Parser;
 
 use crate::commands::{
     backup, call, demo, deploy, dev, export, import, init, listen, log, member, recover, restore, secret,
-    status, token, verify,
+    status, task, token, verify,
 };
 
 #[global_allocator]
@@ -61,6 +61,8 @@ enum Command {
     Restore(restore::Options),
     /// List, add or remove members
     Member(member::Options),
+    /// List, retry or cancel scheduled tasks
+    Task(task::Options),
     /// Restart a cluster that has permanently lost its majority
     Recover(recover::Options),
 }
@@ -85,6 +87,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup(options) => run_on_all_cores(backup::run(options)),
         Command::Restore(options) => run_on_all_cores(restore::run(options)),
         Command::Member(options) => run_async(member::run(options)),
+        Command::Task(options) => run_async(task::run(options)),
         Command::Recover(options) => run_async(recover::run(options)),
     }
 }

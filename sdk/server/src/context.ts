@@ -76,10 +76,15 @@ export interface DatabaseWriter extends DatabaseReader {
 
 /** When a task runs. It replaces any task that has the same `key`. */
 export type Schedule = { key?: string } & (
-  | { atMs?: number; delayMs?: undefined; everyMs?: undefined }
-  | { atMs?: undefined; delayMs: number; everyMs?: undefined }
-  | { atMs?: undefined; delayMs?: undefined; everyMs: number }
+  | Only<{ atMs?: number; everyMs?: number }>
+  | Only<{ delayMs: number; everyMs?: number }>
+  | Only<{ cron: string; timeZone?: string }>
 );
+
+/** `Options`, without the other ways to give a time. */
+type Only<Options> = Options & {
+  [Name in Exclude<"atMs" | "delayMs" | "everyMs" | "cron" | "timeZone", keyof Options>]?: undefined;
+};
 
 /** A task that waits to run, or that has failed its last attempt. */
 export interface ScheduledTask {
@@ -89,6 +94,8 @@ export interface ScheduledTask {
   readonly args: { readonly [name: string]: Value };
   readonly dueMs: number;
   readonly everyMs: number | null;
+  readonly cron: string | null;
+  readonly timeZone: string | null;
   /** The number of the next attempt, from 1. */
   readonly attempt: number;
   readonly failed: boolean;

@@ -1,7 +1,8 @@
 // The declarations that an application exports: tables, rooms, queries, mutations and tasks.
 
 import type { MutationContext, QueryContext, TaskContext } from "./context.js";
-import { checkObject, checkOptions, checkStrings } from "./options.js";
+import { checkObject, checkOptional, checkOptions, checkStrings } from "./options.js";
+import type { Publish } from "./publish.js";
 import type { Fields, Infer, InferFields, InferInput, InferInputFields, Type } from "./types.js";
 import { checkFields, checkType } from "./types.js";
 
@@ -27,6 +28,7 @@ export interface Table<F extends Fields = Fields, P = PrimaryKey, I = Indexes> {
   readonly fields: F;
   readonly primaryKey: P;
   readonly indexes: I;
+  readonly publish?: Publish<never>;
   readonly renamedFrom?: string;
 }
 
@@ -91,6 +93,8 @@ export interface Task<A extends Fields = Fields> {
   readonly kind: "task";
   readonly args: A;
   readonly retry?: Retry;
+  readonly cron?: string;
+  readonly timeZone?: string;
   readonly renamedFrom?: string;
   readonly handler: (ctx: never, args: never) => void;
 }
@@ -135,9 +139,13 @@ export function table<
   F extends Fields,
   const P extends PrimaryKey<keyof F & string>,
   const I extends Indexes<keyof F & string> = Empty,
->(fields: F, options: { primaryKey: P; indexes?: I; renamedFrom?: string }): Table<F, P, I> {
+>(
+  fields: F,
+  options: { primaryKey: P; indexes?: I; publish?: Publish<InferFields<NoInfer<F>>>; renamedFrom?: string },
+): Table<F, P, I> {
   checkFields("the fields of a table", fields);
-  checkOptions("a table", options, ["primaryKey", "indexes", "renamedFrom"]);
+  checkOptions("a table", options, ["primaryKey", "indexes", "publish", "renamedFrom"]);
+  checkOptional("the publish of a table", options.publish, "function");
   const { primaryKey, indexes = {} } = options;
   checkFieldNames("primaryKey", typeof primaryKey === "string" ? [primaryKey] : primaryKey, fields);
   checkObject("indexes", indexes);
@@ -207,14 +215,23 @@ export const query: DeclareProcedure<"query"> = (options) => declareProcedure("q
 /** Declares a procedure whose writes, events and task changes commit together or not at all. */
 export const mutation: DeclareProcedure<"mutation"> = (options) => declareProcedure("mutation", options);
 
-/** Declares a mutation that `ctx.tasks.schedule` runs later. Clients cannot call it. */
+/** Declares a mutation that `ctx.tasks.schedule` runs later, or that recurs by `cron`. Clients cannot call it. */
 export function task<A extends Fields = Empty>(options: {
   args?: A;
   retry?: Retry;
+  /** Makes the task recur from the deploy on, without arguments: `"MINUTE HOUR DAY MONTH WEEKDAY"`. */
+  cron?: string;
+  /** The IANA time zone of `cron`. It is UTC by default. */
+  timeZone?: string;
   renamedFrom?: string;
   handler: (ctx: TaskContext, args: InferFields<NoInfer<A>>) => void;
 }): Task<A> {
-  checkOptions("a task", options, ["args", "retry", "renamedFrom", "handler"]);
+  checkOptions("a task", options, ["args", "retry", "cron", "timeZone", "renamedFrom", "handler"]);
+  checkOptional("the cron of a task", options.cron, "string");
+  checkOptional("the timeZone of a task", options.timeZone, "string");
+  if (options.timeZone !== undefined && options.cron === undefined) {
+    throw new TypeError("the timeZone of a task requires cron");
+  }
   checkHandler("a task", options);
   if (options.retry !== undefined) checkOptions("retry", options.retry, ["maxAttempts", "backoffMs"]);
   return registerDeclaration({ ...options, kind: "task", args: options.args ?? {} });

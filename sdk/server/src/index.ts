@@ -32,5 +32,16 @@ export type {
 } from "./declarations.js";
 export { mutation, query, room, table, task } from "./declarations.js";
 export { AppError } from "./errors.js";
-export type { Fields, Infer, InferFields, InferInput, InferInputFields, Json, Type } from "./types.js";
+export type { Publish, PublishTarget, RowChange } from "./publish.js";
+export { publishTo } from "./publish.js";
+export type {
+  Fields,
+  Infer,
+  InferFields,
+  InferInput,
+  InferInputFields,
+  Json,
+  OnDelete,
+  Type,
+} from "./types.js";
 export { t } from "./types.js";

@@ -3,6 +3,7 @@
 import { type Declaration, isDeclaration } from "./declarations.js";
 import { AppError } from "./errors.js";
 import { describeApplication } from "./manifest.js";
+import { mapRows } from "./publish.js";
 
 /** The version of the object that `linkApplication` returns. Bundles are stored, so they outlive a release. */
 const BUNDLE_FORMAT_VERSION = 1;
@@ -16,9 +17,11 @@ export function linkApplication(exports: object): object {
       throw new TypeError(`one ${value.kind} is exported as ${names.get(value)} and ${name}`);
     names.set(value, name);
   }
+  const declarations = Object.fromEntries(Array.from(names, ([declaration, name]) => [name, declaration]));
+  const publisher = { handler: (_: unknown, rows: [string, never][]) => mapRows(declarations, names, rows) };
   return {
     formatVersion: BUNDLE_FORMAT_VERSION,
-    declarations: Object.fromEntries(Array.from(names, ([declaration, name]) => [name, declaration])),
+    declarations: { ...declarations, "(publish)": publisher },
     AppError,
     describe: () => describeApplication(names),
   };

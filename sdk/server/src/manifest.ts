@@ -1,7 +1,46 @@
 // Converts declarations to the JSON form of the Rust type `curlew_types::Manifest`.
 
 import type { Access, Declaration, Procedure, Room, Table, Task } from "./declarations.js";
+import { isDeclaration } from "./declarations.js";
 import type { Fields, Shape, Type } from "./types.js";
+
+type Names = ReadonlyMap<Declaration, string>;
+type ReferenceShape = Extract<Shape, { kind: "ref" }>;
+
+function getTarget(reference: ReferenceShape): Table {
+  const table = reference.getTable();
+  if (isDeclaration(table) && table.kind === "table") return table;
+  throw new TypeError("the argument of t.ref must be a table, or for a later table a function: () => table");
+}
+
+/** Returns the type of the target's primary key, which may itself be a reference. */
+function describeKeyType(reference: ReferenceShape, visited: readonly Shape[] = []): unknown {
+  const { fields, primaryKey } = getTarget(reference);
+  const shape = typeof primaryKey === "string" ? fields[primaryKey]?.shape : undefined;
+  if (!shape) throw new TypeError("t.ref requires a table whose primaryKey is one field");
+  if (visited.includes(shape)) throw new TypeError("a primary key cannot take its type from itself by t.ref");
+  if (shape.kind === "ref") return describeKeyType(shape, [...visited, shape]);
+  return shape.kind === "serial" ? "int" : describeShape(shape);
+}
+
+function containsReference({ shape }: Type): boolean {
+  if (shape.kind === "object") return Object.values(shape.fields).some(containsReference);
+  return "item" in shape ? containsReference(shape.item) : shape.kind === "ref";
+}
+
+function describeReferences(tableName: string, fields: Fields, names: Names): object[] {
+  const referringFields = Object.entries(fields).filter(([, type]) => containsReference(type));
+  return referringFields.map(([field, { shape }]) => {
+    while (shape.kind === "nullable") shape = shape.item.shape;
+    if (shape.kind !== "ref") {
+      throw new TypeError(`${tableName}.${field}: t.ref cannot be checked inside an array or an object`);
+    }
+    const table = names.get(getTarget(shape));
+    if (table === undefined)
+      throw new TypeError(`${tableName}.${field} refers to a table that is not exported`);
+    return { field, table, onDelete: shape.onDelete };
+  });
+}
 
 function describeShape(shape: Shape): unknown {
   switch (shape.kind) {
@@ -12,6 +51,8 @@ function describeShape(shape: Shape): unknown {
       return { [shape.kind]: describeType(shape.item) };
     case "object":
       return { object: describeFields(shape.fields) };
+    case "ref":
+      return describeKeyType(shape);
     default:
       return shape.kind;
   }
@@ -35,12 +76,18 @@ function describeAccess(access: Access<never> | undefined): unknown {
   return typeof access === "object" ? { roles: access } : (access ?? "admin");
 }
 
-function describeTable(name: string, { fields, primaryKey, indexes, renamedFrom }: Table): object {
+function describeTable(
+  name: string,
+  { fields, primaryKey, indexes, publish, renamedFrom }: Table,
+  names: Names,
+): object {
   return {
     name,
     fields: describeFields(fields),
     primaryKey: typeof primaryKey === "string" ? { field: primaryKey } : { tuple: primaryKey },
     indexes: Object.entries(indexes).map(([name, index]) => ({ name, ...index })),
+    references: describeReferences(name, fields, names),
+    isPublished: publish !== undefined,
     renamedFrom,
   };
 }
@@ -66,12 +113,16 @@ function describeProcedure(name: string, { kind, args, returns, access }: Proced
   };
 }
 
-function describeTask(name: string, { args, retry, renamedFrom }: Task): object {
-  return { name, args: { object: describeFields(args) }, retry, renamedFrom };
+function describeTask(
+  name: string,
+  { args, retry, cron: expression, timeZone = "UTC", renamedFrom }: Task,
+): object {
+  const cron = expression === undefined ? undefined : { expression, timeZone };
+  return { name, args: { object: describeFields(args) }, retry, cron, renamedFrom };
 }
 
 /** Returns the manifest of the declarations in `names`. */
-export function describeApplication(names: ReadonlyMap<Declaration, string>): object {
+export function describeApplication(names: Names): object {
   const manifest: Record<"tables" | "rooms" | "procedures" | "tasks", object[]> = {
     tables: [],
     rooms: [],
@@ -79,7 +130,7 @@ export function describeApplication(names: ReadonlyMap<Declaration, string>): ob
     tasks: [],
   };
   for (const [declaration, name] of names) {
-    if (declaration.kind === "table") manifest.tables.push(describeTable(name, declaration));
+    if (declaration.kind === "table") manifest.tables.push(describeTable(name, declaration, names));
     else if (declaration.kind === "room") manifest.rooms.push(describeRoom(name, declaration));
     else if (declaration.kind === "task") manifest.tasks.push(describeTask(name, declaration));
     else manifest.procedures.push(describeProcedure(name, declaration));

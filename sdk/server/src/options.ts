@@ -1,8 +1,5 @@
 // Checks of a declaration's options. They throw while the declaration runs, so the stack names its line.
 
-/** Options that the API reserves and this version does not implement. */
-const UNSUPPORTED_OPTIONS = ["cron", "publish", "timeZone"];
-
 /** Throws unless `value` is an object. `description` names it in the message. */
 export function checkObject(description: string, value: unknown): asserts value is object {
   if (typeof value !== "object" || value === null || Array.isArray(value)) {
@@ -15,9 +12,7 @@ export function checkOptions(description: string, options: unknown, allowedKeys:
   checkObject(`the options of ${description}`, options);
   for (const key of Object.keys(options)) {
     if (allowedKeys.includes(key)) continue;
-    const problem = UNSUPPORTED_OPTIONS.includes(key)
-      ? "is not supported by this version of Curlew"
-      : `is unknown; expected one of ${allowedKeys.join(", ")}`;
+    const problem = `is unknown; expected one of ${allowedKeys.join(", ")}`;
     throw new TypeError(`option ${JSON.stringify(key)} of ${description} ${problem}`);
   }
 }
@@ -26,5 +21,12 @@ export function checkOptions(description: string, options: unknown, allowedKeys:
 export function checkStrings(description: string, value: unknown): asserts value is readonly string[] {
   if (!Array.isArray(value) || !Array.from(value).every((item) => typeof item === "string")) {
     throw new TypeError(`${description} must be an array of strings`);
+  }
+}
+
+/** Throws unless `value` is omitted or has the type `typeName`. */
+export function checkOptional(description: string, value: unknown, typeName: "function" | "string"): void {
+  if (value !== undefined && typeof value !== typeName) {
+    throw new TypeError(`${description} must be a ${typeName}`);
   }
 }

@@ -1,6 +1,7 @@
 // The `t` builders, and the TypeScript types that they stand for.
 
-import { checkObject, checkStrings } from "./options.js";
+import type { Key, Table } from "./declarations.js";
+import { checkObject, checkOptions, checkStrings } from "./options.js";
 
 /** A value of `t.json()`. */
 export type Json = null | boolean | number | string | Json[] | { [key: string]: Json };
@@ -21,7 +22,15 @@ export type Shape =
   | { readonly kind: "int" | "bigint" | "float" | "string" | "bool" | "bytes" | "json" | "serial" }
   | { readonly kind: "enum"; readonly values: readonly string[] }
   | { readonly kind: "nullable" | "array"; readonly item: Type }
-  | { readonly kind: "object"; readonly fields: Fields };
+  | { readonly kind: "object"; readonly fields: Fields }
+  | { readonly kind: "ref"; readonly getTable: () => unknown; readonly onDelete: OnDelete };
+
+const ON_DELETE_ACTIONS = ["restrict", "cascade", "setNull"] as const;
+
+/** What deleting a row does to the rows that refer to it. */
+export type OnDelete = (typeof ON_DELETE_ACTIONS)[number];
+
+type ReferenceOptions = { readonly onDelete?: OnDelete };
 
 /**
  * A declared type. A procedure reads it as `Output` and may write it as `Input`, which includes `undefined`
@@ -83,6 +92,25 @@ export function checkFields(description: string, fields: unknown): void {
     checkType(`${JSON.stringify(name)} in ${description}`, type);
 }
 
+/**
+ * The primary key of a row of the table that `getTable` returns, which may be this table or a later one.
+ * TypeScript cannot infer a table's type from itself, so `K` states the key's type.
+ */
+function declareReference<K = number>(getTable: () => void, options?: ReferenceOptions): Type<K>;
+/** The primary key of a row of `table`. As a table's field, it is checked when a call commits. */
+function declareReference<T extends Table<Fields, string>>(
+  table: T,
+  options?: ReferenceOptions,
+): Type<Key<T>>;
+function declareReference(table: unknown, options: ReferenceOptions = {}): Type {
+  checkOptions("t.ref", options, ["onDelete"]);
+  const { onDelete = "restrict" } = options;
+  if (!ON_DELETE_ACTIONS.includes(onDelete)) {
+    throw new TypeError(`onDelete of t.ref must be one of ${ON_DELETE_ACTIONS.join(", ")}`);
+  }
+  return new Type({ kind: "ref", getTable: () => (typeof table === "function" ? table() : table), onDelete });
+}
+
 /** The builders of declared types. */
 export const t = {
   /** An integer within ±(2^53 − 1). */
@@ -126,8 +154,5 @@ export const t = {
     return new Type({ kind: "object", fields });
   },
 
-  /** @deprecated Reserved for references between tables. This version refuses it. */
-  ref(_table: never): never {
-    throw new TypeError("t.ref is not supported by this version of Curlew");
-  },
+  ref: declareReference,
 };

@@ -4,6 +4,8 @@ use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
 use curlew_state::{CallOrigin, Overlay};
 use curlew_types::{Access, Arguments, Auth, CallError, Manifest, Payload, SystemCode};
 
+use crate::ForwardedCall;
+
 /// Checks that the caller is an admin, and decodes the arguments.
 pub(crate) fn check_deploy_call(auth: &Auth, arguments: &Arguments) -> Result<DeployArguments, CallError> {
     let _ = Access::Admin.check(auth, DEPLOY_PROCEDURE)?;
@@ -15,7 +17,7 @@ pub(crate) fn check_deploy_call(auth: &Auth, arguments: &Arguments) -> Result<De
     })
 }
 
-/// Adds the record of a deploy to the drained `overlay`. `bundle` is the deploy's arguments with the
+/// Adds the first record of a deploy to the drained `overlay`. `bundle` is the deploy's arguments with the
 /// manifest that their code declares, or why there is none.
 pub(super) fn commit_deploy(
     overlay: &mut Overlay,
@@ -25,8 +27,12 @@ pub(super) fn commit_deploy(
 ) {
     let prepared = bundle.and_then(|(arguments, manifest)| {
         let deploy = overlay.prepare_deploy(manifest, &arguments.allow_drop)?;
-        let report = DeployReport { changes: deploy.plan.descriptions.clone() };
-        Ok((arguments, deploy, Payload::from_value(&report).expect("a report is a list of strings")))
+        let report = DeployReport {
+            changes: deploy.plan.descriptions.clone(),
+            breaking_changes: deploy.plan.breaking_changes.clone(),
+            backfill_row_count: deploy.backfill_row_count,
+        };
+        Ok((arguments, deploy, Payload::from_value(&report).expect("a report is strings and a count")))
     });
     match prepared {
         Ok((arguments, deploy, report)) if !arguments.dry_run => {
@@ -34,4 +40,9 @@ pub(super) fn commit_deploy(
         }
         unchanged => overlay.begin(time_ms).commit_call(origin, unchanged.map(|(_, _, report)| report)),
     };
+}
+
+/// Returns whether `call` may start a deploy. While one is in progress, any other is refused at once.
+pub(super) fn is_new_deploy(overlay: &Overlay, call: &ForwardedCall) -> bool {
+    &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin() && !overlay.base().has_staged_deploy()
 }

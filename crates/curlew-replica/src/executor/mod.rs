@@ -20,8 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::admin::DEPLOY_PROCEDURE;
-use curlew_state::Version;
+use curlew_state::{DeployAdvance, Version};
 use curlew_types::{LogIndex, Term};
 
 pub(crate) use self::deploy::check_deploy_call;
@@ -155,13 +154,16 @@ impl Executor {
         let (overlay, next_item) = (&mut pipeline.overlay, self.scheduler.window.peek());
         // A deploy waits at the front, and holds everything else up, until the overlay drains.
         if let Some(Item { work: Work::Call(QueuedCall { call, .. }), .. }) = next_item
-            && &*call.name == DEPLOY_PROCEDURE
-            && call.auth.is_admin()
+            && deploy::is_new_deploy(overlay, call)
             && !overlay.is_drained()
         {
             return false;
         }
         let time_ms = next_item.map_or(time_ms, |item| item.inputs.time_ms);
+        match overlay.advance_deploy(time_ms) {
+            DeployAdvance::Idle => {}
+            advance => return advance == DeployAdvance::Recorded,
+        }
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if next_item.is_some() {

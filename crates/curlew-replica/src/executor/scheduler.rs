@@ -153,6 +153,8 @@ impl Scheduler {
         let admission =
             if is_same_epoch { overlay.admit_call(&origin, item.inputs.time_ms) } else { Admission::Expired };
         let should_run = match admission {
+            // Its node forwards it again until the deploy's last record answers it.
+            Admission::Run if overlay.is_staged_call(&origin) => false,
             Admission::Run => !self.commit_attempt(overlay, item, attempt),
             Admission::WaitForPrevious => {
                 self.calls.park(queued.clone());

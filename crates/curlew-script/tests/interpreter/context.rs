@@ -97,8 +97,8 @@ fn refused_operations_keep_their_code_and_can_be_caught() {
                 "!invalid_value: the option delayMs must be an integer",
             ),
             (
-                "ctx.tasks.schedule(remind, { id: 1 }, { cron: '* * * * *' })",
-                "!invalid_value: the option cron is not supported",
+                "ctx.tasks.schedule(remind, { id: 1 }, { cron: 5 })",
+                "!invalid_value: the option cron must be a string",
             ),
             ("ctx.revoke('ann')", "!procedure_failed: TypeError: ctx.revoke is not supported"),
         ],
@@ -112,7 +112,7 @@ fn schedules_and_runs_tasks() {
         ("ctx.tasks.schedule(remind, { id: 6 }, { key: 'b', everyMs: 5 })", "null"),
         (
             "ctx.tasks.get('b')",
-            r#"{"key":"b","name":"remind","args":{"id":6},"dueMs":1700000000005,"everyMs":5,"attempt":1,"failed":false}"#,
+            r#"{"key":"b","name":"remind","args":{"id":6},"dueMs":1700000000005,"everyMs":5,"cron":null,"timeZone":null,"attempt":1,"failed":false}"#,
         ),
         (
             "[ctx.tasks.cancel('b'), ctx.tasks.cancel('b'), ctx.tasks.get('b'), ctx.task === undefined]",

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use curlew_script::{CallContext, Host, Interpreter, LogLevel};
 use curlew_state::{BatchId, CallOrigin, Overlay, State};
-use curlew_types::{Auth, CallError, CallId, CallResult, Dialect, Payload, ProcedureKind, check_payload};
+use curlew_types::{
+    Auth, CallError, CallId, CallResult, Dialect, Event, Payload, ProcedureKind, check_payload,
+};
 
 /// 2023-11-14T22:13:20Z.
 pub const START_TIME_MS: u64 = 1_700_000_000_000;
@@ -42,6 +44,8 @@ pub struct Fixture {
     pub overlay: Overlay,
     pub auth: Auth,
     pub time_ms: u64,
+    /// The events of the applied records.
+    pub events: Vec<Event>,
     last_id: u64,
 }
 
@@ -57,12 +61,22 @@ impl Fixture {
         let (host, mut state) = (FakeHost::default(), State::new());
         let auth = Auth { subject: Some("ann".into()), roles: vec!["driver".into()], ..Auth::ANONYMOUS };
         let (interpreter, overlay) = (Interpreter::new(host.clone()), Overlay::new(state.publish()));
-        Self { host, interpreter, state, overlay, auth, time_ms: START_TIME_MS, last_id: 0 }
+        Self {
+            host,
+            interpreter,
+            state,
+            overlay,
+            auth,
+            time_ms: START_TIME_MS,
+            events: Vec::new(),
+            last_id: 0,
+        }
     }
 
     pub fn deploy_source(&mut self, source: &str) -> Result<(), CallError> {
         let directory = tempfile::tempdir().unwrap();
-        let import = r#"import { AppError, mutation, query, room, t, table, task } from "@curlew/server";"#;
+        let import =
+            r#"import { AppError, mutation, publishTo, query, room, t, table, task } from "@curlew/server";"#;
         std::fs::write(directory.path().join("app.ts"), format!("{import}{source}")).unwrap();
         self.deploy_directory(directory.path())
     }
@@ -113,7 +127,8 @@ impl Fixture {
         while let Some(batch) =
             self.overlay.take_batch(BatchId { number: self.last_id, ..BatchId::default() })
         {
-            self.state.apply_batch(&batch.bytes).unwrap();
+            let records = self.state.apply_batch(&batch.bytes).unwrap().records;
+            self.events.extend(records.into_iter().flat_map(|record| record.events));
             self.last_id += 1;
         }
         assert!(self.overlay.advance(self.state.publish()));

@@ -6,6 +6,7 @@ mod errors;
 mod fixture;
 mod isolation;
 mod limits;
+mod schema;
 mod values;
 
 use curlew_types::CallResult;

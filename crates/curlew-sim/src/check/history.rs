@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use curlew_consensus::{CommittedEntry, EntryPayload};
-use curlew_state::{Batch, Origin, Record, State, StateConfig, Version};
+use curlew_state::{Batch, DeployStep, Effect, Origin, Record, State, StateConfig, Version};
 use curlew_types::{CallResult, Event, Payload, Position, Seq, SystemCode};
 use serde_json::Value;
 
 use super::calls::{CallIndex, CallTable};
 use super::model::{Expected, Model, Rows};
-use crate::application::format_room;
+use crate::application::{Mutation, format_room};
 use crate::coverage::{Coverage, Path};
 
 pub(super) struct CommittedRecord {
@@ -89,13 +89,21 @@ impl History {
                 let call = calls.find_call(origin);
                 calls.check_commit(call, &self.call_seqs);
                 self.call_seqs.insert(call, seq);
+                // A deploy that fails after its backfill began has one effect, which removes its indexes.
+                let ends_backfill = self.model.has_staged_deploy()
+                    && (result.is_ok() || effects.len() == 1)
+                    && matches!(effects.first(), Some(Effect::Deploy { .. }));
                 assert!(
-                    result.is_ok() || effects.is_empty(),
+                    result.is_ok() || effects.is_empty() || ends_backfill,
                     "the rejected call of record {seq} has effects"
                 );
                 coverage.record_if(result.is_err(), Path::RejectedCall);
                 if is_abandoned {
                     Err(SystemCode::TimeLimitExceeded.as_str())
+                } else if let (true, &Mutation::Deploy { version }) =
+                    (ends_backfill, calls.get_mutation(call))
+                {
+                    self.model.finish_deploy(version, result.is_err())
                 } else {
                     self.model.run_mutation(calls.get_mutation(call), time_ms)
                 }
@@ -106,8 +114,13 @@ impl History {
                 coverage.record_if(is_coalesced, Path::IntervalsCoalesced);
                 expected
             }
-            Origin::Time | Origin::VerifyMarker { .. } => Ok(None),
+            Origin::DeployStep if matches!(effects[..], [Effect::DeployStep(DeployStep::Stage { .. })]) => {
+                self.model.stage_deploy();
+                Ok(None)
+            }
+            Origin::Time | Origin::VerifyMarker { .. } | Origin::DeployStep => Ok(None),
         };
+        self.model.finish_record();
         let is_expected = match (&expected, &result) {
             (Ok(expected), Ok(actual)) => {
                 expected.as_ref().is_none_or(|value| *value == decode_value(actual))

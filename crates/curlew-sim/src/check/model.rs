@@ -30,6 +30,11 @@ impl Rows {
         json!({ "version": self.version, "counts": self.counts, "jobs": jobs.collect::<Vec<_>>() })
     }
 
+    /// Returns whether the rows keep the constraints of `version`.
+    fn fit_version(&self, version: usize) -> bool {
+        version < INDEX_VERSION || self.jobs.iter().flatten().all(|job| self.count_jobs_of(job.0) == 1)
+    }
+
     fn count_jobs_of(&self, driver: u64) -> usize {
         self.jobs.iter().flatten().filter(|job| job.0 == driver).count()
     }
@@ -62,6 +67,8 @@ pub(super) type Expected = Result<Option<Value>, &'static str>;
 pub(super) struct Model {
     pub rows: Rows,
     tasks: BTreeMap<String, Task>,
+    /// The rows after each record since the deploy in progress began, or none without one.
+    staged_rows: Vec<Rows>,
     /// The zone and count of each event of the last record.
     pub events: Vec<(usize, u64)>,
 }
@@ -69,6 +76,28 @@ pub(super) struct Model {
 impl Model {
     pub fn get_next_task_time_ms(&self) -> Option<u64> {
         self.tasks.values().map(|task| task.run_at_ms).min()
+    }
+
+    pub fn has_staged_deploy(&self) -> bool {
+        !self.staged_rows.is_empty()
+    }
+
+    pub fn stage_deploy(&mut self) {
+        assert!(!self.has_staged_deploy(), "a deploy began while another was in progress");
+        self.staged_rows.push(self.rows);
+    }
+
+    /// Runs the last record of the deploy in progress. It must fail if the rows break a constraint of
+    /// `version` now, and may fail only if they have done so since it began.
+    pub fn finish_deploy(&mut self, version: usize, has_failed: bool) -> Expected {
+        let may_fail = self.staged_rows.drain(..).any(|rows| !rows.fit_version(version));
+        if has_failed && may_fail { Err(SystemCode::InvalidDeploy.as_str()) } else { self.deploy(version) }
+    }
+
+    pub fn finish_record(&mut self) {
+        if self.has_staged_deploy() {
+            self.staged_rows.push(self.rows);
+        }
     }
 
     fn change_zone(&mut self, zone: usize) -> u64 {
@@ -108,10 +137,10 @@ impl Model {
     }
 
     fn deploy(&mut self, version: usize) -> Expected {
-        let rows = &mut self.rows;
-        if version >= INDEX_VERSION && rows.jobs.iter().flatten().any(|job| rows.count_jobs_of(job.0) > 1) {
+        if self.has_staged_deploy() || !self.rows.fit_version(version) {
             return Err(SystemCode::InvalidDeploy.as_str());
         }
+        let rows = &mut self.rows;
         if version < FIELD_VERSION {
             rows.jobs.iter_mut().flatten().for_each(|job| job.1 = DEFAULT_PRIORITY);
         }

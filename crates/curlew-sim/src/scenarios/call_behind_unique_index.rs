@@ -8,22 +8,24 @@ use crate::network::{Closure, list_routes};
 #[test]
 fn the_call_waits_and_runs_under_the_new_schema() {
     run_scenario(|world, [leader, first, second]| {
-        let call = world.start_mutation(leader, accept_job(0, 7));
-        assert_eq!(world.wait_for_commit(call), None);
-
         let acknowledgements = list_routes(&[first, second], &[leader]);
         world.close_routes(&acknowledgements, Closure::Hold);
         let deploy = world.deploy_version(leader, INDEX_VERSION);
         world.wait_for_proposal(leader);
         let proposal_count = world.get_observations(leader).proposal_count;
-        let duplicate = world.start_mutation(leader, accept_job(1, 7));
-        world.wait_for_forwarded_call(leader);
+        let calls = [0, 1].map(|job| {
+            let call = world.start_mutation(leader, accept_job(job, 7));
+            world.wait_for_forwarded_call(leader);
+            call
+        });
         world.run_for(ms(50));
         assert!(!world.checker.has_committed(deploy));
         assert_eq!(world.get_observations(leader).proposal_count, proposal_count);
 
         world.open_routes(&acknowledgements);
         assert_eq!(world.wait_for_commit(deploy), None);
-        assert_eq!(world.wait_for_commit(duplicate), Some("duplicate_key"));
+        let mut codes = calls.map(|call| world.wait_for_commit(call).map(String::from));
+        codes.sort();
+        assert_eq!(codes, [None, Some("duplicate_key".into())]);
     });
 }

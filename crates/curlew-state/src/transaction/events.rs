@@ -12,7 +12,7 @@ impl Transaction<'_> {
     /// Emits the event `name` with `data` to the room exported as `room`. `key` is null for a room
     /// without a key.
     pub fn emit(&mut self, room: &str, key: &[u8], name: &str, data: &[u8]) -> Result<(), CallError> {
-        let overlay = self.source.get_overlay()?;
+        self.source.get_overlay()?;
         let schema = self
             .catalog
             .get_room(room)
@@ -29,9 +29,17 @@ impl Transaction<'_> {
             .map_err(|error| convert_type_error(error.in_field("key").in_field(room)))?;
         check_value(&event.value_type, data, Dialect::Native, value)
             .map_err(|error| convert_type_error(error.in_field(name).in_field(room)))?;
+        self.push_event(room, name)
+    }
+
+    /// Emits the address and the data in the buffers. `source` is the room or table that errors name.
+    #[inline]
+    pub(super) fn push_event(&mut self, source: &str, name: &str) -> Result<(), CallError> {
+        let overlay = self.source.get_overlay()?;
+        let Buffers { room: address, value, .. } = &self.buffers;
         if value.len() > MAX_EVENT_BYTES {
             let message = format!(
-                "the event {room}.{name} has {} bytes, expected at most {MAX_EVENT_BYTES}",
+                "the event {source}.{name} has {} bytes, expected at most {MAX_EVENT_BYTES}",
                 value.len()
             );
             return Err(self.usage.fail_call(CallError::system(SystemCode::LimitExceeded, message)));

@@ -2,9 +2,12 @@
 //!
 //! Each operation makes all of its checks before its first write, so one that fails changes nothing.
 
+mod builtins;
 mod events;
+mod publishing;
 mod tables;
 mod tasks;
+mod tracking;
 mod usage;
 
 use std::sync::Arc;
@@ -14,6 +17,7 @@ use curlew_types::{CallError, CallResult, Catalog, ScanBounds, Seq, SystemCode, 
 
 pub use tables::ScanOptions;
 pub use tasks::ScheduleOptions;
+use tracking::TrackedRows;
 use usage::{Resource, Usage};
 
 use crate::rows::IndexChanges;
@@ -47,6 +51,7 @@ pub(crate) struct Buffers {
     room: String,
     bounds: ScanBounds,
     index_changes: IndexChanges,
+    tracked_rows: TrackedRows,
 }
 
 impl Source<'_> {
@@ -150,7 +155,10 @@ impl<'a> Transaction<'a> {
     }
 
     fn commit(mut self, origin: Origin, result: CallResult) -> Seq {
-        let result = self.check_result(result);
+        let mut result = self.check_result(result);
+        if self.has_tracked_rows() {
+            result = result.and_then(|value| self.take_checked_rows().map(|_| value));
+        }
         let overlay = self.source.get_overlay().expect("only a writable transaction commits");
         if let Err(error) = &result {
             overlay.roll_back();
@@ -166,6 +174,9 @@ impl Drop for Transaction<'_> {
     fn drop(&mut self) {
         if let Source::Overlay(overlay) = &mut self.source {
             overlay.roll_back();
+            if !self.buffers.tracked_rows.is_empty() {
+                self.buffers.tracked_rows = TrackedRows::default();
+            }
             overlay.buffers = std::mem::take(&mut self.buffers);
         }
     }

@@ -29,8 +29,7 @@ fn find_table(catalog: &Catalog, table: TableId) -> Result<&TableSchema, CallErr
 
 /// Keys come from stored rows as often as from the caller, so only admins see them.
 fn create_key_error(code: SystemCode, message: String, schema: &TableSchema, key: &[u8]) -> CallError {
-    let detail =
-        format!("{message}: primary key {}", schema.key_to_payload(key).to_json().unwrap_or_default());
+    let detail = format!("{message}: primary key {}", schema.format_key(key));
     create_private_error(code, message, detail)
 }
 
@@ -42,7 +41,7 @@ impl Buffers {
 
     /// Sets the row at `self.key` to `self.value`, or deletes it. `index_changes` is computed already.
     fn record_row_write(
-        &self,
+        &mut self,
         overlay: &mut Overlay,
         schema: &TableSchema,
         is_deletion: bool,
@@ -55,6 +54,9 @@ impl Buffers {
         }
         let row = (!is_deletion).then_some(self.value.as_slice());
         usage.charge_output(Resource::RowsWritten, self.key.len() + row.map_or(0, <[u8]>::len))?;
+        if schema.is_tracked() {
+            self.tracked_rows.track_write(&overlay.store, schema, &self.key, usage)?;
+        }
         write_row(&mut overlay.store, schema.id, &self.key, row, &self.index_changes);
         overlay.effects.push(&Effect::WriteRow { table: schema.id, key: &self.key, row });
         Ok(())
@@ -109,7 +111,11 @@ impl Transaction<'_> {
             .index_changes
             .compute(schema, Some(old_row), None)
             .map_err(|error| usage.convert_table_error(error))?;
-        buffers.record_row_write(overlay, schema, true, usage).map(|()| true)
+        buffers.record_row_write(overlay, schema, true, usage)?;
+        if !schema.referrers.is_empty() {
+            self.apply_delete_actions(table)?;
+        }
+        Ok(true)
     }
 
     /// Returns the rows that `options` covers, in order. It fails if they pass the limit on reads.

@@ -2,7 +2,7 @@
 
 use curlew_types::limits::MAX_IDENTIFIER_BYTES;
 use curlew_types::msgpack::MAX_SAFE_INTEGER;
-use curlew_types::{CallError, Dialect, TaskId, check_payload};
+use curlew_types::{CallError, CronSchedule, DEFAULT_TIME_ZONE, Dialect, TaskId, check_payload};
 
 use super::{Resource, Transaction, convert_type_error, create_invalid_value_error};
 use crate::tasks::{read_task, write_task};
@@ -19,12 +19,29 @@ pub struct ScheduleOptions<'a> {
     pub delay_ms: Option<u64>,
     /// The interval at which the task recurs.
     pub every_ms: Option<u64>,
+    /// The cron expression by which the task recurs. It excludes the times above.
+    pub cron: Option<&'a str>,
+    /// The time zone of `cron`.
+    pub time_zone: Option<&'a str>,
 }
 
 impl ScheduleOptions<'_> {
     /// Returns when the first occurrence is due, and how the task recurs.
     fn resolve_times(&self, time_ms: u64) -> Result<(u64, Recurrence), CallError> {
         let refuse_options = |message: &str| Err(create_invalid_value_error(message.into()));
+        if let Some(expression) = self.cron {
+            if self.at_ms.or(self.delay_ms).or(self.every_ms).is_some() {
+                return refuse_options("a task with cron takes no atMs, delayMs or everyMs");
+            }
+            let time_zone = self.time_zone.unwrap_or(DEFAULT_TIME_ZONE).into();
+            let cron = Box::new(CronSchedule { expression: expression.into(), time_zone });
+            return match cron.find_next_ms(time_ms) {
+                Ok(due_ms) => Ok((due_ms, Recurrence::Cron(cron))),
+                Err(error) => refuse_options(&error.to_string()),
+            };
+        } else if self.time_zone.is_some() {
+            return refuse_options("a task's timeZone requires cron");
+        }
         let due_ms = match (self.at_ms, self.delay_ms) {
             (Some(_), Some(_)) => return refuse_options("a task takes atMs or delayMs, not both"),
             (Some(at_ms), None) => at_ms,
@@ -49,7 +66,7 @@ fn check_key(key: &str) -> Result<TaskKey, CallError> {
     Ok(TaskKey::Named(key.into()))
 }
 
-fn record_task_write(overlay: &mut Overlay, key: TaskKey, task: Option<Task>) {
+pub(super) fn record_task_write(overlay: &mut Overlay, key: TaskKey, task: Option<Task>) {
     write_task(&mut overlay.store, &key, task.as_ref());
     overlay.effects.push(&Effect::WriteTask { key, task });
 }

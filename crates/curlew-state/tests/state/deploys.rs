@@ -1,6 +1,6 @@
 //! Deploys over stored rows and pending tasks, and the log across them.
 
-use curlew_state::{Batch, LogFormatter};
+use curlew_state::{Batch, LogFormatter, Version};
 use curlew_types::SystemCode;
 use serde_json::{Value, json};
 
@@ -15,11 +15,23 @@ fn change_manifest(pointer: &str, value: Value) -> Value {
 }
 
 fn check_refusal(fixture: &mut Fixture, manifest: Value, expected_text: &str) {
-    let hash = fixture.drain().compute_hash();
+    // A refusal that follows a backfill has records, so the counters and the outcomes differ.
+    let describe_application = |version: Version| {
+        let sizes: Vec<_> =
+            version.trees().filter(|(id, _)| *id >= 64).map(|(id, tree)| (id, tree.len())).collect();
+        let catalog = version.catalog();
+        (
+            sizes,
+            catalog.tables().cloned().collect::<Vec<_>>(),
+            catalog.tasks().cloned().collect::<Vec<_>>(),
+            version.bundle().cloned(),
+        )
+    };
+    let application = describe_application(fixture.drain());
     let error = fixture.deploy(manifest, &[]).unwrap_err();
     assert_eq!(error.system_code(), Some(SystemCode::InvalidDeploy));
     assert!(error.message.contains(expected_text), "{error}");
-    assert_eq!(fixture.drain().compute_hash(), hash);
+    assert_eq!(describe_application(fixture.drain()), application);
 }
 
 #[test]
@@ -34,7 +46,7 @@ fn new_index_must_fit_the_stored_rows() {
     check_refusal(
         &mut fixture,
         change_manifest("/tables/0/indexes/0", unique_zone),
-        "jobs.byZone: in the row with key 2",
+        "jobs.byZone: the rows with keys 1 and 2",
     );
     let mut manifest = create_manifest();
     manifest["tables"][1]["indexes"] = json!([{ "name": "byText", "fields": ["text"] }]);

@@ -2,8 +2,8 @@
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_state::{
-    AppliedRecord, BatchId, CallOrigin, Overlay, ScanOptions, State, StateConfig, StateLoader, Transaction,
-    Version,
+    AppliedRecord, BatchId, CallOrigin, DeployAdvance, Overlay, ScanOptions, State, StateConfig, StateLoader,
+    Transaction, Version,
 };
 use curlew_types::{
     CallError, CallId, CallResult, Epoch, Manifest, Payload, SystemCode, TableId, TaskId, Term,
@@ -189,16 +189,31 @@ impl Fixture {
     }
 
     pub fn deploy(&mut self, manifest: Value, allow_drop: &[&str]) -> Result<(), CallError> {
+        let call = self.start_deploy(manifest, allow_drop)?;
+        self.finish_deploy(&call)
+    }
+
+    /// Applies the remaining records of the deploy that `call` started, and returns its outcome.
+    pub fn finish_deploy(&mut self, call: &CallOrigin) -> Result<(), CallError> {
+        self.apply_all();
+        while self.overlay.advance_deploy(self.time_ms) == DeployAdvance::Recorded {
+            self.apply_all();
+        }
+        self.overlay.base().get_outcome(call.subject.as_deref(), &call.call_id).unwrap().result.map(drop)
+    }
+
+    /// Applies the first record of a deploy, and returns its call.
+    pub fn start_deploy(&mut self, manifest: Value, allow_drop: &[&str]) -> Result<CallOrigin, CallError> {
         self.apply_all();
         let code = manifest.to_string();
         let manifest: Manifest = json_text::from_slice(code.as_bytes()).unwrap();
         let allow_drop: Vec<_> = allow_drop.iter().map(ToString::to_string).collect();
         let deploy = self.overlay.prepare_deploy(manifest, &allow_drop)?;
         let call = self.create_next_call();
-        self.overlay.commit_deploy(self.time_ms, call, &deploy, &code, "map", Payload::NULL);
+        self.overlay.commit_deploy(self.time_ms, call.clone(), &deploy, &code, "map", Payload::NULL);
         assert!(self.overlay.is_deploy_pending());
         self.apply_all();
-        Ok(())
+        Ok(call)
     }
 }
 

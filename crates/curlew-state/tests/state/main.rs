@@ -1,5 +1,6 @@
 //! Tests of the replicated state through its public API.
 
+mod backfills;
 mod batches;
 mod deploys;
 mod fixture;

@@ -10,8 +10,14 @@ const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;
 /// The id of the tree that holds the tasks, which is part of the checkpoint format.
 const TASKS_TREE: u32 = 4;
 
-pub const KEYED: ScheduleOptions<'_> =
-    ScheduleOptions { key: Some("key"), at_ms: None, delay_ms: None, every_ms: None };
+pub const KEYED: ScheduleOptions<'_> = ScheduleOptions {
+    key: Some("key"),
+    at_ms: None,
+    delay_ms: None,
+    every_ms: None,
+    cron: None,
+    time_zone: None,
+};
 
 pub fn schedule_task(
     transaction: &mut Transaction<'_>,

@@ -4,8 +4,9 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+use super::builtins::find_builtin_procedure;
 use super::room::ADDRESS_SEPARATOR;
-use super::{Name, Procedure, RetryPolicy, Room, Type};
+use super::{CronSchedule, Name, Procedure, RetryPolicy, Room, Type};
 use crate::limits::MAX_IDENTIFIER_BYTES;
 use crate::{CallError, Payload, SystemCode, TableId, TableSchema};
 
@@ -27,6 +28,8 @@ pub struct TaskSchema {
     pub args: Type,
     /// How a failed occurrence is retried.
     pub retry: RetryPolicy,
+    /// When it recurs by itself, from the deploy on.
+    pub cron: Option<CronSchedule>,
     /// The rename that has been applied already.
     pub(super) renamed_from: Option<Name>,
 }
@@ -90,9 +93,9 @@ impl Catalog {
         Some(&self.tasks[index])
     }
 
-    /// Returns the query or mutation exported as `name`.
+    /// Returns the query or mutation exported as `name`, or the built-in one.
     pub fn get_procedure(&self, name: &str) -> Option<&Procedure> {
-        self.procedures.get(name)
+        self.procedures.get(name).or_else(|| find_builtin_procedure(name))
     }
 
     /// Returns the room exported as `name`.

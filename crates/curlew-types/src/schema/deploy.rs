@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::catalog::NameMap;
+use super::compatibility::list_breaking_changes;
 use super::evolve::{create_table, evolve_table};
+use super::references::{add_implicit_indexes, describe_reference_changes, link_references};
 use super::validate::validate_manifest;
 use super::{Catalog, Manifest, Name, Procedure, Room, TableDefinition, TaskDefinition, TaskId, TaskSchema};
 use crate::{CallError, IndexId, IndexSchema, SystemCode, TableId, TableSchema};
@@ -36,7 +40,7 @@ impl From<DeployError> for CallError {
 }
 
 /// An index that a deploy adds or drops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexChange {
     /// Its table.
     pub table: TableId,
@@ -45,7 +49,7 @@ pub struct IndexChange {
 }
 
 /// A task whose pending occurrences a deploy may strand.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskChange {
     /// The task.
     pub id: TaskId,
@@ -56,7 +60,7 @@ pub struct TaskChange {
 }
 
 /// The effects of a deploy.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeployPlan {
     /// The new catalog.
     pub catalog: Catalog,
@@ -72,6 +76,8 @@ pub struct DeployPlan {
     pub changed_tasks: Vec<TaskChange>,
     /// One line for each change.
     pub descriptions: Vec<String>,
+    /// One line for each change that can break a client of the current application.
+    pub breaking_changes: Vec<String>,
 }
 
 /// Validates `manifest` and plans replacing `current` with it. `allow_drop` names the tables,
@@ -82,11 +88,13 @@ pub fn plan_deploy(
     allow_drop: &[String],
 ) -> Result<DeployPlan, DeployError> {
     validate_manifest(&mut manifest)?;
+    manifest.tables.iter_mut().for_each(add_implicit_indexes);
     let mut planner = Planner { current, allow_drop, plan: DeployPlan::default() };
     planner.plan.catalog.last_id = current.last_id;
     planner.plan_tables(&manifest.tables)?;
     planner.plan_tasks(manifest.tasks)?;
     planner.plan_procedures_and_rooms(manifest.procedures, manifest.rooms);
+    planner.plan.breaking_changes = list_breaking_changes(current, &planner.plan.catalog);
     Ok(planner.plan)
 }
 
@@ -119,6 +127,8 @@ impl Planner<'_> {
             self.plan.catalog.tables.insert(table.name.clone(), table);
         }
         self.plan.catalog.tables.sort_by_key(|_, table| table.id);
+        link_references(&mut self.plan.catalog, definitions);
+        describe_reference_changes(current, &self.plan.catalog, &mut self.plan.descriptions);
         Ok(())
     }
 
@@ -131,6 +141,10 @@ impl Planner<'_> {
             let mut descriptions = Vec::new();
             if old.name != definition.name {
                 descriptions.push(format!("rename table {} to {}", old.name, definition.name));
+            }
+            if old.is_published != definition.is_published {
+                let verb = if definition.is_published { "start" } else { "stop" };
+                descriptions.push(format!("{verb} publishing table {}", definition.name));
             }
             match evolve_table(old, definition, self.allow_drop, &mut descriptions) {
                 Ok(table) => {
@@ -187,6 +201,7 @@ impl Planner<'_> {
                 id,
                 name: index.name.clone(),
                 is_unique: index.unique,
+                is_staged: false,
                 columns,
             });
         }
@@ -207,12 +222,15 @@ impl Planner<'_> {
             self.plan.descriptions.push(format!("drop task {}", old.name));
             self.plan.dropped_tasks.push(self.create_task_change(old.id, &old.name));
         }
-        for (TaskDefinition { name, args, retry, renamed_from }, source) in
+        for (TaskDefinition { name, args, retry, cron, renamed_from }, source) in
             definitions.into_iter().zip(sources)
         {
             let id = if let Some(old) = source.map(|index| &current.tasks[index]) {
                 if old.name != name {
                     self.plan.descriptions.push(format!("rename task {} to {name}", old.name));
+                }
+                if old.cron != cron {
+                    self.plan.descriptions.push(format!("change the cron schedule of task {name}"));
                 }
                 if old.args != args {
                     self.plan.descriptions.push(format!("change the arguments of task {name}"));
@@ -223,7 +241,10 @@ impl Planner<'_> {
                 self.plan.descriptions.push(format!("add task {name}"));
                 TaskId(self.plan.catalog.allocate_id())
             };
-            self.plan.catalog.tasks.insert(name.clone(), TaskSchema { id, name, args, retry, renamed_from });
+            self.plan
+                .catalog
+                .tasks
+                .insert(name.clone(), TaskSchema { id, name, args, retry, cron, renamed_from });
         }
         self.plan.catalog.tasks.sort_by_key(|_, task| task.id);
         Ok(())

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Field, Name, Room, Type};
+use super::{Access, CronSchedule, Field, Name, Room, Type};
+use crate::OnDelete;
 
 /// Everything that `app.ts` exports, except code. In its JSON, optional fields may be absent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +32,27 @@ pub struct TableDefinition {
     /// The secondary indexes.
     #[serde(default)]
     pub indexes: Vec<IndexDefinition>,
+    /// The fields that are a `t.ref`. Each has the type of its target's primary key.
+    #[serde(default)]
+    pub references: Vec<ReferenceDefinition>,
+    /// Whether it has a `publish` function.
+    #[serde(default)]
+    pub is_published: bool,
     /// The table's name in the previous deploy.
     pub renamed_from: Option<Name>,
+}
+
+/// A `t.ref(...)` field of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ReferenceDefinition {
+    /// The field.
+    pub field: Name,
+    /// The table that it refers to.
+    pub table: Name,
+    /// What deleting a row of that table does.
+    #[serde(default)]
+    pub on_delete: OnDelete,
 }
 
 /// A table's primary key. Its JSON is `{"field": "id"}` or `{"tuple": ["city", "id"]}`.
@@ -106,6 +126,8 @@ pub struct TaskDefinition {
     /// How a failed occurrence is retried.
     #[serde(default)]
     pub retry: RetryPolicy,
+    /// When it recurs by itself, from the deploy on.
+    pub cron: Option<CronSchedule>,
     /// The task's name in the previous deploy.
     pub renamed_from: Option<Name>,
 }

@@ -1,23 +1,30 @@
 //! Declared types, an application's declarations, and how a deploy turns them into a catalog.
 
 mod access;
+mod builtins;
 mod catalog;
 pub(crate) mod check;
+mod compatibility;
+mod cron;
 mod deploy;
 mod evolve;
 mod manifest;
+mod references;
 mod room;
+mod staging;
 mod type_error;
 mod types;
 mod validate;
 
 pub use access::{Access, AccessDecision};
+pub use builtins::*;
 pub use catalog::{Catalog, TaskId, TaskSchema};
 pub use check::{check_payload, check_value};
+pub use cron::{CronSchedule, DEFAULT_TIME_ZONE, ScheduleError, find_time_zone};
 pub use deploy::{DeployError, DeployPlan, IndexChange, TaskChange, plan_deploy};
 pub use manifest::{
-    IndexDefinition, Manifest, PrimaryKey, Procedure, ProcedureKind, RetryPolicy, TableDefinition,
-    TaskDefinition,
+    IndexDefinition, Manifest, PrimaryKey, Procedure, ProcedureKind, ReferenceDefinition, RetryPolicy,
+    TableDefinition, TaskDefinition,
 };
 pub use room::{Room, RoomKey};
 pub use type_error::TypeError;

@@ -23,7 +23,7 @@ struct Details {
 impl TypeError {
     /// Creates an error with an empty path.
     #[cold]
-    pub(crate) fn new(expected: impl ToString, given: impl ToString) -> Self {
+    pub fn new(expected: impl ToString, given: impl ToString) -> Self {
         Self(Box::new(Details {
             path: String::new(),
             expected: expected.to_string(),

@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 
 use super::check::check_value_at_depth;
+use super::references::validate_references;
 use super::room::ADDRESS_SEPARATOR;
-use super::{Field, Manifest, Name, Room, RoomKey, TableDefinition, Type};
+use super::{
+    CHANGE_EVENT, Field, Manifest, Name, RESERVED_PREFIX, Room, RoomKey, TableDefinition, TaskDefinition,
+    Type,
+};
 use crate::limits::{MAX_ENUM_VALUES, MAX_FIELDS_PER_TYPE, MAX_NAME_BYTES, MAX_NESTING_DEPTH};
 use crate::{DeployError, Dialect, Payload};
 
-/// Starts the names of built-in procedures.
-const RESERVED_PREFIX: char = '$';
-
-type Validation = Result<(), DeployError>;
+pub(super) type Validation = Result<(), DeployError>;
 
 /// Fails with `reason` for the declaration at `path` unless `condition` holds.
-fn require(condition: bool, path: &str, reason: impl FnOnce() -> String) -> Validation {
+pub(super) fn require(condition: bool, path: &str, reason: impl FnOnce() -> String) -> Validation {
     if condition {
         Ok(())
     } else {
@@ -30,6 +31,7 @@ pub(super) fn validate_manifest(manifest: &mut Manifest) -> Validation {
     validate_names("app", "export", export_names, usize::MAX)?;
     validate_names("app", "room", manifest.rooms.iter().map(|room| &room.address_name), usize::MAX)?;
     manifest.tables.iter_mut().try_for_each(validate_table)?;
+    validate_references(manifest)?;
     manifest.rooms.iter_mut().try_for_each(validate_room)?;
     for procedure in &mut manifest.procedures {
         let name = &procedure.name;
@@ -41,11 +43,18 @@ pub(super) fn validate_manifest(manifest: &mut Manifest) -> Validation {
             validate_type(&format!("{name}.returns"), returns, 0)?;
         }
     }
-    for task in &mut manifest.tasks {
-        validate_arguments(&task.name, &mut task.args)?;
-        require(task.retry.max_attempts > 0, &task.name, || "retry.maxAttempts must be at least 1".into())?;
-    }
-    Ok(())
+    manifest.tasks.iter_mut().try_for_each(validate_task)
+}
+
+fn validate_task(task: &mut TaskDefinition) -> Validation {
+    validate_arguments(&task.name, &mut task.args)?;
+    require(task.retry.max_attempts > 0, &task.name, || "retry.maxAttempts must be at least 1".into())?;
+    let Some(cron) = &task.cron else { return Ok(()) };
+    let refuse_task = |reason| DeployError::InvalidDeclaration { path: task.name.to_string(), reason };
+    cron.find_next_ms(0).map_err(|error| refuse_task(error.to_string()))?;
+    super::check_payload(&task.args, &Payload::EMPTY_OBJECT.0, Dialect::Native)
+        .map(drop)
+        .map_err(|error| refuse_task(format!("a task with cron runs without arguments, but {error}")))
 }
 
 fn validate_names<'a>(
@@ -155,6 +164,9 @@ fn validate_room(room: &mut Room) -> Validation {
     let name = &room.name;
     require(!room.address_name.contains(ADDRESS_SEPARATOR), name, || {
         format!("the room name {:?} contains {ADDRESS_SEPARATOR:?}", room.address_name)
+    })?;
+    require(room.get_event(CHANGE_EVENT).is_none(), name, || {
+        format!("the event name {CHANGE_EVENT} is reserved")
     })?;
     if let RoomKey::Typed(key_type) = &mut room.key {
         let path = format!("{name}.key");

@@ -107,6 +107,11 @@ impl TableSchema {
         Ok(())
     }
 
+    /// Returns an encoded primary key as JSON, for a message.
+    pub fn format_key(&self, key: &[u8]) -> String {
+        self.key_to_payload(key).to_json().unwrap_or_default()
+    }
+
     /// Returns the native value of an encoded primary key: a scalar, or an array for a tuple key.
     pub fn key_to_payload(&self, mut key: &[u8]) -> Payload {
         let mut output = Vec::new();

@@ -6,12 +6,14 @@
 
 mod key;
 mod ordered;
+mod reference;
 mod row;
 mod scan;
 
 use serde::{Deserialize, Serialize};
 
 pub use key::IndexKeyLayout;
+pub use reference::{OnDelete, Reference};
 pub use row::RowFields;
 pub use scan::{ScanBounds, ScanOrder, ScanRange};
 
@@ -39,8 +41,16 @@ pub struct TableSchema {
     pub name: Name,
     /// Its secondary indexes, in declared order.
     pub indexes: Vec<IndexSchema>,
+    /// Its `t.ref` fields.
+    pub references: Vec<Reference>,
+    /// The `t.ref` fields that refer to it.
+    pub referrers: Vec<Reference>,
+    /// Whether a `publish` function maps its rows to rooms.
+    pub is_published: bool,
     /// Every column that it has ever had, by [`ColumnId`].
     pub(crate) columns: Vec<Column>,
+    /// The columns that the deploy in progress adds after those. No row holds them yet.
+    pub(crate) staged_columns: Vec<Column>,
     pub(crate) primary_key: Vec<ColumnId>,
     pub(crate) has_tuple_key: bool,
     /// The rename that has been applied already.
@@ -56,6 +66,8 @@ pub struct IndexSchema {
     pub name: Name,
     /// Whether two rows may not have the same fields, unless one of the fields is null.
     pub is_unique: bool,
+    /// Whether it belongs to the deploy in progress. Writes maintain it, but it may lack older rows.
+    pub is_staged: bool,
     /// The columns that it orders by, before the primary key.
     pub columns: Vec<ColumnId>,
 }
@@ -121,7 +133,8 @@ impl TableSchema {
 
     /// Returns the column with `id`, which this table's indexes and primary key refer to.
     pub fn get_column(&self, id: ColumnId) -> &Column {
-        &self.columns[id.0 as usize]
+        let index = id.0 as usize;
+        self.columns.get(index).unwrap_or_else(|| &self.staged_columns[index - self.columns.len()])
     }
 
     /// Returns the primary key's columns.
@@ -131,12 +144,18 @@ impl TableSchema {
 
     /// Returns the index named `name`.
     pub fn get_index(&self, name: &str) -> Option<&IndexSchema> {
-        self.indexes.iter().find(|index| *index.name == *name)
+        self.indexes.iter().find(|index| *index.name == *name && !index.is_staged)
     }
 
     /// Returns the index with `id`.
     pub fn get_index_by_id(&self, id: IndexId) -> Option<&IndexSchema> {
         self.indexes.iter().find(|index| index.id == id)
+    }
+
+    /// Returns whether a call's writes to the table need work when it commits.
+    #[inline]
+    pub fn is_tracked(&self) -> bool {
+        self.is_published || !self.references.is_empty() || !self.referrers.is_empty()
     }
 
     /// Returns whether the primary key is a `t.serial()`.

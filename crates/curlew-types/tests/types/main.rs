@@ -1,6 +1,8 @@
 //! Tests of values, schemas, rows and keys through the crate's public interface.
 
 mod check;
+mod compatibility;
+mod cron;
 mod deploy;
 mod documentation;
 mod keys;

@@ -3,9 +3,11 @@
 use std::io::Read;
 
 use anyhow::{Context, ensure};
-use curlew_client::CallOptions;
+use curlew_client::{CallOptions, HttpClient};
 use curlew_types::Payload;
 use curlew_types::limits::MAX_REQUEST_BYTES;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::connection::ConnectionOptions;
 use crate::output::{describe_call_error, print_result};
@@ -41,4 +43,14 @@ fn read_standard_input() -> anyhow::Result<Vec<u8>> {
         .context("cannot read standard input")?;
     ensure!(text.len() <= MAX_REQUEST_BYTES, "the arguments have more than {MAX_REQUEST_BYTES} bytes");
     Ok(text)
+}
+
+/// Calls the built-in procedure `name`, and decodes its result.
+pub async fn call_builtin<T: DeserializeOwned>(
+    client: &HttpClient,
+    name: &str,
+    arguments: &impl Serialize,
+) -> anyhow::Result<T> {
+    let reply = client.call(name, &Payload::from_value(arguments)?, &CallOptions::default()).await?;
+    Ok(reply.result.map_err(describe_call_error)?.to_value()?)
 }

@@ -1,21 +1,34 @@
 //! `curlew deploy`: bundles an application and commits it.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use curlew_bundler::{Bundle, bundle_application};
-use curlew_client::CallOptions;
+use curlew_client::{CallOptions, HttpClient, HttpError, Reply};
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
-use curlew_types::{CallError, Payload};
+use curlew_types::{
+    CANCEL_DEPLOY_PROCEDURE, CallError, DeployProgress, GET_DEPLOY_PROGRESS_PROCEDURE, Payload,
+};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
 
+use super::call::call_builtin;
 use crate::connection::{Connection, ConnectionOptions};
 use crate::output::{describe_call_error, print_notice, print_result};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+const REPORTS_PER_LINE: u64 = 20;
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The directory that holds app.ts
-    #[arg(value_name = "APP_DIR")]
-    app_directory: PathBuf,
-    /// Print the changes without making them
+    #[arg(value_name = "APP_DIR", required_unless_present = "cancel")]
+    app_directory: Option<PathBuf>,
+    /// Make the deploy in progress fail, so that it changes nothing
+    #[arg(long, conflicts_with_all = ["app_directory", "dry_run", "allow_drop"])]
+    cancel: bool,
+    /// Print the changes, and those that can break clients, without making them
     #[arg(long)]
     dry_run: bool,
     /// Allow dropping the data of a table, a TABLE.FIELD or a task; repeat it for several
@@ -26,7 +39,15 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let bundle = bundle_application(&options.app_directory)?;
+    let Some(app_directory) = options.app_directory else {
+        let client = options.connection.resolve()?.create_http_client()?;
+        anyhow::ensure!(
+            call_builtin::<bool>(&client, CANCEL_DEPLOY_PROCEDURE, &json!({})).await?,
+            "no deploy is in progress"
+        );
+        return print_result("cancelled");
+    };
+    let bundle = bundle_application(&app_directory)?;
     let arguments = DeployArguments {
         allow_drop: options.allow_drop,
         dry_run: options.dry_run,
@@ -35,6 +56,16 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let report =
         send_deploy(&options.connection.resolve()?, &arguments).await?.map_err(describe_call_error)?;
     report.changes.iter().try_for_each(print_result)?;
+    report
+        .breaking_changes
+        .iter()
+        .try_for_each(|change| print_result(format_args!("can break old clients: {change}")))?;
+    if options.dry_run && report.backfill_row_count > 0 {
+        let row_count = report.backfill_row_count;
+        print_result(format_args!(
+            "read {row_count} rows for the new indexes and references; one that breaks them fails the deploy"
+        ))?;
+    }
     print_notice(if options.dry_run { "dry run: nothing was deployed" } else { "deployed" });
     Ok(())
 }
@@ -49,16 +80,71 @@ pub fn create_arguments(bundle: Bundle) -> DeployArguments {
     }
 }
 
-/// Returns the cluster's answer to a deploy. The outer error means that there is none.
+/// Returns the cluster's answer to a deploy, and shows its progress meanwhile. The outer error means
+/// that there is no answer.
 pub async fn send_deploy(
     connection: &Connection,
     arguments: &DeployArguments,
 ) -> anyhow::Result<Result<DeployReport, CallError>> {
-    let client = connection.create_http_client()?;
-    let reply =
-        client.call(DEPLOY_PROCEDURE, &Payload::from_value(arguments)?, &CallOptions::default()).await?;
-    Ok(match reply.result {
-        Ok(report) => Ok(report.to_value()?),
-        Err(error) => Err(error),
-    })
+    let arguments = Payload::from_value(arguments)?;
+    let idempotency_key = Some(format!("{:032x}", rand::random::<u128>()));
+    let options = CallOptions { idempotency_key, ..CallOptions::default() };
+    let mut display = ProgressDisplay::default();
+    loop {
+        let (client, report_count) = (connection.create_http_client()?, display.report_count);
+        let reply = tokio::select! {
+            reply = client.call(DEPLOY_PROCEDURE, &arguments, &options) => reply,
+            never = display.poll_progress(&client) => match never {},
+        };
+        // A backfill outlasts any timeout. The same key waits for the same deploy.
+        let has_outcome = reply.as_ref().is_ok_and(|reply| reply.cursor.is_some());
+        if has_outcome || display.report_count == report_count || !is_undecided(&reply) {
+            return Ok(match reply?.result {
+                Ok(report) => Ok(report.to_value()?),
+                Err(error) => Err(error),
+            });
+        }
+    }
+}
+
+fn is_undecided(reply: &Result<Reply, HttpError>) -> bool {
+    reply.as_ref().map_or(true, |reply| reply.result.as_ref().is_err_and(|error| error.http_status() >= 429))
+}
+
+/// A progress bar on a terminal, and otherwise a line now and then.
+#[derive(Default)]
+struct ProgressDisplay {
+    bar: Option<ProgressBar>,
+    report_count: u64,
+}
+
+impl ProgressDisplay {
+    async fn poll_progress(&mut self, client: &HttpClient) -> Infallible {
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            // The deploy's own call reports any failure to reach the cluster.
+            if let Ok(Some(progress)) = call_builtin(client, GET_DEPLOY_PROGRESS_PROCEDURE, &json!({})).await
+            {
+                self.show_progress(progress);
+            }
+        }
+    }
+
+    fn show_progress(&mut self, DeployProgress { step, read_row_count, total_row_count }: DeployProgress) {
+        // Rows that were inserted since the deploy began are read too.
+        let total_row_count = total_row_count.max(read_row_count);
+        let bar = self.bar.get_or_insert_with(|| {
+            let style = ProgressStyle::with_template(
+                "adding {msg} {wide_bar} {human_pos}/{human_len} rows, {eta} left",
+            );
+            ProgressBar::no_length().with_style(style.expect("the template is valid"))
+        });
+        if bar.is_hidden() && self.report_count.is_multiple_of(REPORTS_PER_LINE) {
+            print_notice(format_args!("adding {step}: {read_row_count} of {total_row_count} rows"));
+        }
+        bar.set_message(step);
+        bar.set_length(total_row_count);
+        bar.set_position(read_row_count);
+        self.report_count += 1;
+    }
 }

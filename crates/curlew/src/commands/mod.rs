@@ -15,5 +15,6 @@ pub mod recover;
 pub mod restore;
 pub mod secret;
 pub mod status;
+pub mod task;
 pub mod token;
 pub mod verify;

@@ -14,7 +14,7 @@ fn declare_notes(fields: &str, options: &str) -> String {
     )
 }
 
-fn deploy_source(cluster: &LocalCluster, source: &str, flags: &[&str]) -> Result<String, LaunchError> {
+pub fn deploy_source(cluster: &LocalCluster, source: &str, flags: &[&str]) -> Result<String, LaunchError> {
     let directory = create_application(source);
     cluster.run_admin_command(["deploy", directory.path().to_str().unwrap()].iter().chain(flags))
 }

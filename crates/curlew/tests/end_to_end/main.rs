@@ -7,6 +7,7 @@ mod durability;
 mod failures;
 mod local;
 mod rooms;
+mod schema;
 mod support;
 mod tasks;
 mod tls;

@@ -36,7 +36,7 @@ pub fn create_caller(cluster: &LocalCluster, subject: &str, role: &str) -> Calle
 
 /// Writes `app.ts` with the usual imports followed by `source`.
 pub fn write_application(directory: &Path, source: &str) {
-    let imports = r#"import { mutation, query, t, table, task } from "@curlew/server";"#;
+    let imports = r#"import { mutation, publishTo, query, room, t, table, task } from "@curlew/server";"#;
     std::fs::write(directory.join("app.ts"), format!("{imports}\n{source}")).unwrap();
 }
 

@@ -1,0 +1,215 @@
+//! Every node's side of a deploy in progress: reading the stored rows, and watching the written ones.
+//!
+//! Both happen at the end of a batch, on the committed trees. Writes maintain the hidden indexes, so a
+//! row is in them once it has been read or its indexed fields have been written. Of two rows that
+//! conflict, the one that enters an index later therefore finds the other. A violation fails the deploy,
+//! and never the write.
+
+use curlew_btree::{Direction, Forest, KeyRange};
+use curlew_types::{Catalog, DeployProgress, IndexId, IndexSchema, Reference, TableId, TableSchema};
+use serde::{Deserialize, Serialize};
+
+use super::staged::{DeployStep, StagedDeploy};
+use super::{STAGED_PROGRESS_KEY, list_indexes_missing_from};
+use crate::encoding::{decode_value, encode_value};
+use crate::references::{DanglingReference, get_linked_table};
+use crate::rows::{get_index_tree, get_table_tree, read_row};
+use crate::store::{BUNDLE_TREE, ReadStore, WriteStore};
+use crate::{Effect, Record};
+
+/// A row counts as one more for each this many bytes, so that a record's time is bounded for any size.
+const BYTES_PER_COUNTED_ROW: usize = 1024;
+
+/// One pass over the rows of a table that exists before and after the deploy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum BackfillJob {
+    BuildIndex(TableId, IndexId),
+    CheckReference(Reference),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub(crate) summary: DeployProgress,
+    pub(super) state: BackfillState,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum BackfillState {
+    /// The job has read the rows before `next_key`.
+    Running {
+        job_index: usize,
+        next_key: Vec<u8>,
+    },
+    Complete,
+    Failed {
+        reason: String,
+    },
+}
+
+pub(crate) fn read_progress(store: &impl ReadStore) -> Option<Progress> {
+    store.get(BUNDLE_TREE, STAGED_PROGRESS_KEY).map(decode_value)
+}
+
+/// Returns the jobs of replacing `current` with `target`. Indexes come first: once a row's reference
+/// is checked, only its index entry shows that deleting the target breaks it.
+pub(super) fn list_jobs(current: &Catalog, target: &Catalog) -> Vec<BackfillJob> {
+    let indexes = list_indexes_missing_from(target, current)
+        .map(|(table, index)| BackfillJob::BuildIndex(table.id, index.id));
+    let references = (target.tables().flat_map(|table| &table.references))
+        .filter(|reference| current.find_reference(reference).is_none())
+        .map(|reference| BackfillJob::CheckReference(*reference));
+    indexes.chain(references).filter(|job| current.get_table_by_id(job.get_table_id()).is_some()).collect()
+}
+
+impl BackfillJob {
+    pub(super) fn get_table_id(self) -> TableId {
+        match self {
+            Self::BuildIndex(table, _) | Self::CheckReference(Reference { table, .. }) => table,
+        }
+    }
+
+    fn describe(self, catalog: &Catalog) -> String {
+        match self {
+            Self::BuildIndex(table, index) => {
+                let table = get_linked_table(catalog, table);
+                format!("index {}.{}", table.name, get_index(table, index).name)
+            }
+            Self::CheckReference(reference) => catalog.describe_reference(&reference),
+        }
+    }
+
+    fn describe_failure(self, catalog: &Catalog, reason: &str) -> String {
+        format!("cannot add the {}: {reason}", self.describe(catalog))
+    }
+}
+
+fn get_index(table: &TableSchema, index: IndexId) -> &IndexSchema {
+    table.get_index_by_id(index).expect("a job's index is in the new catalog")
+}
+
+/// Sets `index_key` to the key of `row` in `index`. Fails if it is too large, or if the index is unique
+/// and has another row with those fields.
+fn check_index_entry(
+    store: &impl ReadStore,
+    (table, index): (&TableSchema, &IndexSchema),
+    (key, row): (&[u8], &[u8]),
+    index_key: &mut Vec<u8>,
+) -> Result<(), String> {
+    index_key.clear();
+    let layout = (table.write_index_key(index, row, index_key))
+        .map_err(|error| format!("in the row with key {}, {error}", table.format_key(key)))?;
+    if !index.is_unique || layout.has_null {
+        return Ok(());
+    }
+    let fields = &index_key[..layout.fields_length];
+    let mut cursor =
+        store.range(get_index_tree(index.id), KeyRange::starting_at(fields), Direction::Ascending);
+    while let Some(other_key) = cursor.get_entry().and_then(|(entry, _)| entry.strip_prefix(fields)) {
+        if other_key != key {
+            let [first, second] = [other_key, key].map(|key| table.format_key(key));
+            return Err(format!("the rows with keys {first} and {second} have the same unique fields"));
+        }
+        cursor.advance();
+    }
+    Ok(())
+}
+
+impl StagedDeploy {
+    pub(super) fn start_backfill(&self, trees: &mut Forest) {
+        let summary = DeployProgress {
+            step: self.jobs[0].describe(&self.plan.catalog),
+            read_row_count: 0,
+            total_row_count: self.total_row_count,
+        };
+        let progress =
+            Progress { summary, state: BackfillState::Running { job_index: 0, next_key: Vec::new() } };
+        trees.put(BUNDLE_TREE, STAGED_PROGRESS_KEY, &encode_value(&progress));
+    }
+
+    /// Does the deploy's work for `records`, which are a batch that `trees` holds in full.
+    pub(super) fn finish_batch(&self, trees: &mut Forest, records: &[Record<'_>]) {
+        let mut progress = read_progress(trees).expect("a staged deploy has its progress");
+        let mut is_changed = false;
+        for effect in records.iter().flat_map(|record| &record.effects) {
+            let result = match *effect {
+                _ if matches!(progress.state, BackfillState::Failed { .. }) => break,
+                Effect::WriteRow { table, key, .. } => self.check_written_row(trees, table, key),
+                Effect::DeployStep(DeployStep::Backfill { row_count }) => {
+                    is_changed = true;
+                    self.read_rows(trees, &mut progress, row_count as usize)
+                }
+                Effect::DeployStep(DeployStep::Cancel) => Err("the deploy was cancelled".into()),
+                _ => Ok(()),
+            };
+            if let Err(reason) = result {
+                (progress.state, is_changed) = (BackfillState::Failed { reason }, true);
+            }
+        }
+        if is_changed {
+            trees.put(BUNDLE_TREE, STAGED_PROGRESS_KEY, &encode_value(&progress));
+        }
+    }
+
+    fn check_written_row(&self, trees: &Forest, table: TableId, key: &[u8]) -> Result<(), String> {
+        let catalog = &self.plan.catalog;
+        let Some(table) = catalog.get_table_by_id(table) else { return Ok(()) };
+        for &job in &self.jobs {
+            let result = match job {
+                BackfillJob::BuildIndex(id, index) if id == table.id && get_index(table, index).is_unique => {
+                    read_row(trees, id, key).map_or(Ok(()), |row| {
+                        check_index_entry(
+                            trees,
+                            (table, get_index(table, index)),
+                            (key, row),
+                            &mut Vec::new(),
+                        )
+                    })
+                }
+                BackfillJob::CheckReference(added) if [added.table, added.target].contains(&table.id) => {
+                    DanglingReference::find_after_write(trees, catalog, (table, key), |other| {
+                        **other == added
+                    })
+                    .map_or(Ok(()), |dangling| Err(dangling.describe(catalog)))
+                }
+                _ => Ok(()),
+            };
+            result.map_err(|reason| job.describe_failure(catalog, &reason))?;
+        }
+        Ok(())
+    }
+
+    fn read_rows(&self, trees: &mut Forest, progress: &mut Progress, row_count: usize) -> Result<(), String> {
+        let BackfillState::Running { job_index, next_key } = &mut progress.state else { return Ok(()) };
+        let (catalog, job) = (&self.plan.catalog, self.jobs[*job_index]);
+        let table = get_linked_table(catalog, job.get_table_id());
+        let snapshot = trees.take_snapshot();
+        let mut cursor =
+            snapshot.range(get_table_tree(table.id), KeyRange::starting_at(next_key), Direction::Ascending);
+        let (mut counted_rows, mut index_key) = (0, Vec::new());
+        while let Some((key, row)) = cursor.get_entry().filter(|_| counted_rows < row_count) {
+            let result = match job {
+                BackfillJob::BuildIndex(_, index) => {
+                    check_index_entry(trees, (table, get_index(table, index)), (key, row), &mut index_key)
+                        .map(|()| trees.put(get_index_tree(index), &index_key, &[]))
+                }
+                BackfillJob::CheckReference(reference) => {
+                    DanglingReference::find_in_row(&snapshot, table, &reference, (key, row))
+                        .map_or(Ok(()), |dangling| Err(dangling.describe(catalog)))
+                }
+            };
+            result.map_err(|reason| job.describe_failure(catalog, &reason))?;
+            counted_rows += 1 + row.len() / BYTES_PER_COUNTED_ROW;
+            progress.summary.read_row_count += 1;
+            cursor.advance();
+        }
+        progress.state = match (cursor.get_entry(), self.jobs.get(*job_index + 1)) {
+            (Some((key, _)), _) => BackfillState::Running { job_index: *job_index, next_key: key.to_vec() },
+            (None, Some(next_job)) => {
+                progress.summary.step = next_job.describe(catalog);
+                BackfillState::Running { job_index: *job_index + 1, next_key: Vec::new() }
+            }
+            (None, None) => BackfillState::Complete,
+        };
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! Deploys: checking one against the stored data on the leader, and applying it on every node.
+
+mod backfill;
+mod staged;
+mod tasks;
+
+use std::sync::Arc;
+
+use curlew_btree::{Direction, Forest, KeyRange};
+use curlew_types::limits::MAX_CATALOG_BYTES;
+use curlew_types::{
+    CallError, Catalog, DeployPlan, IndexSchema, Manifest, Payload, Seq, SystemCode, TableSchema, plan_deploy,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+pub(crate) use self::backfill::read_progress;
+pub(crate) use self::staged::{BackfillPace, StagedDeploy};
+pub use self::staged::{DeployAdvance, DeployStep};
+use self::tasks::{check_tasks, list_cron_effects, migrate_tasks};
+use crate::encoding::{encode_value, split_numbered_key};
+use crate::rows::{delete_serial, get_index_tree, get_table_tree};
+use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, WriteStore};
+use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
+
+/// The keys of `BUNDLE_TREE`. The staged ones exist only while a deploy is in progress.
+const CODE_KEY: &[u8] = b"code";
+const SOURCE_MAP_KEY: &[u8] = b"source_map";
+const STAGED_DEPLOY_KEY: &[u8] = b"staged_deploy";
+const STAGED_CODE_KEY: &[u8] = b"staged_code";
+const STAGED_SOURCE_MAP_KEY: &[u8] = b"staged_source_map";
+const STAGED_PROGRESS_KEY: &[u8] = b"staged_progress";
+
+/// The catalogs that are kept, so that retained records can be shown with the names of their time.
+const MAX_RETAINED_CATALOGS: usize = 1024;
+
+/// The deployed code.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bundle {
+    /// The JavaScript.
+    pub code: Arc<str>,
+    /// Its source map.
+    pub source_map: Arc<str>,
+    /// A hash of both, for caching what is compiled from them.
+    pub hash: u128,
+}
+
+impl Bundle {
+    /// Creates a bundle and computes its hash.
+    pub fn new(code: &str, source_map: &str) -> Self {
+        let hash = xxh3_128_with_seed(code.as_bytes(), xxh3_64(source_map.as_bytes()));
+        Self { code: code.into(), source_map: source_map.into(), hash }
+    }
+}
+
+/// A deploy that the stored data allows, for [`Overlay::commit_deploy`].
+#[derive(Clone, Debug)]
+pub struct PreparedDeploy {
+    /// The new catalog, and what it changes.
+    pub plan: DeployPlan,
+    /// The stored rows that must be read before the new application can start.
+    pub backfill_row_count: u64,
+    jobs: Vec<backfill::BackfillJob>,
+    checked_seq: Seq,
+}
+
+impl Overlay {
+    /// Plans a deploy of `manifest`, and checks that the pending tasks fit its declarations. It
+    /// reads no row. It fails while another deploy is in progress.
+    ///
+    /// # Panics
+    /// If none is, and the overlay is not drained.
+    pub fn prepare_deploy(
+        &self,
+        manifest: Manifest,
+        allow_drop: &[String],
+    ) -> Result<PreparedDeploy, CallError> {
+        let (store, current) = (self.base().store(), self.base().catalog());
+        if let Some(progress) = read_progress(store) {
+            return Err(refuse_deploy(format!(
+                "another deploy is adding the {}; wait for it, or run `curlew deploy --cancel`",
+                progress.summary.step
+            )));
+        }
+        assert!(self.is_drained(), "a deploy is prepared only on a drained overlay");
+        let plan = plan_deploy(current, manifest, allow_drop)?;
+        // Defaults can multiply a manifest's size, and a record that no link carries would stop the log.
+        let size_bytes = encode_value(&plan.catalog).len();
+        if size_bytes > MAX_CATALOG_BYTES {
+            return Err(refuse_deploy(format!(
+                "the declarations have {size_bytes} bytes with their defaults, expected at most {MAX_CATALOG_BYTES}"
+            )));
+        }
+        check_tasks(store, &plan)?;
+        let jobs = backfill::list_jobs(current, &plan.catalog);
+        let backfill_row_count =
+            jobs.iter().map(|job| self.base().get_rows(job.get_table_id()).len() as u64).sum();
+        Ok(PreparedDeploy { plan, backfill_row_count, jobs, checked_seq: self.last_seq() })
+    }
+
+    /// Adds the record of an admitted deploy call, whose return value is `result`. If the deploy must
+    /// read stored rows, this only stages it, and [`Overlay::advance_deploy`] adds the call's record.
+    ///
+    /// # Panics
+    /// If a record was added after [`Overlay::prepare_deploy`] checked `deploy`.
+    pub fn commit_deploy(
+        &mut self,
+        time_ms: u64,
+        call: CallOrigin,
+        deploy: &PreparedDeploy,
+        code: &str,
+        source_map: &str,
+        result: Payload,
+    ) -> Seq {
+        assert_eq!(
+            deploy.checked_seq,
+            self.last_seq(),
+            "a deploy must follow the state that it was checked on"
+        );
+        if deploy.backfill_row_count > 0 {
+            let (plan, jobs, total_row_count) =
+                (deploy.plan.clone(), deploy.jobs.clone(), deploy.backfill_row_count);
+            return self.stage_deploy(
+                time_ms,
+                &StagedDeploy { call, result, plan, jobs, total_row_count },
+                code,
+                source_map,
+            );
+        }
+        self.push_deploy_effects(time_ms, &deploy.plan.catalog, code, source_map);
+        self.append_deploy_record(time_ms, &Origin::Call(call), &Ok(result))
+    }
+
+    fn push_deploy_effects(&mut self, time_ms: u64, catalog: &Catalog, code: &str, source_map: &str) {
+        self.effects.push(&Effect::Deploy { catalog: &encode_value(catalog), code, source_map });
+        for effect in list_cron_effects(&self.store, catalog, time_ms.max(self.time_ms())) {
+            self.effects.push(&effect);
+        }
+    }
+}
+
+/// Returns the indexes of `catalog` that `other` does not have.
+fn list_indexes_missing_from<'a>(
+    catalog: &'a Catalog,
+    other: &'a Catalog,
+) -> impl Iterator<Item = (&'a TableSchema, &'a IndexSchema)> {
+    catalog.tables().flat_map(|table| table.indexes.iter().map(move |index| (table, index))).filter(
+        |(table, index)| {
+            other.get_table_by_id(table.id).and_then(|table| table.get_index_by_id(index.id)).is_none()
+        },
+    )
+}
+
+/// Only admins deploy, so `reason` may name stored values.
+fn refuse_deploy(reason: String) -> CallError {
+    CallError::system(SystemCode::InvalidDeploy, reason)
+}
+
+fn read_bundle_text<'a>(store: &'a impl ReadStore, key: &[u8]) -> Result<&'a str, LoadError> {
+    store
+        .get(BUNDLE_TREE, key)
+        .and_then(|bytes| str::from_utf8(bytes).ok())
+        .ok_or(LoadError::Malformed("bundle"))
+}
+
+/// The decoded catalog, bundle and deploy in progress: a cache of `CATALOGS_TREE` and `BUNDLE_TREE`.
+#[derive(Clone, Default)]
+pub(crate) struct Deployment {
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) bundle: Option<Arc<Bundle>>,
+    pub(crate) staged: Option<Arc<StagedDeploy>>,
+}
+
+/// Returns the newest retained catalog that was deployed by record `seq`, and its deploy's record.
+pub(crate) fn find_catalog(store: &impl ReadStore, seq: Seq) -> Option<(Seq, &[u8])> {
+    let end = seq.0.saturating_add(1).to_be_bytes();
+    let cursor = store.range(CATALOGS_TREE, KeyRange::between(&[], &end), Direction::Descending);
+    cursor.get_entry().map(|(key, catalog)| (Seq(split_numbered_key(key).0), catalog))
+}
+
+impl Deployment {
+    pub(crate) fn load(trees: &Forest) -> Result<Self, LoadError> {
+        let cursor = trees.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
+        let Some((_, catalog)) = cursor.get_entry() else { return Ok(Self::default()) };
+        let catalog = postcard::from_bytes(catalog).map_err(|_| LoadError::Malformed("catalog"))?;
+        let bundle =
+            Bundle::new(read_bundle_text(trees, CODE_KEY)?, read_bundle_text(trees, SOURCE_MAP_KEY)?);
+        let staged = trees.get(BUNDLE_TREE, STAGED_DEPLOY_KEY).map(postcard::from_bytes).transpose();
+        let staged = staged.map_err(|_| LoadError::Malformed("deploy in progress"))?;
+        Ok(Self { catalog, bundle: Some(Arc::new(bundle)), staged })
+    }
+
+    /// Applies the deploy of record `seq`, which also ends any deploy in progress.
+    pub(crate) fn apply_deploy(
+        &mut self,
+        trees: &mut Forest,
+        seq: Seq,
+        encoded_catalog: &[u8],
+        code: &str,
+        source_map: &str,
+    ) {
+        trees.put(BUNDLE_TREE, CODE_KEY, code.as_bytes());
+        trees.put(BUNDLE_TREE, SOURCE_MAP_KEY, source_map.as_bytes());
+        for key in [STAGED_DEPLOY_KEY, STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, STAGED_PROGRESS_KEY] {
+            trees.delete(BUNDLE_TREE, key);
+        }
+        self.replace_catalog(trees, seq, encoded_catalog);
+    }
+
+    /// Applies `step` of record `seq`, as far as it does not wait for [`Self::finish_batch`].
+    pub(crate) fn apply_step(&mut self, trees: &mut Forest, seq: Seq, step: &DeployStep<'_>) {
+        let DeployStep::Stage { deploy, code, source_map } = *step else { return };
+        trees.put(BUNDLE_TREE, STAGED_DEPLOY_KEY, deploy);
+        trees.put(BUNDLE_TREE, STAGED_CODE_KEY, code.as_bytes());
+        trees.put(BUNDLE_TREE, STAGED_SOURCE_MAP_KEY, source_map.as_bytes());
+        let deploy: StagedDeploy = postcard::from_bytes(deploy).expect("the executor encoded the deploy");
+        deploy.start_backfill(trees);
+        let catalog = self.catalog.add_staged_indexes(&deploy.plan.catalog);
+        self.replace_catalog(trees, seq, &encode_value(&catalog));
+    }
+
+    /// Does the work of the deploy in progress for the encoded batch whose writes are all in `trees`.
+    /// Decoding it again keeps that work out of the loop that applies every record.
+    #[inline]
+    pub(crate) fn finish_batch(&self, trees: &mut Forest, batch: &[u8]) {
+        if let Some(staged) = &self.staged {
+            staged.finish_batch(trees, &Batch::decode(batch).expect("the batch has been applied").records);
+        }
+    }
+
+    /// The work follows from comparing the two catalogs. Removing a tree takes constant time.
+    fn replace_catalog(&mut self, trees: &mut Forest, seq: Seq, encoded_catalog: &[u8]) {
+        if find_catalog(trees, seq).is_none_or(|(_, current)| current != encoded_catalog) {
+            trees.put(CATALOGS_TREE, &seq.0.to_be_bytes(), encoded_catalog);
+        }
+        if trees.get_tree(CATALOGS_TREE).len() > MAX_RETAINED_CATALOGS
+            && let Some(oldest_key) = trees.get_first_key(CATALOGS_TREE, KeyRange::ALL)
+        {
+            trees.delete(CATALOGS_TREE, &oldest_key);
+        }
+        let deployed = Self::load(trees).expect("the executor encoded the deploy");
+        let (old, new) = (&std::mem::replace(self, deployed).catalog, &self.catalog);
+
+        for table in old.tables().filter(|table| new.get_table_by_id(table.id).is_none()) {
+            trees.remove_tree(get_table_tree(table.id));
+            delete_serial(trees, table.id);
+        }
+        for (_, index) in list_indexes_missing_from(old, new) {
+            trees.remove_tree(get_index_tree(index.id));
+        }
+        migrate_tasks(trees, old, new);
+    }
+}

@@ -1,0 +1,152 @@
+//! The leader's side of a deploy that must read stored rows first, to build an index or check a reference.
+//!
+//! Its first record stores the new application and adds hidden indexes to the old one, which keeps
+//! running. Backfill records then make every node read the rows, a few at a time. The last record
+//! switches to the new application or removes the hidden indexes, and holds the outcome of the deploy's
+//! call. All of the progress is replicated state, so a new leader continues where the old one stopped.
+
+use curlew_types::{CallError, DeployPlan, Payload, Seq};
+use serde::{Deserialize, Serialize};
+
+use super::backfill::{BackfillJob, BackfillState, read_progress};
+use super::tasks::check_tasks;
+use super::{STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, read_bundle_text, refuse_deploy};
+use crate::encoding::encode_value;
+use crate::{Admission, CallOrigin, Effect, Origin, Overlay};
+
+/// A backfill counts as alone once no other record has been executed for this long.
+const IDLE_AFTER_MS: u64 = 1_000;
+/// How many times as many rows a backfill record reads when there is no call for it to delay.
+const IDLE_ROW_COUNT_FACTOR: u32 = 8;
+
+/// A change to the deploy in progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeployStep<'a> {
+    /// Stores the deploy, and adds its hidden indexes to the current catalog.
+    Stage {
+        /// The encoded deploy.
+        #[serde(with = "serde_bytes")]
+        deploy: &'a [u8],
+        /// The new bundle's JavaScript.
+        code: &'a str,
+        /// The new bundle's source map.
+        source_map: &'a str,
+    },
+    /// Reads the next stored rows, at the end of the record's batch.
+    Backfill {
+        /// The most rows to read. A large row counts as several.
+        row_count: u32,
+    },
+    /// Makes the deploy fail, at the end of the record's batch.
+    Cancel,
+}
+
+/// A deploy in progress, without its code.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StagedDeploy {
+    /// The call that its last record answers.
+    pub(super) call: CallOrigin,
+    /// That call's return value if the deploy succeeds.
+    pub(super) result: Payload,
+    pub(super) plan: DeployPlan,
+    pub(super) jobs: Vec<BackfillJob>,
+    pub(super) total_row_count: u64,
+}
+
+/// What [`Overlay::advance_deploy`] did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum DeployAdvance {
+    /// Nothing. Other work may run.
+    Idle,
+    /// It added a record.
+    Recorded,
+    /// The last record waits for the overlay to drain, so nothing else may be executed.
+    Draining,
+}
+
+/// One backfill record is pending at a time, so its rate follows the speed at which the cluster
+/// commits and applies, and it never queues up in front of calls.
+#[derive(Default)]
+pub(crate) struct BackfillPace {
+    last_seq: Seq,
+    /// When a record other than a backfill's was last seen.
+    busy_at_ms: u64,
+}
+
+impl Overlay {
+    /// Returns whether `call` started the deploy in progress. It must not run again.
+    pub fn is_staged_call(&self, call: &CallOrigin) -> bool {
+        let staged = self.base().get_staged_deploy();
+        staged
+            .is_some_and(|staged| staged.call.subject == call.subject && staged.call.call_id == call.call_id)
+    }
+
+    /// Adds the next record of the deploy in progress, if one is due. The leader calls it before each
+    /// call or task, and whenever the overlay has advanced.
+    #[inline]
+    pub fn advance_deploy(&mut self, time_ms: u64) -> DeployAdvance {
+        let is_waiting = || self.is_deploy_pending() || self.backfill_pace.last_seq > self.base().seq();
+        if !self.base().has_staged_deploy() || is_waiting() {
+            return DeployAdvance::Idle;
+        }
+        match read_progress(self.base().store()).expect("a staged deploy has its progress").state {
+            BackfillState::Running { .. } => self.commit_backfill(time_ms),
+            _ if !self.is_drained() => return DeployAdvance::Draining,
+            BackfillState::Complete => self.finish_deploy(time_ms, Ok(())),
+            BackfillState::Failed { reason } => self.finish_deploy(time_ms, Err(refuse_deploy(reason))),
+        }
+        DeployAdvance::Recorded
+    }
+
+    pub(super) fn stage_deploy(
+        &mut self,
+        time_ms: u64,
+        deploy: &StagedDeploy,
+        code: &str,
+        source_map: &str,
+    ) -> Seq {
+        let deploy = &encode_value(deploy);
+        self.effects.push(&Effect::DeployStep(DeployStep::Stage { deploy, code, source_map }));
+        self.append_deploy_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL))
+    }
+
+    fn commit_backfill(&mut self, time_ms: u64) {
+        if self.last_seq() != self.backfill_pace.last_seq {
+            self.backfill_pace.busy_at_ms = time_ms;
+        }
+        let is_idle = time_ms.saturating_sub(self.backfill_pace.busy_at_ms) >= IDLE_AFTER_MS;
+        let factor = if is_idle { IDLE_ROW_COUNT_FACTOR } else { 1 };
+        let row_count = self.base().config().backfill_rows_per_record.saturating_mul(factor);
+        self.effects.push(&Effect::DeployStep(DeployStep::Backfill { row_count }));
+        self.backfill_pace.last_seq = self.append_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL));
+    }
+
+    fn finish_deploy(&mut self, time_ms: u64, backfill_result: Result<(), CallError>) {
+        let base = self.base().clone();
+        let StagedDeploy { call, result, plan, .. } = base.get_staged_deploy().expect("a deploy is staged");
+        // The call was young enough when it was staged, but its session may have given up on it since.
+        let call = CallOrigin { first_sent_ms: time_ms.max(self.time_ms()), ..call.clone() };
+        let is_awaited = self.admit_call(&call, time_ms) == Admission::Run;
+        // The old application may have scheduled tasks that the deploy strands.
+        let result = backfill_result.and_then(|()| check_tasks(base.store(), plan)).map(|()| result.clone());
+        if is_awaited && result.is_ok() {
+            let [code, source_map] = [STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY]
+                .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));
+            self.push_deploy_effects(time_ms, &plan.catalog, code, source_map);
+        } else {
+            let bundle = base.bundle().expect("only a deployed application has rows");
+            let catalog = &encode_value(&base.catalog().remove_staged_indexes());
+            self.effects.push(&Effect::Deploy {
+                catalog,
+                code: &bundle.code,
+                source_map: &bundle.source_map,
+            });
+        }
+        if is_awaited {
+            self.append_deploy_record(time_ms, &Origin::Call(call), &result);
+        } else {
+            self.append_deploy_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Runs the built-in procedures, with which admins inspect and change tasks and the deploy in progress.
+
+use curlew_btree::{Direction, KeyRange};
+use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MAX_TASKS_PER_PAGE};
+use curlew_types::{
+    CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult, GET_DEPLOY_PROGRESS_PROCEDURE,
+    LIST_TASKS_PROCEDURE, ListTasksArguments, Payload, RETRY_TASK_PROCEDURE, SystemCode, TaskArguments,
+    TaskPage, TaskState, TaskSummary,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Transaction;
+use super::tasks::record_task_write;
+use crate::deploy::{DeployStep, read_progress};
+use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
+use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
+use crate::tasks::read_task;
+use crate::{Effect, Task, TaskKey};
+
+/// The size of a page's arguments and errors at which it takes no further task.
+const TARGET_PAGE_BYTES: usize = 1 << 20;
+
+fn create_arguments_error(message: impl ToString) -> CallError {
+    CallError::system(SystemCode::InvalidArguments, message.to_string())
+}
+
+fn decode_arguments<'a, T: Deserialize<'a>>(arguments: &'a Payload) -> Result<T, CallError> {
+    arguments.to_value().map_err(create_arguments_error)
+}
+
+fn encode_result(result: &impl Serialize) -> CallResult {
+    Payload::from_value(result)
+        .map_err(|error| CallError::system(SystemCode::InvalidValue, error.to_string()))
+}
+
+/// Returns the key at which the page after the cursor `RUN_AT_MS/ID` starts, in the tree of `state`.
+fn parse_page_cursor(state: TaskState, cursor: &str) -> Option<Key> {
+    let (run_at_ms, id) = cursor.split_once('/')?;
+    let task_key = encode_value(&TaskKey::from_id(id)?);
+    let mut key = match state {
+        TaskState::Pending => build_numbered_key(run_at_ms.parse().ok()?, &task_key),
+        TaskState::Failed => Key::from_slice(&task_key),
+    };
+    key.push(0);
+    Some(key)
+}
+
+impl Transaction<'_> {
+    /// Runs the built-in procedure `name` with `arguments`, which match its declaration.
+    pub fn run_builtin(&mut self, name: &str, arguments: &Payload) -> CallResult {
+        match name {
+            LIST_TASKS_PROCEDURE => encode_result(&self.list_tasks(&decode_arguments(arguments)?)?),
+            RETRY_TASK_PROCEDURE => {
+                let (key, task) = self.find_task(arguments)?;
+                if task.run_at_ms.is_some() && task.attempt == 1 {
+                    let message = "no attempt at the task's current occurrence has failed";
+                    return Err(CallError::system(SystemCode::FailedPrecondition, message));
+                }
+                let task = Task { run_at_ms: Some(self.time_ms), attempt: 1, ..task };
+                record_task_write(self.source.get_overlay()?, key, Some(task));
+                Ok(Payload::NULL)
+            }
+            CANCEL_TASK_PROCEDURE => {
+                let (key, _) = self.find_task(arguments)?;
+                record_task_write(self.source.get_overlay()?, key, None);
+                Ok(Payload::NULL)
+            }
+            GET_DEPLOY_PROGRESS_PROCEDURE => {
+                encode_result(&read_progress(&self.source).map(|progress| progress.summary))
+            }
+            CANCEL_DEPLOY_PROCEDURE => {
+                let is_staged = read_progress(&self.source).is_some();
+                if is_staged {
+                    self.source.get_overlay()?.effects.push(&Effect::DeployStep(DeployStep::Cancel));
+                }
+                encode_result(&is_staged)
+            }
+            _ => Err(CallError::system(SystemCode::UnknownProcedure, format!("{name:?} is not built in"))),
+        }
+    }
+
+    fn find_task(&self, arguments: &Payload) -> Result<(TaskKey, Task), CallError> {
+        let TaskArguments { id } = decode_arguments(arguments)?;
+        let found =
+            TaskKey::from_id(&id).and_then(|key| read_task(&self.source, &key).map(|task| (key, task)));
+        found.ok_or_else(|| {
+            CallError::system(
+                SystemCode::FailedPrecondition,
+                format!("there is no task with the id {id:.300}"),
+            )
+        })
+    }
+
+    fn list_tasks(&self, arguments: &ListTasksArguments) -> Result<TaskPage, CallError> {
+        let ListTasksArguments { state, name, key_prefix, after, limit } = arguments;
+        let start = after.as_ref().map_or(Some(Key::new()), |after| parse_page_cursor(*state, after));
+        let start = start.ok_or_else(|| create_arguments_error("args.after is not the next of a page"))?;
+        let limit = limit.map_or(MAX_TASKS_PER_PAGE, |limit| (limit as usize).clamp(1, MAX_TASKS_PER_PAGE));
+        let tree = if *state == TaskState::Pending { TASKS_BY_TIME_TREE } else { TASKS_TREE };
+        let mut cursor = self.source.range(tree, KeyRange::starting_at(&start), Direction::Ascending);
+        let (mut tasks, mut read_count, mut size_bytes) = (Vec::new(), 0, 0);
+        while let Some((tree_key, _)) = cursor.get_entry() {
+            let key: TaskKey = decode_value(if *state == TaskState::Pending {
+                split_numbered_key(tree_key).1
+            } else {
+                tree_key
+            });
+            let task = read_task(&self.source, &key).expect("each time index entry has its task");
+            let summary = self.summarize_task(&key, task);
+            cursor.advance();
+            read_count += 1;
+            let has_prefix = |prefix: &String| key.as_str().is_some_and(|key| key.starts_with(prefix));
+            let run_at_ms = summary.run_at_ms.unwrap_or(0);
+            if summary.state == *state
+                && name.as_ref().is_none_or(|name| **name == *summary.name)
+                && key_prefix.as_ref().is_none_or(has_prefix)
+            {
+                size_bytes += summary.args.0.len() + summary.last_error.as_ref().map_or(0, String::len);
+                tasks.push(summary);
+            }
+            if tasks.len() == limit || read_count == MAX_ROWS_READ_PER_CALL || size_bytes >= TARGET_PAGE_BYTES
+            {
+                let next = cursor.get_entry().map(|_| format!("{run_at_ms}/{}", key.to_id()));
+                return Ok(TaskPage { tasks, next });
+            }
+        }
+        Ok(TaskPage { tasks, next: None })
+    }
+
+    fn summarize_task(&self, key: &TaskKey, task: Task) -> TaskSummary {
+        let schema = self.catalog().get_task_by_id(task.handler).expect("a stored task is declared");
+        let cron = task.recurrence.get_cron();
+        TaskSummary {
+            id: key.to_id(),
+            key: key.as_str().map(String::from),
+            name: schema.name.clone(),
+            state: if task.run_at_ms.is_some() { TaskState::Pending } else { TaskState::Failed },
+            args: if task.arguments.0.len() <= MAX_LISTED_ARGUMENT_BYTES {
+                task.arguments
+            } else {
+                Payload::NULL
+            },
+            due_ms: task.due_ms,
+            run_at_ms: task.run_at_ms,
+            attempt: task.attempt,
+            every_ms: task.recurrence.get_interval_ms(),
+            cron: cron.map(|cron| cron.expression.clone()),
+            time_zone: cron.map(|cron| cron.time_zone.clone()),
+            last_error: (task.last_error)
+                .map(|error| format!("{}: {}", error.code, error.admin_message.unwrap_or(error.message))),
+        }
+    }
+}

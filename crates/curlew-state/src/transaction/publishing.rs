@@ -1,0 +1,139 @@
+//! Turns a call's changes to the rows of published tables into events.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use curlew_types::msgpack::{self, NULL_BYTE, Reader, Token};
+use curlew_types::{CHANGE_EVENT, CallError, Catalog, Payload, TableSchema, TypeError};
+
+use super::{Transaction, convert_type_error};
+use crate::references::get_linked_table;
+use crate::rows::read_row;
+
+/// A row whose value differs from the one before the call. A value is an object, or `None` if absent.
+struct RowChange<'a> {
+    table: &'a TableSchema,
+    key: Payload,
+    old_value: Option<Payload>,
+    new_value: Option<Payload>,
+}
+
+/// The address of each room that a row is in, and the row or view that the room gets.
+type Views<'a> = BTreeMap<String, &'a [u8]>;
+
+impl Transaction<'_> {
+    /// Returns whether the call has written a table with references or `publish`.
+    #[inline]
+    pub fn has_tracked_rows(&self) -> bool {
+        !self.buffers.tracked_rows.is_empty()
+    }
+
+    /// Checks the references of the rows that the call wrote, and emits the changes of published ones.
+    ///
+    /// `map_rows` runs the tables' `publish` functions. It gets an array of `[table, row]`, and returns
+    /// for each an array of `[room, key, view]`, where `view` is null for the row itself.
+    pub fn publish_changes(
+        &mut self,
+        map_rows: impl FnOnce(&mut Self, &Payload) -> Result<Payload, CallError>,
+    ) -> Result<(), CallError> {
+        let catalog = Arc::clone(self.catalog());
+        let changes = self.take_row_changes(&catalog)?;
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let targets = map_rows(self, &encode_rows(&changes))?;
+        let mut targets = Reader::new(&targets.0);
+        read_length(&mut targets).map_err(convert_type_error)?;
+        for change in &changes {
+            let mut read_views = |value| {
+                read_views(&catalog, &mut targets, value).map_err(|error| {
+                    convert_type_error(error.in_field("publish").in_field(&change.table.name))
+                })
+            };
+            let (old_views, new_views) = (read_views(&change.old_value)?, read_views(&change.new_value)?);
+            for address in old_views.keys().filter(|address| !new_views.contains_key(*address)) {
+                self.emit_change(change, address, &[NULL_BYTE])?;
+            }
+            for (address, view) in
+                new_views.iter().filter(|(address, view)| old_views.get(*address) != Some(view))
+            {
+                self.emit_change(change, address, view)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_row_changes<'c>(&mut self, catalog: &'c Catalog) -> Result<Vec<RowChange<'c>>, CallError> {
+        let mut rows: Vec<_> = self.take_checked_rows()?.into_iter().collect();
+        rows.sort_unstable_by_key(|(_, write)| write.order);
+        let changes = rows.into_iter().filter_map(|((table, key), write)| {
+            let table = Some(get_linked_table(catalog, table)).filter(|table| table.is_published)?;
+            let [old_value, new_value] = [write.old_row.as_deref(), read_row(&self.source, table.id, &key)]
+                .map(|row| row.map(|row| table.row_to_payload(row)));
+            (old_value != new_value).then(|| RowChange {
+                table,
+                key: table.key_to_payload(&key),
+                old_value,
+                new_value,
+            })
+        });
+        Ok(changes.collect())
+    }
+
+    fn emit_change(&mut self, change: &RowChange<'_>, address: &str, view: &[u8]) -> Result<(), CallError> {
+        address.clone_into(&mut self.buffers.room);
+        let data = &mut self.buffers.value;
+        data.clear();
+        msgpack::write_map_len(data, 3);
+        ["table", &change.table.name, "key"].into_iter().for_each(|text| msgpack::write_str(data, text));
+        data.extend_from_slice(&change.key.0);
+        msgpack::write_str(data, "row");
+        data.extend_from_slice(view);
+        // The event nests the row one level deeper.
+        msgpack::validate_value(data)
+            .map_err(|error| convert_type_error(TypeError::from(error).in_field(&change.table.name)))?;
+        self.push_event(&change.table.name, CHANGE_EVENT)
+    }
+}
+
+fn encode_rows(changes: &[RowChange<'_>]) -> Payload {
+    let mut output = Vec::new();
+    let (header, mut row_count) = (msgpack::PendingHeader::reserve(&mut output), 0);
+    for change in changes {
+        for value in change.old_value.iter().chain(&change.new_value) {
+            msgpack::write_array_len(&mut output, 2);
+            msgpack::write_str(&mut output, &change.table.name);
+            output.extend_from_slice(&value.0);
+            row_count += 1;
+        }
+    }
+    header.finish_array(&mut output, row_count);
+    Payload(output.into())
+}
+
+fn read_length(reader: &mut Reader<'_>) -> Result<u32, TypeError> {
+    match reader.read_token()? {
+        Token::Array(length) => Ok(length),
+        _ => Err(TypeError::new("an array", "another value")),
+    }
+}
+
+/// Reads the targets of `value`, which has none if it is absent. The first target in a room counts.
+fn read_views<'a>(
+    catalog: &Catalog,
+    targets: &mut Reader<'a>,
+    value: &'a Option<Payload>,
+) -> Result<Views<'a>, TypeError> {
+    let mut views = Views::new();
+    let Some(value) = value else { return Ok(views) };
+    for _ in 0..read_length(targets)? {
+        read_length(targets)?;
+        let room = catalog.get_room(targets.read_key()?);
+        let room = room.ok_or_else(|| TypeError::new("a room that app.ts exports", "another value"))?;
+        let mut address = String::new();
+        room.write_address(targets.skip_value()?, &mut address).map_err(|error| error.in_field("key"))?;
+        let view = targets.skip_value()?;
+        views.entry(address).or_insert(if view == [NULL_BYTE] { &value.0 } else { view });
+    }
+    Ok(views)
+}

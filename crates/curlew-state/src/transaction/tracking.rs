@@ -1,0 +1,115 @@
+//! Remembers the written rows of tables with references or `publish`, and enforces the references.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
+use curlew_types::{CallError, OnDelete, SystemCode, TableId, TableSchema, msgpack};
+
+use super::{Resource, Transaction, Usage, create_private_error};
+use crate::encoding::Key;
+use crate::references::{DanglingReference, get_linked_table, list_referring_keys};
+use crate::rows::read_row;
+use crate::store::ReadStore;
+
+/// The first write of a call to one row.
+pub(super) struct FirstWrite {
+    /// The number of rows that were tracked before it.
+    pub(super) order: usize,
+    /// The row before the call, if its table is published.
+    pub(super) old_row: Option<Box<[u8]>>,
+}
+
+/// Empty between transactions, and in every call that writes no tracked table.
+#[derive(Default)]
+pub(crate) struct TrackedRows {
+    pub(super) rows: BTreeMap<(TableId, Key), FirstWrite>,
+    /// The deleted rows whose referrers are yet to be deleted or changed. The first stays until all are.
+    deleted_rows: Vec<(TableId, Key)>,
+}
+
+impl TrackedRows {
+    /// Notes that the row at `key` is about to be written.
+    pub(super) fn track_write(
+        &mut self,
+        store: &impl ReadStore,
+        schema: &TableSchema,
+        key: &[u8],
+        usage: &mut Usage,
+    ) -> Result<(), CallError> {
+        let order = self.rows.len();
+        if let Entry::Vacant(entry) = self.rows.entry((schema.id, Key::from_slice(key))) {
+            let old_row = schema.is_published.then(|| read_row(store, schema.id, key)).flatten();
+            usage.charge(Resource::OutputBytes, old_row.map_or(0, <[u8]>::len))?;
+            entry.insert(FirstWrite { order, old_row: old_row.map(Box::from) });
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+}
+
+impl Transaction<'_> {
+    /// Applies `onDelete` to the rows that refer to the row that was just deleted from `table`, and to
+    /// those that refer to them. Only a limit can make it fail, and that fails the whole call.
+    pub(super) fn apply_delete_actions(&mut self, table: TableId) -> Result<(), CallError> {
+        let deleted_rows = &mut self.buffers.tracked_rows.deleted_rows;
+        deleted_rows.push((table, Key::from_slice(&self.buffers.key)));
+        // A delete that cascades only queues its row, so a long chain needs no stack.
+        if deleted_rows.len() > 1 {
+            return Ok(());
+        }
+        let (mut next_index, mut result) = (0, Ok(()));
+        while result.is_ok()
+            && let Some((table, key)) = self.buffers.tracked_rows.deleted_rows.get(next_index).cloned()
+        {
+            result = self.update_referrers(table, &key);
+            next_index += 1;
+        }
+        self.buffers.tracked_rows.deleted_rows.clear();
+        result
+    }
+
+    fn update_referrers(&mut self, target: TableId, target_key: &[u8]) -> Result<(), CallError> {
+        let catalog = Arc::clone(self.catalog());
+        let referrers = &get_linked_table(&catalog, target).referrers;
+        for reference in referrers.iter().filter(|reference| reference.on_delete != OnDelete::Restrict) {
+            let table = get_linked_table(&catalog, reference.table);
+            let mut patch = Vec::new();
+            msgpack::write_map_len(&mut patch, 1);
+            msgpack::write_str(&mut patch, &table.get_column(reference.column).name);
+            msgpack::write_null(&mut patch);
+            // The delete itself was a write, so a list that is cut short ends in the limit's error.
+            let max_count = MAX_ROWS_WRITTEN_PER_CALL;
+            for key in list_referring_keys(&self.source, &catalog, reference, target_key, max_count) {
+                let key = table.key_to_payload(&key);
+                if reference.on_delete == OnDelete::Cascade {
+                    self.delete(table.id, &key.0)?;
+                } else {
+                    self.update(table.id, &key.0, &patch)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the tracked rows and forgets them, unless one of them breaks a reference.
+    pub(super) fn take_checked_rows(&mut self) -> Result<BTreeMap<(TableId, Key), FirstWrite>, CallError> {
+        let catalog = self.catalog();
+        for (table, key) in self.buffers.tracked_rows.rows.keys() {
+            let row = (get_linked_table(catalog, *table), key.as_slice());
+            if let Some(dangling) = DanglingReference::find_after_write(&self.source, catalog, row, |_| true)
+            {
+                let message =
+                    format!("the call would break the {}", catalog.describe_reference(dangling.reference));
+                let detail = format!("{message}: {}", dangling.describe(catalog));
+                return Err(create_private_error(SystemCode::BrokenReference, message, detail));
+            }
+        }
+        Ok(std::mem::take(&mut self.buffers.tracked_rows.rows))
+    }
+}

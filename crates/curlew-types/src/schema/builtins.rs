@@ -1,0 +1,140 @@
+//! The admin-only procedures that every cluster has, with their arguments and results.
+//!
+//! They are called, retried and logged like an application's procedures, but run no JavaScript.
+
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Field, Name, Procedure, ProcedureKind, Type};
+use crate::{Payload, inline};
+
+/// Starts the names of built-in procedures and events.
+pub const RESERVED_PREFIX: char = '$';
+/// The event that carries a change of a published row.
+pub const CHANGE_EVENT: &str = "$change";
+
+/// A query that takes [`ListTasksArguments`] and returns a [`TaskPage`].
+pub const LIST_TASKS_PROCEDURE: &str = "$listTasks";
+/// A mutation that takes [`TaskArguments`], and runs a task whose last attempt failed again.
+pub const RETRY_TASK_PROCEDURE: &str = "$retryTask";
+/// A mutation that takes [`TaskArguments`], and removes the task.
+pub const CANCEL_TASK_PROCEDURE: &str = "$cancelTask";
+/// A query that returns the [`DeployProgress`] of the deploy in progress, or null.
+pub const GET_DEPLOY_PROGRESS_PROCEDURE: &str = "$getDeployProgress";
+/// A mutation that makes the deploy in progress fail, and returns whether there was one.
+pub const CANCEL_DEPLOY_PROCEDURE: &str = "$cancelDeploy";
+
+/// Whether a task will run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TaskState {
+    /// It waits for its first attempt, for a retry or for its next occurrence.
+    Pending,
+    /// Its last attempt failed, and it does not recur.
+    Failed,
+}
+
+/// The arguments of [`LIST_TASKS_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ListTasksArguments {
+    /// The tasks to list. Pending ones are ordered by the time of their next attempt.
+    pub state: TaskState,
+    /// Only the tasks with this exported name.
+    pub name: Option<String>,
+    /// Only the tasks whose key starts with this.
+    pub key_prefix: Option<String>,
+    /// The `next` of the previous page.
+    pub after: Option<String>,
+    /// The most tasks in the page.
+    pub limit: Option<u64>,
+}
+
+/// A page of tasks. It may be short or empty even if another follows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskPage {
+    /// The tasks.
+    pub tasks: Vec<TaskSummary>,
+    /// The `after` of the next page, or `None` for the last page.
+    pub next: Option<String>,
+}
+
+/// A scheduled task, as admins see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TaskSummary {
+    /// `key:KEY`, or for a task without a key `seq:SEQ.INDEX` or `cron:NUMBER`.
+    pub id: String,
+    /// The application's key.
+    pub key: Option<String>,
+    /// The exported name.
+    pub name: Name,
+    /// Whether it will run.
+    pub state: TaskState,
+    /// Its arguments, or null if they are too large to list.
+    #[serde(with = "inline")]
+    pub args: Payload,
+    /// When the current occurrence is or was due.
+    pub due_ms: u64,
+    /// When the next attempt runs.
+    pub run_at_ms: Option<u64>,
+    /// The number of the next attempt, or of the last one of a failed task.
+    pub attempt: u32,
+    /// The interval at which it recurs.
+    pub every_ms: Option<u64>,
+    /// The cron expression by which it recurs.
+    pub cron: Option<Name>,
+    /// The time zone of `cron`.
+    pub time_zone: Option<Name>,
+    /// `CODE: MESSAGE` of the latest attempt, if that failed.
+    pub last_error: Option<String>,
+}
+
+/// The arguments of [`RETRY_TASK_PROCEDURE`] and [`CANCEL_TASK_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskArguments {
+    /// The task's [`TaskSummary::id`].
+    pub id: String,
+}
+
+/// How far a deploy has got with the stored rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct DeployProgress {
+    /// What it is doing, such as `index jobs.byZone`.
+    pub step: String,
+    /// The rows that it has read, in all steps.
+    pub read_row_count: u64,
+    /// The rows that all steps had to read when the deploy began.
+    pub total_row_count: u64,
+}
+
+static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
+    let declare = |name: &str, kind, fields: Vec<Field>| Procedure {
+        name: name.into(),
+        kind,
+        args: Type::Object(fields),
+        returns: None,
+        access: Access::Admin,
+    };
+    let create_optional = |name, value_type| Field::new(name, Type::Nullable(Box::new(value_type)));
+    let list_fields = vec![
+        Field::new("state", Type::Enum(vec!["pending".into(), "failed".into()])),
+        create_optional("name", Type::String),
+        create_optional("keyPrefix", Type::String),
+        create_optional("after", Type::String),
+        create_optional("limit", Type::Int),
+    ];
+    vec![
+        declare(LIST_TASKS_PROCEDURE, ProcedureKind::Query, list_fields),
+        declare(RETRY_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
+        declare(CANCEL_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
+        declare(GET_DEPLOY_PROGRESS_PROCEDURE, ProcedureKind::Query, Vec::new()),
+        declare(CANCEL_DEPLOY_PROCEDURE, ProcedureKind::Mutation, Vec::new()),
+    ]
+});
+
+pub(super) fn find_builtin_procedure(name: &str) -> Option<&'static Procedure> {
+    BUILTIN_PROCEDURES.iter().find(|procedure| *procedure.name == *name)
+}
