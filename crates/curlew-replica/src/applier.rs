@@ -12,6 +12,10 @@ use crate::{DriverInput, ExecutorInput, Now, Outbox, Output, RouterInput, StateM
 /// A version is published after at most about this many records, so that the first of them is not
 /// held up by a long backlog.
 const MAX_RECORDS_PER_VERSION: usize = 128;
+/// How often a paused applier checks whether the old versions that reached their cap are gone.
+const PIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The longest such pause. A checkpoint ends sooner, so the version's holder is then taken to be stuck.
+const MAX_PIN_PAUSE: Duration = Duration::from_secs(120);
 
 /// An input of the [`Applier`].
 pub enum ApplierInput {
@@ -39,6 +43,8 @@ pub struct Applier {
     is_feeding_executor: bool,
     /// What replaces the state once the router has released it.
     replacement: Option<Replacement>,
+    /// When applying stopped because old versions pin too much memory.
+    paused_at: Option<Duration>,
 }
 
 impl Applier {
@@ -64,6 +70,7 @@ impl Applier {
             entries: VecDeque::new(),
             is_feeding_executor: false,
             replacement: None,
+            paused_at: None,
         }
     }
 
@@ -97,6 +104,30 @@ impl Applier {
                 has_marker || records.len() >= MAX_RECORDS_PER_VERSION
             }
         }
+    }
+
+    /// Returns whether applying must wait until an old version is dropped. A version cannot be taken from
+    /// its reader, so this is what bounds the memory that it pins.
+    fn check_pin_cap(&mut self, now: Duration, outbox: &mut Outbox) -> bool {
+        if self.version.store().is_pin_cap_reached() {
+            // Publishing reclaims the versions that have been dropped.
+            self.version = self.state.publish();
+        }
+        if !self.version.store().is_pin_cap_reached() {
+            self.paused_at = None;
+            return false;
+        }
+        let pinned_bytes = self.state.get_memory_usage().pinned_bytes;
+        let paused_at = *self.paused_at.get_or_insert_with(|| {
+            tracing::warn!(pinned_bytes, "applying waits until a checkpoint or a reader drops its version");
+            now
+        });
+        if now - paused_at > MAX_PIN_PAUSE {
+            outbox.push(Output::Fatal(format!(
+                "an old version has pinned {pinned_bytes} bytes for {MAX_PIN_PAUSE:?}, and only a restart frees them"
+            )));
+        }
+        true
     }
 
     fn feed_executor(&self, outbox: &mut Outbox) {
@@ -146,6 +177,9 @@ impl StateMachine for Applier {
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         self.entries.front()?;
+        if self.check_pin_cap(now.monotonic, outbox) {
+            return Some(now.monotonic + PIN_POLL_INTERVAL);
+        }
         let mut records = Vec::new();
         while let Some(entry) = self.entries.pop_front() {
             if self.apply_entry(&entry, &mut records) {
