@@ -217,6 +217,7 @@ fn start_storage_machines(
         dispatcher,
     );
     spawn_machine("applier", machines.applier, |mailboxes| &mailboxes.applier, dispatcher);
+    spawn_thread("tree-memory", || curlew_btree::supply_tree_memory());
     spawn_machine("checkpointer", machines.checkpointer, |mailboxes| &mailboxes.checkpointer, dispatcher);
     let dispatcher = Arc::clone(dispatcher);
     spawn_thread("driver", move || dispatcher.driver.run(machines.driver, &dispatcher));
