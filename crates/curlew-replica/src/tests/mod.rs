@@ -3,6 +3,7 @@
 mod executor;
 mod query_queue;
 mod router;
+mod speculation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +19,19 @@ const EPOCH: Epoch = Epoch(7);
 const START_MS: u64 = 1_700_000_000_000;
 
 const APPLICATION: &str = r#"
-    import { mutation, task } from "@curlew/server";
+    import { mutation, t, table, task } from "@curlew/server";
     console.log("loaded");
     export const work = task({ handler: (ctx) => console.log(ctx.task.key) });
     export const noop = mutation({ access: "public", handler() {} });
+    export const counters = table({ id: t.int(), count: t.int() }, { primaryKey: "id" });
+    export const add = mutation({
+      args: { id: t.int(), line: t.string() },
+      access: "public",
+      handler(ctx, { id, line }) {
+        if (line) console.log(line);
+        return ctx.db.upsert(counters, { id, count: (ctx.db.get(counters, id)?.count ?? 0) + 1 }).count;
+      },
+    });
     export const schedule = mutation({
       access: "public",
       handler: (ctx) => ["a", "b"].forEach((key) => ctx.tasks.schedule(work, {}, { key, everyMs: 1 })),
