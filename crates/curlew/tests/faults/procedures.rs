@@ -33,3 +33,30 @@ fn endless_procedures_and_poisonous_tasks_cause_no_election() {
         Ok(())
     });
 }
+
+#[test]
+fn a_call_that_hangs_within_a_backlog_fails_alone() {
+    const NAME_COUNT: usize = 100;
+    Setup { has_slow_elections: true, ..Setup::default() }.run_idle(async |cluster| {
+        let leader = cluster.wait_for_leader()?;
+        let client = cluster.connect_to(&[leader]);
+        for (round, hang_index) in [None, Some(NAME_COUNT * 3 / 2), None].into_iter().enumerate() {
+            let replies = futures_util::future::join_all((0..2 * NAME_COUNT).map(|index| {
+                let name = format!("{round}:{}", index % NAME_COUNT);
+                let arguments = json!({ "name": name, "shouldHang": Some(index) == hang_index });
+                client.mutate("countOrHang", encode_arguments(&arguments))
+            }));
+            for (index, reply) in replies.await.into_iter().enumerate() {
+                let result =
+                    reply.result.map(|count| decode_payload(&count)).map_err(|error| error.code.to_string());
+                let expected = if Some(index) == hang_index {
+                    Err("time_limit_exceeded".to_owned())
+                } else {
+                    Ok(json!(1 + index / NAME_COUNT))
+                };
+                assert_eq!(result, expected, "call {index} of round {round}");
+            }
+        }
+        Ok(())
+    });
+}

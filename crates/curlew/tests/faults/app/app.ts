@@ -84,6 +84,16 @@ export const hangInTask = task({
   handler: claimAndHang,
 });
 
+/** Slow enough that a burst of calls is a backlog. Returns how often `name` was counted. */
+export const countOrHang = mutation({
+  args: { name: t.string(), shouldHang: t.bool() },
+  handler(ctx, { name, shouldHang }) {
+    if (shouldHang) hang("builtin");
+    spin(ctx, { stepCount: 20_000 });
+    return ctx.db.upsert(counters, { name, count: (ctx.db.get(counters, name)?.count ?? 0) + 1 }).count;
+  },
+});
+
 export const scheduleHang = mutation({
   args: { kind: hangKind },
   handler: (ctx, { kind }) => ctx.tasks.schedule(hangInTask, { kind }, { key: kind, delayMs: 0 }),

@@ -100,8 +100,11 @@ impl Setup {
             let _permit = CLUSTER_PERMITS.acquire().await.unwrap();
             let mut config = ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), CLUSTER_SIZE);
             config.timeout = TIMEOUT;
-            config.node_arguments =
-                vec![format!("--log-retention={LOG_RETENTION_BYTES}").into(), "--query-threads=2".into()];
+            config.node_arguments = vec![
+                format!("--log-retention={LOG_RETENTION_BYTES}").into(),
+                "--query-threads=2".into(),
+                "--speculation-threads=2".into(),
+            ];
             config.node_arguments.extend(self.has_slow_elections.then(|| "--election-timeout-ms=400".into()));
             let mut printer = LogPrinter(LocalCluster::prepare(config).unwrap());
             let network = self.start_processes(&mut printer.0).await.unwrap();
