@@ -12,7 +12,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// The largest forwarded call that shares a connection with Raft.
 const MAX_CONTROL_CALL_BYTES: usize = 64 << 10;
 

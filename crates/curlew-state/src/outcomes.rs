@@ -73,7 +73,8 @@ fn build_root_key(subject: Option<&str>, call_id: &CallId) -> Key {
     let mut key = Key::new();
     match call_id {
         CallId::Session { session, .. } => {
-            append_encoded(&mut key, &(SESSION_KIND, subject, session.0.to_be_bytes()))
+            append_encoded(&mut key, &(SESSION_KIND, subject));
+            key.extend_from_slice(&session.0.to_be_bytes());
         }
         CallId::Key(text) => append_encoded(&mut key, &(KEY_KIND, subject, text)),
         CallId::Generated(id) => append_encoded(&mut key, &(GENERATED_KIND, subject, id.to_be_bytes())),

@@ -67,6 +67,7 @@ pub enum CallId {
     /// Call `number` of a client's session.
     Session {
         /// The session.
+        #[serde(with = "binary_session_id")]
         session: SessionId,
         /// The call's number, which increases within the session.
         number: u64,
@@ -75,6 +76,21 @@ pub enum CallId {
     Key(Arc<str>),
     /// A random id that a gateway made for a call without a key.
     Generated(u128),
+}
+
+/// Clients write a session id as text. Formatting and parsing that at every hop and in every record is slow.
+mod binary_session_id {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::SessionId;
+
+    pub fn serialize<S: Serializer>(session: &SessionId, serializer: S) -> Result<S::Ok, S::Error> {
+        session.0.to_le_bytes().serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SessionId, D::Error> {
+        Deserialize::deserialize(deserializer).map(u128::from_le_bytes).map(SessionId)
+    }
 }
 
 /// What a session's call says about the session's other calls.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::append_encoded;
 use crate::record::{Effect, Origin, Record};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 1 + 4 * 8;
 
 /// Names a batch, uniquely within the cluster's history. The default names the empty prefix.
