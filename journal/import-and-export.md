@@ -1,0 +1,36 @@
+# Import and export
+
+## Problem
+
+An invalid row must import nothing, a file may have 60 million rows, and the cluster keeps serving meanwhile.
+
+## Atomicity
+
+| Option | Why not |
+|---|---|
+| One record | It holds at most 8 MiB. |
+| Stage the rows in hidden trees, and swap them in | A swap is constant-time only for an empty table. Otherwise it is a merge that blocks apply, or every read consults two trees. |
+| Commit, and undo after an error | Readers and listeners see rows that then vanish. |
+| **Check everything, then commit in batches** | Chosen. It is not isolated: a concurrent writer can still stop an import midway, and the command then names the lines that committed. |
+
+Types are not enough for that check. A repeated key is the commonest invalid row, so the command hashes every primary and unique key into 128 temporary files and sorts one at a time: 32 bytes a key on disk, and 15 MB of memory for 60 million keys. Conflicts with stored rows are found by running each batch on a throwaway overlay, on the inspector's thread, so the check and the import are the same code.
+
+The checked batches are kept in a temporary file. Reading the input twice would need no space, but could not read a pipe, and the file might change in between.
+
+## Committing
+
+Batches go through one client session, which already gives order and exactly-once across failovers. They hold 500 rows, and eight are pending. The executor shares its time between callers, so another caller waits for at most those eight to apply.
+
+On a busy machine, 2 million rows of the dispatch `jobs` table took 2.1 s to check and 6 s to commit on five nodes. A profile gave each applier 2.6 µs a row, most of it in the two indexes with random keys, and the executor 1.6 µs. The applier is the limit.
+
+## CSV
+
+The `csv` crate's positions count only LF, and are taken before it skips empty lines, so I expected wrong line numbers from it, and it has no bound on a record's size. `csv-core` parses, and the import counts lines. It also ends an open quote silently at the end of the input, so a line break is appended, and a record that this does not end is an error.
+
+The delimiter and the header are found together, as the pair that names the most fields. That needs no statistics, and handles titles.
+
+Of 118 generated variants of one CSV and one JSON Lines file, one was misread: a space after every delimiter ended up in the strings. It is now dropped if the header has it too. An extra column was refused with no way out, and now has `--ignore-column`.
+
+## Export
+
+The node copies stored rows out of a pinned version, and the command turns them into JSON on its own cores. Formatting on the node would have cost it most of a core for the whole export.
