@@ -12,6 +12,10 @@ macro_rules! implement_read_store {
                 self.get_tree(tree).get(key)
             }
 
+            fn get_many(&self, tree: TreeId, keys: &[&[u8]]) -> Vec<Option<&[u8]>> {
+                self.get_tree(tree).get_many(keys)
+            }
+
             #[inline]
             fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
                 StoreCursor::new(self.get_tree(tree).range(range, direction))

@@ -55,6 +55,11 @@ pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;
 pub(crate) trait ReadStore {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]>;
 
+    /// Returns the value of each of `keys`.
+    fn get_many(&self, tree: TreeId, keys: &[&[u8]]) -> Vec<Option<&[u8]>> {
+        keys.iter().map(|key| self.get(tree, key)).collect()
+    }
+
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_>;
 
     /// Returns a copy of the least key in `range`.

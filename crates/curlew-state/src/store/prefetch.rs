@@ -20,6 +20,10 @@ impl<T> KeyList<T> {
         self.keys.push((tree, start..self.bytes.len(), item));
     }
 
+    pub(crate) fn list_keys(&self) -> Vec<&[u8]> {
+        self.keys.iter().map(|(_, key, _)| &self.bytes[key.clone()]).collect()
+    }
+
     /// Prefetches the keys' leaves, calls `visit` with each key in order, and empties the list.
     pub(crate) fn drain_prefetched(
         &mut self,

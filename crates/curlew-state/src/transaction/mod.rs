@@ -73,6 +73,13 @@ impl ReadStore for Source<'_> {
         }
     }
 
+    fn get_many(&self, tree: TreeId, keys: &[&[u8]]) -> Vec<Option<&[u8]>> {
+        match self {
+            Self::Version(version) => version.store().get_many(tree, keys),
+            Self::Overlay(overlay) => overlay.store.get_many(tree, keys),
+        }
+    }
+
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
         match self {
             Self::Version(version) => version.store().range(tree, range, direction),

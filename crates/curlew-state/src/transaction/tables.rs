@@ -7,7 +7,7 @@ use super::{
     Buffers, Resource, Source, Transaction, Usage, create_invalid_value_error, create_private_error,
 };
 use crate::rows::{get_index_tree, get_table_tree, read_row, read_serial, write_row, write_serial};
-use crate::store::ReadStore;
+use crate::store::{KeyList, ReadStore};
 use crate::{Effect, Overlay};
 
 /// The rows that a scan or a count covers.
@@ -120,25 +120,30 @@ impl Transaction<'_> {
 
     /// Returns the rows that `options` covers, in order. It fails if they pass the limit on reads.
     pub fn scan(&mut self, table: TableId, options: &ScanOptions<'_>) -> Result<Vec<&[u8]>, CallError> {
-        let mut rows = Vec::new();
-        self.visit_range(table, options, |source, key, row| {
-            rows.push(row.or_else(|| read_row(source, table, key)).expect("each index entry has its row"));
+        let (tree, mut rows, mut keys) = (get_table_tree(table), Vec::new(), KeyList::default());
+        let (source, _) = self.visit_range(table, options, |key, row| match row {
+            Some(row) => rows.push(row),
+            None => keys.push_key(tree, key, ()),
         })?;
+        // The rows of an index are scattered, so their cache misses are worth overlapping.
+        let indexed_rows = source.get_many(tree, &keys.list_keys());
+        rows.extend(indexed_rows.into_iter().map(|row| row.expect("each index entry has its row")));
         Ok(rows)
     }
 
     /// Returns the number of rows that `options` covers. Each counts as read.
     pub fn count(&mut self, table: TableId, options: &ScanOptions<'_>) -> Result<usize, CallError> {
-        self.visit_range(table, options, |_, _, _| {})
+        self.visit_range(table, options, |_, _| {}).map(|(_, row_count)| row_count)
     }
 
-    /// Calls `visit` with each primary key, and with its row unless an index is read. Returns the count.
+    /// Calls `visit` with each primary key, and with its row unless an index is read. Returns the source
+    /// and the count.
     fn visit_range<'s>(
         &'s mut self,
         table: TableId,
         options: &ScanOptions<'_>,
-        mut visit: impl FnMut(&'s Source<'s>, &[u8], Option<&'s [u8]>),
-    ) -> Result<usize, CallError> {
+        mut visit: impl FnMut(&[u8], Option<&'s [u8]>),
+    ) -> Result<(&'s Source<'s>, usize), CallError> {
         let Self { source, catalog, usage, buffers: Buffers { bounds, .. }, .. } = self;
         let (source, schema) = (&*source, find_table(catalog, table)?);
         let find_index = |name| {
@@ -161,13 +166,13 @@ impl Transaction<'_> {
         while let Some((key, value)) = cursor.get_entry().filter(|_| options.limit != Some(row_count)) {
             usage.charge(Resource::RowsRead, 1)?;
             match index {
-                Some(index) => visit(source, schema.extract_primary_key(index, key), None),
-                None => visit(source, key, Some(value)),
+                Some(index) => visit(schema.extract_primary_key(index, key), None),
+                None => visit(key, Some(value)),
             }
             row_count += 1;
             cursor.advance();
         }
-        Ok(row_count)
+        Ok((source, row_count))
     }
 
     fn put_object(&mut self, table: TableId, object: &[u8], may_replace: bool) -> Result<&[u8], CallError> {
