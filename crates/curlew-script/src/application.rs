@@ -12,8 +12,10 @@ use curlew_types::{
 
 use crate::bindings::{Bindings, Prelude};
 use crate::call::Call;
-use crate::convert::{decode_object, decode_value, encode_value};
+use crate::convert::encode_value;
+
 use crate::database::Database;
+use crate::decode::Decoder;
 use crate::engine::{Kind, Runtime, Scope, Value};
 use crate::failure::{Failure, get_detail};
 use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
@@ -114,6 +116,7 @@ impl Application {
                 format!("the bundle has no function for {name:?}"),
             )
         })?;
+        let decoder = functions.map_or(&Decoder::Untyped, |functions| &functions.arguments);
         let may_write = matches!(entry, Entry::Task | Entry::Handler { may_write: true, .. });
         let buffer = std::mem::take(&mut self.buffer);
         let database = Database::new(transaction, &self.catalog, &self.bindings, may_write, buffer);
@@ -123,10 +126,7 @@ impl Application {
 
         let result = self.runtime.enter(&call, deadline, |scope| {
             let run_function = || {
-                let arguments = match functions.and_then(|functions| functions.arguments.as_ref()) {
-                    Some(shape) => decode_object(scope, shape, &arguments.0)?,
-                    None => decode_value(scope, &arguments.0)?,
-                };
+                let arguments = decoder.decode_value(scope, &arguments.0)?;
                 let result =
                     scope.get_pinned(function).call([&scope.get_pinned(self.prelude.ctx), &arguments])?;
                 check_synchronous(scope, &result, name)?;

@@ -1,12 +1,11 @@
 //! The values of a loaded bundle that Rust refers to: the prelude, and each declaration of the catalog.
 
-use std::collections::BTreeMap;
-
-use curlew_types::{Catalog, Name, TableId, TaskId, Type};
+use curlew_types::{Catalog, Name, TableId, TaskId};
 use rustc_hash::FxHashMap;
 
 use crate::call::Native;
-use crate::engine::{Atom, Kind, Pinned, Scope, Template, Thrown, Value};
+use crate::decode::{Decoder, DecoderBuilder, ObjectDecoder};
+use crate::engine::{Kind, Pinned, Scope, Thrown, Value};
 use crate::options::OPTION_NAMES;
 
 /// The export whose handler runs the tables' `publish` functions. `sdk/server/src/link.ts` adds it.
@@ -49,22 +48,15 @@ pub(crate) enum Declaration {
 
 pub(crate) struct TableBinding {
     pub(crate) id: TableId,
-    /// It has the name of each live column.
-    pub(crate) row_template: Template,
-}
-
-/// The fields of a declared object.
-pub(crate) struct ObjectShape {
-    pub(crate) names: Vec<Name>,
-    pub(crate) template: Template,
+    /// It has a field for each live column.
+    pub(crate) row_decoder: ObjectDecoder,
 }
 
 /// The functions of a procedure, task or room.
 pub(crate) struct Functions {
     pub(crate) handler: Option<Pinned>,
     pub(crate) access: Option<Pinned>,
-    /// A room has none, because its function gets a key.
-    pub(crate) arguments: Option<ObjectShape>,
+    pub(crate) arguments: Decoder,
 }
 
 /// Both maps are only looked up, so their order has no effect.
@@ -80,9 +72,7 @@ impl Bindings {
     /// Binds `catalog` to `exports`, the object of the bundle's declarations.
     pub(crate) fn new<'s>(scope: Scope<'s>, exports: &Value<'s>, catalog: &Catalog) -> Result<Self, Thrown> {
         let mut bindings = Self::default();
-        let mut bind_export = |name: &Name,
-                               declaration: Option<Declaration>,
-                               arguments: Option<ObjectShape>| {
+        let mut bind_export = |name: &Name, declaration: Option<Declaration>, arguments: Decoder| {
             let object = exports.get_property(name)?;
             let pin_function = |name| {
                 let value = object.get_property(name)?;
@@ -95,30 +85,30 @@ impl Bindings {
             scope.pin_value(object);
             Ok(())
         };
-        let mut shapes = ShapeKeeper { scope, atoms: BTreeMap::new() };
+        let mut decoders = DecoderBuilder::new(scope);
         OPTION_NAMES.iter().try_for_each(|name| scope.pin_atom(name).map(drop))?;
         for table in catalog.tables() {
-            let ObjectShape { template: row_template, .. } =
-                shapes.keep_shape(table.columns().map(|column| (&column.name, &column.value_type)))?;
+            let row_decoder = decoders
+                .build_object_decoder(table.columns().map(|column| (&column.name, &column.value_type)))?;
             bind_export(
                 &table.name,
-                Some(Declaration::Table(TableBinding { id: table.id, row_template })),
-                None,
+                Some(Declaration::Table(TableBinding { id: table.id, row_decoder })),
+                Decoder::Untyped,
             )?;
         }
         for room in catalog.rooms() {
-            room.events.iter().try_for_each(|event| shapes.keep_type(&event.value_type).map(drop))?;
-            bind_export(&room.name, Some(Declaration::Room(room.name.clone())), None)?;
+            room.events.iter().try_for_each(|event| decoders.build_decoder(&event.value_type).map(drop))?;
+            bind_export(&room.name, Some(Declaration::Room(room.name.clone())), Decoder::Untyped)?;
         }
         for task in catalog.tasks() {
-            bind_export(&task.name, Some(Declaration::Task(task.id)), shapes.keep_type(&task.args)?)?;
+            bind_export(&task.name, Some(Declaration::Task(task.id)), decoders.build_decoder(&task.args)?)?;
         }
         for procedure in catalog.procedures() {
-            procedure.returns.iter().try_for_each(|returns| shapes.keep_type(returns).map(drop))?;
-            bind_export(&procedure.name, None, shapes.keep_type(&procedure.args)?)?;
+            procedure.returns.iter().try_for_each(|returns| decoders.build_decoder(returns).map(drop))?;
+            bind_export(&procedure.name, None, decoders.build_decoder(&procedure.args)?)?;
         }
         if catalog.tables().any(|table| table.is_published) {
-            bind_export(&PUBLISH_EXPORT.into(), None, None)?;
+            bind_export(&PUBLISH_EXPORT.into(), None, Decoder::Untyped)?;
         }
         Ok(bindings)
     }
@@ -129,48 +119,5 @@ impl Bindings {
 
     pub(crate) fn get_functions(&self, name: &str) -> Option<&Functions> {
         self.functions.get(name)
-    }
-}
-
-/// Interns the names of declared fields, and keeps the engine's shapes of declared objects alive.
-///
-/// Adding a property is a hash lookup if some live object has the resulting shape, and otherwise copies a shape.
-struct ShapeKeeper<'s> {
-    scope: Scope<'s>,
-    atoms: BTreeMap<Name, Atom>,
-}
-
-impl ShapeKeeper<'_> {
-    /// The properties up to which shapes are kept. Their memory grows with the square of this.
-    const MAX_PROPERTY_COUNT: usize = 32;
-
-    /// Returns the shape of `value_type` if it is an object.
-    fn keep_type(&mut self, value_type: &Type) -> Result<Option<ObjectShape>, Thrown> {
-        match value_type.strip_modifiers().0 {
-            Type::Array(item_type) => self.keep_type(item_type).map(|_| None),
-            Type::Object(fields) => {
-                self.keep_shape(fields.iter().map(|field| (&field.name, &field.value_type))).map(Some)
-            }
-            _ => Ok(None),
-        }
-    }
-
-    fn keep_shape<'a>(
-        &mut self,
-        fields: impl Iterator<Item = (&'a Name, &'a Type)>,
-    ) -> Result<ObjectShape, Thrown> {
-        let (mut names, mut atoms) = (Vec::new(), Vec::new());
-        for (name, value_type) in fields {
-            self.keep_type(value_type)?;
-            if !self.atoms.contains_key(name) {
-                self.atoms.insert(name.clone(), self.scope.pin_atom(name)?);
-            }
-            if atoms.len() < Self::MAX_PROPERTY_COUNT {
-                self.scope.pin_template(&atoms)?;
-            }
-            names.push(name.clone());
-            atoms.push(self.atoms[name]);
-        }
-        Ok(ObjectShape { names, template: self.scope.pin_template(&atoms)? })
     }
 }

@@ -11,8 +11,9 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::application::Invocation;
 use crate::bindings::Prelude;
-use crate::convert::{create_object, decode_value, read_text};
+use crate::convert::{create_object, read_text};
 use crate::database::Database;
+use crate::decode::decode_value;
 use crate::engine::{Arguments, Kind, Limit, Natives, Scope, Thrown, Value};
 use crate::failure::{Failure, read_message, read_stack, throw_error};
 use crate::{Host, LogLevel};

@@ -1,14 +1,12 @@
-//! Converts between JavaScript values and native MessagePack. A value is converted exactly, or refused.
+//! Converts JavaScript values to native MessagePack. A value is converted exactly, or refused.
 
 use curlew_types::SystemCode;
 use curlew_types::limits::{MAX_NESTING_DEPTH, MAX_OUTPUT_BYTES_PER_CALL};
-use curlew_types::msgpack::{self, MAX_SAFE_INTEGER, PendingHeader, Reader, Token};
+use curlew_types::msgpack::{self, MAX_SAFE_INTEGER, PendingHeader};
 
-use crate::bindings::ObjectShape;
 use crate::engine::{Kind, Scope, Thrown, Value};
 use crate::failure::Failure;
 
-const VALID_PAYLOAD: &str = "values are validated before they reach the interpreter";
 /// The most characters of a property name that an error's path quotes.
 const MAX_PATH_NAME_CHARS: usize = 64;
 
@@ -130,65 +128,6 @@ fn encode_array(array: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Result
         encode_nested(&array.get_item(index)?, depth + 1, output)
             .map_err(|error| error.prepend_path(&format!("[{index}]")))
     })
-}
-
-/// Returns the value of `bytes`, which have been validated.
-#[inline(always)]
-pub(crate) fn decode_value<'s>(scope: Scope<'s>, bytes: &[u8]) -> Result<Value<'s>, Thrown> {
-    decode_nested(scope, &mut Reader::new(bytes))
-}
-
-/// Like [`decode_value`], but faster if `bytes` are an object with the fields of `shape`, in order.
-pub(crate) fn decode_object<'s>(
-    scope: Scope<'s>,
-    shape: &ObjectShape,
-    bytes: &[u8],
-) -> Result<Value<'s>, Thrown> {
-    let mut reader = Reader::new(bytes);
-    let mut is_match = reader.read_token() == Ok(Token::Map(shape.names.len() as u32));
-    let values = shape.names.iter().map_while(|name| {
-        is_match = is_match && reader.skip_string(name);
-        is_match.then(|| decode_nested(scope, &mut reader))
-    });
-    let object = scope.create_from_template(shape.template, values)?;
-    // A task's arguments may be older than its declaration.
-    if is_match { Ok(object) } else { decode_value(scope, bytes) }
-}
-
-#[inline(always)]
-fn decode_nested<'s>(scope: Scope<'s>, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
-    if let Some(text) = reader.read_string_bytes() {
-        return scope.create_string_from_utf8(text);
-    }
-    match reader.read_token().expect(VALID_PAYLOAD) {
-        Token::Null => Ok(scope.create_null()),
-        Token::Bool(value) => Ok(scope.create_bool(value)),
-        Token::Int(value) if value.unsigned_abs() <= MAX_SAFE_INTEGER.unsigned_abs() => {
-            Ok(scope.create_number(value as f64))
-        }
-        // Only a token's claims can hold an integer that no declared type has checked.
-        Token::Int(value) | Token::BigInt(value) => scope.create_bigint(value),
-        Token::Float(value) => Ok(scope.create_number(value)),
-        Token::Str(text) => scope.create_string(text),
-        Token::Bin(bytes) => scope.create_bytes(bytes),
-        Token::Array(length) => decode_array(scope, length, reader),
-        Token::Map(length) => decode_map(scope, length, reader),
-    }
-}
-
-#[inline(never)]
-fn decode_array<'s>(scope: Scope<'s>, length: u32, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
-    scope.create_array((0..length).map(|_| decode_nested(scope, reader)).collect::<Result<_, _>>()?)
-}
-
-#[inline(never)]
-fn decode_map<'s>(scope: Scope<'s>, length: u32, reader: &mut Reader<'_>) -> Result<Value<'s>, Thrown> {
-    let object = scope.create_object()?;
-    for _ in 0..length {
-        let name = reader.read_key().expect(VALID_PAYLOAD);
-        object.define_property(name, decode_nested(scope, reader)?)?;
-    }
-    Ok(object)
 }
 
 /// Returns a plain object with `properties`.

@@ -9,7 +9,8 @@ use curlew_state::{ScanOptions, Transaction};
 use curlew_types::{Catalog, CronSchedule, Payload};
 
 use crate::bindings::{Bindings, Declaration, TableBinding};
-use crate::convert::{create_object, decode_value, encode_value, read_text};
+use crate::convert::{create_object, encode_value, read_text};
+use crate::decode::decode_value;
 use crate::engine::{Arguments, Kind, Scope, Thrown, Value};
 use crate::failure::Failure;
 use crate::options::{parse_scan_options, parse_schedule_options};
@@ -106,11 +107,7 @@ impl<'d, 't> Database<'d, 't> {
     ) -> Result<Value<'s>, Thrown> {
         scope.charge_work(WORK_PER_ROW + row.len())?;
         let schema = self.catalog.get_table_by_id(table.id).expect("bindings are made from this catalog");
-        let values = schema.read_fields(row).map(
-            #[inline(always)]
-            |(_, value)| decode_value(scope, &value),
-        );
-        scope.create_from_template(table.row_template, values)
+        table.row_decoder.decode_fields(scope, schema.read_fields(row).map(|(_, value)| value))
     }
 
     pub(crate) fn get_row<'s>(

@@ -12,6 +12,7 @@ mod bindings;
 mod call;
 mod convert;
 mod database;
+mod decode;
 mod engine;
 mod failure;
 mod host;

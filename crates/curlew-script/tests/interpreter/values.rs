@@ -107,6 +107,22 @@ fn rows_and_arguments_are_ordinary_objects() {
     );
 }
 
+#[test]
+fn stored_objects_in_an_older_field_order_keep_their_values() {
+    let create_source = |fields: &str| {
+        format!(
+            r#"export const routes = table({{ id: t.int(), stops: t.array(t.nullable(t.object({{ {fields} }}))) }}, {{ primaryKey: "id" }});
+               export const add = mutation({{ handler(ctx) {{ ctx.db.insert(routes, {{ id: 1, stops: [{{ a: 1, b: "b", c: 3 }}, null] }}) }} }});
+               export const read = query({{ handler: (ctx) => ctx.db.get(routes, 1).stops.map((stop) => stop && [stop.a, stop.b, stop.c]) }});"#
+        )
+    };
+    let mut fixture = Fixture::from_source(&create_source("a: t.int(), b: t.string(), c: t.int()"));
+    fixture.call("add", "{}").unwrap();
+    check_result(fixture.call("read", "{}"), r#"[[1,"b",3],null]"#, "declared order");
+    fixture.deploy_source(&create_source("a: t.int(), c: t.int(), b: t.string()")).unwrap();
+    check_result(fixture.call("read", "{}"), r#"[[1,"b",3],null]"#, "older order");
+}
+
 fn generate_json() -> impl Strategy<Value = Value> {
     let scalar = prop_oneof![
         Just(Value::Null),
