@@ -1,6 +1,5 @@
 //! Helpers for the keys and values of the system trees.
 
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -10,46 +9,9 @@ pub(crate) type Key = SmallVec<[u8; 64]>;
 /// A system tree's value. Most need no allocation.
 pub(crate) type Value = SmallVec<[u8; 256]>;
 
-/// Appends to a buffer. Unlike `std::io::Write` it cannot fail, so short writes compile to a few stores.
-pub(crate) struct Appender<'a, T>(&'a mut T);
-
-macro_rules! implement_appender {
-    ($($buffer:ty),*) => {$(
-        impl Flavor for Appender<'_, $buffer> {
-            type Output = ();
-
-            #[inline]
-            fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-                self.0.push(byte);
-                Ok(())
-            }
-
-            #[inline]
-            fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-                // Most varints have one byte, which is not worth a call of `memcpy`.
-                match bytes {
-                    [byte] => self.0.push(*byte),
-                    _ => self.0.extend_from_slice(bytes),
-                }
-                Ok(())
-            }
-
-            fn finalize(self) -> postcard::Result<()> {
-                Ok(())
-            }
-        }
-    )*};
-}
-
-implement_appender!(Vec<u8>, Key, Value);
-
 /// Appends the postcard encoding of `value` to `output`.
-#[inline]
-pub(crate) fn append_encoded<T>(output: &mut T, value: &impl Serialize)
-where
-    for<'a> Appender<'a, T>: Flavor<Output = ()>,
-{
-    postcard::serialize_with_flavor(value, Appender(output)).expect("a state type serializes into memory");
+pub(crate) fn append_encoded(output: &mut impl std::io::Write, value: &impl Serialize) {
+    postcard::to_io(value, output).expect("a state type serializes into memory");
 }
 
 /// Returns the postcard encoding of `value`.
