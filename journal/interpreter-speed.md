@@ -67,7 +67,11 @@ still grows with the number of procedures that are busy, by about 1.5 µs here, 
 6. **Saved pages are stored next to each other.** See the next section.
 7. **An index scan looks its rows up together** (`TreeView::get_many`). For 20 random rows of 130 bytes in the tree alone:
    17.3 to 17.8 µs became 6.5 to 6.8 among 15 million, 8.7 to 9.4 became 3.7 to 4.7 among 400,000, and 3.6 to 4.3 became 2.7 to 3.4
-   among 1,000. Prefetching each whole leaf, or only three lines of it, made no clear difference.
+   among 1,000. Prefetching each whole leaf, or only three lines of it, made no clear difference. On the
+   example's 1,000 cached rows a whole list call did not gain (11.5 µs before, 12.3 after, with change 8).
+8. **Nested objects have templates too** (03ea232). Reading and returning 20 objects that each hold another: 12.1 to 8.8 µs, at the
+   best of eight processes. The scan of 1,000 flat rows went from 308 to 338 µs, which may be noise.
+9. **A result of 1 KiB or more is not freed**, because the reset rebuilds the arenas anyway. That scan: 338 to 293 µs.
 
 ## In a running cluster
 

@@ -27,6 +27,8 @@ const BUNDLE_FORMAT_VERSION: f64 = 1.0;
 const TOP_LEVEL_NAME: &str = "(top level)";
 /// The capacity of the encoding buffer that is kept between calls.
 const MAX_KEPT_BUFFER_BYTES: usize = 64 << 10;
+/// A result of this size is left to the reset, which costs less than freeing its objects one by one.
+const MIN_LEAKED_RESULT_BYTES: usize = 1 << 10;
 
 /// Which function of a declaration runs, and what is done with its result.
 #[derive(Clone, Copy)]
@@ -130,7 +132,11 @@ impl Application {
                 let result =
                     scope.get_pinned(function).call([&scope.get_pinned(self.prelude.ctx), &arguments])?;
                 check_synchronous(scope, &result, name)?;
-                convert_result(&result, entry, name, &database)
+                let payload = convert_result(&result, entry, name, &database)?;
+                if payload.0.len() >= MIN_LEAKED_RESULT_BYTES {
+                    std::mem::forget(result);
+                }
+                Ok(payload)
             };
             call.finish(scope, run_function(), |stack| {
                 self.translator.translate_stack(&self.bundle.source_map, stack)
