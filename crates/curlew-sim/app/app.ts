@@ -1,5 +1,15 @@
 // The application that the simulator runs. `src/check/model.rs` predicts each of its results and events.
-import { AppError, type MutationContext, mutation, query, room, t, table, task } from "@curlew/server";
+import {
+  AppError,
+  type MutationContext,
+  mutation,
+  type OnDelete,
+  query,
+  room,
+  t,
+  table,
+  task,
+} from "@curlew/server";
 import { VERSION } from "./version";
 
 const access = ["user"];
@@ -9,6 +19,13 @@ export const zones = table({ id: t.int(), count: t.int() }, { primaryKey: "id" }
 export const jobs = table(
   { id: t.int(), driver: t.int(), ...(VERSION >= 2 ? { priority: t.int().default(-1) } : {}) },
   { primaryKey: "id", indexes: VERSION >= 3 ? { byDriver: { fields: ["driver"], unique: true } } : {} },
+);
+
+const referToJob = (onDelete: OnDelete) => t.nullable(VERSION >= 4 ? t.ref(jobs, { onDelete }) : t.int());
+
+export const notes = table(
+  { id: t.int(), owner: referToJob("cascade"), mention: referToJob("setNull"), pin: referToJob("restrict") },
+  { primaryKey: "id" },
 );
 
 export const zone = room({
@@ -29,6 +46,9 @@ export const expireJob = task({
   args: { job: t.int() },
   retry: { maxAttempts: 3, backoffMs: 50 },
   handler(ctx, { job }) {
+    for (const { id, owner, mention, pin } of VERSION < 4 ? ctx.db.scan(notes) : []) {
+      if ([owner, mention, pin].includes(job)) ctx.db.delete(notes, id);
+    }
     ctx.db.delete(jobs, job);
     changeZone(ctx, job % 3);
   },
@@ -40,6 +60,23 @@ export const tick = task({
   handler(ctx, { zone, failureCount }) {
     changeZone(ctx, zone);
     if (ctx.task.attempt <= failureCount) throw new AppError("failed", "this attempt fails");
+  },
+});
+
+export const sweep = task({
+  ...(VERSION % 2 === 0 ? { cron: `*/${VERSION / 2} * * * * *`, timeZone: "Asia/Kathmandu" } : {}),
+  retry: { maxAttempts: 3, backoffMs: 50 },
+  handler: (ctx) => changeZone(ctx, 0),
+});
+
+// Without references it checks the job itself, so that most deploys of them find valid rows.
+export const putNote = mutation({
+  args: { id: t.int(), field: t.enum(["owner", "mention", "pin"]), job: t.int() },
+  access,
+  handler(ctx, { id, field, job }) {
+    const isValid = VERSION >= 4 || ctx.db.get(jobs, job) !== null;
+    ctx.db.upsert(notes, { id, [field]: isValid ? job : null });
+    return null;
   },
 });
 
@@ -83,7 +120,8 @@ export const scheduleTick = mutation({
   args: { zone: t.int(), everyMs: t.int(), failureCount: t.int() },
   access,
   handler(ctx, { zone, everyMs, failureCount }) {
-    ctx.tasks.schedule(tick, { zone, failureCount }, { key: `tick:${zone}`, everyMs });
+    const recurrence = everyMs === 1000 ? { cron: "* * * * * *" } : { everyMs };
+    ctx.tasks.schedule(tick, { zone, failureCount }, { key: `tick:${zone}`, ...recurrence });
     return null;
   },
 });
@@ -94,6 +132,11 @@ export const readState = query({
   handler: (ctx) => ({
     version: VERSION,
     counts: [0, 1, 2].map((id) => ctx.db.get(zones, id)?.count ?? 0),
-    jobs: ctx.db.scan(jobs, {}).map((row) => [row.id, row.driver, row.priority ?? -1]),
+    // The index shows any row that a backfill missed.
+    jobs: ctx.db
+      .scan(jobs, (VERSION >= 3 ? { index: "byDriver" } : {}) as object)
+      .sort((first, second) => first.id - second.id)
+      .map((row) => [row.id, row.driver, row.priority ?? -1]),
+    notes: ctx.db.scan(notes).map((row) => [row.id, row.owner, row.mention, row.pin]),
   }),
 });

@@ -12,7 +12,7 @@ use curlew_types::{Payload, RoomAddress};
 use rand::Rng;
 use serde_json::json;
 
-use crate::random::Random;
+use crate::random::{Draw, Random};
 
 pub(crate) const ZONE_COUNT: usize = 3;
 pub(crate) const JOB_COUNT: usize = 6;
@@ -21,10 +21,15 @@ pub(crate) const USER_ROLE: &str = "user";
 /// The version that adds a field to `jobs`, and the one that adds a unique index on its driver.
 pub(crate) const FIELD_VERSION: usize = 2;
 pub(crate) const INDEX_VERSION: usize = 3;
+/// The last version, which turns the fields of `notes` into references to `jobs`.
+pub(crate) const REFERENCE_VERSION: usize = 4;
+pub(crate) const NOTE_COUNT: usize = 3;
+/// The interval that `scheduleTick` turns into a cron schedule.
+pub(crate) const CRON_INTERVAL_MS: u64 = 1_000;
 
 /// The arguments that deploy each version, from version 1.
 static DEPLOYS: LazyLock<Vec<Payload>> = LazyLock::new(|| {
-    (1..=INDEX_VERSION).map(|version| bundle_version(version).expect("the application bundles")).collect()
+    (1..=REFERENCE_VERSION).map(|version| bundle_version(version).expect("the application bundles")).collect()
 });
 
 fn bundle_version(version: usize) -> anyhow::Result<Payload> {
@@ -48,6 +53,18 @@ pub(crate) fn draw_rooms(random: &mut Random) -> Vec<RoomAddress> {
     (0..ZONE_COUNT).filter(|zone| mask & (1 << zone) != 0).map(format_room).collect()
 }
 
+/// The fields of a note. Deleting their job deletes the note, sets the field to null, or is refused.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum NoteField {
+    Owner,
+    Mention,
+    Pin,
+}
+
+impl NoteField {
+    pub const ALL: [Self; 3] = [Self::Owner, Self::Mention, Self::Pin];
+}
+
 /// A call of one of the application's mutations, or a deploy.
 #[derive(Clone, Debug)]
 pub(crate) enum Mutation {
@@ -56,6 +73,7 @@ pub(crate) enum Mutation {
     GetDriver { job: usize },
     Post { zones: Vec<usize>, padding_bytes: usize },
     ScheduleTick { zone: usize, every_ms: u64, failure_count: u32 },
+    PutNote { note: usize, field: NoteField, job: usize },
     Deploy { version: usize },
 }
 
@@ -72,8 +90,13 @@ impl Mutation {
             19..22 => Self::GetDriver { job },
             22 => Self::ScheduleTick {
                 zone,
-                every_ms: random.random_range(200..900),
+                every_ms: random.random_range(200..1_300).min(CRON_INTERVAL_MS),
                 failure_count: random.random_range(0..8u32).saturating_sub(4),
+            },
+            23..27 => Self::PutNote {
+                note: random.random_range(0..NOTE_COUNT),
+                field: random.draw_item(&NoteField::ALL),
+                job,
             },
             _ => Self::Post {
                 zones: (0..random.random_range(1..4)).map(|_| random.random_range(0..ZONE_COUNT)).collect(),
@@ -95,6 +118,9 @@ impl Mutation {
             }
             Self::ScheduleTick { zone, every_ms, failure_count } => {
                 ("scheduleTick", json!({ "zone": zone, "everyMs": every_ms, "failureCount": failure_count }))
+            }
+            Self::PutNote { note, field, job } => {
+                ("putNote", json!({ "id": note, "field": format!("{field:?}").to_lowercase(), "job": job }))
             }
             Self::Deploy { version } => return (DEPLOY_PROCEDURE, DEPLOYS[version - 1].clone()),
         };

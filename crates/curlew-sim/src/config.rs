@@ -148,7 +148,8 @@ impl Config {
 }
 
 fn draw_state_config(random: &mut Random) -> StateConfig {
-    let mut state = StateConfig::default();
+    let mut state =
+        StateConfig { backfill_rows_per_record: random.random_range(1..=2), ..StateConfig::default() };
     match random.random_range(0..4) {
         0 => state.history_retention_ms = random.draw_scaled(100, 2000),
         1 => state.max_history_bytes = random.draw_scaled(512, 8 << 10),

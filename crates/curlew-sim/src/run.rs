@@ -142,6 +142,7 @@ impl World {
         let target = self.clients.http[client].floor.0.expect("the mutation was acknowledged");
         self.checker.check_nothing_is_lost(target.epoch);
 
+        self.wait_until("the deploy in progress has ended", |world| !world.checker.has_staged_deploy());
         self.wait_until("every task that was due has run", |world| {
             world.checker.get_next_task_time_ms(target.epoch).is_none_or(|time_ms| time_ms > healed_at_ms)
         });

@@ -60,7 +60,9 @@ impl History {
         coverage: &mut Coverage,
     ) {
         match &entry.payload {
-            EntryPayload::Empty => {}
+            EntryPayload::Empty => {
+                coverage.record_if(self.model.has_staged_deploy(), Path::LeaderChangeInBackfill)
+            }
             EntryPayload::Epoch(epoch) => self.state.set_epoch(*epoch, config),
             EntryPayload::Data(bytes) => {
                 let applied = self.state.apply_batch(bytes).expect("a committed batch can be decoded");
@@ -103,7 +105,12 @@ impl History {
                 } else if let (true, &Mutation::Deploy { version }) =
                     (ends_backfill, calls.get_mutation(call))
                 {
-                    self.model.finish_deploy(version, result.is_err())
+                    coverage.record(if result.is_ok() {
+                        Path::BackfillFinished
+                    } else {
+                        Path::BackfillFailed
+                    });
+                    self.model.finish_deploy(version, time_ms, result.is_err())
                 } else {
                     self.model.run_mutation(calls.get_mutation(call), time_ms)
                 }
@@ -111,6 +118,7 @@ impl History {
             Origin::Task(occurrence) => {
                 let (expected, is_coalesced) = self.model.run_task(occurrence, time_ms, is_abandoned);
                 coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
+                coverage.record_if(occurrence.key.as_str().is_none(), Path::CronTaskRun);
                 coverage.record_if(is_coalesced, Path::IntervalsCoalesced);
                 expected
             }
@@ -145,6 +153,7 @@ impl History {
         coverage.record(Path::CommittedRecord);
         coverage.record_if(is_abandoned, Path::AbandonedWorkFailed);
         coverage.record_if(code == Some(SystemCode::DuplicateKey), Path::UniqueIndexViolation);
+        coverage.record_if(code == Some(SystemCode::BrokenReference), Path::BrokenReference);
         coverage.record_if(code == Some(SystemCode::InvalidDeploy), Path::DeployRefused);
         self.events.extend(events);
         self.records.push(CommittedRecord { origin, time_ms, result, rows: self.model.rows });

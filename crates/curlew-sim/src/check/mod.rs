@@ -197,6 +197,11 @@ impl Checker {
         self.get_history(epoch).model.get_next_task_time_ms()
     }
 
+    /// Returns whether a deploy is in progress in the newest epoch.
+    pub fn has_staged_deploy(&self) -> bool {
+        self.histories.last().is_some_and(|history| history.model.has_staged_deploy())
+    }
+
     /// Returns whether `hash` is that of the state that ends with record `seq` in some epoch.
     pub fn is_state_hash(&self, seq: Seq, hash: &str) -> bool {
         let versions = self.histories.iter().flat_map(|history| &history.entries).map(|(_, version)| version);

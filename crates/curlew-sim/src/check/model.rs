@@ -6,11 +6,16 @@ use curlew_state::TaskOccurrence;
 use curlew_types::SystemCode;
 use serde_json::{Value, json};
 
-use crate::application::{FIELD_VERSION, INDEX_VERSION, JOB_COUNT, Mutation, ZONE_COUNT};
+use crate::application::{
+    CRON_INTERVAL_MS, FIELD_VERSION, INDEX_VERSION, JOB_COUNT, Mutation, NOTE_COUNT, NoteField,
+    REFERENCE_VERSION, ZONE_COUNT,
+};
 
 const MAX_ATTEMPTS: u32 = 3;
 const BACKOFF_MS: u64 = 50;
 const DEFAULT_PRIORITY: i64 = -1;
+/// Stands for the key of the declared cron task, which has none.
+const SWEEP_KEY: &str = "";
 
 /// The application's rows.
 #[derive(Clone, Copy, Default)]
@@ -20,6 +25,8 @@ pub(crate) struct Rows {
     counts: [u64; ZONE_COUNT],
     /// Each job's one driver, and its priority.
     jobs: [Option<(u64, i64)>; JOB_COUNT],
+    /// The one field of each note that may be set, and its job.
+    notes: [Option<(NoteField, Option<usize>)>; NOTE_COUNT],
 }
 
 impl Rows {
@@ -27,12 +34,35 @@ impl Rows {
     pub fn read_state(&self) -> Value {
         let jobs =
             self.jobs.iter().enumerate().filter_map(|(id, job)| job.map(|job| json!([id, job.0, job.1])));
-        json!({ "version": self.version, "counts": self.counts, "jobs": jobs.collect::<Vec<_>>() })
+        let notes = self.notes.iter().enumerate().filter_map(|(id, note)| {
+            let (field, job) = (*note)?;
+            let [owner, mention, pin] = NoteField::ALL.map(|other| job.filter(|_| other == field));
+            Some(json!([id, owner, mention, pin]))
+        });
+        let (jobs, notes): (Vec<_>, Vec<_>) = (jobs.collect(), notes.collect());
+        json!({ "version": self.version, "counts": self.counts, "jobs": jobs, "notes": notes })
     }
 
     /// Returns whether the rows keep the constraints of `version`.
     fn fit_version(&self, version: usize) -> bool {
-        version < INDEX_VERSION || self.jobs.iter().flatten().all(|job| self.count_jobs_of(job.0) == 1)
+        let is_unique = self.jobs.iter().flatten().all(|job| self.count_jobs_of(job.0) == 1);
+        let has_targets =
+            self.notes.iter().flatten().filter_map(|note| note.1).all(|job| self.jobs[job].is_some());
+        (version < INDEX_VERSION || is_unique) && (version < REFERENCE_VERSION || has_targets)
+    }
+
+    /// Deletes `job`, and applies the references to it if they are deployed.
+    fn delete_job(&mut self, job: usize) -> Result<(), &'static str> {
+        if self.version >= REFERENCE_VERSION {
+            if self.notes.contains(&Some((NoteField::Pin, Some(job)))) {
+                return Err(SystemCode::BrokenReference.as_str());
+            }
+            for note in self.notes.iter_mut().filter(|note| note.is_some_and(|note| note.1 == Some(job))) {
+                *note = note.filter(|note| note.0 == NoteField::Mention).map(|note| (note.0, None));
+            }
+        }
+        self.jobs[job] = None;
+        Ok(())
     }
 
     fn count_jobs_of(&self, driver: u64) -> usize {
@@ -89,9 +119,13 @@ impl Model {
 
     /// Runs the last record of the deploy in progress. It must fail if the rows break a constraint of
     /// `version` now, and may fail only if they have done so since it began.
-    pub fn finish_deploy(&mut self, version: usize, has_failed: bool) -> Expected {
+    pub fn finish_deploy(&mut self, version: usize, time_ms: u64, has_failed: bool) -> Expected {
         let may_fail = self.staged_rows.drain(..).any(|rows| !rows.fit_version(version));
-        if has_failed && may_fail { Err(SystemCode::InvalidDeploy.as_str()) } else { self.deploy(version) }
+        if has_failed && may_fail {
+            Err(SystemCode::InvalidDeploy.as_str())
+        } else {
+            self.deploy(version, time_ms)
+        }
     }
 
     pub fn finish_record(&mut self) {
@@ -108,7 +142,7 @@ impl Model {
 
     pub fn run_mutation(&mut self, mutation: &Mutation, time_ms: u64) -> Expected {
         Ok(Some(match *mutation {
-            Mutation::Deploy { version } => return self.deploy(version),
+            Mutation::Deploy { version } => return self.deploy(version, time_ms),
             _ if self.rows.version == 0 => return Err(SystemCode::UnknownProcedure.as_str()),
             Mutation::AcceptJob { job, .. } if self.rows.jobs[job].is_some() => return Err("taken"),
             Mutation::AcceptJob { job, driver, delay_ms } => {
@@ -122,21 +156,32 @@ impl Model {
                 self.change_zone(job % ZONE_COUNT).into()
             }
             Mutation::CompleteJob { job } => {
-                self.rows.jobs[job].take().ok_or("open")?;
+                self.rows.jobs[job].ok_or("open")?;
+                self.rows.delete_job(job)?;
                 self.tasks.remove(&format!("job:{job}"));
                 self.change_zone(job % ZONE_COUNT).into()
+            }
+            Mutation::PutNote { note, field, job } => {
+                let job = self.rows.jobs[job].map(|_| job);
+                if job.is_none() && self.rows.version >= REFERENCE_VERSION {
+                    return Err(SystemCode::BrokenReference.as_str());
+                }
+                self.rows.notes[note] = Some((field, job));
+                Value::Null
             }
             Mutation::GetDriver { job } => self.rows.jobs[job].map(|(driver, _)| driver).into(),
             Mutation::Post { ref zones, .. } => zones.iter().map(|&zone| self.change_zone(zone)).collect(),
             Mutation::ScheduleTick { zone, every_ms, failure_count } => {
-                let task = Task::new(Handler::Tick { zone, every_ms, failure_count }, time_ms + every_ms);
+                let start_ms =
+                    if every_ms == CRON_INTERVAL_MS { time_ms - time_ms % every_ms } else { time_ms };
+                let task = Task::new(Handler::Tick { zone, every_ms, failure_count }, start_ms + every_ms);
                 self.tasks.insert(format!("tick:{zone}"), task);
                 Value::Null
             }
         }))
     }
 
-    fn deploy(&mut self, version: usize) -> Expected {
+    fn deploy(&mut self, version: usize, time_ms: u64) -> Expected {
         if self.has_staged_deploy() || !self.rows.fit_version(version) {
             return Err(SystemCode::InvalidDeploy.as_str());
         }
@@ -144,7 +189,15 @@ impl Model {
         if version < FIELD_VERSION {
             rows.jobs.iter_mut().flatten().for_each(|job| job.1 = DEFAULT_PRIORITY);
         }
-        rows.version = version;
+        if std::mem::replace(&mut rows.version, version) != version {
+            self.tasks.remove(SWEEP_KEY);
+            if version.is_multiple_of(2) {
+                let every_ms = version as u64 / 2 * CRON_INTERVAL_MS;
+                let handler = Handler::Tick { zone: 0, every_ms, failure_count: 0 };
+                self.tasks
+                    .insert(SWEEP_KEY.into(), Task::new(handler, time_ms - time_ms % every_ms + every_ms));
+            }
+        }
         Ok(None)
     }
 
@@ -156,7 +209,7 @@ impl Model {
         time_ms: u64,
         is_abandoned: bool,
     ) -> (Expected, bool) {
-        let key = occurrence.key.as_str().expect("the application's tasks have keys");
+        let key = occurrence.key.as_str().unwrap_or(SWEEP_KEY);
         let task =
             self.tasks.remove(key).unwrap_or_else(|| panic!("P4: {occurrence:?} ran, but is not scheduled"));
         let is_next = (task.due_ms, task.attempt) == (occurrence.due_ms, occurrence.attempt);
@@ -168,8 +221,10 @@ impl Model {
             Handler::Tick { failure_count, .. } if task.attempt <= failure_count => Err("failed"),
             Handler::Tick { zone, .. } => Ok(self.change_zone(zone)),
             Handler::ExpireJob { job } => {
-                self.rows.jobs[job] = None;
-                Ok(self.change_zone(job % ZONE_COUNT))
+                if self.rows.version < REFERENCE_VERSION {
+                    self.rows.notes = self.rows.notes.map(|note| note.filter(|note| note.1 != Some(job)));
+                }
+                self.rows.delete_job(job).map(|()| self.change_zone(job % ZONE_COUNT))
             }
         };
         let mut interval_count = 1;

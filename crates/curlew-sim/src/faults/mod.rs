@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_storage::DiskImage;
 use rand::Rng;
 
-use crate::application::INDEX_VERSION;
+use crate::application::REFERENCE_VERSION;
 use crate::coverage::Fault;
 use crate::host::{Exit, ThreadKind};
 use crate::network::{Closure, Disturbance, list_routes, list_routes_between};
@@ -173,7 +173,7 @@ impl World {
             }
             Fault::Deploy | Fault::Inspection if !self.clients.is_load_running => return false,
             Fault::Deploy => {
-                let version = self.random.random_range(1..=INDEX_VERSION + 1).min(INDEX_VERSION);
+                let version = self.random.random_range(1..=REFERENCE_VERSION + 1).min(REFERENCE_VERSION);
                 self.deploy_version(server, version);
             }
             Fault::Inspection => self.inspect_cluster(server),

@@ -3,6 +3,7 @@
 
 mod aborted_handover;
 mod append_in_flight_during_rollback;
+mod backfill_under_faults;
 mod call_behind_unique_index;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
@@ -43,7 +44,7 @@ fn create_calm_world(member_count: usize, seed: u64) -> World {
     let config = Config {
         member_count,
         timeouts: Timeouts::with_election_timeout(ms(400)),
-        state: StateConfig::default(),
+        state: StateConfig { backfill_rows_per_record: 1, ..StateConfig::default() },
         stall_timeout: Duration::from_secs(30),
         heartbeat_interval: Duration::from_secs(3),
         token_lifetime: Duration::from_secs(3600),
