@@ -8,7 +8,6 @@ use std::ops::Range;
 use crate::entry_buffer::{EntryBuffer, is_underfull, is_within_limits};
 use crate::memory::Memory;
 use crate::node::{BLOB_FLAG, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
-use crate::prefetch::PathHint;
 use crate::view::Root;
 use crate::{KeyRange, MAX_KEY_BYTES};
 
@@ -80,40 +79,15 @@ impl<'a> Editor<'a> {
         Some(node)
     }
 
-    /// Like `descend` and a search of the leaf, but compares no keys on the way. Returns `None` unless
-    /// `key` lies within the leaf's own keys, which proves that it is the right leaf.
-    #[inline]
-    fn follow_hint(&mut self, key: &[u8], hint: PathHint) -> Option<(Node<'a>, Result<usize, usize>)> {
-        // SAFETY: As in `descend`.
-        let mut node = unsafe { self.root.node?.as_node() };
-        while node.height() > 0 {
-            let index = hint.get_child_index(node);
-            self.scratch.path.push((node.pointer, index));
-            node = node.get_child(index);
-        }
-        let position = node.find_key(key);
-        if position == Err(0) || position == Err(node.entry_count()) {
-            self.scratch.path.clear();
-            return None;
-        }
-        Some((node, position))
-    }
-
     /// Applies the change that `decide` returns for the value of `key`. Returns whether there was a value.
     #[inline]
     pub(crate) fn update<V: AsRef<[u8]>>(
         mut self,
         key: &[u8],
-        hint: Option<PathHint>,
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
-        let (leaf, position) = match hint.and_then(|hint| self.follow_hint(key, hint)) {
-            Some((leaf, position)) => (Some(leaf), position),
-            None => {
-                let leaf = self.descend(key, 0);
-                (leaf, leaf.map_or(Err(0), |leaf| leaf.find_key(key)))
-            }
-        };
+        let leaf = self.descend(key, 0);
+        let position = leaf.map_or(Err(0), |leaf| leaf.find_key(key));
         match decide(leaf.zip(position.ok()).map(|(leaf, index)| leaf.get_value(index))) {
             Change::Put(value) => self.write_entry(leaf, position, key, Some(value.as_ref())),
             Change::Remove if position.is_ok() => self.write_entry(leaf, position, key, None),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::editor::{Editor, Scratch};
 use crate::memory::Memory;
-use crate::prefetch::WriteQueue;
+use crate::prefetch::LeafQueue;
 use crate::view::{Root, find_root};
 use crate::{Change, KeyRange, MemoryConfig, MemoryUsage, TreeId, TreeView};
 
@@ -31,7 +31,7 @@ pub struct Forest {
     pub(crate) roots: Vec<Root>,
     pub(crate) memory: Memory,
     scratch: Scratch,
-    upcoming_writes: WriteQueue,
+    upcoming_leaves: LeafQueue,
     shared: Arc<Shared>,
     /// The tree and the key from which a running compaction continues.
     compaction_position: Option<(TreeId, Vec<u8>)>,
@@ -63,7 +63,7 @@ impl Forest {
             roots: Vec::new(),
             memory,
             scratch: Scratch::default(),
-            upcoming_writes: WriteQueue::default(),
+            upcoming_leaves: LeafQueue::default(),
             shared: Arc::default(),
             compaction_position: None,
         }
@@ -98,15 +98,15 @@ impl Forest {
         key: &[u8],
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
-        let hint = self.upcoming_writes.start_write(key);
-        self.edit_tree(tree).update(key, hint, decide)
+        self.upcoming_leaves.prefetch_next_leaf();
+        self.edit_tree(tree).update(key, decide)
     }
 
     /// Announces the keys of the next writes, in their order, so that their cache misses overlap.
     pub fn prefetch_writes<'a>(&mut self, keys: impl IntoIterator<Item = (TreeId, &'a [u8])>) {
-        let mut writes = std::mem::take(&mut self.upcoming_writes);
-        writes.find_leaves(keys.into_iter().map(|(tree, key)| (self.get_tree(tree), key)));
-        self.upcoming_writes = writes;
+        let mut leaves = std::mem::take(&mut self.upcoming_leaves);
+        leaves.find_leaves(keys.into_iter().map(|(tree, key)| (self.get_tree(tree), key)));
+        self.upcoming_leaves = leaves;
     }
 
     /// Sets the value of `key`, and returns whether it already had one. It panics like [`Self::update`].

@@ -1,13 +1,14 @@
 //! Overlaps the cache misses of many lookups with each other, and with the writes that follow them.
 //!
 //! The searches for a list of keys advance together, one level at a time, down to the leaves' headers.
-//! Each later write then follows the path that its search found, and starts to load the leaf of a write
-//! that comes a little later.
+//! Each later write then starts to load one of those leaves, a few writes before it is needed.
+
+use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
 use crate::TreeView;
-use crate::node::{CACHE_LINE_BYTES, Node, NodePointer, load_head};
+use crate::node::{CACHE_LINE_BYTES, Node, NodePointer};
 
 /// The leaves that are loading while a write runs. More would exceed the misses that a core can track.
 const LOOKAHEAD_LEAF_COUNT: usize = 4;
@@ -15,27 +16,8 @@ const LOOKAHEAD_LEAF_COUNT: usize = 4;
 /// The reads that advance together. The nodes of more would evict each other from the cache before they are used.
 const READ_GROUP_LENGTH: usize = 32;
 
-/// The child indexes of a path, one byte for each height, with height 1 in the lowest. Writes may have
-/// changed the tree since, so it is only a guess.
-#[derive(Clone, Copy)]
-pub(crate) struct PathHint(u64);
-
-impl PathHint {
-    /// Returns the index of one of the children of the inner `node`.
-    #[inline]
-    pub(crate) fn get_child_index(self, node: Node<'_>) -> usize {
-        let index = self.0.unbounded_shr(8 * u32::from(node.height() - 1)) as u8;
-        usize::from(index).min(node.entry_count() - 1)
-    }
-}
-
-struct Search<'a, 'k> {
-    key: &'k [u8],
-    node: Node<'a>,
-    /// The node's height, which is known before the node has loaded.
-    height: u8,
-    path: PathHint,
-}
+/// A key's node, with the node's height, which is known before the node has loaded.
+type Search<'a, 'k> = (Node<'a>, u8, &'k [u8]);
 
 /// Returns the leaf of each key of a tree that is not empty, after `prefetch_leaf` has started to load it.
 #[inline]
@@ -43,15 +25,12 @@ fn descend_together<'a, 'k>(
     lookups: impl Iterator<Item = (TreeView<'a>, &'k [u8])>,
     prefetch_leaf: impl Fn(NodePointer),
 ) -> SmallVec<[Search<'a, 'k>; 128]> {
-    let start_search = |key, node: Node<'a>| Search { key, node, height: node.height(), path: PathHint(0) };
     let mut searches: SmallVec<[_; 128]> =
-        lookups.filter_map(|(tree, key)| Some(start_search(key, tree.root?))).collect();
-    let max_height = searches.iter().map(|search| search.height).max().unwrap_or(0);
+        lookups.filter_map(|(tree, key)| tree.root.map(|root| (root, root.height(), key))).collect();
+    let max_height = searches.iter().map(|(_, height, _)| *height).max().unwrap_or(0);
     for level in (1..=max_height).rev() {
-        for Search { key, node, height, path } in searches.iter_mut().filter(|search| search.height == level)
-        {
-            let index = node.find_child_index(key);
-            (*node, *height, path.0) = (node.get_child(index), level - 1, path.0 << 8 | index as u64);
+        for (node, height, key) in searches.iter_mut().filter(|(_, height, _)| *height == level) {
+            (*node, *height) = (node.get_child(node.find_child_index(key)), level - 1);
             if level == 1 { prefetch_leaf(node.pointer) } else { node.pointer.prefetch_for_search() }
         }
     }
@@ -64,8 +43,7 @@ impl<'a> TreeView<'a> {
         let mut values = Vec::with_capacity(keys.len());
         for group in keys.chunks(READ_GROUP_LENGTH) {
             let lookups = group.iter().map(|&key| (self, key));
-            for Search { key, node: leaf, .. } in descend_together(lookups, NodePointer::prefetch_for_search)
-            {
+            for (leaf, _, key) in descend_together(lookups, NodePointer::prefetch_for_search) {
                 values.push(leaf.find_key(key).ok().map(|index| leaf.get_value(index)));
             }
         }
@@ -75,55 +53,24 @@ impl<'a> TreeView<'a> {
     }
 }
 
-struct UpcomingWrite {
-    /// Tells most writes that were not announced from this one.
-    key_tail: u64,
-    path: PathHint,
-    /// It may have been freed since, so it is only prefetched.
-    leaf: NodePointer,
-    leaf_bytes: usize,
-}
-
-/// The announced writes.
+/// The leaves that the next writes will read, with their sizes. They may have been freed since, so they
+/// are only prefetched.
 #[derive(Default)]
-pub(crate) struct WriteQueue {
-    writes: Vec<UpcomingWrite>,
-    next_index: usize,
-}
+pub(crate) struct LeafQueue(VecDeque<(NodePointer, usize)>);
 
-#[inline]
-fn load_tail(key: &[u8]) -> u64 {
-    load_head(key, key.len().saturating_sub(size_of::<u64>())..key.len())
-}
-
-impl WriteQueue {
-    /// Replaces the queue by a write of each key, and loads the paths to their leaves.
+impl LeafQueue {
+    /// Replaces the queue by the leaf of each key, and loads the paths to them.
     pub(crate) fn find_leaves<'a>(&mut self, lookups: impl Iterator<Item = (TreeView<'a>, &'a [u8])>) {
         let searches = descend_together(lookups, |leaf| leaf.prefetch(0..1));
-        self.writes.clear();
-        self.writes.extend(searches.iter().map(|&Search { key, node, path, .. }| UpcomingWrite {
-            key_tail: load_tail(key),
-            path,
-            leaf: node.pointer,
-            leaf_bytes: node.as_bytes().len(),
-        }));
-        self.next_index = 0;
-        (0..LOOKAHEAD_LEAF_COUNT).for_each(|index| self.prefetch_leaf(index));
-    }
-
-    /// Returns the path to `key` if it is that of the next announced write.
-    #[inline]
-    pub(crate) fn start_write(&mut self, key: &[u8]) -> Option<PathHint> {
-        let path = self.writes.get(self.next_index).filter(|write| write.key_tail == load_tail(key))?.path;
-        self.prefetch_leaf(self.next_index + LOOKAHEAD_LEAF_COUNT);
-        self.next_index += 1;
-        Some(path)
+        self.0.clear();
+        self.0.extend(searches.iter().map(|(leaf, ..)| (leaf.pointer, leaf.as_bytes().len())));
+        (0..LOOKAHEAD_LEAF_COUNT).for_each(|_| self.prefetch_next_leaf());
     }
 
     #[inline]
-    fn prefetch_leaf(&self, index: usize) {
-        if let Some(write) = self.writes.get(index) {
-            write.leaf.prefetch(CACHE_LINE_BYTES..write.leaf_bytes);
+    pub(crate) fn prefetch_next_leaf(&mut self) {
+        if let Some((leaf, size_bytes)) = self.0.pop_front() {
+            leaf.prefetch(CACHE_LINE_BYTES..size_bytes);
         }
     }
 }
