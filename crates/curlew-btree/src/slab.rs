@@ -104,12 +104,9 @@ impl Slab {
     pub(crate) fn allocate_slot(&mut self, size_bytes: usize) -> (NodePointer, u32) {
         let slot_bytes = compute_slot_bytes(size_bytes);
         self.used_bytes += slot_bytes;
-        let cache = &mut self.cached_slots[slot_bytes / CACHE_LINE_BYTES];
-        let Some(slot) = cache.pop() else { return self.take_page_slot(slot_bytes) };
-        if let Some((next_slot, _)) = cache.last() {
-            next_slot.prefetch(0..slot_bytes);
-        }
-        slot
+        self.cached_slots[slot_bytes / CACHE_LINE_BYTES]
+            .pop()
+            .unwrap_or_else(|| self.take_page_slot(slot_bytes))
     }
 
     fn take_page_slot(&mut self, slot_bytes: usize) -> (NodePointer, u32) {

@@ -157,7 +157,13 @@ impl Checker<'_> {
                 let is_insert = operation % 32 < 13;
                 let count = self.read_byte() * if is_insert { 2 } else { 8 };
                 let step = [1, 1, 8191, 37][argument / 8 % 4];
-                for number in (0..count).map(|index| (number + index * step) % 8192) {
+                let numbers = (0..count).map(|index| (number + index * step) % 8192);
+                if argument >= 128 {
+                    // The writes free many of the leaves that this finds before they are prefetched.
+                    let keys = Vec::from_iter(numbers.clone().take(512).map(|number| self.build_key(number)));
+                    self.forest.prefetch_writes(keys.iter().map(|key| (tree as TreeId, key.as_slice())));
+                }
+                for number in numbers {
                     if is_insert || self.model[tree].contains_key(self.build_key(number).as_slice()) {
                         self.write_key(tree, number, is_insert.then_some(argument));
                     }
