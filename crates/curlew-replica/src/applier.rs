@@ -195,3 +195,63 @@ impl StateMachine for Applier {
         self.entries.front().map(|_| now.monotonic)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_btree::MemoryConfig;
+    use curlew_state::{BatchId, Overlay};
+    use curlew_types::{LogIndex, Seq, Term};
+
+    use super::*;
+
+    /// Returns an applier with three records to apply, and old versions that pin more than the cap.
+    fn create_applier(outbox: &mut Outbox) -> (Applier, Vec<Version>) {
+        let config = MemoryConfig { min_pin_limit_bytes: 2_000, ..MemoryConfig::default() };
+        let mut state = State::with_memory_config(config);
+        // Each pins its own copy of the metadata.
+        let old_versions = Vec::from_iter((0..200).map(|_| state.publish()));
+        let mut applier = Applier::new(state, AppliedState::default(), StateConfig::default(), outbox);
+        let mut overlay = Overlay::new(applier.version.clone());
+        for number in 1..=3 {
+            // A marker ends its step.
+            overlay.commit_verify_marker(number, number.into());
+            let batch = overlay.take_batch(BatchId { term: Term(1), number }).unwrap();
+            let payload = EntryPayload::Data(batch.bytes.into());
+            applier.entries.push_back(CommittedEntry {
+                index: LogIndex(number),
+                term: Term(1),
+                payload,
+                membership: None,
+            });
+        }
+        (applier, old_versions)
+    }
+
+    /// Runs ten steps at `monotonic`, and returns whether one of them stopped the node.
+    fn run_steps(applier: &mut Applier, monotonic: Duration, outbox: &mut Outbox) -> bool {
+        (0..10).any(|_| {
+            applier.run_step(Now { monotonic, wall_ms: 0 }, outbox);
+            outbox.drain().any(|output| matches!(output, Output::Fatal(_)))
+        })
+    }
+
+    #[test]
+    fn applying_waits_at_the_pin_cap_until_the_old_versions_are_dropped() {
+        let mut outbox = Outbox::new("n1".into());
+        let (mut applier, old_versions) = create_applier(&mut outbox);
+        assert!(!run_steps(&mut applier, Duration::ZERO, &mut outbox));
+        assert!(!run_steps(&mut applier, MAX_PIN_PAUSE, &mut outbox));
+        assert_eq!(applier.version.seq(), Seq(0));
+        drop(old_versions);
+        assert!(!run_steps(&mut applier, MAX_PIN_PAUSE * 2, &mut outbox));
+        assert_eq!(applier.version.seq(), Seq(3));
+    }
+
+    #[test]
+    fn version_that_is_never_dropped_stops_the_node() {
+        let mut outbox = Outbox::new("n1".into());
+        let (mut applier, _old_versions) = create_applier(&mut outbox);
+        assert!(!run_steps(&mut applier, Duration::ZERO, &mut outbox));
+        assert!(run_steps(&mut applier, MAX_PIN_PAUSE * 2, &mut outbox));
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_btree::{Forest, MemoryUsage};
+use curlew_btree::{Forest, MemoryConfig, MemoryUsage};
 use curlew_types::{CallId, Epoch, Event, Payload, Position, Seq};
 
 use crate::deploy::Deployment;
@@ -76,6 +76,11 @@ impl State {
     /// Creates the state before the first record.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Like [`Self::new`], with other limits for the trees' memory.
+    pub fn with_memory_config(config: MemoryConfig) -> Self {
+        Self { trees: Forest::new(config), ..Self::default() }
     }
 
     pub(crate) fn from_parts(trees: Forest, metadata: Metadata, deployment: Deployment) -> Self {
