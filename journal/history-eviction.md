@@ -16,14 +16,18 @@ evict exactly what the others do. The options were compared by reasoning, not by
 
 ## Decision
 
-Option 3, with rooms ranked in steps of 1/65,536 of the limit (16 KiB by default). The ranking changes
-about once in a hundred small events, and rooms below one step are not in it. If no room is ranked,
-the oldest event goes. Power-of-two steps were considered and dropped: a room with half the hot
-room's bytes could share its rank and be evicted first.
+Option 3 for rooms that hold more than 1/256 of the limit (4 MiB by default), and option 1 once no room does.
 
-An evicted event leaves a marker at its position, which replaces the room's previous marker. Readers
-of that room who start before it get a notice that names the room. The marker expires like an event,
-so the state for notices is bounded by the history itself. Expiry raises one floor for all rooms: a
+The first version was option 3 alone, with rooms ranked in steps of 1/65,536 of the limit. It was wrong for a history
+that is full under ordinary skewed traffic. By calculation, 50,000 events a second to 12,000 rooms leave each room about
+600 events, which for a room with 2% of the traffic is 0.6 s: less than a gateway needs to switch nodes. With the
+threshold that room keeps about 28 s. The price is that 256 equally hot rooms shorten everybody's history, as any
+overall load does. Evicting is also the costly way to remove an event ([the cost of apply](apply-cost.md)).
+
+Eviction removes the room's oldest chunk of about 20 events, and leaves a marker at the last of them, which replaces the
+room's previous marker. Readers of that room who start before it get a notice that names the room. A marker goes when
+the floor passes it. At 4,096 markers the oldest events leave instead, so the state for notices is bounded.
+Expiry raises one floor for all rooms: a
 reader who starts below it is told that any room may have lost events, even a room that had none.
 Being exact there would need an entry for every room that ever existed.
 

@@ -59,8 +59,8 @@ thread drops a version last pays the third column. A record took about 390 bytes
   allocation or a contended reference count per tree in every publish, and a slab for each tree costs megabytes. So all
   trees share one slab and one version counter, and a snapshot is one array of roots.
 - **Nodes** have at most 1,536 bytes, and 64 entries or 32 children, in slots of whole cache lines. Each stores its
-  keys' common prefix once. Inner nodes also hold four bytes of each key in a fixed array, which vector compares
-  search. Values above 768 bytes are separate allocations.
+  keys' common prefix once. Inner nodes also hold four bytes of each key in a fixed array, which is searched
+  by bisection. Values above 768 bytes are separate allocations.
 - **Writes.** A child pointer, or a value of the same length, is overwritten in place in a node that was born since
   the last snapshot. Any other edit splices the leaf into a new slot, and an unshared old slot is free at once. Splits
   and merges decode to whole keys, which is slower and keeps that logic in one place. An append at the end of the tree
@@ -70,9 +70,12 @@ thread drops a version last pays the third column. A record took about 390 bytes
 - **The slab** starts after 4 MiB of ordinary allocations, so a simulated state maps nothing.
 - **Compaction** starts when a tenth of the slab, plus 16 MiB, is free. It closes the sparsest 2 MiB segments, and each
   publish walks a few inner nodes and copies what lies in them. Empty segments are unmapped.
-- **The pin limit** is a quarter of the live size, and at least 256 MiB. It is soft: readers hold plain slices, so a
-  snapshot cannot be revoked. Past it, a running checkpoint stops throttling. Abandoning the checkpoint was rejected,
-  because under steady load none would ever finish. The hard bound is that a snapshot pins no more than its own size.
+- **The pin limit** is a quarter of the live size, and at least 256 MiB. Past it, a running checkpoint stops throttling.
+  At twice the limit the applier pauses until the old version is dropped, because readers hold plain slices and a snapshot
+  cannot be revoked. Abandoning the checkpoint was rejected, because under steady load none would ever finish. A version
+  that is still held after a pause of 120 s stops the node, since only a stuck thread holds one so long. What counts is
+  the memory added since the oldest snapshot: counting all pinned nodes would pause the node when a table is dropped
+  during a checkpoint, though that takes no new memory.
 - **Unchanged ranges.** A node's key range never widens without a new node, so its birth bounds the last change in that
   range, deletions included. Versions come from one counter for the process, so a reloaded state never looks unchanged.
 - **Loading.** Each loading thread packs leaves into its own slab. The slabs are merged without copying.
@@ -81,6 +84,7 @@ Reclamation and compaction advance only when a version is published, so an idle 
 
 ## Results
 
+These predate the changes in [the cost of apply](apply-cost.md), and the example then ran only `acceptJob`.
 All figures are from a 32-core AMD EPYC virtual machine that was shared and overloaded (load average 30 to 170), with no
 hardware counters. Repeats differ by up to 60%. No run on a quiet machine has been made.
 

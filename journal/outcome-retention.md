@@ -20,6 +20,18 @@ A call is admitted while its stamp is within a maximum age of cluster time, in e
 - An idempotency key's outcome is kept for the documented window plus the forwarding age and the call
   timeout, so that a retry sent at the end of the window still finds it.
 
+## A session's outcomes
+
+A session's entry holds its last outcome, so a client with one call in flight costs one update. An outcome that is still
+awaited when the next call runs moves to an entry of its own. Those are freed when the client awaits none, and otherwise
+once in eight calls. So a session holds at most its calls in flight plus eight, at any rate of calls: 200,000 sessions
+counted for 102 MB of the 2 GiB after 10 million calls. A session counts for at least 512 bytes, so that the sizes of
+ordinary results do not change its subject's total, which would be a second random update.
+
+Calls without a session are different: a generated id is kept for 70 s and an idempotency key for over 10 minutes. With
+outcomes of 300 bytes the table is, by calculation, full at about 100,000 and 11,000 such calls a second, and at half
+that from one subject.
+
 ## Removal
 
 Removal has a work budget, so an entry can outlast its expiry time. If admission depended on presence,
