@@ -15,6 +15,7 @@ use curlew_bench::{
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
+use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -469,10 +470,12 @@ fn run_program() -> anyhow::Result<ExitCode> {
     let arguments = Arguments::parse();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut fields, violations) = runtime.block_on(async {
+        let mut termination = signal(SignalKind::terminate())?;
         tokio::select! {
             result = arguments.run_profile() => result,
             // Dropping the run ends its nodes and deletes their data.
             _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+            _ = termination.recv() => Err(anyhow::anyhow!("terminated")),
         }
     })?;
     eprint!("{}", violations);

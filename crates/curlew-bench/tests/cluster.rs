@@ -153,6 +153,18 @@ fn a_deploy_during_the_load_and_a_restart_after_it_are_timed() {
     assert_eq!(summary["series"]["time_s"], serde_json::json!([0.0, 1.0, 2.0, 3.0]));
 }
 
+#[test]
+fn a_second_run_restores_the_rows_that_the_first_one_cached() {
+    let cache = tempfile::tempdir().unwrap();
+    let arguments =
+        format!("peak {SMALL_SIZE} --calls-per-s 500 --duration-s 1 --seed-cache {}", cache.path().display());
+    for node_count in [1, 3] {
+        let summary = run_benchmark(&format!("{arguments} --nodes {node_count}"));
+        assert_eq!(summary["unchecked_count"], 0, "{summary}");
+        assert_eq!(cache.path().read_dir().unwrap().count(), 1);
+    }
+}
+
 /// A lone server has no stale reads, so any violation is a difference between the two applications.
 #[test]
 fn valkey_gives_the_models_answers_or_the_benchmark_says_how_to_get_it() {

@@ -1,6 +1,7 @@
 //! A pipelined connection to Valkey, on which a mutation is answered only once a majority has synced it.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use curlew_client::Reply;
 use curlew_types::{CallError, Cursor, Epoch, Payload, Seq, SystemCode};
@@ -11,6 +12,8 @@ use tokio::sync::mpsc;
 
 /// Valkey has one history, so its cursors all have this epoch.
 pub const EPOCH: Epoch = Epoch(1);
+/// As long as the call timeout of Curlew's client.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BATCH_SIZE: usize = 1_024;
 /// The calls that may wait for one connection, as many as for one of Curlew's.
 const MAX_QUEUED_COUNT: usize = 16_384;
@@ -77,15 +80,21 @@ async fn send_batches(address: SocketAddr, replica_count: usize, mut calls: mpsc
         if batch.iter().any(|call| call.is_mutation) {
             pipeline.cmd("WAITAOF").arg(1).arg(replica_count).arg(0).ignore();
         }
-        let values: RedisResult<Vec<Value>> = match &mut connection {
-            Ok(connection) => pipeline.query_async(connection).await,
-            Err(error) => Err(error.clone()),
+        let values: Result<Vec<Value>, CallError> = match &mut connection {
+            Ok(open) => match tokio::time::timeout(BATCH_TIMEOUT, pipeline.query_async(open)).await {
+                Ok(values) => values.map_err(|error| build_error(&error)),
+                Err(elapsed) => {
+                    connection = open_connection(address, None).await;
+                    Err(CallError::system(SystemCode::OutcomeUnknown, elapsed.to_string()))
+                }
+            },
+            Err(error) => Err(build_error(error)),
         };
         match values {
             Ok(values) => {
                 batch.drain(..).zip(values).for_each(|(call, value)| (call.handle_reply)(decode_reply(value)))
             }
-            Err(error) => batch.drain(..).for_each(|call| (call.handle_reply)(build_error(&error).into())),
+            Err(error) => batch.drain(..).for_each(|call| (call.handle_reply)(error.clone().into())),
         }
     }
 }

@@ -24,6 +24,7 @@ use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
 const FUNCTIONS: &str = include_str!("functions.lua");
 const TASK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// No snapshot or rewrite forks during a run, and no replica or subscriber is cut off for lagging.
+/// `hz` lets the timeout of [`request_acknowledgements`] fire on an idle server.
 const SETTINGS: &[(&str, &str)] = &[
     ("--bind", "127.0.0.1"),
     ("--appendonly", "yes"),
@@ -33,6 +34,7 @@ const SETTINGS: &[(&str, &str)] = &[
     ("--repl-diskless-sync-delay", "0"),
     ("--client-output-buffer-limit", "replica 0 0 0"),
     ("--client-output-buffer-limit", "pubsub 0 0 0"),
+    ("--hz", "500"),
     ("--logfile", "valkey.log"),
 ];
 
@@ -68,6 +70,20 @@ pub(crate) struct ValkeyCluster {
 impl From<redis::RedisError> for BenchError {
     fn from(error: redis::RedisError) -> Self {
         Self::Peer(error.to_string())
+    }
+}
+
+/// Makes the primary ask for its replicas' offsets every millisecond or two, until it ends.
+///
+/// A replica answers the request of a `WAITAOF` before it has synced the write. Without another request,
+/// it reports that sync up to a second later. A `WAIT` for more replicas than exist always makes one.
+async fn request_acknowledgements(
+    primary_address: SocketAddr,
+    server_count: usize,
+) -> redis::RedisResult<()> {
+    let mut primary = open_connection(primary_address, None).await?;
+    loop {
+        redis::cmd("WAIT").arg(server_count).arg(1).exec_async(&mut primary).await?;
     }
 }
 
@@ -120,6 +136,7 @@ impl ValkeyOptions {
         }
         let mut primary = open_connection(addresses[0], None).await?;
         redis::cmd("FUNCTION").arg("LOAD").arg(FUNCTIONS).exec_async(&mut primary).await?;
+        tokio::spawn(request_acknowledgements(addresses[0], self.server_count));
         let (replica_count, timeout_ms) = (self.server_count - 1, RECOVERY_TIMEOUT.as_millis() as u64);
         let (_, synced_count): (usize, usize) =
             redis::cmd("WAITAOF").arg(1).arg(replica_count).arg(timeout_ms).query_async(&mut primary).await?;
