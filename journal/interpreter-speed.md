@@ -79,6 +79,8 @@ still grows with the number of procedures that are busy, by about 1.5 µs here, 
 2 a query worker still used about 120 µs a query, half of it in the kernel and in spinning on the channel: the guess that the
 reset dominated was wrong. Once the worker that slept last was woken first ([thread-hand-offs.md](thread-hand-offs.md)), it was about 73 µs:
 a third in sleeping and waking threads, 10% in copies, 4% in tree lookups, and the rest spread thinly over cache misses.
+With all nine changes it was about 58 µs, 41% of it in the kernel. These are single runs, other parts of the node changed between
+them, and each figure divides all of a run's samples by about 13 s of load.
 At 4,000 queries a second a node's worker sleeps between any two, so this figure says little about a saturated worker.
 
 Four ways to restore, alternating every 200 calls in the same cluster, in µs (a typical mean of the fastest 95%):
