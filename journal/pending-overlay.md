@@ -36,6 +36,25 @@ would need a map for each call, to save bytes in a rare case.
 A record carries rows, not index entries, which each node derives. It carries resolved tasks, not
 "retry" or "recur" commands, so applying needs no policy and no calendar.
 
+## A log instead of ordered maps
+
+The first overlay kept an ordered map for each tree, with a boxed value for each write. A write searched the map twice, once to
+enter it and once to be pruned, although most trees, such as indexes, are never read by a mutation. Since `638ecfb` a write is
+appended to one buffer and indexed by a hash table, and a tree's keys are sorted only while mutations scan it.
+
+`execute_cost 0 500000` before and after, side by side three times, on a 32-core AMD EPYC virtual machine that was **busy** (load
+average about 45). The figures are µs for a record, with the interpreter:
+
+| | Ordered maps | Log |
+|---|---|---|
+| Transfer, uniform | 19.9, 11.2, 16.6 | 14.9, 7.5, 7.9 |
+| Transfer, Zipf | 14.8, 12.6, 13.0 | 12.5, 7.3, 7.9 |
+| Transfer, one account | 9.2, 9.9, 12.6 | 9.6, 5.9, 8.2 |
+| Dispatch mix | 30.5, 30.2, 29.4 | 31.5, 22.0, 24.2 |
+| Timer burst | 16.4, 22.7, 17.6 | 16.3, 14.9, 14.9 |
+
+The log won 13 of the 15 pairs, but the noise is as large as the gain.
+
 ## A trap
 
 Finding the next due task means merging the committed time index with the pending deletions. In a

@@ -130,6 +130,7 @@ Each of the four tests fails with the fixes taken out. With them, seeds 0 to 99,
 | `reorder-session` | 8 | A call committed out of its session's order |
 | `refuse-forwarded-call` | 8 | A committed call was reported as not executed |
 | `fire-task-twice` | 0 | A task ran that was not scheduled |
+| `skip-speculation-validation` | 0 | A call's record differed from the serial model's |
 | `drift-interval` | 0 | An interval lost its phase |
 | `follow-fastest-clock` | 12 | Cluster time was ahead |
 | `omit-gap-notice` | 1 | An event was skipped without a notice |

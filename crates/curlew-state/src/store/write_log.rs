@@ -241,3 +241,59 @@ impl<'a> PendingCursor<'a> {
         self.current = next.map(|(_, &index)| self.entries.get_write(index));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Tree 0 is scanned so rarely that it stops being sorted in between.
+    #[test]
+    fn lookups_and_scans_agree_with_a_list_of_the_writes() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let (mut log, mut model) = (WriteLog::default(), Vec::<(Seq, TreeId, u8, Option<u8>)>::new());
+        let mut seq = Seq(1);
+        for step in 0..100_000 {
+            let (tree, key) = (random.random_range(0..2), random.random_range(0..40));
+            match random.random_range(0..10) {
+                0 => {
+                    log.roll_back();
+                    model.retain(|write| write.0 < seq);
+                }
+                1 | 2 => {
+                    log.keep_writes();
+                    let applied_seq = Seq(seq.0.saturating_sub(random.random_range(0..100)));
+                    log.remove_through(applied_seq);
+                    model.retain(|write| write.0 > applied_seq);
+                    seq = seq.next();
+                }
+                _ => {
+                    let value = random.random_bool(0.7).then(|| random.random());
+                    log.append(Write {
+                        seq,
+                        tree,
+                        key: &[key],
+                        value: value.as_ref().map(std::slice::from_ref),
+                    });
+                    model.push((seq, tree, key, value));
+                }
+            }
+            let tree = if step % 5_000 == 0 { 0 } else { 1 };
+            let writes = model.iter().filter(|write| write.1 == tree);
+            let expected = BTreeMap::from_iter(writes.map(|&(seq, _, key, value)| (key, (seq, value))));
+            let describe = |write: Write<'_>| (write.seq, write.value.map(|value| value[0]));
+            assert_eq!(log.find_write(tree, &[key]).map(describe), expected.get(&key).copied());
+            let mut scanned = BTreeMap::new();
+            let mut cursor = log.scan(tree, KeyRange::ALL, Direction::Ascending);
+            while let Some(cursor) = &mut cursor
+                && let Some(write) = cursor.current
+            {
+                scanned.insert(write.key[0], describe(write));
+                cursor.advance();
+            }
+            assert_eq!(scanned, expected);
+        }
+    }
+}
