@@ -9,7 +9,7 @@ use rand::Rng;
 use super::batch::BATCH_BYTES;
 use super::connection::Phase;
 use super::history::HistoryState;
-use super::schedule::{FlushState, Priority};
+use super::schedule::{Entry, FlushState, Priority};
 use super::{ConnectionId, Core};
 use crate::sse;
 use crate::wire::Format;
@@ -26,22 +26,17 @@ impl Core {
     pub fn flush(&mut self, now: Duration, mut write: impl FnMut(ConnectionId, &[u8]) -> usize) {
         self.now = now;
         let mut urgent_count = 0;
-        while let Some(id) = self.flush_queue.pop_urgent() {
-            self.flush_connection(id, Priority::Urgent, &mut write);
+        while let Some(entry) = self.flush_queue.pop_urgent() {
+            self.flush_connection(entry, &mut write);
             urgent_count += 1;
         }
         // The slice grows with the urgent work, so that replies cannot starve a hot room.
         for _ in 0..SLICE_WRITE_COUNT.max(urgent_count) {
-            let (paced_id, backlog_id) = (self.flush_queue.pop_paced(now), self.flush_queue.pop_backlog());
-            if paced_id.is_none() && backlog_id.is_none() {
+            let entries = [self.flush_queue.pop_paced(now), self.flush_queue.pop_backlog()];
+            if entries.iter().all(Option::is_none) {
                 break;
             }
-            if let Some(id) = paced_id {
-                self.flush_connection(id, Priority::Paced, &mut write);
-            }
-            if let Some(id) = backlog_id {
-                self.flush_connection(id, Priority::Backlog, &mut write);
-            }
+            entries.into_iter().flatten().for_each(|entry| self.flush_connection(entry, &mut write));
         }
         self.request_history_pages();
     }
@@ -57,17 +52,9 @@ impl Core {
         }
     }
 
-    fn flush_connection(
-        &mut self,
-        id: ConnectionId,
-        priority: Priority,
-        write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
-    ) {
-        if self
-            .connections
-            .get(id)
-            .is_none_or(|connection| connection.flush_state != FlushState::Queued(priority))
-        {
+    fn flush_connection(&mut self, entry: Entry, write: &mut impl FnMut(ConnectionId, &[u8]) -> usize) {
+        let id = entry.id;
+        if self.connections.get(id).is_none_or(|connection| !entry.is_current(connection.flush_state)) {
             return;
         }
         let is_written = self.write_connection(id, write);

@@ -63,12 +63,30 @@ pub(super) enum Priority {
     Urgent,
 }
 
+/// Tells a connection's entries apart. A stale paced entry that passed for a later one would cause a write
+/// and thereby its own successor, so each reply to a hot room's listener would add a sweep for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Ticket(u32);
+
+/// A connection's turn in the [`FlushQueue`].
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub id: ConnectionId,
+    ticket: Ticket,
+}
+
+impl Entry {
+    pub fn is_current(self, state: FlushState) -> bool {
+        matches!(state, FlushState::Queued(_, ticket) if ticket == self.ticket)
+    }
+}
+
 /// Where a connection stands in the [`FlushQueue`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FlushState {
     Idle,
-    /// It has an entry of this priority. Its entries of other priorities are stale.
-    Queued(Priority),
+    /// It has an entry with this priority and ticket. Its other entries are stale.
+    Queued(Priority, Ticket),
     /// Its socket is full.
     Blocked,
 }
@@ -86,13 +104,14 @@ impl Cohort {
 }
 
 pub(super) struct FlushQueue {
-    urgent: VecDeque<ConnectionId>,
-    backlog: VecDeque<ConnectionId>,
-    paced: VecDeque<ConnectionId>,
+    urgent: VecDeque<Entry>,
+    backlog: VecDeque<Entry>,
+    paced: VecDeque<Entry>,
     /// Divides `paced` into the groups that were queued together.
     cohorts: VecDeque<Cohort>,
     paced_writes: RateLimiter,
     max_delay: Duration,
+    last_ticket: Ticket,
 }
 
 impl FlushQueue {
@@ -104,6 +123,7 @@ impl FlushQueue {
             cohorts: VecDeque::new(),
             paced_writes: RateLimiter::new(paced_writes_per_s, WRITE_BURST_DURATION),
             max_delay,
+            last_ticket: Ticket(0),
         }
     }
 
@@ -111,14 +131,16 @@ impl FlushQueue {
     pub fn push(&mut self, now: Duration, id: ConnectionId, state: &mut FlushState, priority: Priority) {
         match *state {
             FlushState::Blocked => return,
-            FlushState::Queued(queued) if queued >= priority => return,
-            _ => *state = FlushState::Queued(priority),
+            FlushState::Queued(queued, _) if queued >= priority => return,
+            _ => self.last_ticket.0 = self.last_ticket.0.wrapping_add(1),
         }
+        let entry = Entry { id, ticket: self.last_ticket };
+        *state = FlushState::Queued(priority, entry.ticket);
         match priority {
-            Priority::Urgent => self.urgent.push_back(id),
-            Priority::Backlog => self.backlog.push_back(id),
+            Priority::Urgent => self.urgent.push_back(entry),
+            Priority::Backlog => self.backlog.push_back(entry),
             Priority::Paced => {
-                self.paced.push_back(id);
+                self.paced.push_back(entry);
                 let deadline = now + self.max_delay;
                 match self.cohorts.back_mut().filter(|cohort| cohort.deadline == deadline) {
                     Some(cohort) => cohort.connection_count += 1,
@@ -128,16 +150,16 @@ impl FlushQueue {
         }
     }
 
-    pub fn pop_urgent(&mut self) -> Option<ConnectionId> {
+    pub fn pop_urgent(&mut self) -> Option<Entry> {
         self.urgent.pop_front()
     }
 
-    pub fn pop_backlog(&mut self) -> Option<ConnectionId> {
+    pub fn pop_backlog(&mut self) -> Option<Entry> {
         self.backlog.pop_front()
     }
 
     /// Returns the next paced connection if the budget or its deadline allows.
-    pub fn pop_paced(&mut self, now: Duration) -> Option<ConnectionId> {
+    pub fn pop_paced(&mut self, now: Duration) -> Option<Entry> {
         let cohort = self.cohorts.front_mut()?;
         if !self.paced_writes.has_budget(now) && now + PACING_SLACK < cohort.get_start_time() {
             return None;

@@ -422,6 +422,29 @@ fn hot_room_is_batched_while_a_quiet_room_is_not_delayed() {
 }
 
 #[test]
+fn replies_to_a_hot_room_s_listeners_do_not_add_to_their_later_writes() {
+    let config = GatewayConfig { paced_writes_per_s: 1, ..create_config(Topology::Embedded) };
+    let mut simulation = start_simulation(config, None);
+    for _ in 0..300 {
+        let index = simulation.add_client(None);
+        simulation.join(index, &["hot"]);
+    }
+    for step in 0..900 {
+        if step < 400 && step % 25 == 0 {
+            simulation.send(1, ClientFrame::Ping {});
+        }
+        if step == 450 {
+            simulation.clients[1].write_count = 0;
+        }
+        commit_records(&mut simulation, &["hot"]);
+        simulation.run_for_ms(2);
+    }
+    // 900 ms at a pacing delay of 90 ms.
+    let write_count = simulation.clients[1].write_count;
+    assert!((9..=12).contains(&write_count), "{write_count} writes");
+}
+
+#[test]
 fn drain_answers_pending_calls_before_it_ends_their_connection() {
     let mut simulation = start_default_simulation();
     let idle_client = simulation.add_client(None);
