@@ -89,6 +89,7 @@ measurement, so it has only batches of 1, which took 14.1 µs a record.
 | 4 million records later | 10.70 GB | 10.64 GB | 9.83 GB |
 
 Compaction starts at a tenth above the live size, so the slab should level off near 10.9 GB. That run did not reach it.
+With 5 million jobs, the slab held 1,006, 998 and 996 MB for 924 MB of live nodes after 2.5, 5 and 7.5 million records.
 `compaction_bounds_the_free_space_under_churn` checks the bound over four turnovers of a small table whose row sizes
 drift. Old versions may add half the live size, which gives about 15 GB at most. 120 million rows extrapolate to 18.6 GB
 live and 20.5 GB of slab, and to 28 GB at the cap. Neither was measured.

@@ -153,3 +153,7 @@ debug builds overwrite freed nodes.
 The first version passed 2,000 seeds, all tests under valgrind, 8,156 fuzz inputs under AddressSanitizer and 2,000
 simulator seeds. The final one passed 1,000 seeds, 3,662 fuzz inputs and 1,000 simulator seeds. The fuzzer is slow, at
 about 30 inputs a second, because one input makes thousands of writes.
+
+With appends and range removal, it passed 1,500 seeds, 677 fuzz inputs under AddressSanitizer and 1,000 simulator seeds.
+Valgrind found no invalid access in 32 seeds, the concurrent readers and the pin cap's tests. To repeat that, run the binary
+that `cargo test -p curlew-btree --lib --no-run` names as `BTREE_SEED_COUNT=32 valgrind BINARY model readers pin_`.
