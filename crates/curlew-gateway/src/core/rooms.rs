@@ -15,7 +15,7 @@ use super::room_buffer::RoomBuffer;
 use super::schedule::Priority;
 use crate::wire::Format;
 
-/// How long an event stays buffered. A listener that is further behind reads the history.
+/// How long an event stays buffered at most. A listener that is further behind reads the history.
 const BUFFER_RETENTION: Duration = Duration::from_secs(3);
 /// A room is hot while it owes more than `HOT_DELIVERY_COUNT` deliveries in one `HEAT_WINDOW`.
 const HEAT_WINDOW: Duration = Duration::from_millis(100);
@@ -37,24 +37,44 @@ struct Room {
     last_gap: Option<(Seq, GapReason)>,
     parked: Vec<MembershipKey>,
     /// `None` while no event is buffered, so that an idle room is small.
-    activity: Option<Box<RoomActivity>>,
-}
-
-#[derive(Default)]
-struct RoomActivity {
-    buffer: RoomBuffer,
+    buffer: Option<Box<RoomBuffer>>,
+    /// Its first entries in [`RoomTable::arrivals`] whose events are already evicted.
+    stale_arrival_count: u32,
     window_start: Duration,
     window_delivery_count: u32,
 }
 
 impl Room {
+    fn is_hot(&self) -> bool {
+        self.window_delivery_count > HOT_DELIVERY_COUNT
+    }
+
+    /// Returns the size of the evicted event, if there was one.
+    fn evict_first_event(&mut self) -> Option<usize> {
+        let buffer = self.buffer.as_mut()?;
+        let (position, size_bytes) = buffer.evict_first().expect("an empty buffer is dropped");
+        self.complete_after = Some(position);
+        self.buffer.take_if(|buffer| buffer.is_empty());
+        Some(size_bytes)
+    }
+
+    /// Evicts every event ahead of its time, and returns their size.
+    fn clear_buffer(&mut self) -> usize {
+        let mut total_bytes = 0;
+        while let Some(size_bytes) = self.evict_first_event() {
+            total_bytes += size_bytes;
+            self.stale_arrival_count += 1;
+        }
+        total_bytes
+    }
+
     fn has_evicted_after(&self, position: Position) -> bool {
         self.complete_after > Some(position)
     }
 
     fn has_unread_after(&self, position: Position) -> bool {
         self.has_evicted_after(position)
-            || self.activity.as_ref().is_some_and(|activity| activity.buffer.has_event_after(position))
+            || self.buffer.as_ref().is_some_and(|buffer| buffer.has_event_after(position))
     }
 }
 
@@ -142,7 +162,10 @@ impl RoomTable {
                 complete_after: None,
                 last_gap: None,
                 parked: Vec::new(),
-                activity: None,
+                buffer: None,
+                stale_arrival_count: 0,
+                window_start: Duration::ZERO,
+                window_delivery_count: 0,
             })
         });
         self.rooms[key].reference_count += 1;
@@ -152,8 +175,8 @@ impl RoomTable {
     pub fn release(&mut self, key: RoomKey) {
         self.rooms[key].reference_count -= 1;
         if self.rooms[key].reference_count == 0 {
-            while self.evict_first_event(key) {}
-            let room = self.rooms.remove(key).expect("the room was just accessed");
+            let mut room = self.rooms.remove(key).expect("the room was just accessed");
+            self.buffered_bytes -= room.clear_buffer();
             self.keys.remove(&room.address);
             self.released.push(room.address);
         }
@@ -210,6 +233,10 @@ impl RoomTable {
             if !has_unread {
                 membership.parked_index = Some(room.parked.len() as u32);
                 room.parked.push(key);
+                // Everyone has read a quiet room's events. Only a resume could use them, and it has the history.
+                if room.parked.len() == room.reference_count as usize && !room.is_hot() {
+                    self.buffered_bytes -= room.clear_buffer();
+                }
             }
             has_unread
         });
@@ -223,7 +250,7 @@ impl RoomTable {
     /// Returns the listener's unread rooms that have buffered events. One may have none, if the listener is
     /// ahead of the frontier and was woken by an event that has since been evicted.
     pub fn iterate_buffered_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
-        self.iterate_unread_rooms(listener).filter(|&key| self.rooms[key].activity.is_some())
+        self.iterate_unread_rooms(listener).filter(|&key| self.rooms[key].buffer.is_some())
     }
 
     fn iterate_unread_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
@@ -233,15 +260,15 @@ impl RoomTable {
     /// Encodes the buffered events of the listener's unread rooms in `format`, where still needed.
     pub fn encode_unread_rooms(&mut self, listener: &Listener, format: Format, epoch: Epoch) {
         for &membership in &listener.unread {
-            if let Some(activity) = &mut self.rooms[self.memberships[membership].room].activity {
-                self.buffered_bytes += activity.buffer.encode_events(format, epoch);
+            if let Some(buffer) = &mut self.rooms[self.memberships[membership].room].buffer {
+                self.buffered_bytes += buffer.encode_events(format, epoch);
             }
         }
     }
 
     /// Returns the buffer of a room that has a buffered event.
     pub fn get_buffer(&self, key: RoomKey) -> &RoomBuffer {
-        &self.rooms[key].activity.as_ref().expect("the room has a buffered event").buffer
+        self.rooms[key].buffer.as_ref().expect("the room has a buffered event")
     }
 
     /// Buffers `event`, and passes each membership that it unparks to `wake`.
@@ -254,14 +281,13 @@ impl RoomTable {
         // An unconfirmed room can still get events of an earlier subscription, with holes between them.
         let Some(key) = self.find(&event.room).filter(|&key| self.is_confirmed(key)) else { return };
         let room = &mut self.rooms[key];
-        let activity = room.activity.get_or_insert_default();
-        self.buffered_bytes += activity.buffer.push(event);
+        self.buffered_bytes += room.buffer.get_or_insert_default().push(event);
         self.arrivals.push_back((key, now));
-        if now >= activity.window_start + HEAT_WINDOW {
-            (activity.window_start, activity.window_delivery_count) = (now, 0);
+        if now >= room.window_start + HEAT_WINDOW {
+            (room.window_start, room.window_delivery_count) = (now, 0);
         }
-        activity.window_delivery_count = activity.window_delivery_count.saturating_add(room.reference_count);
-        let is_hot = activity.window_delivery_count > HOT_DELIVERY_COUNT;
+        room.window_delivery_count = room.window_delivery_count.saturating_add(room.reference_count);
+        let is_hot = room.is_hot();
         for membership_key in room.parked.drain(..) {
             let membership = &mut self.memberships[membership_key];
             membership.parked_index = None;
@@ -279,20 +305,14 @@ impl RoomTable {
             && (self.buffered_bytes > limit_bytes || now >= arrived_at + BUFFER_RETENTION)
         {
             self.arrivals.pop_front();
-            self.evict_first_event(key);
+            match self.rooms.get_mut(key) {
+                Some(room) if room.stale_arrival_count > 0 => room.stale_arrival_count -= 1,
+                Some(room) => {
+                    self.buffered_bytes -= room.evict_first_event().expect("each arrival has an event")
+                }
+                None => {}
+            }
         }
-    }
-
-    fn evict_first_event(&mut self, key: RoomKey) -> bool {
-        let Some(room) = self.rooms.get_mut(key) else { return false };
-        let Some(activity) = &mut room.activity else { return false };
-        let (position, size_bytes) = activity.buffer.evict_first().expect("an empty buffer is dropped");
-        self.buffered_bytes -= size_bytes;
-        room.complete_after = Some(position);
-        if activity.buffer.is_empty() {
-            room.activity = None;
-        }
-        true
     }
 
     /// Returns the sorted keys of the known rooms that `gap` affects.
