@@ -14,9 +14,11 @@ use super::{ConnectionId, Core};
 use crate::sse;
 use crate::wire::Format;
 
-/// The writes of each lower priority that one [`Core::flush`] makes at least, if they are due. Input is
-/// read between flushes, so this bounds how long a sweep delays a reply.
+/// The paced writes that one [`Core::flush`] makes at least, if they are due. Input is read between
+/// flushes, so this bounds how long a sweep delays a reply.
 const SLICE_WRITE_COUNT: usize = 32;
+/// A write of a backlog is a whole batch, and costs as much as this many paced ones.
+const BACKLOG_WRITE_COST: usize = 4;
 
 impl Core {
     /// Writes to every connection with a reply or a quiet room's event, and then to some of the others.
@@ -31,12 +33,17 @@ impl Core {
             urgent_count += 1;
         }
         // The slice grows with the urgent work, so that replies cannot starve a hot room.
-        for _ in 0..SLICE_WRITE_COUNT.max(urgent_count) {
-            let entries = [self.flush_queue.pop_paced(now), self.flush_queue.pop_backlog()];
-            if entries.iter().all(Option::is_none) {
-                break;
-            }
-            entries.into_iter().flatten().for_each(|entry| self.flush_connection(entry, &mut write));
+        let mut remaining_count = SLICE_WRITE_COUNT.max(urgent_count);
+        while remaining_count > 0
+            && let Some(entry) = self.flush_queue.pop_paced(now)
+        {
+            self.flush_connection(entry, &mut write);
+            remaining_count -= 1;
+        }
+        // Listeners that catch up get the rest of the slice, so that they do not make the others late.
+        for _ in 0..=remaining_count / BACKLOG_WRITE_COST {
+            let Some(entry) = self.flush_queue.pop_backlog() else { break };
+            self.flush_connection(entry, &mut write);
         }
         self.request_history_pages();
     }

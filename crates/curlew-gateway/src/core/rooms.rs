@@ -15,8 +15,10 @@ use super::room_buffer::RoomBuffer;
 use super::schedule::Priority;
 use crate::wire::Format;
 
-/// How long an event stays buffered at most. A listener that is further behind reads the history.
-const BUFFER_RETENTION: Duration = Duration::from_secs(3);
+/// How long an event of a quiet room, and of a hot one, stays buffered at most. A listener that is further
+/// behind reads the history, which is encoded for it alone. Many of a hot room's listeners are behind at any
+/// time, so its events outlast a stall and the reconnection after it.
+const BUFFER_RETENTIONS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(60)];
 /// A room is hot while it owes more than `HOT_DELIVERY_COUNT` deliveries in one `HEAT_WINDOW`.
 const HEAT_WINDOW: Duration = Duration::from_millis(100);
 const HOT_DELIVERY_COUNT: u32 = 256;
@@ -38,7 +40,7 @@ struct Room {
     parked: Vec<MembershipKey>,
     /// `None` while no event is buffered, so that an idle room is small.
     buffer: Option<Box<RoomBuffer>>,
-    /// Its first entries in [`RoomTable::arrivals`] whose events are already evicted.
+    /// How many more entries it has in [`RoomTable::arrivals`] than events in its buffer.
     stale_arrival_count: u32,
     window_start: Duration,
     window_delivery_count: u32,
@@ -133,8 +135,9 @@ pub(super) struct RoomTable {
     /// Never iterated, so its order cannot affect behaviour.
     keys: HashMap<RoomAddress, RoomKey>,
     memberships: SlotMap<MembershipKey, Membership>,
-    /// The room and arrival time of each buffered event, oldest first.
-    arrivals: VecDeque<(RoomKey, Duration)>,
+    /// The room and arrival time of each buffered event, oldest first, for each of `BUFFER_RETENTIONS`. An
+    /// entry that expires evicts its room's oldest event.
+    arrivals: [VecDeque<(RoomKey, Duration)>; 2],
     buffered_bytes: usize,
     /// Rooms that lost their last reference, and that the node has not been told about.
     released: Vec<RoomAddress>,
@@ -282,12 +285,12 @@ impl RoomTable {
         let Some(key) = self.find(&event.room).filter(|&key| self.is_confirmed(key)) else { return };
         let room = &mut self.rooms[key];
         self.buffered_bytes += room.buffer.get_or_insert_default().push(event);
-        self.arrivals.push_back((key, now));
         if now >= room.window_start + HEAT_WINDOW {
             (room.window_start, room.window_delivery_count) = (now, 0);
         }
         room.window_delivery_count = room.window_delivery_count.saturating_add(room.reference_count);
         let is_hot = room.is_hot();
+        self.arrivals[usize::from(is_hot)].push_back((key, now));
         for membership_key in room.parked.drain(..) {
             let membership = &mut self.memberships[membership_key];
             membership.parked_index = None;
@@ -301,10 +304,7 @@ impl RoomTable {
 
     /// Evicts the oldest events until the rest are recent and fit in `limit_bytes`.
     pub fn evict_events(&mut self, now: Duration, limit_bytes: usize) {
-        while let Some(&(key, arrived_at)) = self.arrivals.front()
-            && (self.buffered_bytes > limit_bytes || now >= arrived_at + BUFFER_RETENTION)
-        {
-            self.arrivals.pop_front();
+        while let Some(key) = self.take_expired_arrival(now, self.buffered_bytes > limit_bytes) {
             match self.rooms.get_mut(key) {
                 Some(room) if room.stale_arrival_count > 0 => room.stale_arrival_count -= 1,
                 Some(room) => {
@@ -313,6 +313,16 @@ impl RoomTable {
                 None => {}
             }
         }
+    }
+
+    /// Removes the oldest arrival that is past its retention, or if `is_full` the oldest, and returns its room.
+    fn take_expired_arrival(&mut self, now: Duration, is_full: bool) -> Option<RoomKey> {
+        let expired = self.arrivals.iter_mut().zip(BUFFER_RETENTIONS).filter_map(|(arrivals, retention)| {
+            let &(_, arrived_at) = arrivals.front()?;
+            (is_full || now >= arrived_at + retention).then_some((arrived_at, arrivals))
+        });
+        let (_, arrivals) = expired.min_by_key(|(arrived_at, _)| *arrived_at)?;
+        arrivals.pop_front().map(|(key, _)| key)
     }
 
     /// Returns the sorted keys of the known rooms that `gap` affects.

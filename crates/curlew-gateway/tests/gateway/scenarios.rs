@@ -445,6 +445,29 @@ fn replies_to_a_hot_room_s_listeners_do_not_add_to_their_later_writes() {
 }
 
 #[test]
+fn stalled_listener_of_a_hot_room_catches_up_without_the_history() {
+    // This rate allows one page of history, and the listener falls behind three times.
+    let config = GatewayConfig { history_bytes_per_s: 1, ..create_config(Topology::Embedded) };
+    let mut simulation = start_simulation(config, None);
+    for _ in 0..300 {
+        let index = simulation.add_client(None);
+        simulation.join(index, &["hot"]);
+    }
+    for round in 0..3 {
+        simulation.run_for_ms(10);
+        simulation.clients[1].take_transcript();
+        simulation.set_capacity(1, 0);
+        for _ in 0..4 {
+            commit_records(&mut simulation, &["hot"]);
+            simulation.run_for_ms(1_200);
+        }
+        simulation.set_capacity(1, usize::MAX);
+        simulation.run_for_ms(10);
+        assert_eq!(simulation.clients[1].take_transcript().len(), 4, "round {round}");
+    }
+}
+
+#[test]
 fn drain_answers_pending_calls_before_it_ends_their_connection() {
     let mut simulation = start_default_simulation();
     let idle_client = simulation.add_client(None);
