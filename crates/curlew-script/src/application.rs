@@ -87,11 +87,12 @@ impl Application {
         })
     }
 
-    /// Returns whether this was loaded from `bundle` and a catalog equal to `catalog`. If so it keeps that
+    /// Returns whether this was loaded from `bundle` and the declarations of `catalog`. If so it keeps that
     /// catalog, so that the next comparison is one of pointers.
     pub(crate) fn match_deployment(&mut self, bundle: &Bundle, catalog: &Arc<Catalog>) -> bool {
         let is_same_catalog = Arc::ptr_eq(&self.catalog, catalog);
-        let is_match = self.bundle.hash == bundle.hash && (is_same_catalog || *self.catalog == **catalog);
+        let is_match = self.bundle.hash == bundle.hash
+            && (is_same_catalog || self.catalog.has_same_declarations(catalog));
         if is_match && !is_same_catalog {
             self.catalog = catalog.clone();
         }

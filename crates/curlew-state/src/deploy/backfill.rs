@@ -14,7 +14,7 @@ use super::{STAGED_PROGRESS_KEY, list_indexes_missing_from};
 use crate::encoding::{decode_value, encode_value};
 use crate::references::{DanglingReference, get_linked_table};
 use crate::rows::{get_index_tree, get_table_tree, read_row};
-use crate::store::{BUNDLE_TREE, ReadStore, WriteStore};
+use crate::store::{BUNDLE_TREE, KeyList, ReadStore, TreeId, WriteStore};
 use crate::{Effect, Record};
 
 /// A row counts as one more for each this many bytes, so that a record's time is bounded for any size.
@@ -87,23 +87,28 @@ fn get_index(table: &TableSchema, index: IndexId) -> &IndexSchema {
     table.get_index_by_id(index).expect("a job's index is in the new catalog")
 }
 
-/// Sets `index_key` to the key of `row` in `index`. Fails if it is too large, or if the index is unique
-/// and has another row with those fields.
-fn check_index_entry(
-    store: &impl ReadStore,
+/// Sets `index_key` to the key of `row` in `index`. Returns the length of its fields if no other row
+/// may have them.
+fn build_index_key(
     (table, index): (&TableSchema, &IndexSchema),
     (key, row): (&[u8], &[u8]),
     index_key: &mut Vec<u8>,
-) -> Result<(), String> {
+) -> Result<Option<usize>, String> {
     index_key.clear();
     let layout = (table.write_index_key(index, row, index_key))
         .map_err(|error| format!("in the row with key {}, {error}", table.format_key(key)))?;
-    if !index.is_unique || layout.has_null {
-        return Ok(());
-    }
-    let fields = &index_key[..layout.fields_length];
-    let mut cursor =
-        store.range(get_index_tree(index.id), KeyRange::starting_at(fields), Direction::Ascending);
+    Ok((index.is_unique && !layout.has_null).then_some(layout.fields_length))
+}
+
+/// Fails if the index has another row with the first `unique_length` bytes of `index_key`.
+fn check_unique(
+    trees: &Forest,
+    (table, index_tree): (&TableSchema, TreeId),
+    index_key: &[u8],
+    unique_length: Option<usize>,
+) -> Result<(), String> {
+    let Some((fields, key)) = unique_length.map(|length| index_key.split_at(length)) else { return Ok(()) };
+    let mut cursor = trees.range(index_tree, KeyRange::starting_at(fields), Direction::Ascending);
     while let Some(other_key) = cursor.get_entry().and_then(|(entry, _)| entry.strip_prefix(fields)) {
         if other_key != key {
             let [first, second] = [other_key, key].map(|key| table.format_key(key));
@@ -157,12 +162,10 @@ impl StagedDeploy {
             let result = match job {
                 BackfillJob::BuildIndex(id, index) if id == table.id && get_index(table, index).is_unique => {
                     read_row(trees, id, key).map_or(Ok(()), |row| {
-                        check_index_entry(
-                            trees,
-                            (table, get_index(table, index)),
-                            (key, row),
-                            &mut Vec::new(),
-                        )
+                        let mut index_key = Vec::new();
+                        let unique_length =
+                            build_index_key((table, get_index(table, index)), (key, row), &mut index_key)?;
+                        check_unique(trees, (table, get_index_tree(index)), &index_key, unique_length)
                     })
                 }
                 BackfillJob::CheckReference(added) if [added.table, added.target].contains(&table.id) => {
@@ -185,12 +188,13 @@ impl StagedDeploy {
         let snapshot = trees.take_snapshot();
         let mut cursor =
             snapshot.range(get_table_tree(table.id), KeyRange::starting_at(next_key), Direction::Ascending);
-        let (mut counted_rows, mut index_key) = (0, Vec::new());
+        let (mut counted_rows, mut index_key, mut index_keys) = (0, Vec::new(), KeyList::default());
         while let Some((key, row)) = cursor.get_entry().filter(|_| counted_rows < row_count) {
             let result = match job {
                 BackfillJob::BuildIndex(_, index) => {
-                    check_index_entry(trees, (table, get_index(table, index)), (key, row), &mut index_key)
-                        .map(|()| trees.put(get_index_tree(index), &index_key, &[]))
+                    build_index_key((table, get_index(table, index)), (key, row), &mut index_key).map(
+                        |unique_length| index_keys.push_key(get_index_tree(index), &index_key, unique_length),
+                    )
                 }
                 BackfillJob::CheckReference(reference) => {
                     DanglingReference::find_in_row(&snapshot, table, &reference, (key, row))
@@ -202,6 +206,14 @@ impl StagedDeploy {
             progress.summary.read_row_count += 1;
             cursor.advance();
         }
+        let mut result = Ok(());
+        index_keys.drain_prefetched(trees, |trees, tree, index_key, &unique_length| {
+            if result.is_ok() {
+                result = check_unique(trees, (table, tree), index_key, unique_length);
+                trees.put(tree, index_key, &[]);
+            }
+        });
+        result.map_err(|reason| job.describe_failure(catalog, &reason))?;
         progress.state = match (cursor.get_entry(), self.jobs.get(*job_index + 1)) {
             (Some((key, _)), _) => BackfillState::Running { job_index: *job_index, next_key: key.to_vec() },
             (None, Some(next_job)) => {

@@ -22,6 +22,14 @@ impl Catalog {
         staged
     }
 
+    /// Returns whether an application sees no difference between the catalogs, so that staging a deploy
+    /// does not make every interpreter load the old bundle again.
+    pub fn has_same_declarations(&self, other: &Self) -> bool {
+        let [own, other] =
+            [self, other].map(|catalog| Self { last_id: 0, ..catalog.remove_staged_indexes() });
+        own == other
+    }
+
     /// Reverses [`Self::add_staged_indexes`], except that the target's ids stay allocated.
     pub fn remove_staged_indexes(&self) -> Self {
         let mut catalog = self.clone();
