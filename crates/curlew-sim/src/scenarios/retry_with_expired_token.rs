@@ -8,6 +8,7 @@ use curlew_types::ErrorOutcome;
 
 use super::{accept_job, ms, run_scenario};
 use crate::coverage::Path;
+use crate::network::{Closure, list_routes};
 use crate::world::World;
 
 /// Returns the client's reply, if it gets no valid token for 4 s and gives up after `call_timeout`.
@@ -19,6 +20,11 @@ fn lose_reply_and_token(world: &mut World, call_timeout: Duration) -> Reply {
     world.clients.stale_tokens_until = world.now + ms(4000);
     let call = world.mutate_in_session(session, accept_job(0, 1));
     assert_eq!(world.wait_for_commit(call), None);
+    // The client retries sooner than its token expires, so the network holds that retry back.
+    let requests = list_routes(&[world.clients.sessions[session].host], &world.list_endpoints());
+    world.close_routes(&requests, Closure::Hold);
+    world.run_for(ms(2000));
+    world.open_routes(&requests);
 
     world.wait_until("an attempt is refused", |world| {
         world.checker.coverage.get_count(Path::TokenExpired) > 0
