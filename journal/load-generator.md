@@ -34,11 +34,63 @@ time and the send.
 
 **Failures count as 30 s.** If refused calls were left out of the percentiles, shedding load would improve them.
 
+## Its cost
+
+All figures here are single runs on a 32-core machine that was busy with builds and tests (load average 40 to 100), with
+`peak` at 25,000 calls a second and 15,000 connections unless stated.
+
+A call is one send and, with its deliveries, about two receives. The profile was flat: 56 to 60% kernel, and no function of
+ours above 3%. A third of all samples were wake-ups, of the worker and of the gateway thread that its send wakes. So the cost
+of a call depends mostly on how idle the threads are:
+
+| Generator | Workers | Calls a second | Cores | µs a call |
+|---|--:|--:|--:|--:|
+| Before | 8 | 25,000 | 2.80 | 112 |
+| Before | 2 | 25,000 | 1.64 | 66 |
+| After | 2 | 25,000 | 1.47 | 59 |
+| After | 5 | 25,000 | 2.32 | 93 |
+| After, 200,000 connections and their pings | 12 | 25,000 | 3.34 | 134 |
+| After | 4 | 80,000 | 2.91 | 36 |
+| After, `gps` | 16 | 250,000 | 9.29 | 37 |
+
+Of the 36 µs, 20 are the kernel's, which is the floor with one TCP socket per client. The changes in user space gained 10%
+together, and were not measured apart:
+
+- The client reads through one buffer per thread, and keeps no buffer per connection.
+- It moves its timer after a reply, instead of letting it fire 2 s later on a connection that is out of cache.
+- Digests use foldhash instead of SipHash.
+
+Three changes aim at the send lag. The history is written to before the load, because page faults were 2 to 3% of the samples
+and each clears a huge page. A due call goes out between two connections' turns, not after up to 256. Connections open at an
+even pace, since they opened 200 at a time and would ping together ever after. With two workers, the send lag's p50 went from 0.25
+to 0.11 ms and its p99 from 15.6 to 5.6 ms. At 200,000 connections they were 0.09 and 2.5 ms. A p99 of 3 to 4 ms appeared even
+with one worker at 1,200 calls a second, and 0.12 ms once at 16,000 writes a second, so what remains is probably the busy
+machine. The `gps` run had too few cores, and a send lag p99 of 1.3 s.
+
+Not tried: io_uring, which would save the system calls' entry but not TCP's work, and skipping UTF-8 validation of field names (under 4%).
+
+The checker sorts, matches streams and rebuilds rows on all cores. It took 1.9 s for 2 million calls.
+
+## Finding the maximum
+
+Twenty steps of a quarter each reported up to a fifth less than the maximum. A bisection is finer, but one stall in an early
+step would cap it for good. The staircase of `search.rs` keeps moving: with a sharp limit anywhere from 2,000 to 300,000 it ends
+within 3%, and within 10% if any one step fails by chance.
+
+Two mistakes: the city burst fell into the late steps and raised their rate by almost half at small scales. And a step waited for
+every answer, including that of a phone that had just vanished for up to 10 s, which left a 14 s search as few as two steps.
+
+## Seeding
+
+Old rows do not depend on the time of the run, so `--seed-cache` restores them from a backup. For 6 million rows on one node,
+seeding took 23.1 s, the backup 3.7 s and the restore 2.5 s. The final read took 3.2 to 3.6 s. Copying data directories was not
+built: it needs five copies, and a node whose files are copies takes a new id.
+
 ## What was wrong at first
 
 - One worker per 6,250 calls a second was guessed to be mostly idle. At 25,000 calls a second and 15,000 connections, four
   workers used 2.37 cores (on a 32-core machine that was busy with other work), mostly in the kernel. At 60% use, a worker's own
-  queue shows in a p99, so there is now one per 3,125.
+  queue shows in a p99, so there are now five.
 - The first run at the full rate on an overloaded machine reported a late share of 99%. The send lag's p99 was 4.8 s, so the
   generator was the late party. A result with `generator_saturated` says nothing about the cluster's latency.
 - Seeding a tenth of the assigned jobs as abandoned made too many expire, because the jobs that lose their race against the

@@ -418,7 +418,8 @@ impl Clients {
                     Err(error) => return self.record_anomaly(index, format_args!("for {change:?}: {error}")),
                 }
                 self.counters.write_count += u64::from(write.outcome.get_seq().is_some());
-                let is_slow = received_us.saturating_sub(write.scheduled_us) > MAX_WRITE_P99_US;
+                let is_slow = received_us.saturating_sub(write.scheduled_us) > MAX_WRITE_P99_US
+                    && !connection.listener.was_unhealthy(write.scheduled_us..received_us);
                 self.counters.slow_write_count += u64::from(is_slow || write.outcome.get_seq().is_none());
                 self.new_answers.push(write_index);
             }

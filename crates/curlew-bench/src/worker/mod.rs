@@ -348,11 +348,19 @@ impl Worker {
         };
         self.has_aborted = false;
         self.wait_until(Duration::MAX, has_ended).await?;
+        if plan.is_search {
+            // A phone that vanished with a call would otherwise hold up the next step for up to 10 s.
+            self.stop_load();
+            self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.counters.pending_call_count == 0)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Makes no more calls, and brings every vanished phone back.
+    fn stop_load(&mut self) {
         self.traffic.iter_mut().for_each(Traffic::stop_load);
-        self.wait_until(RECOVERY_TIMEOUT, |worker| {
-            !plan.is_search || worker.clients.counters.pending_call_count == 0
-        })
-        .await
+        self.returns.drain().for_each(|Reverse((_, client))| self.clients.return_client(client));
     }
 
     /// Growing a vector, or first touching a huge page, would stall the worker for milliseconds.
@@ -370,8 +378,7 @@ impl Worker {
     }
 
     async fn drain_calls_and_timeouts(&mut self) -> Result<(), BenchError> {
-        self.traffic.iter_mut().for_each(Traffic::stop_load);
-        self.returns.drain().for_each(|Reverse((_, client))| self.clients.return_client(client));
+        self.stop_load();
         self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.is_idle()).await?;
         // A timeout that is due now can fire only once a leader executes, which a mutation proves.
         let due_by_ms = self.clock.read_ms();
