@@ -28,6 +28,9 @@ differences mean anything.
 
 So the defaults are 4 connections and one thread, and `transfer` should also be run with `--peer-io-threads 4`.
 
+The search reached 15,300 writes a second on tmpfs. On the shared disk it ranged from 900 to 9,700, probably because
+Valkey syncs a growing file on its main thread. A comparison needs a disk that nothing else uses.
+
 ## What was wrong at first
 
 - A lone `WAITAOF` took half a second on average. Apparently a replica answers the request for its offset before it syncs, and
