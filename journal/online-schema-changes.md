@@ -35,24 +35,28 @@ index keys. These are the medians for one record of 512 rows, one figure for eac
 
 | Rows | Inserts | Plain index | Unique index |
 |---|---|---|---|
-| 20 million | One at a time | 494, 499, 641 µs | 578, 780 µs |
-| 20 million | Prefetched together (kept) | 424, 530 µs | 764 µs |
-| 60 million | Prefetched together | 453 µs | |
+| 20 million | One at a time | 494, 499, 641, 575 µs | 578, 780, 733 µs |
+| 20 million | Prefetched together (kept) | 530, 424, 364 µs | 764, 524, 528 µs |
+| 60 million | Prefetched together | 453 µs | 597 µs |
 
-The runs overlap, so they do not establish the gain of prefetching: alternating runs gave 530, 641 and 424 µs. They do
-show that a record's cost barely grows with the table. The record that drops an index of 20 million keys took 20 to 48 µs.
+Alternating runs, with prefetching first, gave 530, 641, 424, 575 and 364 µs while the machine's load fell, so it gains
+roughly a quarter. A record's cost barely grows with the table. The record that drops the index took 15 to 48 µs at both sizes.
 
 `curlew-bench peak --scale 0.04 --rows 2400000 --calls-per-s 25000 --duration-s 30 --action deploy --action-at-s 10`
-adds a field and an index on five nodes. One run, before prefetching, had no violation and no failed call:
+adds a field and an index on five nodes. Two runs had no violation and no failed call. The second lasted 26 s, and had
+prefetching and the fix below:
 
 | | Write p50 | p99 | Maximum |
 |---|---|---|---|
-| Before | 2.5 ms | 10.6 ms | 19 ms |
-| During the 12.5 s of the deploy (190,000 rows a second) | 3.0 ms | 12.8 ms | 82 ms |
+| Run 1, before | 2.5 ms | 10.6 ms | 19 ms |
+| Run 1, during the deploy (12.5 s, 190,000 rows a second) | 3.0 ms | 12.8 ms | 82 ms |
+| Run 2, before | 2.3 ms | 7.6 ms | 19 ms |
+| Run 2, during the deploy (11.5 s) | 2.7 ms | 5.5 ms | 65 ms |
 
-The maxima were in the deploy's first second (82 ms) and its last (40 ms), when the executor drains and evaluates a
+The first run's maxima were in the deploy's first second (82 ms) and its last (40 ms), when the executor drains and evaluates a
 bundle. Staging also made every interpreter load the old bundle again, because its catalog had changed. Catalogs that differ
-only in hidden indexes now count as equal there. The load has not been run on 60 million rows.
+only in hidden indexes now count as equal there. In the second run the first second's maximum was 13 ms, and the last's, when the new bundle
+loads, 65 ms. The load has not been run on 60 million rows.
 
 ## Not done
 
