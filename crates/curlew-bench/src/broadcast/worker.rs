@@ -26,7 +26,9 @@ use crate::{BenchError, Clock};
 const MAX_POLL_DURATION: Duration = Duration::from_millis(20);
 /// The pause after a turn with few reads. On loopback the server's write would pay for waking a worker that
 /// waits for each socket, which a server with remote clients does not.
-const IDLE_PAUSE: Duration = Duration::from_micros(200);
+const IDLE_PAUSE: Duration = Duration::from_micros(500);
+/// A worker waits for its sockets only after this many turns without a read.
+const MIN_IDLE_TURN_COUNT: u32 = 20;
 /// On Linux it applies to the worker's thread alone.
 #[cfg(target_os = "linux")]
 const LISTENER_NICE_INCREMENT: i32 = 5;
@@ -100,6 +102,8 @@ pub struct ListenWorker {
     events: Events,
     /// The listeners whose sockets may hold bytes. Each reads once a turn, so that none starves the others.
     readable_indexes: Vec<usize>,
+    /// The turns since the last read.
+    idle_turn_count: u32,
     timers: BinaryHeap<Reverse<(u64, usize, Action)>>,
     rng: SmallRng,
     ping_interval_us: u64,
@@ -200,6 +204,7 @@ impl ListenWorker {
             poll: Poll::new()?,
             events: Events::with_capacity(socket_count),
             readable_indexes: Vec::new(),
+            idle_turn_count: 0,
             timers: BinaryHeap::new(),
             rng: SmallRng::seed_from_u64(setup.seed ^ u64::from(context.partition.index) << 32),
             ping_interval_us: 0,
@@ -247,7 +252,11 @@ impl ListenWorker {
     }
 
     fn run_turn(&mut self, buffers: &mut ReadBuffers) -> io::Result<()> {
-        let timeout = if self.readable_indexes.is_empty() { MAX_POLL_DURATION } else { Duration::ZERO };
+        let timeout = if self.idle_turn_count >= MIN_IDLE_TURN_COUNT && self.readable_indexes.is_empty() {
+            MAX_POLL_DURATION
+        } else {
+            Duration::ZERO
+        };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             result => result?,
@@ -268,6 +277,7 @@ impl ListenWorker {
             indexes.dedup();
         }
         let read_count = indexes.len() as u64;
+        self.idle_turn_count = if read_count == 0 { self.idle_turn_count.saturating_add(1) } else { 0 };
         for index in indexes {
             if let Err(error) = self.read_socket(index, buffers) {
                 self.close_connection(index, error);
