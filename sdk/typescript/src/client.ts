@@ -20,6 +20,7 @@ import { type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
 import type { TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
+import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
 import { checkIdentifier, copyValue } from "./values.ts";
 
 export interface ClientOptions {
@@ -127,22 +128,26 @@ export class CurlewClient {
   }
 
   /** Calls a query. It sees every write and event that this client has seen. Rejects with a `CurlewError`. */
-  async query<Result = unknown>(name: string, args?: object, options: CallOptions = {}): Promise<Result> {
-    return this.submitRequest({ kind: "query", call: copyCall(name, args) }, options);
+  query<Result>(call: QueryCall<Result>, options?: CallOptions): Promise<Result>;
+  query<Result = unknown>(name: string, args?: object, options?: CallOptions): Promise<Result>;
+  query(call: QueryCall | string, argsOrOptions?: object, options?: CallOptions): Promise<unknown> {
+    return this.submitCall("query", call, argsOrOptions, options);
   }
 
   /**
    * Calls a mutation, which runs at most once and never before this client's earlier ones. Rejects
    * with a `CurlewError`, whose `outcome` says whether the mutation may have committed.
    */
-  async mutate<Result = unknown>(name: string, args?: object, options: CallOptions = {}): Promise<Result> {
-    return this.submitRequest({ kind: "mutation", call: copyCall(name, args) }, options);
+  mutate<Result>(call: MutationCall<Result>, options?: CallOptions): Promise<Result>;
+  mutate<Result = unknown>(name: string, args?: object, options?: CallOptions): Promise<Result>;
+  mutate(call: MutationCall | string, argsOrOptions?: object, options?: CallOptions): Promise<unknown> {
+    return this.submitCall("mutation", call, argsOrOptions, options);
   }
 
   /** Subscribes to all of `rooms` or none. Rejects with a `CurlewError`. */
-  async join<Result = undefined>(
-    rooms: string | readonly string[],
-    options: JoinOptions<Result>,
+  async join<Result = undefined, Events = AnyEvents>(
+    rooms: RoomAddresses<Events>,
+    options: JoinOptions<Result, Events>,
   ): Promise<Subscription> {
     const addresses = [...new Set(typeof rooms === "string" ? [rooms] : rooms)];
     if (addresses.length === 0) throw createSystemError("malformed_request", "rooms must not be empty");
@@ -153,7 +158,8 @@ export class CurlewClient {
       throw createSystemError("request_too_large", message);
     }
     const call = options.query ? copyCall(options.query.name, options.query.args) : null;
-    return this.submitRequest({ kind: "join", call, rooms: addresses, listener: options }, options);
+    const listener = options as JoinOptions<unknown>;
+    return this.submitRequest({ kind: "join", call, rooms: addresses, listener }, options);
   }
 
   /** Stops permanently. Pending requests fail, and subscriptions lose their rooms. */
@@ -161,7 +167,18 @@ export class CurlewClient {
     this.closeWith(createSystemError("unavailable", "the client is closed"));
   }
 
-  private submitRequest<Result>(body: RequestBody, options: CallOptions): Promise<Result> {
+  private async submitCall(
+    kind: "query" | "mutation",
+    call: QueryCall | MutationCall | string,
+    argsOrOptions: object | undefined,
+    options: CallOptions | undefined,
+  ): Promise<unknown> {
+    return typeof call === "object"
+      ? this.submitRequest({ kind, call: copyCall(call.name, call.args) }, argsOrOptions)
+      : this.submitRequest({ kind, call: copyCall(call, argsOrOptions) }, options);
+  }
+
+  private submitRequest<Result>(body: RequestBody, options: CallOptions = {}): Promise<Result> {
     const timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? this.timeoutMs);
     const byteCount = measureEncodedBytes(this.codec, [body.call, body.kind === "join" && body.rooms]);
     return new Promise((resolve, reject) => {

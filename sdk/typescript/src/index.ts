@@ -6,3 +6,4 @@ export { CurlewError, type ErrorOutcome, type ErrorSource } from "./errors.ts";
 export type { WebSocketConstructor } from "./platform.ts";
 export type { Gap, JoinOptions, Removal, RoomEvent, Subscription } from "./rooms.ts";
 export type { TokenProvider } from "./token.ts";
+export type { MutationCall, QueryCall, RoomAddress, RowChange } from "./typed.ts";

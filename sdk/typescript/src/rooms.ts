@@ -1,16 +1,21 @@
 // Subscriptions, and the connection's rooms that they share.
 
 import type { CurlewError } from "./errors.ts";
+import type { AnyEvents, QueryCall } from "./typed.ts";
 
-/** A committed event. */
-export interface RoomEvent {
+interface NamedEvent<Name, Data> {
   room: string;
-  name: string;
+  name: Name;
   /** Subscriptions that share the room get the same object. */
-  data: unknown;
+  data: Data;
   seq: number;
   cursor: string;
 }
+
+/** A committed event. `Events` maps each event's name to its data. */
+export type RoomEvent<Events = AnyEvents> = {
+  [Name in keyof Events & string]: NamedEvent<Name, Events[Name]>;
+}[keyof Events & string];
 
 /** Events of `rooms` up to record `seq` may be missing. Reload what they describe. */
 export interface Gap {
@@ -27,12 +32,12 @@ export interface Removal {
 }
 
 /** A join's query and listeners. Listeners are called synchronously, in commit order across rooms. */
-export interface JoinOptions<Result> {
+export interface JoinOptions<Result, Events = AnyEvents> {
   /** A query whose result is taken exactly where the events start. */
-  query?: { name: string; args?: object };
+  query?: QueryCall<Result>;
   /** Called once, before any other listener, with the result of `query`. */
   onJoined?(result: Result, seq: number): void;
-  onEvent?(event: RoomEvent): void;
+  onEvent?(event: RoomEvent<Events>): void;
   onGap?(gap: Gap): void;
   onRemoved?(removal: Removal): void;
   /** Overrides the client's `timeoutMs` for the join itself. */

@@ -1,0 +1,173 @@
+"""The client's API."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from ssl import SSLContext
+from typing import Any, Self, TypeVar, overload
+
+from ._errors import CurlewError
+from ._protocol import MAX_ROOM_ADDRESS_BYTES, MAX_ROOMS_PER_CONNECTION, Fields, check_identifier, copy_call
+from ._requests import RequestKind
+from ._session import Session, SessionOptions
+from ._state import Closed, ConnectionState
+from ._subscription import Event, Subscription
+from ._token import TokenProvider
+from ._transport import Transport
+from ._typed import MutationCall, QueryCall, Room
+
+Result = TypeVar("Result")
+RoomEvent = TypeVar("RoomEvent")
+Number = TypeVar("Number", int, float)
+Arguments = Mapping[str, object]
+
+
+def check_positive(parameter: str, value: Number) -> Number:
+    if not value > 0:
+        raise ValueError(f"{parameter} is {value}, expected a positive number")
+    return value
+
+
+class Client:
+    """A connection to a cluster that moves between nodes by itself.
+
+    Create and use it in one running event loop. A request is queued when its method is called, not when
+    its future is awaited, so mutations run in the order of their calls. Cancelling a call's future does
+    not cancel the call. Futures fail with `CurlewError`.
+
+    Args:
+        urls: The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`.
+        token: A token, or an `async` function that is called at the start and before each expiry.
+        timeout_s: How long a call or join is retried before it fails.
+        retries_overloaded: With `False`, a request that a node refuses as `overloaded` fails at once.
+        max_pending_requests: The number of pending requests past which new ones fail with `overloaded`.
+        max_pending_bytes: The same for their total size.
+        max_buffered_items: The unread items past which a subscription is removed with `overloaded`.
+        ssl: The TLS settings of `https` URLs. The default trusts the system's roots.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        *,
+        token: str | TokenProvider | None = None,
+        timeout_s: float = 30.0,
+        retries_overloaded: bool = True,
+        max_pending_requests: int = 16_384,
+        max_pending_bytes: int = 64 * 1024 * 1024,
+        max_buffered_items: int = 65_536,
+        ssl: SSLContext | None = None,
+    ) -> None:
+        if isinstance(urls, str) or not urls:
+            raise ValueError("urls must be a list of at least one URL")
+        self._timeout_s = check_positive("timeout_s", timeout_s)
+        options = SessionOptions(
+            retries_overloaded,
+            check_positive("max_pending_requests", max_pending_requests),
+            check_positive("max_pending_bytes", max_pending_bytes),
+            check_positive("max_buffered_items", max_buffered_items),
+        )
+        self._session = Session(options, lambda listener: Transport(urls, token, ssl, listener))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        self.close()
+
+    @property
+    def state(self) -> ConnectionState:
+        return self._session.state
+
+    def on_state_change(self, listener: Callable[[ConnectionState], object]) -> Callable[[], None]:
+        """Calls `listener` on each change of `state`, until the returned function is called."""
+        self._session.state_listeners.append(listener)
+        return lambda: self._session.state_listeners.remove(listener)
+
+    @overload
+    def query(self, call: QueryCall[Result], /, *, timeout_s: float | None = None) -> asyncio.Future[Result]: ...
+
+    @overload
+    def query(
+        self, name: str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+    ) -> asyncio.Future[Any]: ...
+
+    def query(
+        self, call: QueryCall[Any] | str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+    ) -> asyncio.Future[Any]:
+        """Calls a query. It sees every write and event that this client has seen."""
+        name, args = (call, args) if isinstance(call, str) else (call.name, call.args)
+        return self._submit_request("query", lambda: copy_call(name, args), timeout_s)
+
+    @overload
+    def mutate(self, call: MutationCall[Result], /, *, timeout_s: float | None = None) -> asyncio.Future[Result]: ...
+
+    @overload
+    def mutate(
+        self, name: str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+    ) -> asyncio.Future[Any]: ...
+
+    def mutate(
+        self, call: MutationCall[Any] | str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+    ) -> asyncio.Future[Any]:
+        """Calls a mutation, which runs at most once and never before this client's earlier ones."""
+        name, args = (call, args) if isinstance(call, str) else (call.name, call.args)
+        return self._submit_request("mutate", lambda: copy_call(name, args), timeout_s)
+
+    @overload
+    def join(
+        self,
+        rooms: Room[RoomEvent] | Sequence[Room[RoomEvent]],
+        query: QueryCall[Result],
+        *,
+        timeout_s: float | None = None,
+    ) -> asyncio.Future[Subscription[Result, RoomEvent]]: ...
+
+    @overload
+    def join(
+        self, rooms: Room[RoomEvent] | Sequence[Room[RoomEvent]], *, timeout_s: float | None = None
+    ) -> asyncio.Future[Subscription[None, RoomEvent]]: ...
+
+    @overload
+    def join(
+        self, rooms: Sequence[str], query: QueryCall[Any] | None = None, *, timeout_s: float | None = None
+    ) -> asyncio.Future[Subscription[Any, Event[str, Any]]]: ...
+
+    def join(
+        self,
+        rooms: Room[Any] | Sequence[Room[Any] | str],
+        query: QueryCall[Any] | None = None,
+        *,
+        timeout_s: float | None = None,
+    ) -> asyncio.Future[Any]:
+        """Subscribes to one room, or to all of `rooms` or none. `query` is read exactly where the events start."""
+        room_list = [rooms] if isinstance(rooms, str | Room) else rooms
+        addresses = list(dict.fromkeys(room.address if isinstance(room, Room) else room for room in room_list))
+        return self._submit_request("join", lambda: self._build_join(addresses, query), timeout_s)
+
+    def close(self) -> None:
+        """Stops permanently. Pending requests fail, and subscriptions lose their rooms."""
+        self._session.close(CurlewError("unavailable", "the client is closed"))
+
+    def _build_join(self, addresses: list[str], query: QueryCall[Any] | None) -> Fields:
+        if not addresses:
+            raise CurlewError("malformed_request", "rooms must not be empty")
+        for address in addresses:
+            check_identifier("a room address", address, MAX_ROOM_ADDRESS_BYTES)
+        room_count = self._session.rooms.count_with(addresses)
+        if room_count > MAX_ROOMS_PER_CONNECTION:
+            message = f"the join makes {room_count} rooms, and the limit is {MAX_ROOMS_PER_CONNECTION}"
+            raise CurlewError("request_too_large", message)
+        return {"rooms": addresses, "query": query and copy_call(query.name, query.args)}
+
+    def _submit_request(
+        self, kind: RequestKind, build_fields: Callable[[], Fields], timeout_s: float | None
+    ) -> asyncio.Future[Any]:
+        timeout_s = self._timeout_s if timeout_s is None else check_positive("timeout_s", timeout_s)
+        future = asyncio.get_running_loop().create_future()
+        try:
+            if isinstance(self.state, Closed):
+                raise self.state.error.with_traceback(None)
+            self._session.requests.insert_request(kind, build_fields(), timeout_s, future)
+        except CurlewError as error:
+            future.set_exception(error)
+        return future

@@ -1,0 +1,103 @@
+"""Decides when an open connection needs a ping, and when it counts as dead."""
+
+import math
+import time
+from collections.abc import Callable
+
+from ._timing import Timer, get_monotonic_s
+
+# How long a node may send nothing while it owes an answer, before it is pinged.
+PROBE_DELAY_S = 2.0
+# How long that ping may stay unanswered, unless earlier ones timed out too.
+PROBE_TIMEOUT_S = 1.0
+# On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms.
+MIN_PROBE_DELAY_S = 0.15
+MIN_PROBE_TIMEOUT_S = 0.3
+SILENCE_REASON = "the node sent nothing for two heartbeat intervals"
+PROBE_REASON = "the node answered neither a request nor a ping"
+
+
+class Liveness:
+    """The timers of one connection.
+
+    Each of `failed_probe_count` doubles the ping's timeout: on a slow link the ping queues behind a large
+    request, which a fixed timeout would never let through. `handshake_s` measures both the link and the
+    node's load, and scales the probe. It is infinite if there is no other URL to leave for.
+    """
+
+    def __init__(
+        self,
+        heartbeat_s: float,
+        failed_probe_count: int,
+        handshake_s: float,
+        is_answer_owed: Callable[[], bool],
+        send_ping: Callable[[], None],
+        on_dead: Callable[[str], None],
+    ) -> None:
+        self._heartbeat_s = heartbeat_s
+        self._is_answer_owed = is_answer_owed
+        self._on_ping_due = send_ping
+        self._on_dead = on_dead
+        scale_s = handshake_s if failed_probe_count == 0 else math.inf
+        max_timeout_s = PROBE_TIMEOUT_S * 2.0 ** min(failed_probe_count, 5)
+        self._probe_delay_s = min(max(2 * scale_s, MIN_PROBE_DELAY_S), PROBE_DELAY_S)
+        self._probe_timeout_s = min(max(4 * scale_s, MIN_PROBE_TIMEOUT_S), max_timeout_s)
+        self._last_sent_s = self._last_received_s = get_monotonic_s()
+        self._last_received_wall_s = time.time()
+        # When the probe's ping is due, or once it is sent, when it times out.
+        self._probe_at_s = math.inf
+        self._is_probe_sent = False
+        self._timer = Timer()
+        self._timer_at_s = math.inf
+        self._arm_timer()
+
+    def record_request(self) -> None:
+        self._last_sent_s = get_monotonic_s()
+        if self._probe_at_s == math.inf:
+            self._probe_at_s = self._last_sent_s + self._probe_delay_s
+        self._arm_timer()
+
+    def record_received(self) -> None:
+        self._last_received_s = get_monotonic_s()
+        self._last_received_wall_s = time.time()
+        self._is_probe_sent = False
+        self._probe_at_s = self._last_received_s + self._probe_delay_s if self._is_answer_owed() else math.inf
+        self._arm_timer()
+
+    def check_for_suspension(self) -> None:
+        """Drops the connection if the machine slept.
+
+        Its monotonic clock may have stopped meanwhile, so a mutation sent now would carry a `firstSentMs`
+        so old that every node refuses it as expired.
+        """
+        if time.time() - self._last_received_wall_s > 2 * self._heartbeat_s:
+            self._on_dead(SILENCE_REASON)
+
+    def stop_timer(self) -> None:
+        self._timer.cancel()
+
+    def _arm_timer(self) -> None:
+        """Moves the timer only to an earlier time: most frames postpone it, and an early check is harmless."""
+        ping_at_s = self._last_sent_s + self._heartbeat_s
+        at_s = min(ping_at_s, self._last_received_s + 2 * self._heartbeat_s, self._probe_at_s)
+        if not self._timer.is_running or at_s < self._timer_at_s:
+            self._timer_at_s = at_s
+            self._timer.start(at_s - get_monotonic_s(), self._check_timers)
+
+    def _check_timers(self) -> None:
+        now_s = get_monotonic_s()
+        if not self._is_answer_owed():
+            self._probe_at_s = math.inf
+        is_probe_due = now_s >= self._probe_at_s
+        if now_s >= self._last_received_s + 2 * self._heartbeat_s:
+            self._on_dead(SILENCE_REASON)
+        elif is_probe_due and self._is_probe_sent:
+            self._on_dead(PROBE_REASON)
+        else:
+            if is_probe_due:
+                self._is_probe_sent = True
+                self._probe_at_s = now_s + self._probe_timeout_s
+            if is_probe_due or now_s >= self._last_sent_s + self._heartbeat_s:
+                self._last_sent_s = now_s
+                self._on_ping_due()
+            self._arm_timer()

@@ -1,0 +1,94 @@
+"""The encoding and limits of the WebSocket protocol, and the checks of what the application passes in.
+
+A node closes a connection that sends a malformed frame, which would fail every other request too.
+"""
+
+import json
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import msgpack
+
+from ._errors import CurlewError
+
+PROTOCOL_VERSION = 2
+MAX_REQUEST_BYTES = 4 * 1024 * 1024
+MAX_NESTING_DEPTH = 64
+MAX_NAME_BYTES = 128
+MAX_ROOM_ADDRESS_BYTES = 256
+MAX_ROOMS_PER_CONNECTION = 4096
+MAX_REQUESTS_PER_CONNECTION = 1024
+BIGINT_EXTENSION_TYPE = 1
+BIGINT_BYTES = 8
+
+Fields = dict[str, Any]
+
+
+def encode_value(value: object) -> bytes:
+    message: bytes = msgpack.packb(value)
+    return message
+
+
+def decode_extension(extension_type: int, data: bytes) -> int:
+    if extension_type != BIGINT_EXTENSION_TYPE or len(data) != BIGINT_BYTES:
+        raise ValueError(f"extension type {extension_type} with {len(data)} bytes is not a bigint")
+    return int.from_bytes(data, "big", signed=True)
+
+
+def decode_frame(message: str | bytes) -> tuple[str, Fields]:
+    """Returns the frame's name and fields."""
+    # A gateway that refuses a connection before `hello` cannot know its encoding, and sends JSON.
+    frame = json.loads(message) if isinstance(message, str) else msgpack.unpackb(message, ext_hook=decode_extension)
+    [(name, fields)] = frame.items()
+    return name, fields
+
+
+def check_identifier(parameter: str, text: str, max_bytes: int) -> str:
+    try:
+        byte_count = len(str.encode(text))
+    except (TypeError, UnicodeEncodeError):
+        raise CurlewError("malformed_request", f"{parameter} must be a well-formed string") from None
+    if byte_count > max_bytes:
+        raise CurlewError("request_too_large", f"{parameter} has {byte_count} bytes, and the limit is {max_bytes}")
+    return text
+
+
+def copy_call(name: str, args: Mapping[str, object] | None) -> Fields:
+    return {
+        "name": check_identifier("name", name, MAX_NAME_BYTES),
+        "args": copy_value({} if args is None else args, "args"),
+    }
+
+
+def copy_value(value: object, path: str, depth: int = 0) -> object:
+    """Returns a deep copy, so that a resend has the same arguments even if the application changes them."""
+    match value:
+        case int() if not -(2**63) <= value < 2**63:
+            problem = "is out of range, expected a signed 64-bit integer"
+        case float() if not math.isfinite(value):
+            problem = f"is {value}, expected a finite number"
+        case None | int() | float():
+            return value
+        case str():
+            try:
+                value.encode()
+                return value
+            except UnicodeEncodeError:
+                problem = "has an unpaired surrogate"
+        case bytes() | bytearray() | memoryview():
+            return bytes(value)
+        case list() | tuple() | Mapping() if depth == MAX_NESTING_DEPTH:
+            problem = f"is nested deeper than {MAX_NESTING_DEPTH} levels"
+        case list() | tuple():
+            return [copy_value(item, f"{path}[{index}]", depth + 1) for index, item in enumerate(value)]
+        case Mapping() if all(isinstance(key, str) for key in value):
+            return {
+                copy_value(key, f"a key of {path}"): copy_value(item, f"{path}.{key}", depth + 1)
+                for key, item in value.items()
+            }
+        case Mapping():
+            problem = "has a key that is not a string"
+        case _:
+            problem = f"has type {type(value).__name__}, which cannot be sent"
+    raise CurlewError("invalid_arguments", f"{path} {problem}")

@@ -1,0 +1,224 @@
+"""The state that outlives connections, and what each frame about a request or a room does to it."""
+
+import asyncio
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ._errors import CurlewError, has_system_code, is_transient, parse_error
+from ._protocol import Fields
+from ._requests import Request, Requests, SendContext
+from ._rooms import Rooms
+from ._state import Closed, Connected, Connecting, ConnectionState, Reconnecting
+from ._subscription import Event, Gap, Subscriber, Subscription
+from ._timing import Timer, draw_backoff_s
+from ._transport import Transport, TransportListener
+
+
+@dataclass(frozen=True)
+class SessionOptions:
+    retries_overloaded: bool
+    max_pending_requests: int
+    max_pending_bytes: int
+    max_buffered_items: int
+
+
+@dataclass(frozen=True)
+class Resume:
+    id: int
+    failure_count: int
+
+
+class Session:
+    """It calls no application code directly, so no method is ever re-entered."""
+
+    def __init__(self, options: SessionOptions, open_transport: Callable[[TransportListener], Transport]) -> None:
+        self.state: ConnectionState = Connecting()
+        self.state_listeners: list[Callable[[ConnectionState], object]] = []
+        self.requests = Requests(options.max_pending_requests, options.max_pending_bytes, self._schedule_flush)
+        self.rooms = Rooms(options.max_buffered_items, self._send_leave)
+        self._retries_overloaded = options.retries_overloaded
+        self._loop = asyncio.get_running_loop()
+        self._is_flush_scheduled = False
+        self._node = ""
+        self._subject: str | None = None
+        # The epoch of the last `welcome`, and of every pending mutation that was sent.
+        self._epoch: str | None = None
+        self._session_id = ""
+        # Every event of every subscription up to this cursor was delivered, or a gap notice for it.
+        self._stream_cursor: str | None = None
+        # The newest position of the epoch in any frame.
+        self._newest_seq = -1
+        self._newest_cursor: str | None = None
+        # The last resume of the connection, until one is accepted.
+        self._resume: Resume | None = None
+        self._resume_timer = Timer()
+        self._transport = open_transport(self)
+
+    def is_answer_owed(self) -> bool:
+        return self.requests.unanswered_count > 0 or self.rooms.has_pins
+
+    def close(self, error: CurlewError) -> None:
+        if isinstance(self.state, Closed):
+            return
+        self._transport.close()
+        self._resume_timer.cancel()
+        for request in self.requests.list_requests():
+            self.requests.abandon_request(request, error)
+        self.rooms.evict_rooms(self.rooms.list_addresses(), error)
+        self._set_state(Closed(error))
+
+    def handle_welcome(self, welcome: Fields) -> None:
+        # Call ids are scoped to the subject, so a mutation resent under another could run twice.
+        if self._epoch is not None and welcome.get("subject") != self._subject:
+            self.close(CurlewError("invalid_token", "the new token must have the subject of the client's first token"))
+            return
+        self._subject = welcome.get("subject")
+        self._node = welcome["name"]
+        if welcome["epoch"] != self._epoch:
+            self._enter_epoch(welcome["epoch"])
+        self._start_resume(0)
+        self._schedule_flush()
+
+    def handle_loss(self, reason: str) -> None:
+        self._resume = None
+        self._resume_timer.cancel()
+        self.requests.reset_connection()
+        self.rooms.reset_connection()
+        self._set_state(Reconnecting(reason))
+
+    def handle_frame(self, name: str, fields: Fields) -> None:
+        match name:
+            case "events":
+                for seq, index, event_name, data, *_ in fields["items"]:
+                    event = Event(fields["room"], event_name, data, seq, f"{self._epoch}-{seq}-{index}")
+                    self._advance_stream(seq, event.cursor)
+                    self.rooms.deliver_event(event.room, event)
+            case "reply":
+                self._handle_reply(fields)
+                self._schedule_flush()
+            case "joined":
+                self._handle_joined(fields)
+                self._schedule_flush()
+            case "gap":
+                self.rooms.deliver_gap(Gap(fields["rooms"], fields["reason"], fields["seq"]))
+            case "left":
+                self.rooms.evict_rooms([fields["room"]], parse_error(fields["error"]))
+            case "heartbeat" if self._resume is None and fields.get("cursor") is not None:
+                self._advance_stream(fields["seq"], fields["cursor"])
+
+    def _send_leave(self, addresses: list[str]) -> None:
+        self._transport.send_frame("leave", {"rooms": addresses})
+
+    def _schedule_flush(self) -> None:
+        """One pass over the pending requests serves all the calls and replies of a turn of the event loop."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush_requests)
+
+    def _flush_requests(self) -> None:
+        self._is_flush_scheduled = False
+        self._transport.check_for_suspension()
+        if self._epoch is None or not self._transport.is_open:
+            return
+        time_ms = self._transport.estimate_cluster_time_ms()
+        context = SendContext(self._session_id, self._epoch, time_ms, self._newest_cursor, self._resume is not None)
+        for name, fields in self.requests.take_frames(context):
+            if name == "join":
+                self.rooms.pin_rooms(fields["id"], fields["rooms"])
+            self._transport.send_request(name, fields)
+
+    def _enter_epoch(self, epoch: str) -> None:
+        """Starts a new session, because the old one's outcomes may have been lost with its epoch."""
+        message = "the cluster was restored or recovered after the call was sent, so it may have committed"
+        for request in self.requests.list_requests():
+            if request.first_sent_ms is not None:
+                self.requests.abandon_request(request, CurlewError("call_expired", message, "unknown"))
+        self._epoch = epoch
+        self._session_id = secrets.token_hex(16)
+        self._newest_seq, self._newest_cursor = -1, None
+
+    def _start_resume(self, failure_count: int) -> None:
+        addresses = self.rooms.list_addresses()
+        if not addresses:
+            self._finish_resume()
+            return
+        self._resume = Resume(self.requests.allocate_id(), failure_count)
+        self.rooms.pin_rooms(self._resume.id, addresses)
+        fields = {"id": self._resume.id, "rooms": addresses, "cursor": self._stream_cursor}
+        self._transport.send_request("resume", fields)
+
+    def _finish_resume(self) -> None:
+        self._resume = None
+        self._schedule_flush()
+        self._set_state(Connected(self._node, self._transport.url))
+
+    def _handle_reply(self, reply: Fields) -> None:
+        cursor = reply.get("cursor")
+        error = parse_error(reply["error"], reply.get("seq")) if reply.get("error") else None
+        self.rooms.unpin_rooms(reply["id"], is_accepted=False)
+        if cursor is not None:
+            self._observe_position(reply["seq"], cursor)
+        if error and self._resume and reply["id"] == self._resume.id:
+            self._handle_refused_resume(error, self._resume.failure_count)
+            return
+        self.requests.unanswered_count -= 1
+        request = self.requests.get_request(reply["id"])
+        if request and error and cursor is None:
+            self._handle_unstored_error(request, error)
+        elif request:
+            self.requests.finish_request(request, reply.get("result"), error)
+
+    def _handle_unstored_error(self, request: Request, error: CurlewError) -> None:
+        if error.outcome != "unknown":
+            request.unrefused_attempt_count -= 1
+        request.last_error = error
+        # After an attempt that may have run, only a retry can find the outcome.
+        is_shed = not (self._retries_overloaded or request.may_have_committed) and has_system_code(error, "overloaded")
+        if self._transport.should_reconnect(error, request.failure_count):
+            self._transport.handle_connection_error(error)
+        elif is_transient(error) and not is_shed:
+            self.requests.schedule_retry(request, draw_backoff_s(request.failure_count))
+            request.failure_count += 1
+        else:
+            self.requests.abandon_request(request, error)
+
+    def _handle_refused_resume(self, error: CurlewError, failure_count: int) -> None:
+        if self._transport.should_reconnect(error, failure_count):
+            self._transport.handle_connection_error(error)
+        elif is_transient(error):
+            self._resume_timer.start(draw_backoff_s(failure_count), lambda: self._start_resume(failure_count + 1))
+        else:
+            self.rooms.evict_rooms(self.rooms.list_addresses(), error)
+            self._finish_resume()
+
+    def _handle_joined(self, joined: Fields) -> None:
+        if self._resume and joined["id"] == self._resume.id:
+            # The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
+            self._finish_resume()
+        else:
+            self.requests.unanswered_count -= 1
+            self._advance_stream(joined["seq"], joined["cursor"])
+            if request := self.requests.get_request(joined["id"]):
+                subscription = None if request.future.done() else self._open_subscription(request, joined)
+                self.requests.finish_request(request, subscription)
+        self.rooms.unpin_rooms(joined["id"], is_accepted=True)
+
+    def _open_subscription(self, request: Request, joined: Fields) -> Subscription[object, object]:
+        subscriber = Subscriber(request.fields["rooms"])
+        self.rooms.add_subscriber(subscriber)
+        result = joined.get("result")
+        return Subscription(subscriber, result, joined["seq"], lambda: self.rooms.remove_subscriber(subscriber))
+
+    def _advance_stream(self, seq: int, cursor: str) -> None:
+        self._stream_cursor = cursor
+        self._observe_position(seq, cursor)
+
+    def _observe_position(self, seq: int, cursor: str) -> None:
+        if seq > self._newest_seq:
+            self._newest_seq, self._newest_cursor = seq, cursor
+
+    def _set_state(self, state: ConnectionState) -> None:
+        self.state = state
+        for listener in self.state_listeners:
+            self._loop.call_soon(listener, state)
