@@ -13,7 +13,7 @@ An invalid row must import nothing, a file may have 60 million rows, and the clu
 | Commit, and undo after an error | Readers and listeners see rows that then vanish. |
 | **Check everything, then commit in batches** | Chosen. It is not isolated: a concurrent writer can still stop an import midway, and the command then names the lines that committed. |
 
-Types are not enough for that check. A repeated key is the commonest invalid row, so the command hashes every primary and unique key into 128 temporary files and sorts one at a time: 32 bytes a key on disk, and 15 MB of memory for 60 million keys. Conflicts with stored rows are found by running each batch on a throwaway overlay, on the inspector's thread, so the check and the import are the same code.
+Types are not enough for that check. A repeated key is the commonest invalid row, so the command hashes every primary and unique key into 128 temporary files and sorts one at a time: 32 bytes a key on disk, and 15 MB of memory for 60 million keys. Conflicts with stored rows are found by running each batch on a throwaway overlay, on the inspector's thread, so the check and the import are the same code. A reference to a row of the same table may be satisfied by an earlier batch, so the node returns those, and they join the sort. A reference to a later batch is refused, which also refuses long cycles.
 
 The checked batches are kept in a temporary file. Reading the input twice would need no space, but could not read a pipe, and the file might change in between.
 
@@ -25,7 +25,7 @@ On a busy machine, 2 million rows of the dispatch `jobs` table took 2.1 s to che
 
 ## CSV
 
-The `csv` crate's positions count only LF, and are taken before it skips empty lines, so I expected wrong line numbers from it, and it has no bound on a record's size. `csv-core` parses, and the import counts lines. It also ends an open quote silently at the end of the input, so a line break is appended, and a record that this does not end is an error.
+Errors need exact line numbers with any line ending, and a record needs a bound on its size. So `csv-core` parses, and the import counts lines and bytes around it. The parser ends an open quote silently at the end of the input, so a line break is appended, and a record that this does not end is an error.
 
 The delimiter and the header are found together, as the pair that names the most fields. That needs no statistics, and handles titles.
 

@@ -1,7 +1,7 @@
 //! The built-in mutation that writes imported rows, with the checks of `ctx.db.insert` and `upsert`.
 
-use curlew_protocol::admin::{IMPORT_PROCEDURE, ImportArguments};
-use curlew_state::Transaction;
+use curlew_protocol::admin::{Binary, IMPORT_PROCEDURE, ImportArguments, RequiredRow};
+use curlew_state::{MissingTarget, Overlay, Transaction, Version};
 use curlew_types::msgpack::Reader;
 use curlew_types::{Access, Auth, CallError, CallResult, Catalog, Payload, SystemCode, TableSchema};
 
@@ -19,7 +19,26 @@ pub(crate) fn run_import(transaction: &mut Transaction<'_>, auth: &Auth, argumen
     write_rows(transaction, arguments)
 }
 
-pub(crate) fn write_rows(transaction: &mut Transaction<'_>, arguments: &Payload) -> CallResult {
+/// Runs an import's call on an overlay that is then dropped. Returns the rows of the same table that it
+/// refers to and that are missing, because the import's earlier calls may add them.
+pub(crate) fn check_import(version: Version, arguments: &Payload) -> Result<Vec<RequiredRow>, CallError> {
+    let (time_ms, mut overlay) = (version.time_ms(), Overlay::new(version));
+    let mut transaction = overlay.begin(time_ms);
+    write_rows(&mut transaction, arguments)?;
+    let convert_target = |MissingTarget { row_index, is_same_table, key, description }| {
+        if is_same_table {
+            return Ok(RequiredRow { row_index, key: Binary(key.into()) });
+        }
+        Err(attach_row_index(CallError::system(SystemCode::BrokenReference, description), row_index))
+    };
+    transaction.list_missing_targets().into_iter().map(convert_target).collect()
+}
+
+fn attach_row_index(error: CallError, row_index: usize) -> CallError {
+    CallError { data: Payload::from_value(&row_index).ok(), ..error }
+}
+
+fn write_rows(transaction: &mut Transaction<'_>, arguments: &Payload) -> CallResult {
     let convert_error = |error| {
         CallError::system(
             SystemCode::InvalidArguments,
@@ -28,12 +47,12 @@ pub(crate) fn write_rows(transaction: &mut Transaction<'_>, arguments: &Payload)
     };
     let ImportArguments { table, replace, rows } = arguments.to_value().map_err(convert_error)?;
     let table = find_table(transaction.catalog(), &table)?.id;
-    let (mut reader, mut row_index) = (Reader::new(&rows), 0u32);
+    let (mut reader, mut row_index) = (Reader::new(&rows), 0);
     while !reader.is_empty() {
         let object = reader.skip_value().map_err(convert_error)?;
         let result =
             if replace { transaction.upsert(table, object) } else { transaction.insert(table, object) };
-        result.map_err(|error| CallError { data: Payload::from_value(&row_index).ok(), ..error })?;
+        result.map_err(|error| attach_row_index(error, row_index))?;
         row_index += 1;
     }
     Ok(Payload::NULL)

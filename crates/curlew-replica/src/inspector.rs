@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::admin::{BulkSessionId, LogPage, TableRequest};
-use curlew_state::{Batch, LogFormatter, Overlay, Version};
+use curlew_state::{Batch, LogFormatter, Version};
 use curlew_types::parallel::RunParallel;
 use curlew_types::{CallError, Payload, Seq, SystemCode};
 
 use crate::export::Exports;
-use crate::import::write_rows;
+use crate::import::check_import;
 use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, StateMachine};
 
 /// An input of the [`Inspector`].
@@ -53,12 +53,6 @@ impl Inspector {
     pub fn new(run_parallel: RunParallel) -> Self {
         Self { run_parallel, exports: Exports::new() }
     }
-}
-
-/// Runs an import's call on an overlay that is then dropped.
-fn check_import(version: Version, arguments: &Payload) -> Result<(), CallError> {
-    let time_ms = version.time_ms();
-    write_rows(&mut Overlay::new(version).begin(time_ms), arguments).map(drop)
 }
 
 fn format_log_page(from: Option<Seq>, version: &Version, batches: &[Bytes]) -> Result<LogPage, CallError> {
@@ -110,7 +104,7 @@ impl StateMachine for Inspector {
                     outbox.acknowledge_admin(address, Ok(()));
                 }
                 TableRequest::CheckImport(arguments) => {
-                    outbox.acknowledge_admin(address, check_import(version, &Payload(arguments.0)));
+                    outbox.finish_admin(address, check_import(version, &Payload(arguments.0)));
                 }
             },
             InspectorInput::ReleaseState => self.exports.close_all(),

@@ -83,6 +83,16 @@ impl Interpreter {
         )
     }
 
+    /// Runs the `publish` functions for the rows that `transaction` has written without a handler.
+    pub fn publish_rows(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        context: &CallContext<'_>,
+    ) -> CallResult {
+        let invocation = Invocation { name: PUBLISH_EXPORT, arguments: &Payload::NULL, context, task: None };
+        self.run_entries(transaction, &[], invocation)
+    }
+
     /// Runs the handler of `task`, whose transaction is from `Overlay::begin_task`. The result is `null`.
     pub fn run_task(
         &mut self,

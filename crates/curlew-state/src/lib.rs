@@ -39,5 +39,5 @@ pub use speculation::{Speculation, Speculator};
 pub use state::{Applied, AppliedCall, AppliedRecord, State};
 pub use store::TreeId;
 pub use tasks::{DueTask, Recurrence, Task, TaskKey};
-pub use transaction::{ScanOptions, ScheduleOptions, Transaction};
+pub use transaction::{MissingTarget, ScanOptions, ScheduleOptions, Transaction};
 pub use version::Version;

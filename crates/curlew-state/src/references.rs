@@ -36,7 +36,7 @@ pub(crate) fn list_referring_keys(
 pub(crate) struct DanglingReference<'a> {
     pub(crate) reference: &'a Reference,
     key: Vec<u8>,
-    target_key: Vec<u8>,
+    pub(crate) target_key: Vec<u8>,
 }
 
 impl<'a> DanglingReference<'a> {

@@ -138,7 +138,8 @@ pub enum TableRequest {
     },
     /// Unpins the version. Responds `{}`.
     Close(BulkSessionId),
-    /// Runs [`IMPORT_PROCEDURE`] with these arguments, as MessagePack, and discards its writes. Responds `{}`.
+    /// Runs [`IMPORT_PROCEDURE`] with these arguments, as MessagePack, and discards its writes. Responds a
+    /// list of [`RequiredRow`].
     CheckImport(Binary),
 }
 
@@ -164,6 +165,16 @@ pub struct RowPage {
     pub rows: Binary,
     /// Where the next page starts, unless this is the last.
     pub next_key: Option<Binary>,
+}
+
+/// A row of the imported table that must exist before a checked call can commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RequiredRow {
+    /// The index of the call's row that refers to it.
+    pub row_index: usize,
+    /// Its encoded primary key.
+    pub key: Binary,
 }
 
 /// The arguments of [`IMPORT_PROCEDURE`].

@@ -80,12 +80,13 @@ impl Runner {
         let catalog = Arc::clone(overlay.base().catalog());
         let mut transaction = overlay.begin(time_ms);
         let run_procedure = || {
+            let context = CallContext { auth: &call.auth, random_seed };
             if &*call.name == IMPORT_PROCEDURE {
-                return run_import(&mut transaction, &call.auth, &call.arguments.payload);
+                run_import(&mut transaction, &call.auth, &call.arguments.payload)?;
+                return interpreter.publish_rows(&mut transaction, &context);
             }
             let (procedure, arguments) =
                 check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;
-            let context = CallContext { auth: &call.auth, random_seed };
             interpreter.run_procedure(&mut transaction, procedure, &arguments, &context)
         };
         if let Some(result) = self.activity.run(work, run_procedure) {

@@ -17,6 +17,7 @@ use curlew_types::{CallError, CallResult, Catalog, ScanBounds, Seq, SystemCode, 
 
 pub use tables::ScanOptions;
 pub use tasks::ScheduleOptions;
+pub use tracking::MissingTarget;
 use tracking::TrackedRows;
 use usage::{Resource, Usage};
 

@@ -21,6 +21,18 @@ pub(super) struct FirstWrite {
     pub(super) old_row: Option<Box<[u8]>>,
 }
 
+/// A reference that a transaction has written, to a row that does not exist.
+pub struct MissingTarget {
+    /// The number of rows that the transaction wrote before the referring one.
+    pub row_index: usize,
+    /// Whether the missing row belongs in the referring row's own table.
+    pub is_same_table: bool,
+    /// Its encoded primary key.
+    pub key: Vec<u8>,
+    /// Names the reference and both keys, for admins.
+    pub description: String,
+}
+
 /// Empty between transactions, and in every call that writes no tracked table.
 #[derive(Default)]
 pub(crate) struct TrackedRows {
@@ -95,6 +107,30 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns what is missing for the references of the rows written so far, in the order of those rows.
+    pub fn list_missing_targets(&self) -> Vec<MissingTarget> {
+        let (catalog, mut targets) = (self.catalog(), Vec::new());
+        for ((table, key), write) in &self.buffers.tracked_rows.rows {
+            let schema = get_linked_table(catalog, *table);
+            let Some(row) = read_row(&self.source, *table, key) else { continue };
+            for reference in &schema.references {
+                let dangling = DanglingReference::find_in_row(&self.source, schema, reference, (key, row));
+                targets.extend(dangling.map(|dangling| MissingTarget {
+                    row_index: write.order,
+                    is_same_table: reference.target == *table,
+                    description: format!(
+                        "{}: {}",
+                        catalog.describe_reference(reference),
+                        dangling.describe(catalog)
+                    ),
+                    key: dangling.target_key,
+                }));
+            }
+        }
+        targets.sort_by_key(|target| target.row_index);
+        targets
     }
 
     /// Returns the tracked rows and forgets them, unless one of them breaks a reference.

@@ -138,3 +138,42 @@ fn a_local_export_needs_no_majority() {
     run_failing(&mut importer.create_command(&["export", "jobs", "--timeout", "1s"]));
     assert_eq!(run_successful(&mut importer.create_command(&["export", "jobs", "--local"])), job);
 }
+
+#[test]
+fn an_import_checks_references_and_publishes_its_rows() {
+    let importer = Importer::start(1);
+    let application = create_application(
+        "import { publishTo, room } from '@curlew/server';
+        export const board = room({ key: null, events: {}, access: 'public' });
+        export const owners = table({ id: t.int() }, { primaryKey: 'id', publish: () => publishTo(board, null) });
+        export const parts = table(
+          { id: t.int(), owner: t.ref(owners), parent: t.nullable(t.ref(() => parts)) }, { primaryKey: 'id' });",
+    );
+    let drops = ["jobs", "samples", "counters"].into_iter().flat_map(|name| ["--allow-drop", name]);
+    importer
+        .cluster
+        .run_admin_command(["deploy", application.path().to_str().unwrap()].into_iter().chain(drops))
+        .unwrap();
+    let mut stream = importer.admin.open_events("room=board", &[]).ok().unwrap();
+    stream.read_event("joined");
+    run_successful(&mut importer.create_import("owners", "owners.csv", "id\n7"));
+    assert_eq!(stream.read_data()["row"], json!({ "id": 7 }));
+
+    let rows: String = (3..=2000).map(|id| format!("{id},7,2\n")).collect();
+    let create_import = |first_row, last_row| {
+        importer.create_import(
+            "parts",
+            "parts.csv",
+            &format!("id,owner,parent\n{first_row}\n{rows}{last_row}"),
+        )
+    };
+    for (first_row, last_row, expected) in [
+        ("2,7,", "2001,8,", "line 2001: reference parts.owner"),
+        ("2,7,", "2001,7,1", "line 2001: it refers to a row that is in neither parts nor the file"),
+        ("2,7,2000", "", "line 2: it refers to the row in line 2000, which must come first"),
+    ] {
+        assert_contains(run_failing(&mut create_import(first_row, last_row)), expected);
+        assert_eq!(importer.export_table("parts"), "");
+    }
+    assert_eq!(run_successful(&mut create_import("2,7,", "")), "imported 1999 rows");
+}

@@ -1,10 +1,12 @@
 //! Tests of the `curlew` binary and real local clusters, through the command line and HTTP only.
 
+mod backups;
 mod commands;
 mod data;
 mod deploys;
 mod durability;
 mod failures;
+mod imports;
 mod local;
 mod rooms;
 mod schema;

@@ -10,8 +10,8 @@ use curlew_types::msgpack::{self, PendingHeader};
 use curlew_types::{CallError, Dialect, Payload, TableSchema, Type};
 use serde::{Deserialize, Serialize};
 
-use super::duplicates::RowKey;
 use super::header::Header;
+use super::keys::{KeyKind, RowKey};
 use super::source::{Chunk, RowText};
 
 /// One call takes the executor about a millisecond, and other calls run in between.
@@ -119,14 +119,14 @@ impl BatchEncoder {
         key.clear();
         schema.write_primary_key(row, key)?;
         if !lacks_serial {
-            encoded.keys.push(RowKey::new(None, key, line));
+            encoded.keys.push(RowKey::new(KeyKind::Primary, key, line));
         }
         for index in &schema.indexes {
             key.clear();
             let layout = schema.write_index_key(index, row, key)?;
             let has_placeholder = lacks_serial && index.columns.contains(&schema.primary_key()[0]);
             if index.is_unique && !layout.has_null && !has_placeholder {
-                encoded.keys.push(RowKey::new(Some(index.id), &key[..layout.fields_length], line));
+                encoded.keys.push(RowKey::new(KeyKind::Unique(index.id), &key[..layout.fields_length], line));
             }
         }
         let (header, mut field_count) = (PendingHeader::reserve(rows), 0);

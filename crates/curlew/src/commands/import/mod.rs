@@ -6,8 +6,8 @@ mod batch;
 mod cell;
 mod commit;
 mod csv;
-mod duplicates;
 mod header;
+mod keys;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -19,14 +19,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use curlew_client::HttpError;
-use curlew_protocol::admin::{AdminRequest, Binary, TableRequest};
+use curlew_protocol::admin::{AdminRequest, Binary, RequiredRow, TableRequest};
 use curlew_types::TableSchema;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::de::IgnoredAny;
 
 use self::batch::{Batch, BatchEncoder, EncodedChunk, Spool};
-use self::duplicates::DuplicateFinder;
 use self::header::CsvOptions;
+use self::keys::{KeyChecker, KeyKind, RowKey};
 use self::source::{Format, RowSource};
 use crate::admin_session::AdminSession;
 use crate::connection::ConnectionOptions;
@@ -71,8 +70,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         if let Some(notice) = source.describe_skipped_lines() {
             bar.suspend(|| print_notice(notice));
         }
-        // Rows cannot conflict with an empty table.
-        check_rows(source, &schema, replace, (snapshot.row_count > 0).then_some(&session)).await
+        let needs_node = snapshot.row_count > 0 || !schema.references.is_empty();
+        check_rows(source, &schema, replace, needs_node.then_some(&session)).await
     };
     let spool = check_file.await.with_context(|| format!("nothing was imported from {}", path.display()))?;
     bar.finish_and_clear();
@@ -95,17 +94,17 @@ async fn check_rows(
     let chunks = stream::iter(std::iter::from_fn(|| source.read_chunk().transpose())).map(|chunk| {
         let encoder = Arc::clone(&encoder);
         async move {
-            let encoded = tokio::task::spawn_blocking(move || encoder.encode_chunk(&chunk?)).await??;
+            let mut encoded = tokio::task::spawn_blocking(move || encoder.encode_chunk(&chunk?)).await??;
             if let Some(session) = session {
                 for batch in &encoded.batches {
-                    check_conflicts(session, batch).await?;
+                    encoded.keys.extend(check_on_node(session, batch).await?);
                 }
             }
             anyhow::Ok(encoded)
         }
     });
     let mut chunks = pin!(chunks.buffered(PARALLEL_CHUNK_COUNT));
-    let (mut spool, mut duplicates) = (Spool::create()?, DuplicateFinder::default());
+    let (mut spool, mut key_checker) = (Spool::create()?, KeyChecker::default());
     let mut first_serial_lines = [None; 2];
     while let Some(EncodedChunk { batches, keys, serial_lines }) = chunks.try_next().await? {
         first_serial_lines = [0, 1].map(|index| first_serial_lines[index].or(serial_lines[index]));
@@ -115,17 +114,21 @@ async fn check_rows(
                  assigned key could collide with a given one, so give it in every row or in none"
             ));
         }
-        keys.into_iter().try_for_each(|key| duplicates.insert(key))?;
+        keys.into_iter().try_for_each(|key| key_checker.insert(key))?;
         batches.iter().try_for_each(|batch| spool.append(batch))?;
     }
-    duplicates.check_unique(schema)?;
+    key_checker.check_keys(schema)?;
     Ok(spool)
 }
 
-async fn check_conflicts(session: &AdminSession, batch: &Batch) -> anyhow::Result<()> {
+/// Checks `batch` against the stored rows, and returns the keys that earlier lines must supply.
+async fn check_on_node(session: &AdminSession, batch: &Batch) -> anyhow::Result<Vec<RowKey>> {
     let request = TableRequest::CheckImport(Binary(batch.arguments.0.clone()));
-    match session.send::<IgnoredAny>(AdminRequest::Table(request)).await {
-        Err(HttpError::Refused(error)) => Err(anyhow!(batch.describe_error(&error))),
-        result => Ok(result.map(drop)?),
-    }
+    let required_rows: Vec<RequiredRow> = match session.send(AdminRequest::Table(request)).await {
+        Err(HttpError::Refused(error)) => return Err(anyhow!(batch.describe_error(&error))),
+        result => result?,
+    };
+    let convert_row =
+        |row: &RequiredRow| RowKey::new(KeyKind::Reference, &row.key.0, batch.lines[row.row_index]);
+    Ok(required_rows.iter().map(convert_row).collect())
 }
