@@ -256,6 +256,6 @@ pub enum AdminError {
     #[error("the operation timed out and may still take effect: {0}")]
     TimedOut(String),
     /// `begin_restore` has not heard from these nodes.
-    #[error("no answer from {0}; start every node in --peers, and try again")]
+    #[error("no answer from {0}; a restore needs every node in --peers")]
     NotAnswering(String),
 }

@@ -169,7 +169,10 @@ impl Checkpointer {
                 self.handle_restore_request(address, request, outbox)
             }
             CheckpointerInput::CommitRestore(backup, applied) => match backup.commit(&self.store, applied) {
-                Ok(replacement) => outbox.push(Output::Applier(ApplierInput::ReplaceState(replacement))),
+                Ok(replacement) => {
+                    self.restore = None;
+                    outbox.push(Output::Applier(ApplierInput::ReplaceState(replacement)));
+                }
                 Err(error) if error.is_disk_full() => outbox.push(Output::Driver(DriverInput::InstallFailed)),
                 Err(error) => return Err(error.into()),
             },
@@ -204,7 +207,7 @@ impl Checkpointer {
                 outbox.acknowledge_admin(address, restore.and_then(write_chunk));
             }
             RestoreRequest::Finish(expected) => {
-                let restore = self.restore.take().ok_or_else(create_missing_error);
+                let restore = self.restore.as_ref().ok_or_else(create_missing_error);
                 match restore.and_then(|restore| restore.verify(&expected, self.run_parallel)) {
                     Ok(backup) => outbox.push(Output::Driver(DriverInput::BackupVerified(address, backup))),
                     Err(error) => outbox.refuse_admin(address, error),

@@ -78,7 +78,7 @@ impl Restore {
     }
 
     pub fn verify(
-        self,
+        &self,
         expected: &BackupSummary,
         run_parallel: RunParallel,
     ) -> Result<VerifiedBackup, CallError> {
@@ -87,7 +87,7 @@ impl Restore {
         if actual != *expected {
             return Err(create_backup_error(format!("its files hold {actual:?}, expected {expected:?}")));
         }
-        Ok(VerifiedBackup { backup: self.backup, state: Box::new(state), term: self.backup_term })
+        Ok(VerifiedBackup { backup: self.backup.clone(), state: Box::new(state), term: self.backup_term })
     }
 }
 

@@ -1,5 +1,6 @@
 //! `curlew backup` and `curlew restore`.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -81,9 +82,12 @@ fn a_cursor_from_before_a_restore_gets_a_gap_notice() {
     let admin = create_caller(&cluster, "admin", "admin");
     let seqs = [(); 5].map(|()| admin.send("createJob", json!({ "zone": 1 })).body["seq"].as_u64());
     assert!(seqs[4] > lost["seq"].as_u64(), "the new writes must pass the old position");
-    let headers = [("Last-Event-ID", lost["cursor"].as_str().unwrap())];
-    let mut stream = admin.open_events("room=zone:1", &headers).ok().unwrap();
-    assert_eq!(stream.read_event("gap").data["rooms"], json!(["zone:1"]));
+    let request = create_http_client().get(format!("{}/v1/events?room=zone:1", cluster.urls()[0]));
+    let request = request.bearer_auth(cluster.mint_admin_token().unwrap());
+    let response = request.header("Last-Event-ID", lost["cursor"].as_str().unwrap()).send().unwrap();
+    let mut lines = BufReader::new(response).lines().map(Result::unwrap);
+    assert_eq!(lines.find(|line| line.starts_with("event:")).unwrap(), "event: gap");
+    assert_contains(lines.next().unwrap(), "epoch_changed");
 }
 
 #[test]
@@ -164,15 +168,18 @@ fn neither_command_overwrites_data() {
 }
 
 #[test]
-fn a_restore_needs_every_node_and_resumes() {
+fn a_restore_waits_for_every_node() {
     let (source, _) = start_cluster(1);
     let (directory, _) = take_backup(&source);
     let mut cluster = LocalCluster::prepare(ClusterConfig::new(BINARY, 2)).unwrap();
     cluster.nodes_mut()[0].start().unwrap();
-    let error = run_failing(&mut create_bulk_command(&cluster, "restore", directory.path()));
-    assert_contains(error, "no answer from n2");
+    let mut restore =
+        BackgroundCommand::spawn(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    let count_files = || std::fs::read_dir(cluster.data_directory(0)).map_or(0, Iterator::count);
+    wait_until("the upload has begun", || count_files() > 0);
     cluster.nodes_mut()[1].start().unwrap();
-    run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    assert!(restore.wait_for_exit().success());
+    cluster.run_admin_command(["verify"]).unwrap();
 }
 
 #[test]

@@ -143,8 +143,7 @@ fn a_local_export_needs_no_majority() {
 fn an_import_checks_references_and_publishes_its_rows() {
     let importer = Importer::start(1);
     let application = create_application(
-        "import { publishTo, room } from '@curlew/server';
-        export const board = room({ key: null, events: {}, access: 'public' });
+        "export const board = room({ key: null, events: {}, access: 'public' });
         export const owners = table({ id: t.int() }, { primaryKey: 'id', publish: () => publishTo(board, null) });
         export const parts = table(
           { id: t.int(), owner: t.ref(owners), parent: t.nullable(t.ref(() => parts)) }, { primaryKey: 'id' });",
