@@ -22,7 +22,44 @@ A throwaway program wrote 2 million entries (304 MB, half of each value random) 
 |---|---|---|
 | 167, 169, 197 | 1,039, 1,001, 1,120 | 1,024, 1,202, 1,372 |
 
-The writer compresses and syncs one file at a time, and has not been profiled. Overlapping the two, or writing ranges on several threads, is the obvious next step.
+The writer compresses and syncs one file at a time, and has not been profiled. That is still how it runs in a busy cluster. In an idle one it scans 16 ranges, and then compresses and writes them in parallel.
+
+## The tail of `catch-up`
+
+`catch-up` had a write maximum of 3 s, and I suspected the shared disk. That was wrong. The longest write stall of the whole cluster was 42 ms, and 3 s is the client's liveness probe: a client on the paused node waited 2 s, pinged, and waited 1 s more. The probe now scales with the time that connecting took, down to 450 ms in all. The price is that a gateway which stalls for that long loses its busy clients to another.
+
+One run each of `catch-up --rows 1500000 --tasks 100000 --connections 5000 --duration-s 50`, on a busy machine, with unrelated changes in between:
+
+| | Before | After |
+|---|--:|--:|
+| Write p99, ms | 556 | 14 |
+| Write maximum, ms | 3,076 | 506 |
+| Late share | 1.65% | 0.30% |
+
+The target of 0.1% is missed in so short a run. A pause still makes a fifth of the clients late for about 450 ms.
+
+A throwaway program timed five threads' `fdatasync` of a log beside other disk work, twice, on the same busy machine:
+
+| Other work | p99, ms |
+|---|--:|
+| None | 4.4, 4.5 |
+| 2.5 MB files at 100 MB/s, one sync each | 5.5, 6.5 |
+| The same, synced every 256 KiB | 4.4, 6.2 |
+| The same, with `O_DIRECT` | 4.2, 4.7 |
+| Unthrottled, about 200 MB/s | 6.3, 6.6 |
+| Deleting 58 files at once | 3.6 to 5.6 |
+
+No maximum exceeded 16 ms, so files are still written whole and deleted at once. `O_DIRECT` may be worth a test on a quiet machine.
+
+The logs did show all five nodes writing checkpoints within two seconds of each other, despite their random thresholds. A writing node now tells its peers, and they wait. It also rests for three times its last checkpoint's duration: by the threshold alone, 100,000 writes a second would keep every node writing all the time. Neither rule's gain was measured by itself.
+
+## At 60 million rows
+
+One run of `scripts/measure_bulk_data.py 60000000` at `cfaf8bf`, with five otherwise idle nodes on a quiet 32-core machine with one disk. The CSV file and the import's temporary files were on tmpfs. The checkpoint had 7.1 GB, and no node ever held more than 10.7 GB.
+
+| Import | Verify | Export | Backup | Restart, page cache not dropped | Wiped node ready | Restore of five nodes |
+|--:|--:|--:|--:|--:|--:|--:|
+| 384.5 s | 2.0 s | 41.9 s | 23.8 s | 2.7 s | 13.0 s | 54.2 s |
 
 ## What failed
 

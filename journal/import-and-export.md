@@ -21,7 +21,7 @@ The checked batches are kept in a temporary file. Reading the input twice would 
 
 Batches go through one client session, which already gives order and exactly-once across failovers. They hold 500 rows, and eight are pending. The executor shares its time between callers, so another caller waits for at most those eight to apply.
 
-On a busy machine, 2 million rows of the dispatch `jobs` table took 2.1 s to check and 6 s to commit on five nodes. A profile gave each applier 2.6 µs a row, most of it in the two indexes with random keys, and the executor 1.6 µs. The applier is the limit.
+On a busy machine, 2 million rows of the dispatch `jobs` table took 2.1 s to check and 6 s to commit on five nodes. A profile gave each applier 2.6 µs a row, most of it in the two indexes with random keys, and the executor 1.6 µs. The applier is the limit. At 60 million rows the whole import ran at 156,000 rows a second, which misses the aim of 500,000, and was not profiled. Building the indexes from sorted keys afterwards is the untried remedy.
 
 ## CSV
 

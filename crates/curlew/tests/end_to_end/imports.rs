@@ -154,7 +154,6 @@ fn an_import_checks_references_and_publishes_its_rows() {
         .run_admin_command(["deploy", application.path().to_str().unwrap()].into_iter().chain(drops))
         .unwrap();
     let mut stream = importer.admin.open_events("room=board", &[]).ok().unwrap();
-    stream.read_event("joined");
     run_successful(&mut importer.create_import("owners", "owners.csv", "id\n7"));
     assert_eq!(stream.read_data()["row"], json!({ "id": 7 }));
 
