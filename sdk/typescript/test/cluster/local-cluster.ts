@@ -2,7 +2,9 @@
 
 import { type ChildProcessWithoutNullStreams, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { resolve } from "node:path";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -46,14 +48,14 @@ export class LocalCluster {
     ]);
   }
 
-  /** Waits until all five nodes are ready, and returns the leader. */
-  waitForLeader(): Promise<NodeProcess> {
+  /** Waits until `nodeCount` nodes are ready, and returns the leader. */
+  waitForLeader(nodeCount = 5): Promise<NodeProcess> {
     return vi.waitFor(async () => {
       const nodes = [...this.nodes.values()];
       const statuses = await Promise.all(
         nodes.map(async ({ url }) => (await fetch(`${url}/v1/status`)).json()),
       );
-      expect(statuses.filter((status) => status.ready)).toHaveLength(5);
+      expect(statuses.filter((status) => status.ready)).toHaveLength(nodeCount);
       return this.getNode(statuses.find((status) => status.role === "leader")?.name);
     }, WAIT_OPTIONS);
   }
@@ -74,3 +76,35 @@ export class LocalCluster {
     await this.closed;
   }
 }
+
+export const LEDGER_APP_DIRECTORY = join(REPOSITORY_DIRECTORY, "crates/curlew-client/tests/app");
+
+export function createRange(start: number, count: number): number[] {
+  return Array.from({ length: count }, (_, index) => start + index);
+}
+
+/** Starts `curlew dev` in a temporary directory. Clusters with one `secret` accept the same tokens. */
+export async function startDevCluster(appDirectory: string, nodeCount: number, secret?: string) {
+  const directory = await mkdtemp(join(tmpdir(), "curlew-client-"));
+  const secretFile = join(directory, "secret");
+  if (secret !== undefined) await writeFile(secretFile, secret, { mode: 0o600 });
+  const cluster = new LocalCluster("dev", appDirectory, `--nodes=${nodeCount}`, `--data-dir=${directory}`);
+  return {
+    cluster,
+    urls: (await cluster.firstLine).split(","),
+    mintToken: (ttl = "1h", role = "writer", subject = "ann") =>
+      runCurlew(
+        "token",
+        `--subject=${subject}`,
+        `--role=${role}`,
+        `--ttl=${ttl}`,
+        `--secret-file=${secretFile}`,
+      ),
+    async stop() {
+      await cluster.stop();
+      await rm(directory, { recursive: true });
+    },
+  };
+}
+
+export type DevCluster = Awaited<ReturnType<typeof startDevCluster>>;

@@ -1,0 +1,135 @@
+//! The Rust client's driver for the conformance suite. `sdk/typescript/test/conformance/driver.ts`
+//! specifies its input and output.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_client::{
+    Client, ClientOptions, ConnectionState, CoreConfig, Endpoints, Reply, Subscription, SubscriptionItem,
+    TokenSource,
+};
+use curlew_protocol::frame::JoinQuery;
+use curlew_types::{CallError, Payload};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::{mpsc, oneshot};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Config {
+    urls: Vec<String>,
+    timeout_ms: u64,
+    token: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "lowercase")]
+enum Command {
+    Query { id: u64, name: String, args: Value },
+    Mutate { id: u64, name: String, args: Value },
+    Echo { id: u64, big: String, bytes: Vec<u8>, count: i64 },
+    Join { id: u64, rooms: Vec<String>, name: String, args: Value },
+    Leave { id: u64 },
+    Token { token: Option<String> },
+}
+
+#[derive(Serialize)]
+struct EchoArguments {
+    big: i64,
+    bytes: Bytes,
+    count: i64,
+}
+
+fn convert_payload(payload: &Payload) -> Value {
+    serde_json::from_str(&payload.to_json().expect("a node sends valid values")).expect("it is JSON")
+}
+
+fn print_result(id: u64, result: Result<Option<&Payload>, &CallError>) {
+    let output = match result {
+        Ok(result) => json!({"type": "result", "id": id, "result": result.map(convert_payload)}),
+        Err(CallError { source_kind, code, outcome, data, .. }) => {
+            let data = data.as_ref().map(convert_payload);
+            let error = json!({"source": source_kind, "code": code, "outcome": outcome, "data": data});
+            json!({"type": "error", "id": id, "error": error})
+        }
+    };
+    println!("{output}");
+}
+
+fn spawn_call(id: u64, reply: impl Future<Output = Reply> + Send + 'static) {
+    tokio::spawn(async move { print_result(id, reply.await.result.as_ref().map(Some)) });
+}
+
+async fn print_subscription(id: u64, join: impl Future<Output = Result<Subscription, CallError>>) {
+    let subscription = join.await;
+    print_result(id, subscription.as_ref().map(Subscription::result));
+    let Ok(mut subscription) = subscription else { return };
+    while let Some(item) = subscription.next_item().await {
+        let item = match item {
+            SubscriptionItem::Event(event) => json!({"event": convert_payload(&event.data)}),
+            SubscriptionItem::Gap { reason, .. } => json!({"gap": reason}),
+            SubscriptionItem::Removed { error, .. } => json!({"removed": error.code}),
+        };
+        println!("{}", json!({"type": "item", "id": id, "item": item}));
+    }
+}
+
+async fn print_states(client: Client) {
+    let mut states = client.watch_state();
+    while states.changed().await.is_ok() {
+        let (status, detail) = match &*states.borrow_and_update() {
+            ConnectionState::Connecting => continue,
+            ConnectionState::Connected { node, .. } => ("connected", node.to_string()),
+            ConnectionState::Reconnecting { reason } => ("reconnecting", reason.clone()),
+            ConnectionState::Closed { error } => ("closed", error.code.to_string()),
+        };
+        println!("{}", json!({"type": "state", "status": status, "detail": detail}));
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let config: Config = serde_json::from_str(&std::env::args().nth(1).ok_or("CONFIG is missing")?)?;
+    let (token_request_sender, mut token_requests) = mpsc::unbounded_channel();
+    let provider = TokenSource::from_provider(move || {
+        let (sender, receiver) = oneshot::channel::<Option<String>>();
+        let _ = token_request_sender.send(sender);
+        println!("{}", json!({"type": "tokenRequest"}));
+        async { receiver.await.ok().flatten().ok_or("offline") }
+    });
+    let options = ClientOptions {
+        token: config.token.map_or(provider, TokenSource::Fixed),
+        core: CoreConfig { call_timeout: Duration::from_millis(config.timeout_ms), ..CoreConfig::default() },
+        ..ClientOptions::default()
+    };
+    let client = Client::new(Endpoints::parse(&config.urls)?, options);
+    tokio::spawn(print_states(client.clone()));
+
+    let mut subscriptions = HashMap::new();
+    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(line) = lines.next_line().await? {
+        match serde_json::from_str(&line)? {
+            Command::Query { id, name, args } => {
+                spawn_call(id, client.query(&name, Payload::from_value(&args)?))
+            }
+            Command::Mutate { id, name, args } => {
+                spawn_call(id, client.mutate(&name, Payload::from_value(&args)?))
+            }
+            Command::Echo { id, big, bytes, count } => {
+                let args = EchoArguments { big: big.parse()?, bytes: bytes.into(), count };
+                spawn_call(id, client.query("echo", Payload::from_value(&args)?));
+            }
+            Command::Join { id, rooms, name, args } => {
+                let query = JoinQuery { name: name.into(), args: Payload::from_value(&args)? };
+                let join = client.join(rooms.iter().map(|room| room.as_str().into()).collect(), Some(query));
+                subscriptions.insert(id, tokio::spawn(print_subscription(id, join)));
+            }
+            Command::Leave { id } => subscriptions.remove(&id).ok_or("id is not a subscription")?.abort(),
+            Command::Token { token } => drop(token_requests.try_recv()?.send(token)),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,109 @@
+"""What the conformance suite cannot see: argument checks, bounds and cancellation, against a scripted node."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from datetime import date
+from typing import Any
+
+import msgpack
+import pytest
+from websockets.asyncio.server import ServerConnection, serve
+
+from curlew import Client, CurlewError, Event, Removal
+
+
+class ScriptedNode:
+    def __init__(self, connection: ServerConnection) -> None:
+        self.connection = connection
+
+    async def send_frame(self, name: str, /, **fields: object) -> None:
+        await self.connection.send(msgpack.packb({name: fields}))
+
+    async def receive_frame(self, name: str) -> Any:
+        return msgpack.unpackb(await self.connection.recv())[name]
+
+    async def accept_join(self) -> None:
+        await self.send_frame("joined", id=(await self.receive_frame("join"))["id"], seq=1, cursor="e-1")
+
+
+@asynccontextmanager
+async def connect_client(**options: Any) -> AsyncIterator[tuple[Client, ScriptedNode]]:
+    connections: asyncio.Queue[ServerConnection] = asyncio.Queue()
+
+    async def hold_connection(connection: ServerConnection) -> None:
+        connections.put_nowait(connection)
+        await connection.wait_closed()
+
+    async with asyncio.timeout(60), serve(hold_connection, "127.0.0.1", 0) as server:
+        port = next(iter(server.sockets)).getsockname()[1]
+        async with Client([f"http://127.0.0.1:{port}"], **options) as client:
+            node = ScriptedNode(await connections.get())
+            await node.receive_frame("hello")
+            await node.send_frame("welcome", name="n1", epoch="e", timeMs=0, heartbeatMs=60_000)
+            yield client, node
+
+
+@pytest.mark.parametrize("value", [2**63, float("nan"), "\ud800", {1: 2}, {1}, date(2027, 1, 1)], ids=ascii)
+def test_a_value_that_cannot_be_sent_exactly_is_refused_with_its_path(value: object) -> None:
+    async def run_test() -> None:
+        async with connect_client() as (client, _):
+            with pytest.raises(CurlewError, match=r"^invalid_arguments: args\.items\[0\] "):
+                await client.mutate("save", {"items": [value]})
+
+    asyncio.run(run_test())
+
+
+def test_a_cancelled_mutation_keeps_its_order_and_its_copied_arguments() -> None:
+    async def run_test() -> None:
+        async with connect_client(max_pending_requests=2) as (client, node):
+            args = {"items": [1]}
+            client.mutate("save", args).cancel()
+            args["items"].append(2)
+            second_call = client.mutate("save", args)
+            with pytest.raises(CurlewError, match="overloaded"):
+                await client.mutate("save")
+            frames = [await node.receive_frame("mutate") for _ in range(2)]
+            assert [(frame["args"]["items"], frame["previous"]) for frame in frames] == [([1], 0), ([1, 2], 1)]
+            for frame in frames:
+                await node.send_frame("reply", id=frame["id"], result=frame["id"], seq=1, cursor="e-1")
+            assert await second_call == 2
+
+    asyncio.run(run_test())
+
+
+def test_a_cancelled_join_leaves_its_room() -> None:
+    async def run_test() -> None:
+        async with connect_client() as (client, node):
+            client.join("zone:1").cancel()
+            await node.accept_join()
+            assert await node.receive_frame("leave") == {"rooms": ["zone:1"]}
+
+    asyncio.run(run_test())
+
+
+def test_a_subscription_with_too_many_unread_items_is_removed() -> None:
+    async def run_test() -> None:
+        async with connect_client(max_buffered_items=2) as (client, node):
+            subscription, _ = await asyncio.gather(client.join("zone:1"), node.accept_join())
+            await node.send_frame("events", room="zone:1", items=[[2, index, "moved", index] for index in range(4)])
+            assert await node.receive_frame("leave") == {"rooms": ["zone:1"]}
+            *events, removal = [item async for item in subscription]
+            assert events == [Event("zone:1", "moved", index, 2, f"e-2-{index}") for index in range(2)]
+            assert isinstance(removal, Removal)
+            assert removal.error.code == "overloaded"
+
+    asyncio.run(run_test())
+
+
+def test_a_refusal_as_overloaded_is_final_without_retries_overloaded() -> None:
+    async def run_test() -> None:
+        async with connect_client(retries_overloaded=False) as (client, node):
+            call = client.mutate("save")
+            error = {"source": "system", "code": "overloaded", "message": "busy", "outcome": "not_executed"}
+            await node.send_frame("reply", id=(await node.receive_frame("mutate"))["id"], error=error)
+            with pytest.raises(CurlewError, match="overloaded") as failure:
+                await call
+            assert failure.value.outcome == "not_executed"
+
+    asyncio.run(run_test())

@@ -1,0 +1,186 @@
+// The scenarios that disturb only a client's own connection or token, and so share one healthy cluster.
+
+import { afterAll, beforeAll, describe, expect, test, vi } from "vitest";
+import {
+  type DevCluster,
+  LEDGER_APP_DIRECTORY,
+  runCurlew,
+  startDevCluster,
+  TEST_TIMEOUT_MS,
+  WAIT_OPTIONS,
+} from "../cluster/local-cluster.ts";
+import { DRIVER_NAMES } from "./driver.ts";
+import { TestedClient } from "./tested-client.ts";
+
+vi.setConfig({ testTimeout: TEST_TIMEOUT_MS, hookTimeout: TEST_TIMEOUT_MS });
+
+let cluster: DevCluster;
+/** It accepts the same tokens and has another epoch, like a restored cluster. */
+let otherCluster: DevCluster;
+
+beforeAll(async () => {
+  const secret = await runCurlew("secret");
+  cluster = await startDevCluster(LEDGER_APP_DIRECTORY, 3, secret);
+  otherCluster = await startDevCluster(LEDGER_APP_DIRECTORY, 1, secret);
+});
+
+afterAll(() => Promise.all([cluster?.stop(), otherCluster?.stop()]));
+
+/** Submits a mutation that commits while its reply is lost. The client can open no other connection. */
+async function commitWithoutReply(client: TestedClient): Promise<{ outcome: Promise<unknown> }> {
+  await client.listValues();
+  for (const proxy of client.proxies) proxy.isRefusing = true;
+  for (const link of client.listLinks()) link.dropsReplies = true;
+  const value = client.appendedCount++;
+  const outcome = client.appendValue(value).catch((error) => error);
+  await vi.waitFor(
+    async () => expect(await client.callDirectly("listValues")).toContain(value),
+    WAIT_OPTIONS,
+  );
+  client.setReachable(false);
+  return { outcome };
+}
+
+describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
+  test("an idle listener notices a dead socket by the missing heartbeats", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const copy = await client.joinLedger();
+    for (const link of client.listLinks()) link.dropsRequests = link.dropsReplies = true;
+    await client.callDirectly("append", { value: client.appendedCount++ });
+    await vi.waitUntil(() => copy.values.length > 0, WAIT_OPTIONS);
+    await client.checkLedger(copy);
+  });
+
+  test("a call leaves a dead socket, whose late close does not affect its replacement", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const copy = await client.joinLedger();
+    const deadLinks = client.listLinks();
+    for (const link of deadLinks) link.dropsRequests = link.dropsReplies = true;
+    await client.appendValues(10);
+    for (const link of deadLinks) link.destroy();
+    await client.appendValues(10);
+    await client.checkLedger(copy);
+  });
+
+  test("64-bit integers and bytes are exact, and a larger int is refused", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    for (const big of ["-9223372036854775808", "9223372036854775807", "9007199254740993", "0"]) {
+      const count = Number.MAX_SAFE_INTEGER;
+      const result = await client.sendRequest({ op: "echo", big, bytes: [0, 255], count });
+      expect(result).toEqual({ big, bytes: "AP8=", count });
+    }
+    await expect(client.appendValue(2 ** 53)).rejects.toMatchObject({ code: "invalid_arguments" });
+  });
+
+  test("errors have their source, code, outcome and data, and later calls run", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const rejection = { source: "app", code: "negative", outcome: "rejected", data: { value: -1 } };
+    await expect(client.appendValue(-1)).rejects.toEqual(rejection);
+    const refusal = { source: "system", code: "invalid_arguments", outcome: "not_executed" };
+    await expect(client.appendValue("1")).rejects.toMatchObject(refusal);
+    const join = client.sendRequest({ op: "join", rooms: ["missing:1"], name: "listValues", args: {} });
+    await expect(join).rejects.toMatchObject({ code: "unknown_room" });
+    await client.appendValues(1);
+    await client.checkLedger();
+  });
+
+  test("a lost reply gives the stored result, and calls past the window keep their order", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const copy = await client.joinLedger();
+    const { outcome } = await commitWithoutReply(client);
+    const calls = client.appendValues(1_500);
+    client.setReachable(true);
+    expect(await outcome).toBe(0);
+    await calls;
+    await client.checkLedger(copy);
+  });
+
+  test("a timeout is unknown after a send, and not_executed without one", async (context) => {
+    const client = await TestedClient.start(name, cluster, context, { timeoutMs: 8_000 });
+    const { outcome } = await commitWithoutReply(client);
+    await client.waitForStatus("reconnecting");
+    await expect(client.appendValue(7)).rejects.toMatchObject({
+      code: "unavailable",
+      outcome: "not_executed",
+    });
+    expect(await outcome).toMatchObject({ outcome: "unknown" });
+    client.setReachable(true);
+    await client.waitForStatus("connected");
+    await client.appendValues(1);
+    await client.checkLedger();
+  });
+
+  test("subscriptions share a room, and each resumes or leaves by itself", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const first = await client.joinLedger();
+    await client.appendValues(3);
+    const second = await client.joinLedger();
+    await client.checkLedger(first, second);
+    first.leave();
+    await client.listValues();
+    client.setReachable(false);
+    await client.callDirectly("append", { value: client.appendedCount++ });
+    client.setReachable(true);
+    await client.checkLedger(second);
+    expect(first.values).toEqual([0, 1, 2]);
+  });
+
+  test("a new epoch gives a gap notice, and a sent mutation is not resent", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const copy = await client.joinLedger();
+    const { outcome } = await commitWithoutReply(client);
+    for (const proxy of client.proxies) proxy.targetUrl = otherCluster.urls[0] as string;
+    client.setReachable(true);
+    expect(await outcome).toMatchObject({ outcome: "unknown" });
+    expect(await client.appendValue(7)).toBe(7);
+    expect(await client.listValues()).toEqual([7]);
+    await vi.waitUntil(() => copy.values.includes(7), WAIT_OPTIONS);
+    expect(copy.values[0]).toEqual({ gap: "epoch_changed" });
+    expect(copy.values.filter((value) => typeof value === "number")).toEqual([7]);
+  });
+
+  test("a token is refreshed before it expires, and a lost role removes the room", async (context) => {
+    const fetchToken = () => cluster.mintToken("3s");
+    const client = await TestedClient.start(name, cluster, context, { fetchToken });
+    const copy = await client.joinLedger();
+    await vi.waitUntil(() => client.appendValues(1).then(() => client.tokenRequestCount >= 3), WAIT_OPTIONS);
+    await client.checkLedger(copy);
+    client.fetchToken = () => cluster.mintToken("1h", "reader");
+    await vi.waitUntil(() => copy.values.length > client.appendedCount, WAIT_OPTIONS);
+    expect(copy.values.at(-1)).toEqual({ removed: "access_denied" });
+  });
+
+  test("calls that are pending when the token expires commit once after a refresh", async (context) => {
+    let token = "";
+    const fetchToken = async () => {
+      token = await cluster.mintToken("3s");
+      return token;
+    };
+    const client = await TestedClient.start(name, cluster, context, { fetchToken });
+    const copy = await client.joinLedger();
+    const { outcome } = await commitWithoutReply(client);
+    client.fetchToken = async () => null;
+    const laterCalls = client.appendValues(2);
+    const observer = await TestedClient.start(name, cluster, context, { token });
+    expect(await observer.waitForStatus("closed")).toBe("token_expired");
+    client.fetchToken = async () => token;
+    client.setReachable(true);
+    await vi.waitUntil(
+      () => client.states.some(({ detail }) => detail.includes("token_expired")),
+      WAIT_OPTIONS,
+    );
+    client.fetchToken = cluster.mintToken;
+    expect(await outcome).toBe(0);
+    await laterCalls;
+    await client.checkLedger(copy);
+  });
+
+  test("a token of another subject closes the client", async (context) => {
+    const fetchToken = () => cluster.mintToken("3s");
+    const client = await TestedClient.start(name, cluster, context, { fetchToken });
+    await client.appendValues(1);
+    client.fetchToken = () => cluster.mintToken("1h", "writer", "bob");
+    expect(await client.waitForStatus("closed")).toBe("invalid_token");
+    await expect(client.appendValue(1)).rejects.toMatchObject({ outcome: "not_executed" });
+  });
+});

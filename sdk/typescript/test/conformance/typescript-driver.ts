@@ -1,0 +1,58 @@
+// The TypeScript client's driver. It runs in the suite's own process.
+
+import { type Codec, CurlewClient, type CurlewError, type Subscription } from "../../src/node.ts";
+import type { Command, Driver, DriverConfig, Output } from "./driver.ts";
+
+export function startTypeScriptDriver(
+  codec: Codec,
+  { urls, timeoutMs, token }: DriverConfig,
+  emit: (output: Output) => void,
+): Driver {
+  const tokenReceivers: ((token: string | null) => void)[] = [];
+  const fetchToken = () =>
+    new Promise<string>((resolve, reject) => {
+      tokenReceivers.push((token) => (token === null ? reject(new Error("offline")) : resolve(token)));
+      emit({ type: "tokenRequest" });
+    });
+  const client = new CurlewClient({ urls, timeoutMs, codec, token: token ?? fetchToken });
+  const subscriptions = new Map<number, Subscription>();
+  client.onStateChange((state) => {
+    const { status } = state;
+    if (status === "connected") emit({ type: "state", status, detail: state.node });
+    if (status === "reconnecting") emit({ type: "state", status, detail: state.reason });
+    if (status === "closed") emit({ type: "state", status, detail: state.error.code });
+  });
+
+  async function runRequest(command: Exclude<Command, { op: "token" }>): Promise<void> {
+    const { id } = command;
+    if (command.op === "leave") {
+      subscriptions.get(id)?.leave();
+    } else if (command.op === "join") {
+      const subscription = await client.join(command.rooms, {
+        query: { name: command.name, args: command.args },
+        onJoined: (result) => emit({ type: "result", id, result }),
+        onEvent: ({ data }) => emit({ type: "item", id, item: { event: data } }),
+        onGap: ({ reason }) => emit({ type: "item", id, item: { gap: reason } }),
+        onRemoved: ({ error }) => emit({ type: "item", id, item: { removed: error.code } }),
+      });
+      subscriptions.set(id, subscription);
+    } else if (command.op === "echo") {
+      const args = { big: BigInt(command.big), bytes: Uint8Array.from(command.bytes), count: command.count };
+      const { big, bytes, count } = await client.query<typeof args>("echo", args);
+      const text = typeof bytes === "string" ? bytes : Buffer.from(bytes).toString("base64");
+      emit({ type: "result", id, result: { big: String(big), bytes: text, count } });
+    } else {
+      emit({ type: "result", id, result: await client[command.op](command.name, command.args) });
+    }
+  }
+
+  return {
+    sendCommand(command) {
+      if (command.op === "token") return tokenReceivers.shift()?.(command.token);
+      runRequest(command).catch(({ source, code, outcome, data }: CurlewError) =>
+        emit({ type: "error", id: command.id, error: { source, code, outcome, data } }),
+      );
+    },
+    stop: () => client.close(),
+  };
+}
