@@ -2,6 +2,7 @@
 
 import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
 import { CurlewError, createSystemError, isTransient } from "./errors.ts";
+import { Persistence, type PersistenceOptions, type PersistentSubscription } from "./persistence.ts";
 import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
 import {
   type Call,
@@ -18,6 +19,7 @@ import {
 } from "./protocol.ts";
 import { type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
+import type { SavedState } from "./store.ts";
 import type { TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
@@ -40,7 +42,9 @@ export interface ClientOptions {
   codec?: Codec;
   /** The default is the global `WebSocket`, or `ws` in Node. */
   WebSocket?: WebSocketConstructor;
-  /** Gets what a listener throws or rejects with. The default is `console.error`. */
+  /** Keeps the pending mutations and the cursor across restarts. */
+  persistence?: PersistenceOptions;
+  /** Gets what a listener or the storage throws or rejects with. The default is `console.error`. */
   onListenerError?(error: unknown): void;
 }
 
@@ -59,7 +63,7 @@ export type ConnectionState =
   /** The client has stopped permanently. */
   | { status: "closed"; error: CurlewError };
 
-function checkPositive(parameter: string, value: number): number {
+export function checkPositive(parameter: string, value: number): number {
   if (!(value > 0)) throw new RangeError(`${parameter} is ${value}, expected a positive number`);
   return value;
 }
@@ -82,7 +86,8 @@ export class CurlewClient {
   private subject: string | null | undefined;
   /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
   private epoch = "";
-  private session = "";
+  private session = createSessionId();
+  private readonly persistence: Persistence | undefined;
   /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
   private streamCursor: string | undefined;
   /** The newest position of `epoch` in any frame. */
@@ -104,7 +109,9 @@ export class CurlewClient {
       maxPendingRequests: checkPositive("maxPendingRequests", options.maxPendingRequests ?? 16_384),
       maxPendingBytes: checkPositive("maxPendingBytes", options.maxPendingBytes ?? 64 * 1024 * 1024),
     };
-    this.requests = new Requests(limits, () => this.flushRequests());
+    const scheduleSave = options.persistence && (() => this.persistence?.scheduleSave());
+    this.requests = new Requests(limits, () => this.flushRequests(), scheduleSave);
+    const savedState = options.persistence?.store.claimState();
     this.transport = new Transport(
       { urls: [...urls], token, codec, WebSocket },
       {
@@ -115,6 +122,10 @@ export class CurlewClient {
         isAnswerOwed: () => this.requests.unansweredCount > 0 || this.rooms.hasPins,
       },
     );
+    if (options.persistence && savedState) {
+      this.persistence = this.createPersistence(options.persistence);
+      this.restoreState(savedState, options.persistence);
+    }
   }
 
   get state(): ConnectionState {
@@ -167,22 +178,96 @@ export class CurlewClient {
     this.closeWith(createSystemError("unavailable", "the client is closed"));
   }
 
+  /** Resolves once the present state is in the storage of `persistence`, also after `close`. */
+  async saveState(): Promise<void> {
+    if (this.persistence === undefined) throw new Error("the client has no persistence option");
+    await this.persistence.saveState();
+  }
+
+  private createPersistence(options: PersistenceOptions): Persistence {
+    return new Persistence(options, {
+      captureState: () => ({
+        subject: this.subject,
+        cursor: this.streamCursor,
+        rooms: this.persistence?.joinedRooms.flatMap((rooms) => [...rooms]) ?? [],
+        mutations: this.requests.captureMutations(),
+      }),
+      onSaved: ({ mutations }) => {
+        this.requests.markSaved(mutations);
+        this.flushRequests();
+      },
+      onFailure: (error) => this.runListener(() => Promise.reject(error)),
+    });
+  }
+
+  /** New mutations get a new session, so that their ids are unused even if `state` is an old copy. */
+  private restoreState(
+    state: SavedState,
+    { subscriptions = [], onRestoredMutation }: PersistenceOptions,
+  ): void {
+    this.subject = state.subject;
+    this.streamCursor = state.cursor;
+    for (const { id, timeoutMs, body } of state.mutations) {
+      const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
+        // The saved state still has the mutations that `close` fails.
+        if (this.currentState.status !== "closed")
+          this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
+      };
+      const byteCount = measureEncodedBytes(this.codec, body.call);
+      const resolve = (result: unknown) => reportOutcome({ result });
+      const reject = (error: CurlewError) => reportOutcome({ error });
+      this.requests.restoreMutation({ body, byteCount, timeoutMs, resolve, reject }, id);
+    }
+    const savedRooms = new Set(state.rooms);
+    for (const subscription of subscriptions) this.restoreSubscription(subscription, savedRooms);
+  }
+
+  private restoreSubscription(subscription: PersistentSubscription, savedRooms: Set<string>): void {
+    const rooms = [...new Set([subscription.rooms].flat())];
+    const isSaved = rooms.every((room) => savedRooms.has(room));
+    const joinedRooms = new Set(isSaved ? rooms : []);
+    this.persistence?.joinedRooms.push(joinedRooms);
+    const listener: JoinOptions<unknown> = {
+      ...subscription,
+      timeoutMs: Infinity,
+      onJoined(result, seq) {
+        for (const room of rooms) joinedRooms.add(room);
+        return subscription.onJoined?.(result, seq);
+      },
+      onRemoved(removal) {
+        joinedRooms.delete(removal.room);
+        return subscription.onRemoved?.(removal);
+      },
+    };
+    if (isSaved) {
+      this.rooms.addSubscriber({ rooms, listener, hasLeft: false });
+      return;
+    }
+    this.join(rooms, listener).catch((error) => {
+      for (const room of rooms) this.runListener(() => listener.onRemoved?.({ room, error }));
+    });
+  }
+
   private async submitCall(
     kind: "query" | "mutation",
     call: QueryCall | MutationCall | string,
     argsOrOptions: object | undefined,
     options: CallOptions | undefined,
   ): Promise<unknown> {
-    return typeof call === "object"
-      ? this.submitRequest({ kind, call: copyCall(call.name, call.args) }, argsOrOptions)
-      : this.submitRequest({ kind, call: copyCall(call, argsOrOptions) }, options);
+    const isTyped = typeof call === "object";
+    const copy = isTyped ? copyCall(call.name, call.args) : copyCall(call, argsOrOptions);
+    const body = kind === "query" ? { kind, call: copy } : { kind, call: copy, session: this.session };
+    return this.submitRequest(body, isTyped ? argsOrOptions : options);
   }
 
   private submitRequest<Result>(body: RequestBody, options: CallOptions = {}): Promise<Result> {
     const timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? this.timeoutMs);
     const byteCount = measureEncodedBytes(this.codec, [body.call, body.kind === "join" && body.rooms]);
-    return new Promise((resolve, reject) => {
+    return new Promise((resolve, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
+      const persistence = body.kind === "mutation" ? this.persistence : undefined;
+      const reject = (error: CurlewError) =>
+        persistence ? persistence.reportFailure(error, rejectPromise) : rejectPromise(error);
       this.requests.insertRequest({ body, byteCount, timeoutMs, resolve, reject });
       this.transport.checkForSuspension();
       this.flushRequests();
@@ -192,7 +277,6 @@ export class CurlewClient {
   private flushRequests(): void {
     if (!this.transport.isOpen) return;
     const frames = this.requests.takeFrames({
-      session: this.session,
       epoch: this.epoch,
       clusterTimeMs: this.transport.estimateClusterTimeMs(),
       after: this.newestPosition?.cursor ?? null,
@@ -221,14 +305,17 @@ export class CurlewClient {
   /** Starts a new session, because the old one's outcomes may have been lost with its epoch. */
   private enterEpoch(epoch: string): void {
     const message = "the cluster was restored or recovered after the call was sent, so it may have committed";
-    for (const request of this.requests.listRequests()) {
-      if (request.body.kind === "mutation" && request.body.firstSentMs !== undefined) {
-        this.requests.abandonRequest(request, createSystemError("call_expired", message, "unknown"));
-      }
-    }
+    const isFirstEpoch = this.epoch === "";
     this.epoch = epoch;
-    this.session = createSessionId();
     this.newestPosition = undefined;
+    if (!isFirstEpoch) this.session = createSessionId();
+    for (const request of this.requests.listRequests()) {
+      const { body } = request;
+      if (body.kind !== "mutation") continue;
+      if (body.firstSend && body.firstSend.epoch !== epoch)
+        this.requests.abandonRequest(request, createSystemError("call_expired", message, "unknown"));
+      else if (!isFirstEpoch) body.session = this.session;
+    }
   }
 
   private startResume(failureCount: number): void {
@@ -387,6 +474,7 @@ export class CurlewClient {
   }
 
   private advanceStream(position: Position): void {
+    if (position.cursor !== this.streamCursor) this.persistence?.scheduleSave();
     this.streamCursor = position.cursor;
     this.observePosition(position);
   }
@@ -400,8 +488,10 @@ export class CurlewClient {
     if (this.currentState.status === "closed") return;
     this.transport.close();
     this.resumeTimer.cancel();
+    this.persistence?.close();
+    this.currentState = { status: "closed", error };
     for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);
-    this.setState({ status: "closed", error });
+    this.setState(this.currentState);
     this.evictRooms(this.rooms.listAddresses(), error);
   }
 
@@ -420,8 +510,8 @@ export class CurlewClient {
     if (!subscriber.hasLeft) this.runListener(() => notify(subscriber.listener));
   }
 
-  /** Calls `listener` synchronously, and keeps its failure from the stream. */
-  private runListener(listener: () => unknown): void {
+  /** Calls `listener` synchronously, and keeps its failure from the stream. For this package only. */
+  runListener(listener: () => unknown): void {
     const reportError = (error: unknown) => {
       try {
         if (this.options.onListenerError) this.options.onListenerError(error);

@@ -3,7 +3,10 @@
 export { type CallOptions, type ClientOptions, type ConnectionState, CurlewClient } from "./client.ts";
 export type { Codec } from "./codec.ts";
 export { CurlewError, type ErrorOutcome, type ErrorSource } from "./errors.ts";
+export { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
+export type { PersistenceOptions, PersistentSubscription, RestoredMutation } from "./persistence.ts";
 export type { WebSocketConstructor } from "./platform.ts";
 export type { Gap, JoinOptions, Removal, RoomEvent, Subscription } from "./rooms.ts";
+export { ClientStore, type KeyValueStorage } from "./store.ts";
 export type { TokenProvider } from "./token.ts";
 export type { MutationCall, QueryCall, RoomAddress, RowChange } from "./typed.ts";

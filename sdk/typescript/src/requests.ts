@@ -1,18 +1,27 @@
 // The pending queries, mutations and joins, and the order in which they are sent.
 
 import { type CurlewError, createSystemError, describeError } from "./errors.ts";
-import { Timer } from "./platform.ts";
+import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
+import type { SavedState } from "./store.ts";
 
 /** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
 const FRAME_OVERHEAD_BYTES = 256;
 /** One of the connection's requests is reserved for the resume. */
 const WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1;
 
+export interface MutationBody {
+  kind: "mutation";
+  call: Call;
+  session: string;
+  /** Set just before the first send, and the same in every resend. */
+  firstSend?: { epoch: string; firstSentMs: number };
+}
+
 export type RequestBody =
   | { kind: "query"; call: Call }
-  | { kind: "mutation"; call: Call; firstSentMs?: number }
+  | MutationBody
   | { kind: "join"; call: Call | null; rooms: string[]; listener: JoinOptions<unknown> };
 
 export interface Submission {
@@ -28,6 +37,8 @@ export interface Request extends Submission {
   id: number;
   /** Whether it is to be sent as soon as the window allows. */
   isReady: boolean;
+  /** Whether it is a mutation that waits for its `firstSend` to reach the storage. */
+  isUnsaved: boolean;
   /** The attempts, on any connection, that were not refused as `not_executed`. */
   unrefusedAttemptCount: number;
   /** The transient errors on the current connection. */
@@ -39,7 +50,6 @@ export interface Request extends Submission {
 
 /** What a frame takes from the connection and the session at the moment of its send. */
 export interface SendContext {
-  session: string;
   epoch: string;
   clusterTimeMs: number;
   after: string | null;
@@ -62,10 +72,14 @@ export class Requests {
   /** The frames that the current connection has yet to answer, those of ended requests included. */
   unansweredCount = 0;
 
-  /** `onReady` is called when a timer makes a request ready. */
+  /** The outcomes from this id on must be kept, because a restarted client would ask for them. */
+  private lowestSavedId = Infinity;
+
+  /** `onReady` is called when a timer makes a request ready. `scheduleSave` is given if mutations are saved. */
   constructor(
     private readonly limits: QueueLimits,
     private readonly onReady: () => void,
+    private readonly scheduleSave?: () => void,
   ) {}
 
   allocateId(): number {
@@ -81,7 +95,7 @@ export class Requests {
   }
 
   insertRequest(submission: Submission): void {
-    const { byteCount, timeoutMs } = submission;
+    const { byteCount } = submission;
     const { maxPendingRequests, maxPendingBytes } = this.limits;
     const frameBytes = byteCount + FRAME_OVERHEAD_BYTES;
     if (frameBytes > MAX_REQUEST_BYTES) {
@@ -94,11 +108,41 @@ export class Requests {
       const limits = `maxPendingRequests is ${maxPendingRequests}, maxPendingBytes is ${maxPendingBytes}`;
       throw createSystemError("overloaded", `the client's queue is full (${limits})`);
     }
+    this.addRequest(submission, this.allocateId(), 0);
+  }
+
+  /** Adds a saved mutation before any new request. The saved state may be old, so the mutation may have run. */
+  restoreMutation(submission: Submission, id: number): void {
+    this.lastId = id;
+    this.lowestSavedId = Math.min(this.lowestSavedId, id);
+    this.addRequest(submission, id, 1);
+  }
+
+  /** Returns copies of the pending mutations. */
+  captureMutations(): SavedState["mutations"] {
+    return this.listRequests().flatMap(({ id, timeoutMs, body }) =>
+      body.kind === "mutation"
+        ? { id, timeoutMs: Math.min(timeoutMs, MAX_TIMER_DELAY_MS), body: { ...body } }
+        : [],
+    );
+  }
+
+  markSaved(mutations: SavedState["mutations"]): void {
+    this.lowestSavedId = mutations[0]?.id ?? Infinity;
+    for (const { id, body } of mutations) {
+      const request = this.pending.get(id);
+      if (request && body.firstSend) request.isUnsaved = false;
+    }
+  }
+
+  private addRequest(submission: Submission, id: number, unrefusedAttemptCount: number): void {
+    const { byteCount, timeoutMs } = submission;
     const request: Request = {
       ...submission,
-      id: this.allocateId(),
+      id,
       isReady: false,
-      unrefusedAttemptCount: 0,
+      isUnsaved: false,
+      unrefusedAttemptCount,
       failureCount: 0,
       deadlineTimer: new Timer(),
       retryTimer: new Timer(),
@@ -110,6 +154,7 @@ export class Requests {
     });
     this.pending.set(request.id, request);
     this.pendingBytes += byteCount;
+    if (request.body.kind === "mutation") this.scheduleSave?.();
     this.setReady(request, true);
   }
 
@@ -118,6 +163,7 @@ export class Requests {
     request.deadlineTimer.cancel();
     this.pending.delete(request.id);
     this.pendingBytes -= request.byteCount;
+    if (request.body.kind === "mutation") this.scheduleSave?.();
   }
 
   /** Fails a request that has no stored outcome. */
@@ -162,32 +208,52 @@ export class Requests {
    * A request that waits for its retry keeps its slot. Otherwise later mutations, which cannot run
    * before it, could fill the window and block the retry.
    */
-  takeFrames({ session, epoch, clusterTimeMs, after, isResuming }: SendContext): ClientFrame[] {
+  takeFrames(context: SendContext): ClientFrame[] {
+    const { after, isResuming } = context;
     const frames: ClientFrame[] = [];
     let previous = 0;
-    let lowest = 0;
+    let oldest: { id: number; session: string } | undefined;
+    let heldCount = 0;
     for (const request of this.pending.values()) {
-      if (this.readyCount === 0 || this.unansweredCount + this.retrying.size >= WINDOW_SIZE) break;
+      const slotCount = this.unansweredCount + this.retrying.size + heldCount;
+      if (this.readyCount === heldCount || slotCount >= WINDOW_SIZE) break;
       const { id, body } = request;
-      if (body.kind === "mutation") lowest ||= id;
-      if (request.isReady && !(isResuming && body.kind === "join")) {
-        this.setReady(request, false);
-        this.unansweredCount++;
-        request.unrefusedAttemptCount++;
-        if (body.kind === "mutation") {
-          body.firstSentMs ??= clusterTimeMs;
-          frames.push({
-            mutate: { id, ...body.call, session, epoch, firstSentMs: body.firstSentMs, previous, lowest },
-          });
-        } else if (body.kind === "query") {
-          frames.push({ query: { id, ...body.call, after } });
-        } else {
-          frames.push({ join: { id, rooms: body.rooms, query: body.call, after } });
+      let frame: ClientFrame | undefined;
+      if (body.kind === "mutation") {
+        oldest ??= { id, session: body.session };
+        // The cluster orders mutations within a session only, so those of an earlier run finish first.
+        if (request.isReady && body.session === oldest.session) {
+          const fields = {
+            ...this.prepareFirstSend(request, body, context),
+            session: body.session,
+            previous,
+          };
+          const lowest = Math.min(oldest.id, this.lowestSavedId);
+          if (!request.isUnsaved) frame = { mutate: { id, ...body.call, ...fields, lowest } };
         }
+        if (request.isReady && frame === undefined) heldCount++;
+        previous = id;
+      } else if (request.isReady && body.kind === "query") {
+        frame = { query: { id, ...body.call, after } };
+      } else if (request.isReady && body.kind === "join" && !isResuming) {
+        frame = { join: { id, rooms: body.rooms, query: body.call, after } };
       }
-      if (body.kind === "mutation") previous = id;
+      if (frame === undefined) continue;
+      this.setReady(request, false);
+      this.unansweredCount++;
+      request.unrefusedAttemptCount++;
+      frames.push(frame);
     }
     return frames;
+  }
+
+  private prepareFirstSend(request: Request, body: MutationBody, { epoch, clusterTimeMs }: SendContext) {
+    if (body.firstSend === undefined) {
+      body.firstSend = { epoch, firstSentMs: clusterTimeMs };
+      request.isUnsaved = this.scheduleSave !== undefined;
+      this.scheduleSave?.();
+    }
+    return body.firstSend;
   }
 
   /** Resends the mutation that named `abandonedId` as its `previous`, and so still waits for it. */

@@ -94,11 +94,7 @@ export class Rooms {
 
   pinRooms(requestId: number, addresses: string[]): void {
     this.pins.set(requestId, addresses);
-    for (const address of addresses) {
-      const room = this.rooms.get(address) ?? { subscribers: new Set(), pinCount: 0, isMember: false };
-      room.pinCount++;
-      this.rooms.set(address, room);
-    }
+    for (const address of addresses) this.openRoom(address).pinCount++;
   }
 
   unpinRooms(requestId: number, isAccepted: boolean): void {
@@ -109,9 +105,8 @@ export class Rooms {
     this.pins.delete(requestId);
   }
 
-  /** Its rooms must be pinned. */
   addSubscriber(subscriber: Subscriber): void {
-    this.updateRooms(subscriber.rooms, (room) => room.subscribers.add(subscriber));
+    for (const address of subscriber.rooms) this.openRoom(address).subscribers.add(subscriber);
   }
 
   removeSubscriber(subscriber: Subscriber): void {
@@ -136,6 +131,12 @@ export class Rooms {
       room.pinCount = 0;
       room.isMember = false;
     });
+  }
+
+  private openRoom(address: string): Room {
+    const room = this.rooms.get(address) ?? { subscribers: new Set(), pinCount: 0, isMember: false };
+    this.rooms.set(address, room);
+    return room;
   }
 
   /** Applies `update`, and leaves the rooms that nothing uses any more. */

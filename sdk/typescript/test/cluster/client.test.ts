@@ -1,45 +1,36 @@
 // The client against five real nodes.
 
-import { mkdtemp, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { jsonCodec } from "../../src/codec.ts";
 import { msgpackCodec } from "../../src/msgpack.ts";
 import { type ClientOptions, CurlewClient } from "../../src/node.ts";
 import type { ServerFrame } from "../../src/protocol.ts";
 import {
-  LocalCluster,
-  REPOSITORY_DIRECTORY,
-  runCurlew,
+  createRange,
+  LEDGER_APP_DIRECTORY,
+  startDevCluster,
   TEST_TIMEOUT_MS,
   WAIT_OPTIONS,
 } from "./local-cluster.ts";
 
-const APP_DIRECTORY = join(REPOSITORY_DIRECTORY, "crates/curlew-client/tests/app");
 const BATCH_SIZE = 400;
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
 
 async function startCluster() {
-  const directory = await mkdtemp(join(tmpdir(), "curlew-client-"));
-  onTestFinished(() => rm(directory, { recursive: true }));
-  const cluster = new LocalCluster("dev", APP_DIRECTORY, "--nodes=5", `--data-dir=${directory}`);
-  onTestFinished(() => cluster.stop());
-  const urls = (await cluster.firstLine).split(",");
-  const secretFile = join(directory, "secret");
-  const mintToken = (ttl = "1h") =>
-    runCurlew("token", "--subject=ann", "--role=writer", `--ttl=${ttl}`, `--secret-file=${secretFile}`);
+  const { cluster, urls, mintToken, stop } = await startDevCluster(LEDGER_APP_DIRECTORY, 5);
+  onTestFinished(stop);
   const createClient = (options: Partial<ClientOptions> = {}) => {
-    const client = new CurlewClient({ urls, token: mintToken, timeoutMs: WAIT_OPTIONS.timeout, ...options });
+    const client = new CurlewClient({
+      urls,
+      token: () => mintToken(),
+      timeoutMs: WAIT_OPTIONS.timeout,
+      ...options,
+    });
     onTestFinished(() => client.close());
     return client;
   };
   return { cluster, mintToken, createClient };
-}
-
-function createRange(start: number, count: number): number[] {
-  return Array.from({ length: count }, (_, index) => start + index);
 }
 
 /** Returns a list that gets the result of the join's query, and then every event or notice. */

@@ -79,11 +79,11 @@ test("a gap notice reloads the board, and stored markup is shown as text", async
     page.routeWebSocket(/\/v1\/ws$/, (socket) => {
       socket.connectToServer().onMessage((message) => {
         const frame = JSON.parse(message as string);
-        const board = frame.joined?.result;
-        if (board) {
-          for (const driver of hasGap ? board.drivers : []) driver.name = markup;
+        const rows = frame.joined?.result ?? [];
+        if (rows[0]?.headingDegrees !== undefined) {
+          for (const driver of hasGap ? rows : []) driver.name = markup;
           const gap = {
-            rooms: [`zone:${board.zones[0].id}`],
+            rooms: [`zone:${rows[0].zone}`],
             reason: "history_expired",
             seq: frame.joined.seq,
           };

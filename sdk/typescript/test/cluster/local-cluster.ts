@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { expect, vi } from "vitest";
 
-export const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../..", import.meta.url));
+export const REPOSITORY_DIRECTORY = resolve(fileURLToPath(import.meta.url), "../../../../..");
 export const WAIT_OPTIONS = { timeout: 90_000, interval: 50 };
 export const TEST_TIMEOUT_MS = 300_000;
 

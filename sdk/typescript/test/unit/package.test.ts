@@ -6,10 +6,11 @@ import { expect, test } from "vitest";
 
 const PACKAGE_DIRECTORY = fileURLToPath(new URL("../..", import.meta.url));
 
-test("both entries load in Node, and a closed client lets the process exit", { timeout: 120_000 }, () => {
+test("all entries load in Node, and a closed client lets the process exit", { timeout: 120_000 }, () => {
   const script = `
     import { CurlewClient } from "@curlew/client";
     import { msgpackCodec } from "@curlew/client/msgpack";
+    import { useLiveList } from "@curlew/client/react";
     delete globalThis.WebSocket;
     const client = new CurlewClient({ urls: ["http://127.0.0.1:1"], codec: msgpackCodec });
     client.close();

@@ -1,0 +1,123 @@
+// React hooks. The application creates and closes the client, and hands it to `CurlewProvider`.
+
+import {
+  createContext,
+  createElement,
+  type ReactElement,
+  type ReactNode,
+  useCallback,
+  useContext,
+  useEffect,
+  useMemo,
+  useRef,
+  useState,
+  useSyncExternalStore,
+} from "react";
+import type { ConnectionState, CurlewClient } from "./client.ts";
+import { jsonCodec } from "./codec.ts";
+import { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
+import type { AnyEvents, MutationCall, QueryCall } from "./typed.ts";
+
+const ClientContext = createContext<CurlewClient | undefined>(undefined);
+
+export function CurlewProvider(props: { client: CurlewClient; children?: ReactNode }): ReactElement {
+  return createElement(ClientContext.Provider, { value: props.client }, props.children);
+}
+
+export function useClient(): CurlewClient {
+  const client = useContext(ClientContext);
+  if (client === undefined) throw new Error("Curlew's hooks need a CurlewProvider above the component");
+  return client;
+}
+
+export function useConnectionState(): ConnectionState {
+  const client = useClient();
+  const subscribe = useCallback((listener: () => void) => client.onStateChange(listener), [client]);
+  const getState = () => client.state;
+  return useSyncExternalStore(subscribe, getState, getState);
+}
+
+/** Returns a reference to the `value` of the last committed render. */
+function useLatest<Value>(value: Value): { readonly current: Value } {
+  const reference = useRef(value);
+  useEffect(() => {
+    reference.current = value;
+  });
+  return reference;
+}
+
+/**
+ * Follows a live list while the component is mounted. The list is replaced when an option other than a
+ * function changes by value, or an item of `dependencies` does: pass what `filter` or `compare` captures.
+ */
+export function useLiveList<Row, Events = AnyEvents>(
+  options: LiveListOptions<Row, Events>,
+  dependencies: readonly unknown[] = [],
+): LiveListSnapshot<Row> & { reload(): void } {
+  const client = useClient();
+  const latest = useLatest(options);
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded options stand for `options`.
+  const list = useMemo(
+    () =>
+      new LiveList<Row, Events>(client, {
+        ...options,
+        onChange: (change, event) => latest.current.onChange?.(change, event),
+        onGap: (gap) => latest.current.onGap?.(gap),
+      }),
+    [client, jsonCodec.encode(options), ...dependencies],
+  );
+  const snapshot = useSyncExternalStore(list.subscribe, list.getSnapshot, list.getSnapshot);
+  return useMemo(() => ({ ...snapshot, reload: list.reload }), [snapshot, list]);
+}
+
+export type QueryState<Result> =
+  | { status: "loading"; result?: undefined; error?: undefined }
+  | { status: "loaded"; result: Result; error?: undefined }
+  | { status: "failed"; result?: undefined; error: unknown };
+
+/** Runs a query once, and again when `call` changes by value or on `reload`. */
+export function useQuery<Result>(call: QueryCall<Result>): QueryState<Result> & { reload(): void } {
+  const client = useClient();
+  const [reloadCount, setReloadCount] = useState(0);
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded call stands for `call`.
+  const request = useMemo(() => ({ client, call }), [client, jsonCodec.encode(call), reloadCount]);
+  const [answer, setAnswer] = useState<{ request: object; state: QueryState<Result> }>();
+  useEffect(() => {
+    let isCurrent = true;
+    const storeState = (state: QueryState<Result>) => isCurrent && setAnswer({ request, state });
+    request.client.query(request.call).then(
+      (result) => storeState({ status: "loaded", result }),
+      (error) => storeState({ status: "failed", error }),
+    );
+    return () => {
+      isCurrent = false;
+    };
+  }, [request]);
+  const reload = useCallback(() => setReloadCount((count) => count + 1), []);
+  return { ...(answer?.request === request ? answer.state : { status: "loading" }), reload };
+}
+
+export interface MutationState {
+  /** As `CurlewClient.mutate`. A failure is also kept in `error`, so the promise may be ignored. */
+  mutate<Result>(call: MutationCall<Result>): Promise<Result>;
+  isPending: boolean;
+  /** The latest failure since the last call began. */
+  error: unknown;
+}
+
+export function useMutation(): MutationState {
+  const client = useClient();
+  const [pendingCount, setPendingCount] = useState(0);
+  const [error, setError] = useState<unknown>();
+  const mutate = useCallback(
+    <Result>(call: MutationCall<Result>) => {
+      setError(undefined);
+      setPendingCount((count) => count + 1);
+      const result = client.mutate(call);
+      result.catch(setError).finally(() => setPendingCount((count) => count - 1));
+      return result;
+    },
+    [client],
+  );
+  return { mutate, isPending: pendingCount > 0, error };
+}

@@ -1,0 +1,95 @@
+// The order between writes to the storage, sends and reported outcomes.
+
+import { expect, test, vi } from "vitest";
+import { ClientStore, type PersistenceOptions } from "../../src/index.ts";
+import { createPosition, Harness, settleCall } from "./harness.ts";
+
+class TestStorage {
+  isFailing = false;
+
+  constructor(public text: string | null = null) {}
+
+  getItem(): string | null {
+    return this.text;
+  }
+
+  async setItem(_key: string, text: string): Promise<void> {
+    if (this.isFailing) throw new Error("the disk is full");
+    this.text = text;
+  }
+}
+
+async function startClient(
+  storage: TestStorage,
+  options: Partial<PersistenceOptions> = {},
+): Promise<Harness> {
+  const store = await ClientStore.open(storage, "key");
+  return new Harness({ persistence: { store, ...options }, onListenerError: () => {} });
+}
+
+test("a mutation is sent only after it is saved, and a restart resends it before new ones", async () => {
+  const storage = new TestStorage();
+  const first = await startClient(storage);
+  const socket = await first.acceptConnection();
+  storage.isFailing = true;
+  const args = { big: 2n ** 60n, bytes: Uint8Array.of(0, 7), empty: new Uint8Array(), text: "n1" };
+  settleCall(first.client.mutate("save", args));
+  await vi.advanceTimersByTimeAsync(100);
+  expect(socket.takeFrames("mutate")).toEqual([]);
+  storage.isFailing = false;
+  await vi.advanceTimersByTimeAsync(2_000);
+  const [frame] = socket.takeFrames("mutate");
+
+  const onRestoredMutation = vi.fn();
+  const second = await startClient(new TestStorage(storage.text), { onRestoredMutation });
+  settleCall(second.client.mutate("later"));
+  const secondSocket = await second.acceptConnection({ timeMs: 5 });
+  await vi.advanceTimersByTimeAsync(10);
+  expect(secondSocket.takeFrames("mutate")).toEqual([frame]);
+  secondSocket.deliverFrame({ reply: { id: 1, result: "done", ...createPosition(1) } });
+  await vi.advanceTimersByTimeAsync(10);
+  expect(onRestoredMutation.mock.calls).toEqual([[{ name: "save", args, result: "done" }]]);
+  const [later] = secondSocket.takeFrames("mutate");
+  expect(later).toMatchObject({ name: "later", previous: 0 });
+  expect(later?.session).not.toBe(frame?.session);
+});
+
+test("a mutation that stays in the storage is never reported as not_executed", async () => {
+  const storage = new TestStorage();
+  const { client } = await startClient(storage);
+  const removed = settleCall(client.mutate("removed", {}, { timeoutMs: 10 }));
+  const unremoved = settleCall(client.mutate("unremoved", {}, { timeoutMs: 50 }));
+  const closed = settleCall(client.mutate("closed"));
+  await vi.advanceTimersByTimeAsync(20);
+  expect(await removed).toMatchObject({ outcome: "not_executed" });
+  expect(storage.text).not.toContain('"sremoved"');
+  storage.isFailing = true;
+  await vi.advanceTimersByTimeAsync(40);
+  expect(await unremoved).toMatchObject({ outcome: "unknown" });
+  storage.isFailing = false;
+  client.close();
+  await vi.advanceTimersByTimeAsync(5_000);
+  expect(await closed).toMatchObject({ outcome: "unknown" });
+  expect(storage.text).toContain("closed");
+});
+
+test("saved mutations are not sent for another subject or in another epoch", async () => {
+  const storage = new TestStorage();
+  const first = await startClient(storage);
+  await first.acceptConnection({ subject: "ann" });
+  settleCall(first.client.mutate("save"));
+  await vi.advanceTimersByTimeAsync(10);
+  const onRestoredMutation = vi.fn();
+  for (const welcome of [{ subject: "bob" }, { subject: "ann", epoch: "e2" }]) {
+    const harness = await startClient(new TestStorage(storage.text), { onRestoredMutation });
+    const socket = await harness.acceptConnection(welcome);
+    await vi.advanceTimersByTimeAsync(10);
+    expect(socket.takeFrames("mutate")).toEqual([]);
+    expect(harness.client.state.status).toBe(welcome.epoch ? "connected" : "closed");
+  }
+  expect(onRestoredMutation.mock.calls).toMatchObject([[{ error: { outcome: "unknown" } }]]);
+});
+
+test("a value of another format is refused", async () => {
+  await expect(ClientStore.open(new TestStorage('{"version":2}'), "key")).rejects.toThrow("version 2");
+});
