@@ -13,8 +13,8 @@ export {
   setRetention,
 } from "./admin";
 export { announce, channel } from "./announcements";
-export { getBoard, listZones } from "./board";
+export { listLiveJobs, listZoneDrivers, listZones } from "./board";
 export { getDriver, updateLocation } from "./drivers";
 export { acceptJob, completeJob, createJob, expireJob, getJob, listDriverJobs, listOpenJobs } from "./jobs";
-export { archive, driver, zone } from "./rooms";
+export { archive, driver, zone, zoneList } from "./rooms";
 export { drivers, jobs, zones } from "./tables";

@@ -1,4 +1,4 @@
-// What a dispatcher's page loads. It joins the zones' rooms with `getBoard`, and applies their events.
+// What a dispatcher's page loads. Each query starts one of its live lists.
 
 import { query, t } from "@curlew/server";
 import { drivers, jobs, zones } from "./tables";
@@ -10,16 +10,20 @@ export const listZones = query({
   handler: (ctx, { fromId, limit }) => ctx.db.scan(zones, { from: fromId, limit }),
 });
 
-/** The given zones, with their drivers and their open and assigned jobs. */
-export const getBoard = query({
+/** The drivers of the given zones. */
+export const listZoneDrivers = query({
   args: { zones: t.array(t.int()) },
   access: ["dispatcher"],
-  handler: (ctx, { zones: zoneIds }) => ({
-    zones: zoneIds.flatMap((id) => ctx.db.get(zones, id) ?? []),
-    drivers: zoneIds.flatMap((id) => ctx.db.scan(drivers, { index: "byZone", prefix: [id] })),
-    jobs: zoneIds.flatMap((id) => [
+  handler: (ctx, args) => args.zones.flatMap((id) => ctx.db.scan(drivers, { index: "byZone", prefix: [id] })),
+});
+
+/** The open and assigned jobs of the given zones. */
+export const listLiveJobs = query({
+  args: { zones: t.array(t.int()) },
+  access: ["dispatcher"],
+  handler: (ctx, args) =>
+    args.zones.flatMap((id) => [
       ...ctx.db.scan(jobs, { index: "byZoneState", prefix: [id, "open"] }),
       ...ctx.db.scan(jobs, { index: "byZoneState", prefix: [id, "assigned"] }),
     ]),
-  }),
 });

@@ -33,6 +33,9 @@ export const zone = room({
   access: ["dispatcher"],
 });
 
+/** `zoneList` gets the changes of the table `zones`. */
+export const zoneList = room({ key: null, access: ["dispatcher"] });
+
 /** `driver:ID` gets every change to the driver's jobs. */
 export const driver = room({
   key: t.string(),

@@ -1,6 +1,7 @@
 // The stored data. A row's `revision` counts its changes, so a client can tell which of two copies is newer.
 
-import { t, table } from "@curlew/server";
+import { publishTo, t, table } from "@curlew/server";
+import { zoneList } from "./rooms";
 
 export const zoneFields = {
   id: t.int(),
@@ -11,7 +12,7 @@ export const zoneFields = {
   lng: t.float(),
 };
 
-export const zones = table(zoneFields, { primaryKey: "id" });
+export const zones = table(zoneFields, { primaryKey: "id", publish: () => publishTo(zoneList, null) });
 
 export const driverFields = {
   // The subject of the driver's token.

@@ -1,6 +1,6 @@
-// The page's copy of the zones: the result of `getBoard`, kept current by the zones' events.
+// The page's copy of the zones: live lists of the zones, their drivers and their jobs.
 
-import type { RoomEvent } from "@curlew/client";
+import { type CurlewClient, LiveList, type QueryCall } from "@curlew/client";
 
 export interface Location {
   lat: number;
@@ -27,64 +27,115 @@ export interface Job extends Location {
   updatedAtMs: number;
 }
 
-/** The result of `getBoard`. */
-export interface Snapshot {
-  zones: Zone[];
-  drivers: Driver[];
-  jobs: Job[];
-}
-
 type JobChange = Location & { jobId: number; driverId: string | null; atMs: number };
 type Movement = Location & { driverId: string; headingDegrees: number };
+type ZoneEvents = { moved: Movement } & Record<"created" | Exclude<JobState, "open">, JobChange>;
 
-const JOB_STATE_BY_EVENT = new Map<string, JobState>([
-  ["created", "open"],
-  ["assigned", "assigned"],
-  ["completed", "completed"],
-  ["expired", "expired"],
-]);
+/** The number of zones on the page. */
+const ZONE_LIMIT = 40;
+export const RETRY_DELAY_MS = 1_000;
+
+export interface BoardListener {
+  onJobsLoaded(): void;
+  onJobChanged(job: Job): void;
+  onNotice(text: string): void;
+}
 
 export class Board {
-  zones: Zone[] = [];
-  drivers = new Map<string, Driver>();
+  zones: readonly Zone[] = [];
+  drivers: readonly Driver[] = [];
   /** The open and assigned jobs. */
-  jobs = new Map<number, Job>();
+  jobs: readonly Job[] = [];
   readonly endedCounts = { completed: 0, expired: 0 };
   seq = 0;
+  private unsubscribeFunctions: (() => void)[] = [];
 
-  loadSnapshot({ zones, drivers, jobs }: Snapshot, seq: number): void {
-    this.zones = zones;
-    this.drivers = new Map(drivers.map((driver) => [driver.id, driver]));
-    this.jobs = new Map(jobs.map((job) => [job.id, job]));
-    this.seq = seq;
-  }
-
-  /** Returns the job that the event changed, if any. Events start exactly after the snapshot, so none is stale. */
-  applyEvent({ name, data, seq }: RoomEvent): Job | undefined {
-    this.seq = seq;
-    if (name === "moved") {
-      const { driverId, lat, lng, headingDegrees } = data as Movement;
-      const driverName = this.getDriverName(driverId);
-      this.drivers.set(driverId, { id: driverId, name: driverName, lat, lng, headingDegrees });
-    }
-    const state = JOB_STATE_BY_EVENT.get(name);
-    if (state === undefined) return undefined;
-    const { jobId, driverId, lat, lng, atMs } = data as JobChange;
-    const job = { id: jobId, state, driverId, lat, lng, updatedAtMs: atMs };
-    if (state === "open" || state === "assigned") {
-      this.jobs.set(jobId, job);
-    } else {
-      this.jobs.delete(jobId);
-      this.endedCounts[state]++;
-    }
-    return job;
+  /** The table `zones` is published, so its list needs no mapping. */
+  followZones(client: CurlewClient, listener: BoardListener): void {
+    const query = { name: "listZones", args: { limit: ZONE_LIMIT } };
+    const list = new LiveList<Zone>(client, { rooms: "zoneList", query, table: "zones", limit: ZONE_LIMIT });
+    this.followList(client, list, listener, (zones) => {
+      const joinIds = (rows: readonly Zone[]) => rows.map((zone) => zone.id).join();
+      const hasOtherZones = joinIds(zones) !== joinIds(this.zones);
+      this.zones = zones;
+      if (hasOtherZones) this.followDriversAndJobs(client, listener);
+    });
   }
 
   getDriverName(driverId: string): string {
-    return this.drivers.get(driverId)?.name ?? driverId;
+    return this.drivers.find((driver) => driver.id === driverId)?.name ?? driverId;
   }
 
   listJobs(state: JobState): Job[] {
-    return [...this.jobs.values()].filter((job) => job.state === state);
+    return this.jobs.filter((job) => job.state === state);
   }
+
+  /** These tables are not published, because the zones' own events already describe their changes. */
+  private followDriversAndJobs(client: CurlewClient, listener: BoardListener): void {
+    for (const unsubscribe of this.unsubscribeFunctions.splice(0)) unsubscribe();
+    this.drivers = this.jobs = [];
+    if (this.zones.length === 0) return;
+    const zoneIds = this.zones.map((zone) => zone.id);
+    const rooms = zoneIds.map((id) => `zone:${id}`);
+    const createQuery = <Row>(name: string): QueryCall<Row[]> => ({ name, args: { zones: zoneIds } });
+    const drivers = new LiveList<Driver, ZoneEvents>(client, {
+      rooms,
+      query: createQuery("listZoneDrivers"),
+      mapEvent({ name, data }, getRow) {
+        if (name !== "moved") return undefined;
+        const { driverId: id, lat, lng, headingDegrees } = data;
+        return { key: id, row: { id, name: getRow(id)?.name ?? id, lat, lng, headingDegrees } };
+      },
+    });
+    const jobs = new LiveList<Job, ZoneEvents>(client, {
+      rooms,
+      query: createQuery("listLiveJobs"),
+      orderBy: ["updatedAtMs"],
+      mapEvent({ name, data }) {
+        if (name === "moved") return undefined;
+        const { jobId: id, driverId, lat, lng, atMs } = data;
+        const state = name === "created" ? "open" : name;
+        return { key: id, row: { id, state, driverId, lat, lng, updatedAtMs: atMs } };
+      },
+      filter: ({ state }) => state === "open" || state === "assigned",
+      onChange: ({ row: job }) => {
+        if (job?.state === "completed" || job?.state === "expired") this.endedCounts[job.state]++;
+        if (job) listener.onJobChanged(job);
+      },
+      onGap: ({ reason }) => listener.onNotice(`Reload: events were missed (${reason})`),
+    });
+    this.unsubscribeFunctions = [
+      this.followList(client, drivers, listener, (rows) => {
+        this.drivers = rows;
+      }),
+      this.followList(client, jobs, listener, (rows, isLoad) => {
+        this.jobs = rows;
+        if (isLoad) listener.onJobsLoaded();
+      }),
+    ];
+  }
+
+  /** Passes the rows of `list` to `onRows` while it is live, and retries it after a failure. */
+  private followList<Row, Events>(
+    client: CurlewClient,
+    list: LiveList<Row, Events>,
+    listener: BoardListener,
+    onRows: (rows: readonly Row[], isLoad: boolean) => void,
+  ): () => void {
+    let wasLive = false;
+    return list.subscribe(() => {
+      const { status, rows, seq, error } = list.getSnapshot();
+      this.seq = Math.max(this.seq, seq);
+      if (status === "live") onRows(rows, !wasLive);
+      wasLive = status === "live";
+      if (status === "failed" && client.state.status !== "closed") {
+        listener.onNotice(describeFailure(error));
+        setTimeout(list.reload, RETRY_DELAY_MS);
+      }
+    });
+  }
+}
+
+export function describeFailure(error: unknown): string {
+  return `Cannot load the board: ${error instanceof Error ? error.message : error}`;
 }

@@ -50,7 +50,7 @@ export class MapView {
     this.drawStreets();
     this.drawZones(board.zones.map((zone) => ({ name: zone.name, center: project(zone) })));
     const busyDriverIds = new Set<string | null>();
-    for (const job of board.jobs.values()) {
+    for (const job of board.jobs) {
       const marker = job.driverId === null ? undefined : this.markers.get(job.driverId);
       this.drawJob(job, project(job), marker && project(marker));
       busyDriverIds.add(job.driverId);
@@ -59,14 +59,14 @@ export class MapView {
     for (const { job, startMs } of this.ripples) {
       this.drawRipple(job, project(job), (nowMs - startMs) / RIPPLE_DURATION_MS);
     }
-    for (const driver of board.drivers.values()) {
+    for (const driver of board.drivers) {
       this.drawCourier(driver, project(this.markers.get(driver.id) ?? driver), busyDriverIds.has(driver.id));
     }
   }
 
   private moveMarkers(elapsedMs: number): void {
     const share = 1 - Math.exp(-elapsedMs / SMOOTHING_MS);
-    for (const { id, lat, lng } of this.board.drivers.values()) {
+    for (const { id, lat, lng } of this.board.drivers) {
       const old = this.markers.get(id) ?? { lat, lng };
       this.markers.set(id, {
         lat: old.lat + (lat - old.lat) * share,
@@ -78,7 +78,7 @@ export class MapView {
   /** Returns an equirectangular projection that fits everything on the board into the canvas. */
   private createProjection(): (location: Location) => Point {
     const { bounds, board } = this;
-    for (const { lat, lng } of [...board.zones, ...board.jobs.values(), ...this.markers.values()]) {
+    for (const { lat, lng } of [...board.zones, ...board.jobs, ...this.markers.values()]) {
       bounds.south = Math.min(bounds.south, lat);
       bounds.north = Math.max(bounds.north, lat);
       bounds.west = Math.min(bounds.west, lng);

@@ -38,7 +38,7 @@ export function showCounts(board: Board): void {
     "assigned-count": board.listJobs("assigned").length,
     "completed-count": board.endedCounts.completed,
     "expired-count": board.endedCounts.expired,
-    "courier-count": board.drivers.size,
+    "courier-count": board.drivers.length,
     seq: board.seq,
   };
   for (const [id, count] of Object.entries(counts)) {
@@ -63,8 +63,7 @@ export class Feed {
   reloadRows(): void {
     this.list.replaceChildren();
     this.rows.clear();
-    const jobs = this.board.listJobs("assigned").sort((left, right) => left.updatedAtMs - right.updatedAtMs);
-    for (const job of jobs.slice(-MAX_FEED_LENGTH)) this.showJob(job);
+    for (const job of this.board.listJobs("assigned").slice(-MAX_FEED_LENGTH)) this.showJob(job);
   }
 
   showJob(job: Job): void {
