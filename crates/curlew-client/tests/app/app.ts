@@ -25,7 +25,8 @@ export const append = mutation({
 export const listValues = query({
   args: { key: ledgerKey },
   access: ["writer"],
-  handler: (ctx, { key }) => ctx.db.scan(entries, { index: "byKey", prefix: [key] }).map((entry) => entry.value),
+  handler: (ctx, { key }) =>
+    ctx.db.scan(entries, { index: "byKey", prefix: [key] }).map((entry) => entry.value),
 });
 
 export const echo = query({
