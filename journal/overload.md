@@ -99,3 +99,16 @@ The admitted writes had a p99 of 654 ms. Such a short step is all onset, so it m
 **A native crash in the interpreter is not contained.** Parking the faulting thread in the signal handler would let the watchdog
 fail the call, but a wild write may already have changed the state, and stopping is the only safe answer to that. A note on the
 crashing node's disk would protect only that node, so a majority would still crash once each. The fault model states the case.
+
+## A retry storm in the client
+
+`max-writes --rows 1000000 --connections 8000 --tasks 400000 --writes-per-s 55000` on a busy machine, which was near its capacity,
+had a profile full of refusals. A session with N refused mutations drew N backoffs, and the first to end resent all N. Each new
+mutation was sent at once, was refused as blocked, and drew the shortest backoff again. So the more a node refused, the more it got.
+
+1. **One backoff for the session, during which it sends no mutation.** In one run each, the gateways fell from 6.8 to 4.5 cores, the
+   generator from 7.5 to 5.0, and write p50 from 1,405 to 47 ms (the first of the two runs was also being profiled). Simulator seed
+   325 then failed: each round still resent the whole backlog, so every mutation's backoff reached 3 s, and a session made only 4 of
+   its 8 calls a second.
+2. **A credit as well:** eight mutations after a backoff, and two more for each that ends, like TCP's slow start. Few are refused in
+   a round, so their backoffs stay short. Seeds 0 to 2,999 pass. This is the design that was kept.

@@ -16,6 +16,8 @@ const FRAME_OVERHEAD_BYTES: usize = 256;
 const STRING_OVERHEAD_BYTES: usize = 5;
 /// One of the connection's requests is reserved for the resume.
 const WINDOW_SIZE: usize = MAX_REQUESTS_PER_CONNECTION - 1;
+/// The mutations that are sent after a backoff. Each one that ends allows two more.
+const RETRY_CREDIT: usize = 8;
 
 pub(super) enum Body {
     Query { name: Arc<str>, args: Payload },
@@ -74,9 +76,15 @@ pub(super) struct Requests {
     pending: BTreeMap<RequestId, Box<Request>>,
     pending_bytes: usize,
     mutation_ids: BTreeSet<RequestId>,
-    ready_calls: BTreeSet<RequestId>,
+    ready_queries: BTreeSet<RequestId>,
+    ready_mutations: BTreeSet<RequestId>,
     ready_joins: BTreeSet<RequestId>,
     retries: BTreeSet<(Duration, RequestId)>,
+    /// When the refused mutations are retried. They run only in order, so they share one backoff, and no
+    /// mutation is sent during it. Otherwise a node would get more attempts the more it refused.
+    mutation_retry_at: Option<Duration>,
+    /// The mutations that may be sent, once this connection has refused one.
+    mutation_credit: Option<usize>,
     /// The frames that the current connection has yet to answer, those of ended requests included.
     unanswered_count: usize,
 }
@@ -137,8 +145,11 @@ impl Requests {
     pub(super) fn remove_request(&mut self, id: RequestId) -> Option<Box<Request>> {
         let request = self.pending.remove(&id)?;
         self.pending_bytes -= request.body.estimate_frame_bytes();
-        self.mutation_ids.remove(&id);
-        self.ready_calls.remove(&id);
+        if self.mutation_ids.remove(&id) {
+            self.mutation_credit = self.mutation_credit.map(|credit| credit.saturating_add(2));
+        }
+        self.ready_queries.remove(&id);
+        self.ready_mutations.remove(&id);
         self.ready_joins.remove(&id);
         if let Some(retry_at) = request.retry_at {
             self.retries.remove(&(retry_at, id));
@@ -155,6 +166,9 @@ impl Requests {
 
     pub(super) fn schedule_retry(&mut self, id: RequestId, retry_at: Duration) {
         if let Some(request) = self.pending.get_mut(&id).filter(|request| request.retry_at.is_none()) {
+            let is_mutation = matches!(request.body, Body::Mutation { .. });
+            let retry_at =
+                if is_mutation { *self.mutation_retry_at.get_or_insert(retry_at) } else { retry_at };
             request.retry_at = Some(retry_at);
             self.retries.insert((retry_at, id));
         }
@@ -163,11 +177,9 @@ impl Requests {
     pub(super) fn release_due_retries(&mut self, now: Duration) {
         while let Some(&(_, id)) = self.retries.first().filter(|(retry_at, _)| now >= *retry_at) {
             self.mark_ready(id);
-            // They run only in order, so a loaded node would refuse all but the first if they came singly.
-            if self.mutation_ids.contains(&id) {
-                let ids = self.retries.iter().map(|&(_, id)| id).filter(|id| self.mutation_ids.contains(id));
-                ids.collect::<Vec<_>>().into_iter().for_each(|id| self.mark_ready(id));
-            }
+        }
+        if self.mutation_retry_at.take_if(|retry_at| now >= *retry_at).is_some() {
+            self.mutation_credit = Some(RETRY_CREDIT);
         }
     }
 
@@ -185,7 +197,9 @@ impl Requests {
 
     pub(super) fn next_timeout(&self) -> Option<Duration> {
         let deadline = self.pending.first_key_value().map(|(_, request)| request.deadline)?;
-        Some(self.retries.first().map_or(deadline, |(retry_at, _)| deadline.min(*retry_at)))
+        let retry_times =
+            self.retries.first().map(|(retry_at, _)| *retry_at).into_iter().chain(self.mutation_retry_at);
+        Some(retry_times.fold(deadline, Duration::min))
     }
 
     pub(super) fn record_answer(&mut self) {
@@ -198,7 +212,7 @@ impl Requests {
 
     /// Queues every pending request for the next connection.
     pub(super) fn reset_connection(&mut self) {
-        self.unanswered_count = 0;
+        (self.unanswered_count, self.mutation_retry_at, self.mutation_credit) = (0, None, None);
         for id in self.list_ids() {
             self.mark_ready(id);
         }
@@ -214,9 +228,14 @@ impl Requests {
             return None;
         }
         let join_id = self.ready_joins.first().filter(|_| !context.is_resuming);
-        let id = *join_id.into_iter().chain(self.ready_calls.first()).min()?;
+        let may_mutate = self.mutation_retry_at.is_none() && self.mutation_credit != Some(0);
+        let mutation_id = self.ready_mutations.first().filter(|_| may_mutate);
+        let id = *[join_id, mutation_id, self.ready_queries.first()].into_iter().flatten().min()?;
         self.ready_joins.remove(&id);
-        self.ready_calls.remove(&id);
+        self.ready_queries.remove(&id);
+        if self.ready_mutations.remove(&id) {
+            self.mutation_credit = self.mutation_credit.map(|credit| credit - 1);
+        }
         self.unanswered_count += 1;
         let request = self.pending.get_mut(&id).expect("a ready request is pending");
         request.unrefused_attempt_count += 1;
@@ -248,7 +267,8 @@ impl Requests {
         }
         match request.body {
             Body::Join { .. } => self.ready_joins.insert(id),
-            Body::Query { .. } | Body::Mutation { .. } => self.ready_calls.insert(id),
+            Body::Query { .. } => self.ready_queries.insert(id),
+            Body::Mutation { .. } => self.ready_mutations.insert(id),
         };
     }
 }
