@@ -26,6 +26,10 @@ On a busy 32-core machine, with a debug build: the 44 connection scenarios take 
 dead socket sets the floor of 20 s, which is two heartbeat intervals. A first run was sequential by mistake, and had not finished
 after 100 s. The suite found no difference between the clients.
 
+Three bugs were planted in the Python client, and one scenario was run against each. A new session on each connection, and a
+timeout after a send that is reported as `not_executed`, were caught. A cursor that events do not advance was not, because that
+scenario's last join followed its last event. It now has an event between the join and the reconnection, and catches it.
+
 ## The Python client
 
 It is a port of the TypeScript client, so it shares that design's possible mistakes. Three things differ:

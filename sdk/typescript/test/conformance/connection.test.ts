@@ -113,8 +113,9 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
   test("subscriptions share a room, and each resumes or leaves by itself", async (context) => {
     const client = await TestedClient.start(name, cluster, context);
     const first = await client.joinLedger();
-    await client.appendValues(3);
+    await client.appendValues(2);
     const second = await client.joinLedger();
+    await client.appendValues(1);
     await client.checkLedger(first, second);
     first.leave();
     await client.listValues();
