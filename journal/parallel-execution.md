@@ -84,8 +84,9 @@ Both miss the target of 150,000.
 I guessed that a long window of calls that are not offered costs cache misses, and kept the window at one item after 32 such calls.
 Five more pairs gave 82, 80, 74, 76 and 72 with workers against 97, 106, 69, 96 and 90 without, so that change was dropped. In the last
 pair the workers were busy for about the first half of the Zipf phase, so its share of valid results is near the 40% threshold there.
-The executor's thread was saturated throughout. Next to try: a quiet machine, Zipf before uniform, and a higher threshold, which would
-also stop offering `acceptJob`, of which half are valid.
+The executor's thread was saturated throughout. A threshold that rises for short procedures (5 µs over the run time, from 40% to 75%) kept the
+workers idle under Zipf, and did not help either: 68 and 70 against 83 and 96 with the fixed one, and 80 without workers. It was dropped.
+The executor's profile there is flat, at 14 µs a call: `memmove` has 10%, `memcmp` 6%, and the fair queue about 12%.
 
 `timer-burst --rows 700000 --tasks 400000 --connections 10000 --calls-per-s 10000 --duration-s 25`, once, at a load average of 90:
 the last task committed after 9.4 s, with a write p99 of 104 ms and no violation. It was not run without workers.
