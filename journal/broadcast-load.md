@@ -31,8 +31,7 @@ added up to 46 ms (p99 of a turn), so the default is now four, and `read_lag` re
 
 Bun gets every advantage that keeps one message per event: the bare data instead of Curlew's frame (111 against 190
 bytes), no compression or pings, several processes, and a timer that publishes events together so that they share a
-write. The defaults of three processes and 50 ms follow the prototype's three cores for uWebSockets, and have not been
-tuned on an idle machine.
+write. hot-room.md has the sweep behind the default settings, and the later, smaller frame.
 
 ## Clocks on several machines
 

@@ -1,5 +1,7 @@
 # Fan-out: shard threads, shared room buffers and paced writes
 
+This entry ends at the first complete design. hot-room.md continues it.
+
 ## The problem
 
 One process should deliver 5 million events a second (10,000 listeners, 500 events a second) on 1.5 cores with a p99 of
@@ -82,7 +84,7 @@ The copy is within the noise, so it stays. `sendfile` was a wrong guess: it save
 was expected to gain nothing, since entering the kernel is about 1% of a write, and won every round. Why is unconfirmed;
 a batch may keep the receivers that it wakes from preempting the sender.
 
-## The product
+## The product at 80 ms, with a frame for each event
 
 `curlew-bench fan-out --duration-s 3 --workers 6` at 6581e01, on an otherwise idle 32-core AMD EPYC virtual machine, the
 settings alternated three times. Cores count the whole node process. Every run delivered 4.93 million events a second
@@ -101,7 +103,7 @@ without a violation. The runs are short, and each default run was the first of i
 
 The latency target is met, and the target of 1.5 cores is **missed**. By itself io_uring saves 6 to 10%, and 80 ms in
 place of 70 saves 3 to 11%. 90 ms saves up to 5% more and leaves no margin, so the default is 80. Why Server-Sent Events
-are cheaper is unexplained.
+are cheaper was found later (hot-room.md).
 
 A profile on the busy machine explains the miss. The kernel has 86% of the samples, and `tcp_sendmsg` 67%. More than half
 of that (37% of all) is loopback delivering the packet to the receiver, which on a network is another machine's work. The

@@ -217,10 +217,10 @@ struct FanOutArguments {
     #[arg(long, conflicts_with = "url")]
     tls: bool,
     /// The peer's processes, each of which has one thread.
-    #[arg(long, value_name = "N", default_value_t = 3, requires = "peer", value_parser = clap::value_parser!(u32).range(1..=256))]
+    #[arg(long, value_name = "N", default_value_t = 4, requires = "peer", value_parser = clap::value_parser!(u32).range(1..=256))]
     peer_processes: u32,
     /// How long the peer collects events before it publishes them together.
-    #[arg(long, value_name = "MS", default_value_t = 50, requires = "peer")]
+    #[arg(long, value_name = "MS", default_value_t = 65, requires = "peer")]
     peer_batch_ms: u32,
 }
 
