@@ -488,6 +488,7 @@ export class CurlewClient {
     if (this.currentState.status === "closed") return;
     this.transport.close();
     this.resumeTimer.cancel();
+    this.requests.resetConnection();
     this.persistence?.close();
     this.currentState = { status: "closed", error };
     for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);

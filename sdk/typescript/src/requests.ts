@@ -10,6 +10,8 @@ import type { SavedState } from "./store.ts";
 const FRAME_OVERHEAD_BYTES = 256;
 /** One of the connection's requests is reserved for the resume. */
 const WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1;
+/** The mutations that are sent after a backoff. Each one that ends allows two more. */
+const RETRY_CREDIT = 8;
 
 export interface MutationBody {
   kind: "mutation";
@@ -69,6 +71,13 @@ export class Requests {
   private pendingBytes = 0;
   private readyCount = 0;
   private readonly retrying = new Set<Request>();
+  /**
+   * Mutations run only in order, so the refused ones share one backoff, and none is sent during it.
+   * Otherwise a node would get more attempts the more it refused.
+   */
+  private readonly mutationRetryTimer = new Timer();
+  /** The mutations that may be sent. It is finite once this connection has refused one. */
+  private mutationCredit = Infinity;
   /** The frames that the current connection has yet to answer, those of ended requests included. */
   unansweredCount = 0;
 
@@ -163,7 +172,9 @@ export class Requests {
     request.deadlineTimer.cancel();
     this.pending.delete(request.id);
     this.pendingBytes -= request.byteCount;
-    if (request.body.kind === "mutation") this.scheduleSave?.();
+    if (request.body.kind !== "mutation") return;
+    this.mutationCredit += 2;
+    this.scheduleSave?.();
   }
 
   /** Fails a request that has no stored outcome. */
@@ -183,19 +194,25 @@ export class Requests {
   scheduleRetry(request: Request, delayMs: number): void {
     this.setReady(request, false);
     this.retrying.add(request);
-    request.retryTimer.start(delayMs, () => {
-      this.setReady(request, true);
-      // They run only in order, so a loaded node would refuse all but the first if they came singly.
-      if (request.body.kind === "mutation") {
+    if (request.body.kind !== "mutation") {
+      request.retryTimer.start(delayMs, () => {
+        this.setReady(request, true);
+        this.onReady();
+      });
+    } else if (!this.mutationRetryTimer.isRunning) {
+      this.mutationRetryTimer.start(delayMs, () => {
+        this.mutationCredit = RETRY_CREDIT;
         for (const other of this.retrying) if (other.body.kind === "mutation") this.setReady(other, true);
-      }
-      this.onReady();
-    });
+        this.onReady();
+      });
+    }
   }
 
   /** Queues every pending request for the next connection. */
   resetConnection(): void {
     this.unansweredCount = 0;
+    this.mutationRetryTimer.cancel();
+    this.mutationCredit = Infinity;
     for (const request of this.pending.values()) {
       request.failureCount = 0;
       this.setReady(request, true);
@@ -221,8 +238,9 @@ export class Requests {
       let frame: ClientFrame | undefined;
       if (body.kind === "mutation") {
         oldest ??= { id, session: body.session };
+        const hasCredit = this.mutationCredit > 0 && !this.mutationRetryTimer.isRunning;
         // The cluster orders mutations within a session only, so those of an earlier run finish first.
-        if (request.isReady && body.session === oldest.session) {
+        if (request.isReady && hasCredit && body.session === oldest.session) {
           const fields = {
             ...this.prepareFirstSend(request, body, context),
             session: body.session,
@@ -231,7 +249,8 @@ export class Requests {
           const lowest = Math.min(oldest.id, this.lowestSavedId);
           if (!request.isUnsaved) frame = { mutate: { id, ...body.call, ...fields, lowest } };
         }
-        if (request.isReady && frame === undefined) heldCount++;
+        if (frame) this.mutationCredit--;
+        else if (request.isReady) heldCount++;
         previous = id;
       } else if (request.isReady && body.kind === "query") {
         frame = { query: { id, ...body.call, after } };

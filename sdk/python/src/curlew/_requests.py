@@ -1,6 +1,7 @@
 """The pending queries, mutations and joins, and the order in which they are sent."""
 
 import asyncio
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -14,6 +15,8 @@ from ._timing import Timer
 FRAME_OVERHEAD_BYTES = 256
 # One of the connection's requests is reserved for the resume.
 WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1
+# The mutations that are sent after a backoff. Each one that ends allows two more.
+RETRY_CREDIT = 8
 
 RequestKind = Literal["query", "mutate", "join"]
 
@@ -68,6 +71,11 @@ class Requests:
         self._pending_bytes = 0
         self._ready_count = 0
         self._retrying: set[Request] = set()
+        # Mutations run only in order, so the refused ones share one backoff, and none is sent during it.
+        # Otherwise a node would get more attempts the more it refused.
+        self._mutation_retry_timer = Timer()
+        # The mutations that may be sent. It is finite once this connection has refused one.
+        self._mutation_credit = math.inf
         # The frames that the current connection has yet to answer, those of ended requests included.
         self.unanswered_count = 0
 
@@ -108,6 +116,8 @@ class Requests:
         request.deadline_timer.cancel()
         del self._pending[request.id]
         self._pending_bytes -= request.byte_count
+        if request.kind == "mutate":
+            self._mutation_credit += 2
         if request.future.done():
             return
         if error is None:
@@ -129,20 +139,18 @@ class Requests:
                     break
 
     def schedule_retry(self, request: Request, delay_s: float) -> None:
-        def retry_request() -> None:
-            self._set_ready(request, True)
-            # They run only in order, so a loaded node would refuse all but the first if they came singly.
-            if request.kind == "mutate":
-                for other in [other for other in self._retrying if other.kind == "mutate"]:
-                    self._set_ready(other, True)
-
         self._set_ready(request, False)
         self._retrying.add(request)
-        request.retry_timer.start(delay_s, retry_request)
+        if request.kind != "mutate":
+            request.retry_timer.start(delay_s, lambda: self._set_ready(request, True))
+        elif not self._mutation_retry_timer.is_running:
+            self._mutation_retry_timer.start(delay_s, self._release_mutations)
 
     def reset_connection(self) -> None:
         """Queues every pending request for the next connection."""
         self.unanswered_count = 0
+        self._mutation_retry_timer.cancel()
+        self._mutation_credit = math.inf
         for request in self._pending.values():
             request.failure_count = 0
             self._set_ready(request, True)
@@ -153,19 +161,23 @@ class Requests:
         A request that waits for its retry keeps its slot. Otherwise later mutations, which cannot run
         before it, could fill the window and block the retry.
         """
-        previous = lowest = 0
+        previous = lowest = held_count = 0
         for request in self._pending.values():
-            if self._ready_count == 0 or self.unanswered_count + len(self._retrying) >= WINDOW_SIZE:
+            slot_count = self.unanswered_count + len(self._retrying) + held_count
+            if self._ready_count == held_count or slot_count >= WINDOW_SIZE:
                 break
             is_mutation = request.kind == "mutate"
             if is_mutation:
                 lowest = lowest or request.id
-            if request.is_ready and not (context.is_resuming and request.kind == "join"):
+            if is_mutation and (self._mutation_credit == 0 or self._mutation_retry_timer.is_running):
+                held_count += request.is_ready
+            elif request.is_ready and not (context.is_resuming and request.kind == "join"):
                 self._set_ready(request, False)
                 self.unanswered_count += 1
                 request.unrefused_attempt_count += 1
                 fields = {"id": request.id, **request.fields}
                 if is_mutation:
+                    self._mutation_credit -= 1
                     if request.first_sent_ms is None:
                         request.first_sent_ms = context.cluster_time_ms
                     fields.update(session=context.session, epoch=context.epoch, firstSentMs=request.first_sent_ms)
@@ -175,6 +187,12 @@ class Requests:
                 yield request.kind, fields
             if is_mutation:
                 previous = request.id
+
+    def _release_mutations(self) -> None:
+        self._mutation_credit = RETRY_CREDIT
+        for request in [request for request in self._retrying if request.kind == "mutate"]:
+            self._set_ready(request, True)
+        self._on_ready()
 
     def _set_ready(self, request: Request, is_ready: bool) -> None:
         request.retry_timer.cancel()

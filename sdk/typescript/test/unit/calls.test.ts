@@ -185,3 +185,20 @@ test("another subject closes the client before anything is resent", async () => 
   expect(await call).toMatchObject({ outcome: "unknown" });
   expect(harness.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
 });
+
+test("refused mutations share a backoff, which eight follow and two more for each that ends", async () => {
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  const takeIds = () => socket.takeFrames("mutate").map(({ id }) => id);
+  for (let count = 0; count < 20; count++) settleCall(harness.client.mutate("save"));
+  const ids = takeIds();
+  for (const id of ids) socket.refuseRequest(id, "overloaded");
+  settleCall(harness.client.mutate("save"));
+  settleCall(harness.client.query("read"));
+  expect(takeIds()).toEqual([]);
+  expect(socket.takeFrames("query")).toHaveLength(1);
+  await vi.advanceTimersByTimeAsync(50);
+  expect(takeIds()).toEqual(ids.slice(0, 8));
+  socket.deliverFrame({ reply: { id: 1, result: null, ...createPosition(1) } });
+  expect(takeIds()).toEqual(ids.slice(8, 10));
+});
