@@ -1,11 +1,12 @@
-//! Lists the dashboard's and the TypeScript client's source files, which `curlew demo` embeds.
+//! Lists the source files that `curlew demo`, `new` and `vendor` embed.
 
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 /// Relative to the repository's root.
-const SOURCE_DIRECTORIES: [&str; 2] = ["examples/dispatch/dashboard", "sdk/typescript/src"];
-const SOURCE_EXTENSIONS: [&str; 3] = ["css", "html", "ts"];
+const SOURCE_DIRECTORIES: [&str; 4] =
+    ["examples/dispatch/dashboard", "examples/starter", "sdk/server/src", "sdk/typescript/src"];
+const SOURCE_EXTENSIONS: [&str; 5] = ["css", "html", "json", "md", "ts"];
 
 fn list_sources(root: &Path, relative_directory: &Path, entries: &mut Vec<String>) -> io::Result<()> {
     for entry in fs::read_dir(root.join(relative_directory))? {
@@ -32,5 +33,5 @@ fn main() -> io::Result<()> {
         list_sources(&root, Path::new(directory), &mut entries)?;
     }
     entries.sort();
-    fs::write(read_path("OUT_DIR").join("dashboard_sources.rs"), format!("&[{}]", entries.join(",\n")))
+    fs::write(read_path("OUT_DIR").join("embedded_sources.rs"), format!("&[{}]", entries.join(",\n")))
 }

@@ -23,7 +23,8 @@ const WORKER_STACK_BYTES: usize = 64 << 20;
 /// Where a bundle runs.
 #[derive(Clone, Copy)]
 pub(crate) enum Target {
-    Application,
+    /// The interpreter, starting at this module of `@curlew/server`.
+    Interpreter(&'static str),
     Browser,
 }
 
@@ -43,10 +44,11 @@ pub(crate) fn build_bundle(
     let mut plugin = AliasPlugin { aliases, embedded_prefix };
     let input = match target {
         Target::Browser => entry_id,
-        Target::Application => {
+        Target::Interpreter(entry_module) => {
+            plugin.aliases.push((format!("{SERVER_PACKAGE}/testing"), plugin.format_embedded_id("testing")));
             plugin.aliases.push((SERVER_PACKAGE.to_owned(), plugin.format_embedded_id("index")));
             plugin.aliases.push((APPLICATION_SPECIFIER.to_owned(), entry_id));
-            plugin.format_embedded_id("entry")
+            plugin.format_embedded_id(entry_module)
         }
     };
     let build = run_rolldown(create_options(input, &directory, target), plugin, &directory);
@@ -75,7 +77,7 @@ fn resolve_module_id(path: &Path) -> Result<String, BundleError> {
 
 fn create_options(input: String, directory: &Path, target: Target) -> BundlerOptions {
     let (platform, format, main_fields): (_, _, &[&str]) = match target {
-        Target::Application => (Platform::Neutral, OutputFormat::Iife, &["module", "main"]),
+        Target::Interpreter(_) => (Platform::Neutral, OutputFormat::Iife, &["module", "main"]),
         Target::Browser => (Platform::Browser, OutputFormat::Esm, &["browser", "module", "main"]),
     };
     BundlerOptions {

@@ -49,7 +49,26 @@ pub enum BundleError {
 ///
 /// It blocks until the bundle is ready, and may be called inside or outside an asynchronous runtime.
 pub fn bundle_application(app_directory: &Path) -> Result<Bundle, BundleError> {
-    build::build_bundle(&app_directory.join(APPLICATION_ENTRY), Target::Application, &[])
+    build::build_bundle(&app_directory.join(APPLICATION_ENTRY), Target::Interpreter("entry"), &[])
+}
+
+/// Like [`bundle_application`], with the mutation through which tests read and write tables.
+pub fn bundle_tested_application(app_directory: &Path) -> Result<Bundle, BundleError> {
+    build::build_bundle(
+        &app_directory.join(APPLICATION_ENTRY),
+        Target::Interpreter("testing-application-entry"),
+        &[],
+    )
+}
+
+/// Bundles `test_file` with the application that it tests, and blocks like [`bundle_application`].
+pub fn bundle_test_file(app_directory: &Path, test_file: &Path) -> Result<Bundle, BundleError> {
+    let aliases = [("curlew:tests", test_file)];
+    build::build_bundle(
+        &app_directory.join(APPLICATION_ENTRY),
+        Target::Interpreter("testing-entry"),
+        &aliases,
+    )
 }
 
 /// Bundles `entry` as an ECMAScript module for browsers, and blocks like [`bundle_application`].

@@ -25,6 +25,12 @@ const SERVER_MODULES: &[(&str, &str)] = embed_modules!(
     "manifest",
     "options",
     "publish",
+    "testing",
+    "testing-app",
+    "testing-application-entry",
+    "testing-entry",
+    "testing-expect",
+    "testing-registry",
     "types"
 );
 

@@ -58,7 +58,7 @@ impl ForwardedCall {
 
 /// Finds the procedure `name` of `kind`, checks its access rule as far as that needs no code, and
 /// returns it with the validated arguments.
-pub(crate) fn check_call<'a>(
+pub fn check_call<'a>(
     catalog: &'a Catalog,
     kind: ProcedureKind,
     auth: &Auth,

@@ -39,7 +39,7 @@ mod tests;
 pub use activity::Activity;
 pub use applier::{Applier, ApplierInput};
 pub use boot::{BootError, StorageMachines, boot_from_disk};
-pub use call::{ForwardedCall, SharedInterpreter};
+pub use call::{ForwardedCall, SharedInterpreter, check_call};
 pub use checkpointer::{Checkpointer, CheckpointerInput};
 pub use cluster_clock::ClockOffset;
 pub use config::{AdmissionConfig, ReplicaConfig};

@@ -19,6 +19,8 @@ mod host;
 mod interpreter;
 mod options;
 mod source_map;
+mod test_file;
 
 pub use host::{Host, LogLevel};
 pub use interpreter::{CallContext, Interpreter, THREAD_STACK_BYTES};
+pub use test_file::{TestBackend, TestFile};

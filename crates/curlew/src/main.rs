@@ -4,7 +4,9 @@ mod admin_session;
 mod backup_directory;
 mod commands;
 mod connection;
+mod embedded_sources;
 mod local;
+mod local_interpreter;
 mod output;
 mod progress;
 mod table_snapshot;
@@ -14,8 +16,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    backup, call, demo, deploy, dev, export, import, init, listen, log, member, recover, restore, secret,
-    status, task, token, verify,
+    backup, call, codegen, demo, deploy, dev, export, import, init, listen, log, member, new, recover,
+    restore, secret, status, task, test, token, vendor, verify,
 };
 
 #[global_allocator]
@@ -27,8 +29,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run five nodes, the dispatch example with simulated couriers, and a live dashboard
     Demo(demo::Options),
+    /// Create a small application with tests and a page
+    New(new::Options),
     /// Run a local cluster, and deploy an application on every save
     Dev(dev::Options),
+    /// Run an application's tests, without a cluster
+    Test(test::Options),
+    /// Write an application's typed calls and rooms for TypeScript or Python
+    Codegen(codegen::Options),
+    /// Write the sources of @curlew/server and @curlew/client into an application
+    Vendor(vendor::Options),
     /// Print a new cluster secret
     Secret,
     /// Run one node in the foreground
@@ -71,6 +81,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => run_async(demo::run(options)),
         Command::Dev(options) => run_async(dev::run(options)),
+        Command::Test(options) => test::run(options),
+        Command::New(options) => new::run(options),
+        Command::Codegen(options) => codegen::run(options),
+        Command::Vendor(options) => vendor::run(options),
         Command::Secret => secret::run(),
         Command::Node(options) => Ok(curlew_node::run_node(options)?),
         Command::Gateway(options) => Ok(curlew_node::run_gateway(options)?),

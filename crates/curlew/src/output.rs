@@ -24,18 +24,22 @@ pub fn write_result(lines: &[u8]) -> anyhow::Result<()> {
     }
 }
 
-/// Writes progress or an error. Control characters are escaped, because the text may quote stored
-/// data, which must not be able to send commands to a terminal.
-pub fn print_notice(message: impl Display) {
+/// Text may quote stored data, which must not be able to send commands to a terminal.
+pub fn escape_control_characters(text: &str) -> String {
     let mut line = String::new();
-    for character in message.to_string().chars() {
+    for character in text.chars() {
         match character {
             '\n' | '\t' => line.push(character),
             _ if character.is_control() => line.extend(character.escape_default()),
             _ => line.push(character),
         }
     }
-    line.push('\n');
+    line
+}
+
+/// Writes progress or an error, with control characters escaped.
+pub fn print_notice(message: impl Display) {
+    let line = escape_control_characters(&message.to_string()) + "\n";
     // There is nowhere left to report a failure of standard error.
     let _ = io::stderr().write_all(line.as_bytes());
 }

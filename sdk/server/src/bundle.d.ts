@@ -3,3 +3,5 @@
 declare module "curlew:application" {}
 
 declare function curlewRegisterApplication(application: object): void;
+
+declare module "curlew:tests" {}

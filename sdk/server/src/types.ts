@@ -154,5 +154,15 @@ export const t = {
     return new Type({ kind: "object", fields });
   },
 
+  /** An object with the fields of a row of `table`, as for `returns`. */
+  row<T extends Table>(table: T): Type<InferFields<T["fields"]>> {
+    if (table?.kind !== "table") throw new TypeError("the argument of t.row must be a table");
+    const entries = Object.entries(table.fields).map(([name, { shape }]) => [
+      name,
+      new Type(shape.kind === "serial" ? { kind: "int" } : shape),
+    ]);
+    return new Type({ kind: "object", fields: Object.fromEntries(entries) });
+  },
+
   ref: declareReference,
 };

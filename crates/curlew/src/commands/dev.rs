@@ -6,12 +6,16 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use curlew_bundler::{APPLICATION_ENTRY, Bundle, BundleError, bundle_application};
+use curlew_gateway::token::TokenKey;
 use curlew_launcher::ClusterConfig;
 use curlew_types::ErrorOutcome;
 
+use super::codegen::{is_generated_file, write_client_code};
 use super::deploy::{create_arguments, send_deploy};
-use crate::connection::Connection;
+use crate::connection::{Connection, read_secret};
 use crate::local::Supervisor;
+use crate::local::app_page::{API_FILE, AppPage, PAGE_FILE};
+use crate::local::page_server::{bind_listener, serve_pages};
 use crate::output::{print_notice, print_result};
 
 const DEFAULT_DATA_DIRECTORY: &str = ".curlew";
@@ -33,6 +37,9 @@ pub struct Options {
     /// The first node's port, which the other nodes' ports follow [default: the last run's, or a free one]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
+    /// The port of the page in APP_DIR/web [default: a free one]
+    #[arg(long, value_name = "P")]
+    web_port: Option<u16>,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
@@ -46,12 +53,20 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         first_client_port: options.port,
         ..ClusterConfig::new(std::env::current_exe()?, options.nodes.into())
     };
+    let has_page = app_directory.join(PAGE_FILE).is_file();
+    let listener = if has_page { Some(bind_listener(options.web_port.unwrap_or(0)).await?) } else { None };
+    let page_address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
     let supervisor = Supervisor::start(config, Some(&app_directory))?;
     let urls = supervisor.cluster.urls().join(",");
     let connection = Connection::create_local(&supervisor.cluster)?;
+    let key = TokenKey::new(&read_secret(supervisor.cluster.secret_file())?);
+    let page = AppPage { app_directory: app_directory.clone(), urls: supervisor.cluster.urls(), key };
     let mut watcher = Watcher { app_directory, connection, versions: BTreeMap::new(), last_build: None };
     let watch = async move {
         watcher.deploy_application().await;
+        if let Some(address) = page_address {
+            print_notice(format_args!("open the page at http://{address}/"));
+        }
         print_result(urls)?;
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
@@ -60,7 +75,14 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             }
         }
     };
-    supervisor.run_until_stopped(RETRY_DELAY, watch).await
+    let work = async {
+        let Some(listener) = listener else { return watch.await };
+        tokio::select! {
+            result = watch => result,
+            never = serve_pages(listener, |uri| page.get_resource(uri)) => match never {},
+        }
+    };
+    supervisor.run_until_stopped(RETRY_DELAY, work).await
 }
 
 /// The directory ignores itself, so that its secret is not committed with the application.
@@ -125,6 +147,15 @@ impl Watcher {
         result.map_err(|error| error.to_string())
     }
 
+    fn update_page_api(&self) {
+        let path = self.app_directory.join(API_FILE);
+        if is_generated_file(&path)
+            && let Err(error) = write_client_code(&self.app_directory, &path)
+        {
+            print_notice(format_args!("cannot update {API_FILE}: {error:#}"));
+        }
+    }
+
     /// Retries until the cluster accepts or rejects `bundle`.
     async fn deploy_bundle(&self, bundle: Bundle) {
         let arguments = create_arguments(bundle);
@@ -132,6 +163,7 @@ impl Watcher {
             let failure = match send_deploy(&self.connection, &arguments).await {
                 Ok(Ok(report)) => {
                     report.changes.iter().for_each(print_notice);
+                    self.update_page_api();
                     return print_notice("deployed");
                 }
                 Ok(Err(error)) if error.outcome != ErrorOutcome::Unknown && error.http_status() < 429 => {

@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod call;
+pub mod codegen;
 pub mod demo;
 pub mod deploy;
 pub mod dev;
@@ -11,10 +12,13 @@ pub mod init;
 pub mod listen;
 pub mod log;
 pub mod member;
+pub mod new;
 pub mod recover;
 pub mod restore;
 pub mod secret;
 pub mod status;
 pub mod task;
+pub mod test;
 pub mod token;
+pub mod vendor;
 pub mod verify;

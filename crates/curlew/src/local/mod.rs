@@ -1,5 +1,7 @@
 //! What `curlew dev` and `curlew demo` share: a supervised local cluster that client commands can find.
 
+pub mod app_page;
+pub mod page_server;
 pub mod registry;
 mod supervisor;
 

@@ -10,6 +10,7 @@ use curlew_launcher::ClusterConfig;
 use self::dashboard::Dashboard;
 use crate::connection::read_secret;
 use crate::local::Supervisor;
+use crate::local::page_server::{bind_listener, serve_pages};
 use crate::output::{print_notice, print_result};
 
 const CLUSTER_SIZE: usize = 5;
@@ -24,7 +25,7 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let listener = dashboard::bind_listener(options.port.unwrap_or(0)).await?;
+    let listener = bind_listener(options.port.unwrap_or(0)).await?;
     let dashboard_url = format!("http://{}/", listener.local_addr()?);
     let supervisor = Supervisor::start(ClusterConfig::new(std::env::current_exe()?, CLUSTER_SIZE), None)?;
     let cluster = &supervisor.cluster;
@@ -40,7 +41,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let work = async {
         tokio::select! {
             result = curlew_bench::demo::run_couriers(&urls, &secret) => match result? {},
-            never = dashboard.serve(listener) => match never {},
+            never = serve_pages(listener, |uri| dashboard.get_resource(uri)) => match never {},
         }
     };
     supervisor.run_until_stopped(RESTART_DELAY, work).await

@@ -1,0 +1,286 @@
+//! One test's application: the production state and interpreter, in memory, with a clock that the test advances.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use curlew_bundler::Bundle;
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_replica::check_call;
+use curlew_script::{CallContext, Interpreter, TestBackend};
+use curlew_state::{BatchId, CallOrigin, Overlay, State};
+use curlew_types::{
+    Arguments, Auth, CallError, CallId, CallResult, Dialect, Manifest, Payload, Procedure, ProcedureKind,
+    SystemCode, inline,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+/// The mutation that `sdk/server/src/testing-application-entry.ts` adds.
+const OPERATION_PROCEDURE: &str = "curlewTestOperation";
+/// Bounds the response to one `advanceTime`, which the test's runtime must hold.
+const MAX_ATTEMPTS_PER_ADVANCE: usize = 100_000;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Request {
+    Deploy { time_ms: u64 },
+    Call { caller: Option<Caller>, kind: ProcedureKind, name: String, args: InlineValue },
+    Join { caller: Option<Caller>, name: String, key: InlineValue },
+    Operate { operation: InlineValue },
+    AdvanceTime { duration_ms: u64, allow_failures: bool },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct InlineValue(#[serde(with = "inline")] Payload);
+
+#[derive(Deserialize)]
+struct Caller {
+    subject: Arc<str>,
+    roles: Vec<String>,
+    claims: InlineValue,
+}
+
+#[derive(Serialize)]
+struct Response {
+    result: InlineValue,
+    error: Option<Failure>,
+    events: Vec<CapturedEvent>,
+    attempts: Vec<TaskAttempt>,
+}
+
+#[derive(Serialize)]
+struct Failure {
+    code: Box<str>,
+    message: Box<str>,
+    data: Option<InlineValue>,
+}
+
+#[derive(Serialize)]
+struct CapturedEvent {
+    room: Arc<str>,
+    name: Arc<str>,
+    data: InlineValue,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct TaskAttempt {
+    name: Arc<str>,
+    key: Option<String>,
+    due_ms: u64,
+    attempt: u32,
+    error: Option<Failure>,
+}
+
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Self {
+        let message = error.admin_message.unwrap_or(error.message);
+        Self { code: error.code, message, data: error.data.map(InlineValue) }
+    }
+}
+
+fn create_auth(caller: Option<Caller>) -> Auth {
+    caller.map_or(Auth::ANONYMOUS, |Caller { subject, roles, claims }| Auth {
+        subject: Some(subject),
+        roles,
+        claims: claims.0,
+        ..Auth::ANONYMOUS
+    })
+}
+
+pub struct TestApplication<'a> {
+    interpreter: &'a mut Interpreter,
+    bundle: &'a Bundle,
+    manifest: &'a Manifest,
+    deadline: Instant,
+    state: State,
+    overlay: Overlay,
+    time_ms: u64,
+    /// It has a fixed seed, so that a failure can be reproduced.
+    random: StdRng,
+    last_batch_number: u64,
+    /// The events and task attempts of the request in progress.
+    events: Vec<CapturedEvent>,
+    attempts: Vec<TaskAttempt>,
+}
+
+impl<'a> TestApplication<'a> {
+    /// Creates an empty state, to which the test deploys `bundle`. Requests fail after `deadline`.
+    pub fn new(
+        interpreter: &'a mut Interpreter,
+        bundle: &'a Bundle,
+        manifest: &'a Manifest,
+        deadline: Instant,
+    ) -> Self {
+        let mut state = State::new();
+        Self {
+            interpreter,
+            bundle,
+            manifest,
+            deadline,
+            overlay: Overlay::new(state.publish()),
+            state,
+            time_ms: 0,
+            random: StdRng::seed_from_u64(0),
+            last_batch_number: 0,
+            events: Vec::new(),
+            attempts: Vec::new(),
+        }
+    }
+
+    fn deploy_bundle(&mut self) -> CallResult {
+        let deploy = self.overlay.prepare_deploy(self.manifest.clone(), &[])?;
+        let origin = self.create_origin(&Auth::ANONYMOUS, DEPLOY_PROCEDURE);
+        let Bundle { code, source_map, .. } = self.bundle;
+        self.overlay.commit_deploy(self.time_ms, origin, &deploy, code, source_map, Payload::NULL);
+        self.apply_batches();
+        Ok(Payload::NULL)
+    }
+
+    fn call_procedure(
+        &mut self,
+        auth: &Auth,
+        kind: ProcedureKind,
+        name: &str,
+        payload: Payload,
+    ) -> CallResult {
+        let catalog = Arc::clone(self.overlay.base().catalog());
+        let arguments = Arguments { payload, dialect: Dialect::Native };
+        let (procedure, arguments) = check_call(&catalog, kind, auth, name, &arguments)?;
+        self.run_procedure(auth, procedure, &arguments)
+    }
+
+    /// The operation's values have no declared type, so they are not validated as arguments.
+    fn run_operation(&mut self, operation: &Payload) -> CallResult {
+        let catalog = Arc::clone(self.overlay.base().catalog());
+        let procedure = catalog.get_procedure(OPERATION_PROCEDURE).expect("the entry module declares it");
+        self.run_procedure(&Auth::ANONYMOUS, procedure, operation)
+    }
+
+    fn run_procedure(&mut self, auth: &Auth, procedure: &Procedure, arguments: &Payload) -> CallResult {
+        let context = CallContext { auth, random_seed: self.random.random() };
+        if procedure.kind == ProcedureKind::Query {
+            let mut transaction = self.overlay.base().begin(self.time_ms);
+            return self.interpreter.run_procedure(&mut transaction, procedure, arguments, &context);
+        }
+        let origin = self.create_origin(auth, &procedure.name);
+        let mut transaction = self.overlay.begin(self.time_ms);
+        let result = self.interpreter.run_procedure(&mut transaction, procedure, arguments, &context);
+        transaction.commit_call(origin, result.clone());
+        self.apply_batches();
+        result
+    }
+
+    /// Returns the room's address.
+    fn join_room(&mut self, auth: &Auth, name: &str, key: &Payload) -> CallResult {
+        let version = self.overlay.base();
+        let create_error = |message: String| CallError::system(SystemCode::UnknownRoom, message);
+        let room = version.catalog().get_room(name).ok_or_else(|| create_error(format!("no room {name}")))?;
+        let mut address = String::new();
+        room.write_address(&key.0, &mut address)
+            .map_err(|error| create_error(error.in_field("key").to_string()))?;
+        let (room, key) = version.catalog().parse_room_address(&address)?;
+        let _ = room.access.check(auth, &address)?;
+        let context = CallContext { auth, random_seed: self.random.random() };
+        self.interpreter.check_room_access(&mut version.begin(self.time_ms), room, &key, &context)?;
+        Ok(Payload::from_value(&address).expect("an address is a string"))
+    }
+
+    fn advance_time(&mut self, duration_ms: u64, allow_failures: bool) -> Result<(), String> {
+        let end_ms = self.time_ms.saturating_add(duration_ms);
+        while let Some(run_at_ms) = self.overlay.get_next_task_time_ms().filter(|&time_ms| time_ms <= end_ms)
+        {
+            self.check_deadline()?;
+            if self.attempts.len() == MAX_ATTEMPTS_PER_ADVANCE {
+                return Err(format!("one advanceTime may run at most {MAX_ATTEMPTS_PER_ADVANCE} tasks"));
+            }
+            self.time_ms = self.time_ms.max(run_at_ms);
+            let task = self.overlay.get_due_task(self.time_ms).expect("the earliest task is due");
+            let mut transaction = self.overlay.begin_task(self.time_ms, &task);
+            let result = self.interpreter.run_task(&mut transaction, &task, self.random.random());
+            let error = result.clone().err().map(Failure::from);
+            transaction.commit_task(result);
+            self.apply_batches();
+            let must_stop = error.is_some() && !allow_failures;
+            let occurrence = task.occurrence;
+            self.attempts.push(TaskAttempt {
+                key: occurrence.key.as_str().map(str::to_owned),
+                name: occurrence.name,
+                due_ms: occurrence.due_ms,
+                attempt: occurrence.attempt,
+                error,
+            });
+            if must_stop {
+                return Ok(());
+            }
+        }
+        self.time_ms = end_ms;
+        Ok(())
+    }
+
+    fn check_deadline(&self) -> Result<(), String> {
+        if Instant::now() > self.deadline { Err("the test passed its timeout".to_owned()) } else { Ok(()) }
+    }
+
+    fn apply_batches(&mut self) {
+        while self.overlay.has_batch() {
+            self.last_batch_number += 1;
+            let id = BatchId { number: self.last_batch_number, ..BatchId::default() };
+            let batch = self.overlay.take_batch(id).expect("the overlay has a batch");
+            let applied = self.state.apply_batch(&batch.bytes).expect("the overlay's batch is valid");
+            let events = applied.records.into_iter().flat_map(|record| record.events);
+            self.events.extend(events.map(|event| CapturedEvent {
+                room: event.room,
+                name: event.name,
+                data: InlineValue(event.data),
+            }));
+        }
+        assert!(self.overlay.advance(self.state.publish()), "the state has only this overlay's batches");
+    }
+
+    fn create_origin(&mut self, auth: &Auth, procedure: &str) -> CallOrigin {
+        CallOrigin {
+            subject: auth.subject.clone(),
+            call_id: CallId::Generated(self.random.random()),
+            order: None,
+            first_sent_ms: self.time_ms,
+            procedure: procedure.into(),
+            fingerprint: 0,
+        }
+    }
+}
+
+impl TestBackend for TestApplication<'_> {
+    fn get_time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    fn handle_request(&mut self, request: &Payload) -> Result<Payload, String> {
+        self.check_deadline()?;
+        self.attempts.clear();
+        let result = match request.to_value().map_err(|error| format!("invalid argument: {error}"))? {
+            Request::Deploy { time_ms } => {
+                self.time_ms = time_ms;
+                self.deploy_bundle()
+            }
+            Request::Call { caller, kind, name, args } => {
+                self.call_procedure(&create_auth(caller), kind, &name, args.0)
+            }
+            Request::Join { caller, name, key } => self.join_room(&create_auth(caller), &name, &key.0),
+            Request::Operate { operation } => self.run_operation(&operation.0),
+            Request::AdvanceTime { duration_ms, allow_failures } => {
+                self.advance_time(duration_ms, allow_failures)?;
+                Ok(Payload::NULL)
+            }
+        };
+        let response = Response {
+            result: InlineValue(result.clone().unwrap_or(Payload::NULL)),
+            error: result.err().map(Failure::from),
+            events: std::mem::take(&mut self.events),
+            attempts: std::mem::take(&mut self.attempts),
+        };
+        Payload::from_value(&response).map_err(|error| format!("cannot encode the response: {error}"))
+    }
+}

@@ -1,0 +1,185 @@
+// The `app` that a test receives. Its requests go to `crates/curlew/src/commands/test/application.rs`.
+
+import type { DatabaseWriter, TaskScheduler } from "./context.js";
+import type { Mutation, Query, Room, RoomKey } from "./declarations.js";
+import { checkOptions } from "./options.js";
+import type { RowChange } from "./publish.js";
+import type { Fields, Infer, InferInputFields, Json, Value } from "./types.js";
+
+/** A call, a join or a task that has failed. */
+export class CallError extends Error {
+  override readonly name = "CallError";
+  readonly code: string;
+  /** The third argument of `AppError`. */
+  readonly data: Value;
+
+  constructor(description: string, { code, message, data }: Failure) {
+    super(`${description} failed with ${code}: ${message}`);
+    this.code = code;
+    this.data = data;
+  }
+}
+
+/** What a caller's token would say. */
+export interface Identity {
+  readonly subject: string;
+  readonly roles?: readonly string[];
+  readonly claims?: { readonly [name: string]: Json };
+}
+
+/** A committed event of a room that declares `Events`. `room` is its address. */
+export type TestEvent<Events extends Fields = Fields> = { room: string } & (
+  | { [Name in keyof Events & string]: { name: Name; data: Infer<Events[Name]> } }[keyof Events & string]
+  | { name: "$change"; data: RowChange }
+);
+
+export interface TestSubscription<Events extends Fields = Fields> {
+  /** Returns the events that have committed since the subscription began, or since the last call. */
+  takeEvents(): TestEvent<Events>[];
+}
+
+/** The arguments may be omitted if none is required. */
+type CallArguments<A extends Fields> =
+  Record<never, never> extends InferInputFields<A>
+    ? [args?: InferInputFields<A>]
+    : [args: InferInputFields<A>];
+
+/** Calls and joins with one identity. A failure throws `CallError`. */
+export interface TestCaller {
+  query<A extends Fields, Result>(query: Query<A, Result>, ...args: CallArguments<A>): Result;
+  mutate<A extends Fields, Result>(mutation: Mutation<A, Result>, ...args: CallArguments<A>): Result;
+  join<R extends Room>(room: R, key: RoomKey<R>): TestSubscription<R["events"]>;
+}
+
+/** One run of a task. */
+export interface TaskAttempt {
+  readonly name: string;
+  readonly key: string | null;
+  readonly dueMs: number;
+  readonly attempt: number;
+  readonly error: Failure | null;
+}
+
+/** The application under test. Its own calls are an admin's, and its events are those of all rooms. */
+export interface TestApp extends TestCaller, TestSubscription {
+  /** Returns a caller with `identity`, or with `null` one without a token. */
+  as(identity: Identity | null): TestCaller;
+  /** Reads and writes tables. Each operation commits by itself. */
+  readonly db: DatabaseWriter;
+  readonly tasks: TaskScheduler;
+  /** Cluster time in Unix milliseconds. Only `advanceTime` changes it. */
+  readonly now: number;
+  /** Runs each task that is due within `durationMs` at its time. Throws at a failure, unless it is allowed. */
+  advanceTime(durationMs: number, options?: { allowFailures?: boolean }): TaskAttempt[];
+}
+
+interface Failure {
+  readonly code: string;
+  readonly message: string;
+  readonly data: Value;
+}
+
+interface Response {
+  readonly result: unknown;
+  readonly error: Failure | null;
+  readonly events: TestEvent[];
+  readonly attempts: TaskAttempt[];
+}
+
+export type SendRequest = (request: object) => Response;
+
+const ADMIN: Identity = { subject: "admin", roles: ["admin"] };
+
+function checkMilliseconds(description: string, value: number): void {
+  if (!Number.isSafeInteger(value) || value < 0) {
+    throw new RangeError(`${description} must be whole milliseconds of at least 0, but is ${value}`);
+  }
+}
+
+/** Deploys the application whose `app.ts` has `exports`. */
+export function createTestApp(exports: object, sendRequest: SendRequest, startMs: number): TestApp {
+  const names = new Map(Object.entries(exports).map(([name, value]) => [value as unknown, name]));
+  const events: TestEvent[] = [];
+
+  function getName(declaration: unknown, kind: string): string {
+    const name = names.get(declaration);
+    if (name !== undefined && (declaration as { kind?: string } | null)?.kind === kind) return name;
+    throw new TypeError(`the first argument must be a ${kind} that app.ts exports`);
+  }
+
+  function runRequest(description: string, request: object): Response {
+    const response = sendRequest(request);
+    for (const event of response.events) events.push(event);
+    if (response.error) throw new CallError(description, response.error);
+    return response;
+  }
+
+  function createSubscription(address?: unknown): TestSubscription {
+    let startIndex = events.length;
+    return {
+      takeEvents() {
+        const newEvents = events.slice(startIndex);
+        startIndex = events.length;
+        return newEvents.filter(({ room }) => address === undefined || room === address);
+      },
+    };
+  }
+
+  function createCaller(identity: Identity | null): TestCaller {
+    if (identity !== null) checkOptions("app.as", identity, ["subject", "roles", "claims"]);
+    const roles = identity?.roles ?? [];
+    const claims = identity ? { sub: identity.subject, roles, ...identity.claims } : {};
+    const caller = identity && { subject: identity.subject, roles, claims };
+    const createCall =
+      (kind: string) =>
+      (procedure: unknown, args: unknown = {}) => {
+        const name = getName(procedure, kind);
+        return runRequest(name, { call: { caller, kind, name, args } }).result as never;
+      };
+    return {
+      query: createCall("query"),
+      mutate: createCall("mutation"),
+      join(room, key) {
+        const name = getName(room, "room");
+        const { result } = runRequest(`joining ${name}`, { join: { caller, name, key: key ?? null } });
+        return createSubscription(result) as never;
+      },
+    };
+  }
+
+  /** `kind` is that of the declaration which the method takes first, if it takes one. */
+  function createOperation(target: string, method: string, kind?: string) {
+    return (...values: unknown[]) => {
+      const declaration = kind ? getName(values.shift(), kind) : null;
+      while (values.length > 0 && values.at(-1) === undefined) values.pop();
+      const operate = { operation: { target, method, declaration, values } };
+      return runRequest(`app.${target}.${method}`, { operate }).result as never;
+    };
+  }
+
+  checkMilliseconds("startMs", startMs);
+  runRequest("the deploy", { deploy: { timeMs: startMs } });
+  const databaseMethods = ["get", "scan", "count", "insert", "upsert", "update", "delete"] as const;
+  const databaseEntries = databaseMethods.map((method) => [method, createOperation("db", method, "table")]);
+  return {
+    ...createCaller(ADMIN),
+    ...createSubscription(),
+    as: createCaller,
+    db: Object.fromEntries(databaseEntries),
+    tasks: {
+      get: createOperation("tasks", "get"),
+      cancel: createOperation("tasks", "cancel"),
+      schedule: createOperation("tasks", "schedule", "task"),
+    },
+    get now() {
+      return Date.now();
+    },
+    advanceTime(durationMs, { allowFailures = false } = {}) {
+      checkMilliseconds("durationMs of advanceTime", durationMs);
+      const { attempts } = runRequest("advanceTime", { advanceTime: { durationMs, allowFailures } });
+      const last = attempts.at(-1);
+      if (last?.error && !allowFailures) throw new CallError(`task ${last.name}`, last.error);
+      return attempts;
+    },
+  };
+}

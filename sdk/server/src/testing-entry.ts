@@ -1,0 +1,33 @@
+// The entry module of a test file's bundle. `crates/curlew-script/src/test_file.rs` reads what it registers.
+
+import * as application from "curlew:application";
+import "curlew:tests";
+import { createTestApp, type SendRequest } from "./testing-app.js";
+import { declaredTests } from "./testing-registry.js";
+
+let checkOutcome = (): void => {
+  throw new Error("the test awaits a promise that never settles");
+};
+
+curlewRegisterApplication({
+  listTests: () => declaredTests.map(({ name }) => name),
+
+  startTest(index: number, sendRequest: SendRequest): void {
+    const declaredTest = declaredTests[index];
+    if (!declaredTest) throw new RangeError(`the file declares no test with index ${index}`);
+    const result = declaredTest.run(createTestApp(application, sendRequest, declaredTest.startMs));
+    Promise.resolve(result).then(
+      () => {
+        checkOutcome = () => {};
+      },
+      (error: unknown) => {
+        checkOutcome = () => {
+          throw error;
+        };
+      },
+    );
+  },
+
+  /** Throws if the test has not passed, once its promise callbacks have run. */
+  finishTest: () => checkOutcome(),
+});
