@@ -4,8 +4,6 @@ class AssertionError extends Error {
   override readonly name = "AssertionError";
 }
 
-type DeepPartial<T> = T extends object ? { readonly [K in keyof T]?: DeepPartial<T[K]> } : T;
-
 /** The assertions about one value. */
 export interface Matchers<T> {
   /** Compares with `Object.is`. */
@@ -13,7 +11,7 @@ export interface Matchers<T> {
   /** Compares arrays, objects, maps, sets and dates by their contents. An `undefined` property is absent. */
   toEqual(expected: T): void;
   /** Like `toEqual`, but ignores the properties that `expected` omits, at any depth. */
-  toMatchObject(expected: DeepPartial<T>): void;
+  toMatchObject(expected: object): void;
   toBeNull(): void;
   toHaveLength(expected: number): void;
   /** Finds a substring, or an item that is equal as in `toEqual`. */
