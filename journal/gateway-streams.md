@@ -34,7 +34,7 @@ node's member list for readiness would save links, but that list is stale exactl
 |---|---|---|
 | Silence | 250 ms | Two missed statuses, with time left to switch within 500 ms |
 | Lag | 150 ms behind a ready member's report | Measured in time, so that it does not depend on the write rate |
-| Return to the embedding node | Ready for 500 ms | Each switch resends every pending call |
+| Return to the embedding node, or a standalone shard's random first choice | Ready for 500 ms | Each switch resends every pending call |
 | Refuse clients | 600 ms if a node states why, 1,500 ms if none answers | A node notices a lost majority after 1 s, and listeners must know within 2 s |
 
 These come from the deadlines, and have been checked in simulated time only. A period in which the gateway's own

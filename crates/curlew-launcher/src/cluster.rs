@@ -156,11 +156,8 @@ impl LocalCluster {
         let port = ReservedPort::reserve_any()?;
         let mut gateway =
             ServerProcess::new(format!("g{}", index + 1), port, self.directory(), self.group.clone());
-        // Each gateway lists another node first, which spreads their links.
-        let node_count = self.nodes.len();
-        let nodes: Vec<String> = (0..node_count)
-            .map(|offset| self.peer_address((index + offset) % node_count).to_string())
-            .collect();
+        let nodes: Vec<String> =
+            (0..self.nodes.len()).map(|index| self.peer_address(index).to_string()).collect();
         gateway.arguments =
             self.build_server_arguments("gateway", &gateway, [("--nodes", nodes.join(",").into())]);
         gateway.extra_arguments = extra_arguments;

@@ -1,7 +1,8 @@
 //! Chooses the node that serves a shard, and decides when the shard must refuse its clients.
 //!
 //! One link is *active*: it carries the calls and the event stream. While it is unhealthy, the shard
-//! opens a link to every other candidate, reads their statuses, and activates a healthy one.
+//! opens a link to every other candidate, reads their statuses, and activates a healthy one. It returns
+//! to its first candidate once that is ready, or else all shards would gather on the nodes that were up first.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,7 @@ const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// How long a candidate that is still connecting keeps its precedence over later ones.
 const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(50);
-/// How long the embedding node must stay ready before its gateway returns to it.
+/// How long a shard's first candidate must stay ready before the shard returns to it.
 const RETURN_DELAY: Duration = Duration::from_millis(500);
 /// How long clients wait for a switch while a node states why it does not serve. Nodes notice a lost
 /// majority after 1 s, and listeners must be told within 2 s.
@@ -297,7 +298,7 @@ impl Upstream {
         let is_healthy = self.is_healthy(now);
         for index in 0..self.candidates.len() {
             let candidate = &mut self.candidates[index];
-            let is_needed = !is_healthy || candidate.target == LinkTarget::Local;
+            let is_needed = !is_healthy || index == 0;
             match &candidate.link {
                 Some(link) => {
                     let is_unused = !is_needed && self.active != Some(link.id);
@@ -324,10 +325,10 @@ impl Upstream {
     fn choose_replacement(&self, now: Duration) -> Option<LinkId> {
         let serving_link = self.get_active_link().filter(|link| link.is_serving(now));
         if serving_link.is_some_and(|link| !link.is_lagging) {
-            let local_link = self.candidates.first().filter(|_| self.is_embedded())?.link.as_ref()?;
-            let is_stable = local_link.ready_since.is_some_and(|since| now >= since + RETURN_DELAY);
-            let is_better = is_stable && local_link.is_healthy(now) && self.active != Some(local_link.id);
-            return is_better.then_some(local_link.id);
+            let first_link = self.candidates.first()?.link.as_ref()?;
+            let is_stable = first_link.ready_since.is_some_and(|since| now >= since + RETURN_DELAY);
+            let is_better = is_stable && first_link.is_healthy(now) && self.active != Some(first_link.id);
+            return is_better.then_some(first_link.id);
         }
         // A node that serves late is only replaced by one that has what it lacks.
         let required_seq = serving_link.and_then(|link| link.unapplied).map(|(seq, _)| seq);

@@ -205,6 +205,26 @@ fn gateway_leaves_a_faulty_node_within_500_ms_unnoticed_and_returns() {
 }
 
 #[test]
+fn standalone_gateways_spread_over_the_nodes_although_one_was_ready_first() {
+    let mut nodes = std::collections::BTreeSet::new();
+    for seed in 0..40 {
+        let mut simulation = Simulation::new(create_config(create_standalone_topology()), seed);
+        take_down_other_nodes(&mut simulation);
+        simulation.add_client(None);
+        simulation.join(0, &["a"]);
+        check_transcript(&mut simulation, 100, &["joined 0"]);
+        assert_eq!(get_streaming_node(&simulation), Some(0));
+
+        simulation.cluster.nodes.fill_with(Node::default);
+        commit_records(&mut simulation, &["a"]);
+        check_transcript(&mut simulation, 1_000, &["a 1"]);
+        assert_eq!(simulation.get_link_count(), 1);
+        nodes.extend(get_streaming_node(&simulation));
+    }
+    assert_eq!(nodes, [0, 1, 2].into());
+}
+
+#[test]
 fn listeners_of_a_lone_node_that_catches_up_stay_and_miss_nothing() {
     let mut simulation = start_default_simulation();
     take_down_other_nodes(&mut simulation);
