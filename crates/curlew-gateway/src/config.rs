@@ -62,6 +62,8 @@ pub struct GatewayConfig {
     pub queue_bytes: usize,
     /// Each caller's calls and joins per second. The shards share it.
     pub rate_limits: crate::RateLimits,
+    /// What `/metrics` serves. The gateway adds its own metrics, so no other gateway may use them.
+    pub metrics: crate::Metrics,
 }
 
 impl GatewayConfig {
@@ -88,6 +90,7 @@ impl GatewayConfig {
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,
             rate_limits: crate::RateLimits::default(),
+            metrics: crate::Metrics::default(),
         }
     }
 }

@@ -8,6 +8,7 @@ mod config;
 mod connector;
 pub mod core;
 mod input_pool;
+mod metrics;
 #[cfg(feature = "oracles")]
 pub mod oracles;
 mod query_string;
@@ -23,6 +24,7 @@ mod wire;
 pub use certificate::{CertificateError, CertificateStore};
 pub use config::{GatewayConfig, Topology};
 pub use connector::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget};
+pub use metrics::{Metrics, Registry};
 pub use rate_limits::RateLimits;
 pub use server::{Gateway, GatewayHandle};
 pub use wire::FrameDecoder;

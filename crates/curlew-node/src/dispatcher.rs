@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use curlew_gateway::LinkSink;
+use curlew_gateway::{LinkSink, Metrics};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, InspectorInput, LinkId,
@@ -21,6 +21,7 @@ use parking_lot::RwLock;
 
 use crate::connector::serve_remote_link;
 use crate::mailbox::Mailbox;
+use crate::metrics::NodeMetrics;
 use crate::shared_machine::SharedMachine;
 use crate::transport::{Connection, Lane, PeerTransport, TransportHandler};
 
@@ -61,6 +62,7 @@ pub(crate) struct Mailboxes {
 pub(crate) struct Dispatcher {
     name: NodeName,
     started_at: Instant,
+    metrics: Arc<NodeMetrics>,
     pub router: SharedMachine<Router>,
     pub driver: SharedMachine<Driver>,
     pub mailboxes: Mailboxes,
@@ -71,10 +73,12 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(name: NodeName) -> Self {
+    pub fn new(name: NodeName, metrics: &Metrics) -> Self {
+        let started_at = Instant::now();
         Self {
             name,
-            started_at: Instant::now(),
+            started_at,
+            metrics: Arc::new(NodeMetrics::register(metrics, started_at)),
             router: SharedMachine::default(),
             driver: SharedMachine::default(),
             mailboxes: Mailboxes::default(),
@@ -95,7 +99,7 @@ impl Dispatcher {
     }
 
     pub fn create_outbox(&self) -> Outbox {
-        Outbox::new(self.name.clone())
+        Outbox::with_observer(self.name.clone(), self.metrics.create_observer())
     }
 
     /// Opens a link to the router, whose responses go to `sink`.

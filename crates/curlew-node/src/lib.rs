@@ -3,8 +3,10 @@
 mod connector;
 pub mod disk;
 mod dispatcher;
+mod logging;
 mod machine_thread;
 mod mailbox;
+mod metrics;
 mod options;
 mod process;
 mod shared_machine;

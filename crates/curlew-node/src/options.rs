@@ -11,6 +11,7 @@ use curlew_types::NodeName;
 use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX_NAME_BYTES};
 
 use crate::NodeError;
+use crate::logging::LogFormat;
 
 /// The flags of `curlew node`.
 #[derive(Clone, Debug, clap::Args)]
@@ -93,6 +94,12 @@ pub struct ServerOptions {
     /// Write to clients with one system call each, even where the kernel offers io_uring.
     #[arg(long, env = "CURLEW_NO_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
     pub no_io_uring: bool,
+    /// The format of the log on standard error.
+    #[arg(long, env = "CURLEW_LOG_FORMAT", value_name = "FORMAT", value_enum, default_value_t = LogFormat::Text)]
+    pub log_format: LogFormat,
+    /// The least severe entries to log, such as `debug` or `info,curlew_consensus=debug`.
+    #[arg(long, env = "CURLEW_LOG", value_name = "FILTER", default_value = "info")]
+    pub log_level: String,
 }
 
 /// The flags for TLS on the --listen address.

@@ -1,13 +1,15 @@
 //! Starts and stops a node or a standalone gateway.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use curlew_gateway::{CertificateError, Gateway, GatewayConfig, GatewayHandle, RateLimits, Topology};
+use curlew_gateway::{
+    CertificateError, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, Topology,
+};
 use curlew_replica::{
     BootError, Inspector, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
 };
@@ -15,11 +17,11 @@ use curlew_types::{ClusterSecret, NodeName};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing_subscriber::EnvFilter;
 
 use crate::connector::NodeConnector;
 use crate::disk::{FileDisk, OpenDiskError};
 use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
+use crate::logging::initialize_logging;
 use crate::machine_thread::{spawn_machine, spawn_thread};
 use crate::options::{ServerOptions, count_cores};
 use crate::tls::prepare_tls;
@@ -93,7 +95,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     };
 
     // The router and the gateway start first, so that `/v1/status` answers while the disk is read.
-    let dispatcher = Arc::new(Dispatcher::new(config.name.clone()));
+    let metrics = Metrics::default();
+    let dispatcher = Arc::new(Dispatcher::new(config.name.clone(), &metrics));
     let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
     spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
     spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
@@ -102,7 +105,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         local_node: Some(Arc::clone(&dispatcher)),
         transport_config: transport_config.clone(),
     };
-    let gateway = start_gateway(&options.server, Topology::Embedded, connector)?;
+    let gateway = start_gateway(&options.server, Topology::Embedded, connector, metrics)?;
     start_storage_machines(&config, disk, transport_config, peer_socket, &dispatcher)?;
 
     let (mut signals, signal_dispatcher) = (Signals::new([SIGTERM, SIGINT])?, Arc::clone(&dispatcher));
@@ -136,7 +139,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     let connector =
         NodeConnector { local_node: None, transport_config: TransportConfig::new(options.name, secret) };
     let topology = Topology::Standalone(options.nodes.into_iter().map(Arc::from).collect());
-    let gateway = start_gateway(&options.server, topology, connector)?;
+    let gateway = start_gateway(&options.server, topology, connector, Metrics::default())?;
     signals.forever().next();
     gateway.drain();
     Ok(())
@@ -144,15 +147,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
 
 /// Sets up what every server process needs, and reads the secret.
 fn prepare_process(options: &ServerOptions) -> Result<ClusterSecret, NodeError> {
-    let filter = EnvFilter::try_from_env("CURLEW_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let has_terminal = io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(has_terminal).init();
-    // A panic is a broken invariant. The other threads must not carry on and spread it.
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |info| {
-        print_panic(info);
-        std::process::abort();
-    }));
+    initialize_logging(options.log_format, &options.log_level);
     // The usual soft limit of 1,024 descriptors suits `select`, which is not used. The hard limit stays.
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
@@ -172,10 +167,11 @@ fn start_gateway(
     options: &ServerOptions,
     topology: Topology,
     connector: NodeConnector,
+    metrics: Metrics,
 ) -> Result<GatewayHandle, NodeError> {
     let TransportConfig { name, secret, .. } = connector.transport_config.clone();
     let rate_limits = RateLimits::new(options.max_calls_per_s, options.max_joins_per_s);
-    let config = GatewayConfig { rate_limits, ..GatewayConfig::new(name, secret, topology) };
+    let config = GatewayConfig { rate_limits, metrics, ..GatewayConfig::new(name, secret, topology) };
     let listener = bind_socket(&options.listen)?;
     let config = GatewayConfig {
         certificates: prepare_tls(&options.tls, listener.local_addr()?)?,

@@ -177,8 +177,8 @@ impl<Work> Host for WorkerHost<Work> {
         if let Some(has_logged) = &self.has_logged {
             return has_logged.set(true);
         }
-        // `Debug` escapes line breaks and control characters, so the text cannot forge a log line.
-        tracing::info!(target: "application", ?level, ?source, ?text);
+        // Both formats escape line breaks and control characters, so the text cannot forge a log line.
+        tracing::info!(target: "application", severity = ?level, source, text);
     }
 }
 

@@ -7,7 +7,7 @@ use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
 use curlew_state::{AppliedRecord, Batch, State, StateConfig, Version};
 
 use crate::checkpointer::Replacement;
-use crate::{DriverInput, ExecutorInput, Now, Outbox, Output, RouterInput, StateMachine};
+use crate::{DriverInput, ExecutorInput, Measurement, Now, Outbox, Output, RouterInput, Stage, StateMachine};
 
 /// A version is published after at most about this many records, so that the first of them is not
 /// held up by a long backlog.
@@ -57,6 +57,7 @@ impl Applier {
         // Only the checkpoint of a restore holds the state of another epoch than its own.
         state.set_epoch(applied.get_epoch(), state_config);
         let version = state.publish();
+        outbox.record(Measurement::Memory(state.get_memory_usage()));
         outbox.push(Output::Router(RouterInput::Applied {
             version: version.clone(),
             index: applied.index,
@@ -192,6 +193,8 @@ impl StateMachine for Applier {
         outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
         self.feed_executor(outbox);
         outbox.push(Output::Driver(DriverInput::Applied(index)));
+        outbox.record(Measurement::StageFinished(Stage::Apply, now.monotonic));
+        outbox.record(Measurement::Memory(self.state.get_memory_usage()));
         self.entries.front().map(|_| now.monotonic)
     }
 }

@@ -53,6 +53,11 @@ impl<Item: QueueItem> FairQueue<Item> {
         self.item_count
     }
 
+    /// Returns the items and their bytes.
+    pub fn get_size(&self) -> (usize, usize) {
+        (self.item_count, self.size_bytes)
+    }
+
     /// Returns whether `caller` is within its share of `max_count` items and of `max_bytes`.
     pub fn has_capacity_for(&mut self, caller: &Caller, max_count: usize, max_bytes: usize) -> bool {
         if self.item_count < max_count / 2 && self.size_bytes < max_bytes / 2 {

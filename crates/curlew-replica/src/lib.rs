@@ -29,6 +29,7 @@ mod import;
 mod inspector;
 mod log_writer;
 mod message;
+mod observer;
 mod peer_message;
 mod query_queue;
 mod query_worker;
@@ -51,6 +52,7 @@ pub use executor::{
 pub use inspector::{Inspector, InspectorInput};
 pub use log_writer::{LogMaintainer, LogWriter, LogWriterInput};
 pub use message::{LinkId, Now, Outbox, Output, ReplyAddress, StateMachine};
+pub use observer::{CallStart, Measurement, Observer, Queue, Stage};
 pub use peer_message::{PeerMessage, PeerMessageError};
 pub use query_queue::QueryJob;
 pub use query_worker::{QueryWork, QueryWorker};

@@ -7,7 +7,7 @@ use curlew_consensus::WriteId;
 use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance};
 use curlew_types::LogIndex;
 
-use crate::{DriverInput, Now, Outbox, Output, StateMachine};
+use crate::{DriverInput, Measurement, Now, Outbox, Output, Stage, StateMachine};
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -53,7 +53,7 @@ impl LogWriter {
         }
     }
 
-    fn write_pending(&mut self, outbox: &mut Outbox) -> Result<(), StorageError> {
+    fn write_pending(&mut self, now: Duration, outbox: &mut Outbox) -> Result<(), StorageError> {
         if self.must_create {
             self.wal = Some(Wal::create(Arc::clone(&self.disk), self.config)?);
             self.must_create = false;
@@ -66,6 +66,7 @@ impl LogWriter {
         if let Some(id) = self.last_unsynced_id {
             let sync_count = wal.sync()?;
             self.last_unsynced_id = None;
+            outbox.record(Measurement::StageFinished(Stage::Sync, now));
             outbox.push(Output::Driver(DriverInput::WriteCompleted { id, sync_count }));
         }
         if self.must_adopt_files {
@@ -102,7 +103,7 @@ impl StateMachine for LogWriter {
         if self.retry_at.is_some_and(|retry_at| now.monotonic < retry_at) {
             return self.retry_at;
         }
-        match (self.write_pending(outbox), self.retry_at.take()) {
+        match (self.write_pending(now.monotonic, outbox), self.retry_at.take()) {
             (Ok(()), None) => {}
             (Ok(()), Some(_)) => tracing::info!("the disk has space again"),
             (Err(error), previous_retry) if error.is_disk_full() => {
@@ -111,6 +112,7 @@ impl StateMachine for LogWriter {
                 }
                 self.retry_at = Some(now.monotonic + DISK_FULL_RETRY_DELAY);
                 outbox.push(Output::Driver(DriverInput::DiskFull));
+                outbox.record(Measurement::DiskFull);
             }
             (Err(error), _) => outbox.push(Output::Fatal(format!("cannot write the log: {error}"))),
         }

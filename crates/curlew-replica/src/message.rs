@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use curlew_protocol::link::{LinkResponse, RequestId};
 use curlew_storage::WalMaintenance;
-use curlew_types::{CallError, CallResult, Cursor, NodeName};
+use curlew_types::{CallError, CallResult, Catalog, Cursor, NodeName};
 use serde::Serialize;
 
 use crate::{
-    ApplierInput, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LogWriterInput, PeerMessage,
-    QueryJob, RouterInput, SpeculationJob,
+    ApplierInput, CallStart, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LogWriterInput,
+    Measurement, Observer, PeerMessage, QueryJob, RouterInput, SpeculationJob,
 };
 
 /// The host's two clocks.
@@ -46,6 +46,8 @@ pub struct LinkId(pub u64);
 pub struct ReplyAddress {
     pub(crate) link: LinkId,
     pub(crate) id: RequestId,
+    /// Set for a call, if the host observes the node.
+    pub(crate) call: Option<CallStart>,
 }
 
 /// Something for the host to deliver or do.
@@ -86,12 +88,32 @@ pub enum Output {
 pub struct Outbox {
     name: NodeName,
     outputs: Vec<Output>,
+    observer: Option<Box<dyn Observer>>,
 }
 
 impl Outbox {
     /// Creates an outbox for a machine of the node called `name`.
     pub fn new(name: NodeName) -> Self {
-        Self { name, outputs: Vec::new() }
+        Self { name, outputs: Vec::new(), observer: None }
+    }
+
+    /// Creates an outbox that passes the machine's measurements to `observer`.
+    pub fn with_observer(name: NodeName, observer: Box<dyn Observer>) -> Self {
+        Self { observer: Some(observer), ..Self::new(name) }
+    }
+
+    pub(crate) fn record(&mut self, measurement: Measurement<'_>) {
+        if let Some(observer) = &mut self.observer {
+            observer.record(measurement);
+        }
+    }
+
+    /// Starts to time a call of `name`. Only a name in `catalog` reaches the observer.
+    pub(crate) fn start_call(&mut self, now: Duration, catalog: &Catalog, name: &str) -> Option<CallStart> {
+        let observer = self.observer.as_mut()?;
+        let procedure_id =
+            catalog.get_procedure(name).map(|procedure| observer.identify_procedure(procedure));
+        Some(CallStart { procedure_id, accepted_at: now })
     }
 
     /// Removes the outputs, in their order.
@@ -114,6 +136,9 @@ impl Outbox {
     }
 
     pub(crate) fn reply(&mut self, address: ReplyAddress, result: CallResult, cursor: Option<Cursor>) {
+        if let Some(call) = address.call {
+            self.record(Measurement::CallAnswered(call, result.as_ref().err()));
+        }
         self.respond(address.link, LinkResponse::Reply { id: address.id, result, cursor });
     }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::fair_queue::{Caller, FAIRNESS_DELAY, FairQueue, QueueItem};
 use crate::query_worker::QueryRequest;
-use crate::{Outbox, Output};
+use crate::{Measurement, Outbox, Output, Queue, Stage};
 
 const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
 /// A queue this short is not overload, however slow its jobs are.
@@ -116,6 +116,7 @@ impl QueryQueue {
                 request.work.refuse(create_overloaded_error(), outbox);
                 continue;
             }
+            outbox.record(Measurement::StageFinished(Stage::QueryQueue, queued_at));
             state.started_count += 1;
             let (id, caller) = (state.started_count, request.auth.get_caller().clone());
             state.running.push(RunningJob { id, caller, started_at: now });
@@ -144,6 +145,7 @@ impl QueryQueue {
         state.running.retain(|job| now < job.started_at + MAX_RUN_TIME);
         state.slow_callers.retain(|_, slow_until| now < *slow_until);
         state.update_max_wait(now);
+        outbox.record(Measurement::QueueSize(Queue::Queries, state.waiting.get_size()));
         if state.has_skipped_jobs {
             self.wake_worker(outbox);
         }

@@ -13,7 +13,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::call::{check_call, create_abandoned_error};
 use crate::query_queue::{QueryJob, QueryQueue};
 use crate::router::{UncheckedCall, Verdict};
-use crate::{Activity, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine};
+use crate::{
+    Activity, Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine,
+};
 
 /// The request that a job answers.
 #[derive(Clone, Debug)]
@@ -81,7 +83,7 @@ impl QueryWorker {
         }
     }
 
-    fn run_job(&mut self, request: QueryRequest, outbox: &mut Outbox) {
+    fn run_job(&mut self, now: Duration, request: QueryRequest, outbox: &mut Outbox) {
         let address = match request.work {
             QueryWork::Call(address) | QueryWork::Authorize(address) => address,
             QueryWork::Check(unchecked) => {
@@ -91,6 +93,7 @@ impl QueryWorker {
         };
         let evaluate = || request.evaluate(&mut self.interpreter.borrow_mut(), &mut self.random);
         let Some(evaluation) = self.activity.run(request.work.clone(), evaluate) else { return };
+        outbox.record(Measurement::QueryFinished(address.call, now));
         if matches!(request.work, QueryWork::Call(_)) {
             let result = evaluation.query_result.expect("a call has a query and no rooms");
             outbox.reply(address, result, Some(evaluation.cursor));
@@ -147,7 +150,7 @@ impl StateMachine for QueryWorker {
     fn handle_input(&mut self, now: Now, QueryJob(queue): QueryJob, outbox: &mut Outbox) {
         self.finish_last_job(now, outbox);
         if let Some((id, request)) = queue.start_job(now.monotonic, outbox) {
-            self.run_job(request, outbox);
+            self.run_job(now.monotonic, request, outbox);
             (self.last_job, self.is_time_stale) = (Some((queue, id)), true);
         }
     }

@@ -45,6 +45,19 @@ pub struct AppliedRecord {
     pub events: Vec<Event>,
     /// The id of the verification, if it is a verify marker.
     pub verify_marker: Option<u128>,
+    /// The attempt at a task that it records.
+    pub task: Option<AppliedTask>,
+}
+
+/// An applied attempt at a task.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedTask {
+    /// The task's exported name.
+    pub name: Arc<str>,
+    /// The time from the occurrence's due time to this attempt, if it is the first.
+    pub lateness_ms: Option<u64>,
+    /// Whether the handler failed.
+    pub has_failed: bool,
 }
 
 /// A call whose outcome has been stored.
@@ -178,7 +191,8 @@ impl State {
         );
         (self.metadata.seq, self.metadata.time_ms) = (seq, time_ms);
 
-        let mut applied = AppliedRecord { seq, call: None, events: Vec::new(), verify_marker: None };
+        let mut applied =
+            AppliedRecord { seq, call: None, events: Vec::new(), verify_marker: None, task: None };
         for effect in effects {
             self.apply_effect(effect, &mut applied);
         }
@@ -191,7 +205,12 @@ impl State {
                 applied.call = Some(AppliedCall { subject: call.subject, call_id: call.call_id, outcome });
             }
             Origin::VerifyMarker { id } => applied.verify_marker = Some(id),
-            Origin::Task(_) | Origin::Time | Origin::DeployStep => {}
+            Origin::Task(task) => {
+                let lateness_ms = (task.attempt == 1).then(|| time_ms.saturating_sub(task.due_ms));
+                applied.task =
+                    Some(AppliedTask { name: task.name, lateness_ms, has_failed: result.is_err() });
+            }
+            Origin::Time | Origin::DeployStep => {}
         }
         applied
     }

@@ -123,6 +123,31 @@ pub struct DueTask {
     pub arguments: Payload,
 }
 
+/// The stored tasks, in figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskBacklog {
+    /// The tasks that will run.
+    pub pending_count: usize,
+    /// The tasks that have used up their attempts.
+    pub failed_count: usize,
+    /// When the earliest pending attempt runs.
+    pub next_run_at_ms: Option<u64>,
+}
+
+impl crate::Version {
+    /// Counts the stored tasks, without reading them.
+    pub fn get_task_backlog(&self) -> TaskBacklog {
+        let pending = self.store().get_tree(TASKS_BY_TIME_TREE);
+        let first =
+            pending.range(curlew_btree::KeyRange::starting_at(&[]), curlew_btree::Direction::Ascending);
+        TaskBacklog {
+            pending_count: pending.len(),
+            failed_count: self.store().get_tree(TASKS_TREE).len() - pending.len(),
+            next_run_at_ms: first.get_entry().map(|(key, _)| crate::encoding::split_numbered_key(key).0),
+        }
+    }
+}
+
 impl Task {
     /// Returns the task at its first occurrence after `time_ms`, if it recurs. Occurrences that were
     /// missed by then coalesce into the one that has just run.

@@ -278,6 +278,7 @@ impl Core {
         let now = self.now;
         let has_passed = |deadline: Option<Duration>| deadline.is_some_and(|deadline| now >= deadline);
         if has_passed(self.get_stall_deadline(connection)) {
+            self.statistics.count_disconnection("stalled");
             self.finish_connection(id, false);
         } else if has_passed(self.get_token_deadline(connection)) {
             self.close_with_error(id, create_expiry_error(), CloseCode::Policy);
@@ -333,6 +334,9 @@ impl Core {
 
     /// Tells connection `id` to resume elsewhere, and closes it.
     pub(super) fn disconnect(&mut self, id: ConnectionId, reason: DisconnectReason) {
+        if self.connections[id].phase != Phase::Closing {
+            self.statistics.count_disconnection(reason.as_str());
+        }
         self.send_frame(id, &reason.to_frame());
         self.close_with_code(id, CloseCode::Away);
     }
@@ -371,6 +375,8 @@ impl Core {
         if let Some(connection) = self.connections.remove(id) {
             self.timers.remove(&(connection.timer_at, id));
             self.outbox_bytes -= connection.outbox.len();
+            self.statistics.stalled_count -= usize::from(connection.stalled_since.is_some());
+            self.statistics.finish_delivery(id, false);
         }
     }
 }

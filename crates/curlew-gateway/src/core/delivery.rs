@@ -68,6 +68,7 @@ impl Core {
         let connection = &mut self.connections[id];
         if !is_written {
             connection.flush_state = FlushState::Blocked;
+            self.statistics.stalled_count += usize::from(connection.stalled_since.is_none());
             connection.stalled_since.get_or_insert(self.now);
             self.update_timer(id);
             return;
@@ -108,8 +109,10 @@ impl Core {
         let written_bytes = if bytes.is_empty() { 0 } else { write(id, bytes) };
         let is_written = written_bytes == bytes.len();
         if written_bytes > 0 || is_written {
-            connection.stalled_since = None;
+            self.statistics.stalled_count -= usize::from(connection.stalled_since.take().is_some());
         }
+        self.statistics.counts.written_bytes += written_bytes as u64;
+        self.statistics.finish_delivery(id, written_bytes > 0);
         let consumed_bytes = written_bytes.min(outbox.len());
         outbox.consume(consumed_bytes);
         self.outbox_bytes -= consumed_bytes;
@@ -158,6 +161,7 @@ impl Core {
     pub(super) fn send_frame(&mut self, id: ConnectionId, frame: &ServerFrame) {
         let connection = &mut self.connections[id];
         let format = connection.format;
+        self.statistics.counts.gap_count += u64::from(matches!(frame, ServerFrame::Gap { .. }));
         let needs_head = std::mem::take(&mut connection.needs_response_head);
         if format == Format::EventStream && (needs_head || matches!(frame, ServerFrame::Unavailable { .. })) {
             let retry_ms = self.rng.random_range(sse::RETRY_RANGE_MS);

@@ -46,6 +46,10 @@ impl HistoryQueue {
         }
     }
 
+    pub fn count_readers(&self) -> usize {
+        self.readers.len() + self.in_flight_count
+    }
+
     pub fn push(&mut self, id: ConnectionId) {
         self.readers.push_back(id);
     }

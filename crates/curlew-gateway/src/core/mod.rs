@@ -20,6 +20,7 @@ mod requests;
 mod room_buffer;
 mod rooms;
 mod schedule;
+mod statistics;
 mod stream;
 mod upstream;
 
@@ -44,6 +45,7 @@ pub use self::output::{LinkId, Output};
 use self::requests::{RequestTable, Requester};
 use self::rooms::{RoomKey, RoomTable};
 use self::schedule::FlushQueue;
+use self::statistics::Statistics;
 use self::upstream::Upstream;
 use crate::GatewayConfig;
 use crate::input_pool::InputPool;
@@ -112,6 +114,7 @@ pub struct Core {
     batch: Batch,
     outbox_bytes: usize,
     input_pool: InputPool,
+    statistics: Statistics,
 }
 
 impl Core {
@@ -154,6 +157,7 @@ impl Core {
             batch: Batch::default(),
             outbox_bytes: 0,
             input_pool: InputPool::new(config.queue_bytes / shard_count),
+            statistics: Statistics::default(),
             rng,
             config,
         }

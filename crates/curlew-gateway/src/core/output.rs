@@ -99,7 +99,7 @@ pub(crate) enum DisconnectReason {
 }
 
 impl DisconnectReason {
-    fn as_str(self) -> &'static str {
+    pub fn as_str(self) -> &'static str {
         match self {
             Self::Uninitialized => "uninitialized",
             Self::NoMajority => "no_majority",

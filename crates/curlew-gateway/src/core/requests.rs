@@ -88,6 +88,10 @@ impl RequestTable {
         self.pending.len()
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }

@@ -144,6 +144,11 @@ pub(super) struct RoomTable {
 }
 
 impl RoomTable {
+    /// Returns the number of rooms, and the bytes in their buffers.
+    pub fn get_size(&self) -> (usize, usize) {
+        (self.rooms.len(), self.buffered_bytes)
+    }
+
     pub fn find(&self, address: &str) -> Option<RoomKey> {
         self.keys.get(address).copied()
     }

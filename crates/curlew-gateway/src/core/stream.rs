@@ -7,6 +7,7 @@ use curlew_types::{Cursor, Event, Gap, GapReason, Position, Seq};
 
 use super::output::DisconnectReason;
 use super::rooms::RoomKey;
+use super::schedule::FlushState;
 use super::{ConnectionId, Core};
 
 /// An acknowledgement costs a write here and a wake-up on the node, so each covers this much of the window.
@@ -76,12 +77,19 @@ impl Core {
         for gap in gaps {
             self.announce_gap(gap);
         }
+        let mut last_woken = None;
         for event in events.into_iter().filter(|event| event.position > frontier.position) {
+            self.statistics.counts.event_count += 1;
             self.rooms.append_event(self.now, event, |id, membership, priority| {
                 let connection = &mut self.connections[id];
                 connection.listener.mark_unread(membership);
                 self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
+                last_woken = Some(id);
             });
+        }
+        // The last listener in the queue waits longest. One that is not queued may never be written to.
+        if let Some(id) = last_woken.filter(|&id| self.connections[id].flush_state != FlushState::Blocked) {
+            self.statistics.timed_delivery.get_or_insert((id, self.now));
         }
         frontier.position = frontier.position.max(new_frontier);
         self.frontier = Some(frontier);

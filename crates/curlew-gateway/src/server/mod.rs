@@ -7,6 +7,7 @@ mod accept;
 mod body;
 mod links;
 mod mailbox;
+mod metrics;
 mod routes;
 mod send_ring;
 mod shard;
@@ -25,6 +26,7 @@ use tokio::sync::watch;
 
 use self::accept::Lifecycle;
 use self::mailbox::{Mailbox, ShardMessage};
+use self::metrics::ShardMetrics;
 use self::routes::Router;
 use self::shard::Shard;
 use self::tls::Handshaker;
@@ -76,8 +78,9 @@ impl Gateway {
             http_thread: None,
             shards: Vec::new(),
         };
+        let metrics = ShardMetrics::register(&config.metrics);
         for index in 0..config.shard_count {
-            let shard = Shard::new(config.clone(), connector.clone())?;
+            let shard = Shard::new(config.clone(), connector.clone(), metrics.clone())?;
             handle
                 .shards
                 .push((shard.get_mailbox(), spawn_thread(format!("gateway-{index}"), move || shard.run())?));

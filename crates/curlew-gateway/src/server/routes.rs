@@ -16,6 +16,7 @@ use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 use super::accept::Client;
 use super::body::{BodyReader, IncomingBody};
 use super::mailbox::{Handover, Mailbox, ShardMessage};
+use super::metrics::Exporter;
 use crate::core::EventStreamRequest;
 use crate::query_string::EventStreamQuery;
 use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
@@ -38,6 +39,7 @@ pub(super) struct Router {
     tokens: TokenCache,
     bodies: BodyReader,
     rate_limits: RateLimits,
+    exporter: Exporter,
 }
 
 impl Router {
@@ -45,6 +47,7 @@ impl Router {
         Self {
             read_timeout: config.request_read_timeout,
             mailboxes,
+            exporter: Exporter::register(&config.metrics),
             rate_limits: config.rate_limits.clone(),
             tokens: TokenCache::new(TokenKey::new(&config.secret)),
             bodies: BodyReader::new(config.queue_bytes, config.request_read_timeout),
@@ -59,6 +62,9 @@ impl Router {
         let (head, incoming) = request.into_parts();
         let mut body = IncomingBody::new(incoming);
         let mut routed = self.dispatch_request(Request::from_parts(head, &mut body), client).await;
+        if let Routed::Response(response) = &routed {
+            self.exporter.count_response(response.status());
+        }
         // hyper decides to close after an unread body only once the head is written. Without the header,
         // a client would return the connection to its pool and lose the next request.
         if let Routed::Response(response) = &mut routed
@@ -77,6 +83,9 @@ impl Router {
             }
             (&Method::POST, "/v1/admin") => {
                 self.send_admin_request(request, client).await.map(Routed::Response)
+            }
+            (&Method::GET | &Method::HEAD, "/metrics") => {
+                self.scrape_metrics(request.headers(), client).await.map(Routed::Response)
             }
             (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
             (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client),
@@ -99,7 +108,7 @@ impl Router {
             _ => Err(CallError::system(
                 SystemCode::NotFound,
                 "no such method and path; the endpoints are POST /v1/call/NAME, POST /v1/admin, \
-                 and GET /v1/events, /v1/ws, /v1/status, /healthz and /readyz",
+                 and GET /v1/events, /v1/ws, /v1/status, /metrics, /healthz and /readyz",
             )),
         };
         result.unwrap_or_else(|error| Routed::Response(create_error_response(add_random_retry_hint(error))))
@@ -194,6 +203,17 @@ impl Router {
                 Err(error) => create_call_response(Err(error), None, true),
             },
         )
+    }
+
+    async fn scrape_metrics(
+        &self,
+        headers: &HeaderMap,
+        client: Client,
+    ) -> Result<Response<Bytes>, CallError> {
+        let auth = self.authenticate(client, headers, None)?.auth;
+        self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Join)?;
+        let status = self.get_mailbox(client).request(ShardMessage::Status).await;
+        Ok(self.exporter.create_response(&status, &auth))
     }
 
     fn accept_event_stream(

@@ -15,6 +15,7 @@ use super::links::Links;
 use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
 };
+use super::metrics::ShardMetrics;
 use super::socket::{ClientSocket, ReadBuffers};
 use super::writer::Writer;
 use crate::core::{ConnectionId, Core, Output};
@@ -58,10 +59,15 @@ pub(super) struct Shard {
     readable: VecDeque<ConnectionId>,
     read_buffers: ReadBuffers,
     allows_io_uring: bool,
+    metrics: ShardMetrics,
 }
 
 impl Shard {
-    pub fn new(config: GatewayConfig, connector: Arc<dyn Connector>) -> io::Result<Self> {
+    pub fn new(
+        config: GatewayConfig,
+        connector: Arc<dyn Connector>,
+        metrics: ShardMetrics,
+    ) -> io::Result<Self> {
         let poll = Poll::new()?;
         Ok(Self {
             heartbeat_interval: config.heartbeat_interval,
@@ -81,6 +87,7 @@ impl Shard {
             linger_deadlines: VecDeque::new(),
             readable: VecDeque::new(),
             read_buffers: ReadBuffers::new(),
+            metrics,
         })
     }
 
@@ -125,6 +132,7 @@ impl Shard {
             self.write_sockets(now, &mut writer);
             self.dispatch_outputs(now);
             self.expire_lingering_sockets(now);
+            self.metrics.record_turn(now, &mut self.core, || self.started_at.elapsed());
             self.release_processor(now);
         }
     }

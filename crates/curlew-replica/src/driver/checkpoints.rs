@@ -12,7 +12,9 @@ use curlew_types::{LogIndex, NodeName};
 use super::convert_admin_error;
 use crate::bulk_sessions::create_precondition_error;
 use crate::checkpointer::VerifiedBackup;
-use crate::{ApplierInput, CheckpointerInput, Outbox, Output, PeerMessage, ReplicaConfig, ReplyAddress};
+use crate::{
+    ApplierInput, CheckpointerInput, Measurement, Outbox, Output, PeerMessage, ReplicaConfig, ReplyAddress,
+};
 
 /// A checkpoint is due once the log since the last one is this fraction of that one's size, so that
 /// writing checkpoints costs a bounded multiple of writing the log.
@@ -113,9 +115,13 @@ impl CheckpointScheduler {
     }
 
     /// Notes the end of a write, which failed if there is no `summary`.
-    pub fn handle_written(&mut self, now: Duration, summary: Option<CheckpointSummary>) {
+    pub fn handle_written(&mut self, now: Duration, summary: Option<CheckpointSummary>, outbox: &mut Outbox) {
         let Phase::Writing { covered_log_bytes, started_at, .. } = self.phase else { return };
         self.phase = Phase::Idle;
+        outbox.record(Measurement::CheckpointWritten(
+            now - started_at,
+            summary.map(|summary| summary.size_bytes),
+        ));
         match summary {
             Some(summary) => {
                 self.latest = summary;
@@ -188,6 +194,7 @@ impl CheckpointScheduler {
             Ok(()) => {
                 self.phase = Phase::Installing { must_discard: false };
                 outbox.push(Output::Checkpointer(CheckpointerInput::Install(applied)));
+                outbox.record(Measurement::CheckpointReceived);
             }
             Err(reason) => cancel_fetch(reason, outbox),
         }

@@ -15,7 +15,7 @@ use curlew_consensus::{
 };
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::{Batch, BatchId, Version};
-use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode};
+use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
@@ -24,8 +24,8 @@ use crate::checkpointer::VerifiedBackup;
 use crate::executor::Permit;
 use crate::router::ConsensusView;
 use crate::{
-    ApplierInput, ExecutorInput, InspectorInput, LogWriterInput, Now, Outbox, Output, PeerMessage,
-    ReplicaConfig, ReplyAddress, RouterInput, StateMachine,
+    ApplierInput, ExecutorInput, InspectorInput, LogWriterInput, Measurement, Now, Outbox, Output,
+    PeerMessage, ReplicaConfig, ReplyAddress, RouterInput, Stage, StateMachine,
 };
 
 /// How often the router hears of the leader's commit index. Other changes reach it at once.
@@ -111,6 +111,8 @@ pub struct Driver {
     /// The status that the router last heard of, and when.
     reported: Option<(Status, Duration)>,
     is_shutting_down: bool,
+    /// The last term whose leader this node has known.
+    last_led_term: Term,
 }
 
 /// The executor's current permit, and what it has proposed under it.
@@ -119,6 +121,8 @@ struct Execution {
     generation: u32,
     last_index: LogIndex,
     last_batch_id: Option<BatchId>,
+    /// The one round that is being timed: its last entry, and when it was proposed.
+    timed_round: Option<(LogIndex, Duration)>,
 }
 
 impl Driver {
@@ -139,6 +143,7 @@ impl Driver {
             admin_request_count: 0,
             reported: None,
             is_shutting_down: false,
+            last_led_term: Term(0),
         }
     }
 
@@ -148,8 +153,14 @@ impl Driver {
     }
 
     fn start_round(&mut self, now: Duration) {
+        let start_index = self.execution.as_ref().map_or(LogIndex(0), |execution| execution.last_index);
         for (generation, batch) in self.rounds.start_round(now) {
             self.propose(generation, batch);
+        }
+        if let Some(execution) =
+            self.execution.as_mut().filter(|execution| execution.last_index > start_index)
+        {
+            execution.timed_round.get_or_insert((execution.last_index, now));
         }
     }
 
@@ -179,6 +190,7 @@ impl Driver {
             generation,
             last_index,
             last_batch_id: None,
+            timed_round: None,
         });
         let permit =
             next.map(|(writable, start_index)| Permit { term: writable.term, generation, start_index });
@@ -245,6 +257,10 @@ impl Driver {
         if let Some((previous, reported_at)) = &self.reported {
             let has_changed = (previous.role, previous.term, &previous.leader)
                 != (status.role, status.term, &status.leader);
+            if status.leader.is_some() && status.term > self.last_led_term {
+                self.last_led_term = status.term;
+                outbox.record(Measurement::LeaderElected);
+            }
             if has_changed {
                 tracing::info!(role = ?status.role, term = status.term.0, leader = status.leader.as_deref(), "the role or leader changed");
             } else if previous.has_majority == status.has_majority && now < *reported_at + VIEW_INTERVAL {
@@ -332,7 +348,7 @@ impl StateMachine for Driver {
                 consensus.begin_shutdown(now);
             }
             DriverInput::VersionPinned(version, applied) => self.checkpoints.handle_pinned(version, applied),
-            DriverInput::CheckpointWritten(summary) => self.checkpoints.handle_written(now, summary),
+            DriverInput::CheckpointWritten(summary) => self.checkpoints.handle_written(now, summary, outbox),
             DriverInput::CheckpointDamaged => self.checkpoints.request_rewrite(),
             DriverInput::CheckpointOffered(applied) => {
                 self.checkpoints.handle_offered(consensus, &applied, outbox)
@@ -365,6 +381,12 @@ impl StateMachine for Driver {
         }
         let status = self.consensus.get_status();
         self.update_permit(status.writable, outbox);
+        if let Some(execution) = &mut self.execution
+            && let Some((_, started_at)) =
+                execution.timed_round.take_if(|(index, _)| *index <= status.commit_index)
+        {
+            outbox.record(Measurement::StageFinished(Stage::Replicate, started_at));
+        }
         self.checkpoints.advance(now, &mut self.consensus, &status, outbox);
         if self.is_shutting_down && Self::has_handed_over(&status) {
             self.is_shutting_down = false;

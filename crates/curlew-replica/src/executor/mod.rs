@@ -34,7 +34,10 @@ use self::turns::WorkKind;
 pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
-use crate::{Activity, DriverInput, ForwardedCall, Now, Outbox, Output, SharedInterpreter, StateMachine};
+use crate::{
+    Activity, DriverInput, ForwardedCall, Measurement, Now, Outbox, Output, Queue, SharedInterpreter,
+    StateMachine,
+};
 
 const MAX_QUEUED_MARKERS: usize = 64;
 
@@ -167,7 +170,7 @@ impl Executor {
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if next_item.is_some() {
-            self.scheduler.execute_item(now, overlay);
+            self.scheduler.execute_item(now, overlay, outbox);
         } else if overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
             overlay.commit_time(time_ms);
         } else {
@@ -191,6 +194,7 @@ impl StateMachine for Executor {
             ExecutorInput::SetClock(clock) => {
                 self.clock = Some(clock);
                 self.scheduler.calls.remove_expired(now.monotonic);
+                outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
             }
             // A node that does not lead keeps them too: it may be about to learn that it does.
             ExecutorInput::Calls(calls) => {
@@ -209,7 +213,7 @@ impl StateMachine for Executor {
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         let now = now.monotonic;
-        self.scheduler.start_step(now);
+        self.scheduler.start_step(now, outbox);
         // Outputs leave when the step ends, so a batch that is due takes a step in which no code runs.
         if let Phase::Running(pipeline) = &mut self.phase
             && pipeline.is_batch_due(now)

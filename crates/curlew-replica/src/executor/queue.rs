@@ -38,6 +38,11 @@ impl QueuedCall {
     pub fn new(now: Duration, call: Arc<ForwardedCall>) -> Self {
         Self { call, deadline: now + MAX_WAIT }
     }
+
+    /// Returns the time since the call reached the executor.
+    pub fn get_age(&self, now: Duration) -> Duration {
+        (now + MAX_WAIT).saturating_sub(self.deadline)
+    }
 }
 
 impl QueueItem for QueuedCall {
@@ -62,6 +67,12 @@ impl CallQueue {
         if self.ready.has_capacity_for(queued.get_caller(), max_count, max_bytes) {
             self.ready.push_back(queued);
         }
+    }
+
+    /// Returns the calls and their bytes.
+    pub fn get_size(&self) -> (usize, usize) {
+        let (ready_count, ready_bytes) = self.ready.get_size();
+        (ready_count + self.parked.len(), ready_bytes + self.parked_bytes)
     }
 
     pub fn peek(&self) -> Option<&ForwardedCall> {

@@ -14,7 +14,7 @@ use super::runner::{Inputs, Runner};
 use super::speculation::Attempt;
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
-use crate::Outbox;
+use crate::{Measurement, Outbox};
 
 pub(super) struct Scheduler {
     pub calls: CallQueue,
@@ -39,13 +39,18 @@ impl Scheduler {
         self.calls.peek().is_none() && self.window.peek().is_none()
     }
 
-    pub fn start_step(&mut self, now: Duration) {
+    pub fn start_step(&mut self, now: Duration, outbox: &mut Outbox) {
         if let Some((item, started_at)) = self.last_run.take() {
             // Time must pass even on a simulated clock.
             let run_time = now.saturating_sub(started_at).max(Duration::from_micros(1));
             if let Some(id) = item.profile {
                 self.profiles.get_mut(id).record_run(run_time);
             }
+            let procedure = match &item.work {
+                Work::Call(queued) if item.profile.is_some() => Some(&queued.call.name),
+                _ => None,
+            };
+            outbox.record(Measurement::Executed { procedure, run_time });
             self.charge_work(now, &item.work, run_time.saturating_sub(item.charged_time));
         }
         // The queue shares time fairly, which the window does only while its predictions hold.
@@ -109,7 +114,7 @@ impl Scheduler {
     }
 
     /// Adds the record of the window's next item, unless it is a duplicate, too early or a cancelled task.
-    pub fn execute_item(&mut self, now: Duration, overlay: &mut Overlay) {
+    pub fn execute_item(&mut self, now: Duration, overlay: &mut Overlay, outbox: &mut Outbox) {
         let next_item = self.window.peek().expect("the window has an item");
         let mut first_task = None;
         if let Work::Task(position) = &next_item.work {
@@ -125,6 +130,9 @@ impl Scheduler {
             }
         }
         let (item, attempt) = self.window.pop().expect("the window has an item");
+        if let Work::Call(queued) = &item.work {
+            outbox.record(Measurement::MutationDequeued(queued.get_age(now)));
+        }
         let has_run = match &item.work {
             Work::Call(queued) => self.execute_call(overlay, &item, queued, attempt),
             Work::Task(position) if first_task.as_ref() != Some(position) => false,

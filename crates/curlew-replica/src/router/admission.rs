@@ -138,6 +138,11 @@ impl AdmissionControl {
     }
 
     /// Returns whether half of one of the fixed limits is in use.
+    /// Returns the pending calls and their bytes.
+    pub fn get_size(&self) -> (usize, usize) {
+        (self.node.count, self.node.size_bytes)
+    }
+
     pub fn is_half_full(&self) -> bool {
         self.node.count >= self.config.max_pending_mutations / 2
             || self.node.size_bytes >= MAX_PENDING_BYTES / 2

@@ -38,8 +38,8 @@ use self::verification::Verifications;
 use crate::peer_message::{MemberReport, StateHash};
 use crate::query_queue::QueryQueue;
 use crate::{
-    ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, Now, Outbox, Output, PeerMessage,
-    ReplicaConfig, StateMachine,
+    ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, Measurement, Now, Outbox, Output,
+    PeerMessage, Queue, ReplicaConfig, StateMachine,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
@@ -191,7 +191,12 @@ impl Router {
         if self.unavailable != Some(UnavailableReason::NoMajority) {
             self.streams.dispatch(previous, end, records.iter().flat_map(|record| &record.events));
         }
+        // Every node applies every attempt, and only the leader counts it.
+        let is_leader = self.consensus.role == Role::Leader;
         for record in records {
+            if let Some(task) = record.task.as_ref().filter(|_| is_leader) {
+                outbox.record(Measurement::TaskCommitted(task));
+            }
             if let Some(marker_id) = record.verify_marker {
                 assert_eq!(record.seq, self.version.seq(), "the applier publishes right after a marker");
                 self.verifications.handle_marker(now.monotonic, marker_id, &self.version);
@@ -305,6 +310,8 @@ impl Router {
         self.send_reports(now, outbox);
         self.expire_requests(now, outbox);
         self.queries.tick(now.monotonic, outbox);
+        outbox.record(Measurement::QueueSize(Queue::Mutations, self.mutations.get_size()));
+        outbox.record(Measurement::State(&self.version, self.members.get_time_ms(now)));
         let leader = self.consensus.leader.as_ref();
         self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
         // A node that is catching up would load every deploy in the log that it replays.

@@ -83,6 +83,10 @@ impl PendingMutations {
         Self { by_arrival, arrivals, last_arrival, admission: AdmissionControl::new(config), awaited, unsent }
     }
 
+    pub fn get_size(&self) -> (usize, usize) {
+        self.admission.get_size()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_arrival.is_empty()
     }

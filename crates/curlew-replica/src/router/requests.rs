@@ -92,7 +92,12 @@ impl Router {
                 (id, RequestKind::Authorize { auth, rooms, query, after })
             }
             LinkRequest::Admin { id, request } => {
-                return self.handle_admin_request(now, ReplyAddress { link, id }, request, outbox);
+                return self.handle_admin_request(
+                    now,
+                    ReplyAddress { link, id, call: None },
+                    request,
+                    outbox,
+                );
             }
             LinkRequest::StartStream { after } => return self.streams.request_start(link, after),
             LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
@@ -102,7 +107,11 @@ impl Router {
                 return self.deferred_history.push(HistoryRequest { link, id, rooms, after, max_bytes });
             }
         };
-        self.accept_request(now, Request { address: ReplyAddress { link, id }, kind }, outbox);
+        let call = match &kind {
+            RequestKind::Call(call) => outbox.start_call(now.monotonic, self.version.catalog(), &call.name),
+            _ => None,
+        };
+        self.accept_request(now, Request { address: ReplyAddress { link, id, call }, kind }, outbox);
     }
 
     fn handle_admin_request(

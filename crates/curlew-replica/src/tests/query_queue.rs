@@ -14,7 +14,7 @@ fn submit_jobs(queue: &QueryQueue, now_ms: u64, subject: &str, job_count: usize)
     let version = State::new().publish();
     for _ in 0..job_count {
         let request = QueryRequest {
-            work: QueryWork::Call(ReplyAddress { link: LinkId(1), id: 1 }),
+            work: QueryWork::Call(ReplyAddress { link: LinkId(1), id: 1, call: None }),
             version: version.clone(),
             time_ms: 0,
             auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),

@@ -8,6 +8,7 @@ mod durability;
 mod failures;
 mod imports;
 mod local;
+mod monitoring;
 mod rooms;
 mod schema;
 mod support;

@@ -1,0 +1,74 @@
+//! What a shard counts for `/metrics`. Nothing that it decides depends on these.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{ConnectionId, Core};
+
+/// What has happened since the last [`Core::take_statistics`].
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub event_count: u64,
+    pub gap_count: u64,
+    pub written_bytes: u64,
+    /// The connections that the shard ended, by reason.
+    pub disconnections: BTreeMap<&'static str, u64>,
+}
+
+/// A shard's current sizes.
+pub(crate) struct Sizes {
+    pub connection_count: usize,
+    pub stalled_count: usize,
+    pub room_count: usize,
+    pub history_reader_count: usize,
+    pub request_count: usize,
+    pub request_bytes: usize,
+    pub outbox_bytes: usize,
+    pub room_buffer_bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Statistics {
+    pub counts: Counts,
+    /// The connections whose socket accepts no bytes.
+    pub stalled_count: usize,
+    /// The one delivery that is being timed: its connection, and when its event arrived.
+    pub timed_delivery: Option<(ConnectionId, Duration)>,
+    /// When the event of the last timed delivery arrived, once that is written.
+    emit_started_at: Option<Duration>,
+}
+
+impl Statistics {
+    pub fn count_disconnection(&mut self, reason: &'static str) {
+        *self.counts.disconnections.entry(reason).or_default() += 1;
+    }
+
+    /// Ends the timing of a delivery to connection `id`, if there is one.
+    pub fn finish_delivery(&mut self, id: ConnectionId, is_written: bool) {
+        if let Some((_, arrived_at)) = self.timed_delivery.take_if(|(timed_id, _)| *timed_id == id) {
+            self.emit_started_at = is_written.then_some(arrived_at);
+        }
+    }
+}
+
+impl Core {
+    /// Returns when a sampled event arrived, if the last [`Core::flush`] wrote it to its listener.
+    pub(crate) fn take_emit_start(&mut self) -> Option<Duration> {
+        self.statistics.emit_started_at.take()
+    }
+
+    pub(crate) fn take_statistics(&mut self) -> (Counts, Sizes) {
+        let (room_count, room_buffer_bytes) = self.rooms.get_size();
+        let sizes = Sizes {
+            connection_count: self.connections.len(),
+            stalled_count: self.statistics.stalled_count,
+            room_count,
+            history_reader_count: self.history.count_readers(),
+            request_count: self.requests.count_pending(),
+            request_bytes: self.requests.get_size_bytes(),
+            outbox_bytes: self.outbox_bytes,
+            room_buffer_bytes,
+        };
+        (std::mem::take(&mut self.statistics.counts), sizes)
+    }
+}

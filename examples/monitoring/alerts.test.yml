@@ -1,0 +1,30 @@
+# Run with `promtool test rules`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: the leader's process disappears
+    interval: 15s
+    input_series:
+      - { series: 'curlew_is_leader{job="curlew",instance="n1"}', values: "1 1 stale" }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: CurlewNoLeader, exp_alerts: [] }
+      - eval_time: 1m
+        alertname: CurlewNoLeader
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No node leads, so every write fails. Restore a majority of the nodes.
+  - name: rejections are ordinary, and overload is not
+    interval: 1m
+    input_series:
+      - { series: 'curlew_calls_total{code="ok"}', values: "0+900x20" }
+      - { series: 'curlew_calls_total{code="app"}', values: "0+100x20" }
+      - { series: 'curlew_calls_total{code="overloaded"}', values: "0+0x10 100+100x9" }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: CurlewRefusingCalls, exp_alerts: [] }
+      - eval_time: 20m
+        alertname: CurlewRefusingCalls
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: More than 1% of the calls are shed or time out.

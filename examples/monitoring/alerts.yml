@@ -1,0 +1,88 @@
+# Example Prometheus alert rules. They expect one cluster's nodes and gateways in the job `curlew`, and
+# need no token. docs/monitoring.md describes the metrics.
+groups:
+  - name: curlew
+    rules:
+      - alert: CurlewNoLeader
+        expr: (max(curlew_is_leader{job="curlew"}) or vector(0)) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: No node leads, so every write fails. Restore a majority of the nodes.
+      - alert: CurlewProcessDown
+        expr: up{job="curlew"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: CurlewNotReady
+        expr: curlew_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /v1/status gives the reason."
+      - alert: CurlewFrequentElections
+        expr: max(increase(curlew_elections_total[10m])) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: The leader keeps changing. Check the disks, the network and --election-timeout-ms.
+      - alert: CurlewMemberLagging
+        expr: max by (member) (curlew_member_lag_records) > 50000
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} is {{ $value }} records behind."
+      - alert: CurlewDiskFull
+        expr: increase(curlew_disk_full_errors_total[1m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log. Free disk space."
+      - alert: CurlewSlowDisk
+        expr: histogram_quantile(0.99, rate(curlew_stage_duration_seconds_bucket{stage="sync"}[5m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "1% of the syncs on {{ $labels.instance }} take more than 50 ms."
+      - alert: CurlewCheckpointsFailing
+        expr: increase(curlew_checkpoint_failures_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write a checkpoint, so its log grows."
+      - alert: CurlewSlowCalls
+        expr: histogram_quantile(0.99, sum by (kind, le) (rate(curlew_call_duration_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "1% of the calls of kind {{ $labels.kind }} take more than 100 ms."
+      - alert: CurlewRefusingCalls
+        expr: |
+          sum(rate(curlew_calls_total{code=~"overloaded|unavailable|outcome_unknown"}[5m]))
+            / sum(rate(curlew_calls_total[5m])) > 0.01
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: More than 1% of the calls are shed or time out.
+      - alert: CurlewTasksLate
+        expr: min(curlew_task_overdue_seconds) > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The oldest pending task is {{ $value | humanizeDuration }} overdue."
+      - alert: CurlewTasksFailed
+        expr: max(curlew_tasks{state="failed"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} tasks have used up their attempts. See `curlew task list --failed`."
+      - alert: CurlewSlowListeners
+        expr: curlew_stalled_connections > 100 and curlew_stalled_connections > 0.05 * curlew_connections
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "More than 5% of the clients of {{ $labels.instance }} do not read their sockets."
+      - alert: CurlewDescriptorsExhausted
+        expr: process_open_fds{job="curlew"} > 0.9 * process_max_fds{job="curlew"}
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses 90% of its file descriptors."
