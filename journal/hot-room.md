@@ -69,7 +69,7 @@ waited 24 s each second and ran for 9.4. The generator's turns took 49 to 165 ms
 
 - Listeners in `SCHED_IDLE` starved (hot p50 3.3 s, busy). Their full sockets then made the servers touch fresh pages, which took
   a quarter of the gateways' time. Nice 5 is a compromise.
-- A tenth of the deliveries went to listeners that were more than 3 s behind, each of which read and encoded its own pages of
+- Up to a tenth of the deliveries went to listeners that were more than 3 s behind, each of which read and encoded its own pages of
   history. A hot room's events now stay buffered for 60 s, so a gateway's memory grows for that first minute. This was not measured
   by itself.
 - Threads of a lower priority for the sweeps were not built: a listener's replies would wait for a starved thread.
@@ -80,7 +80,8 @@ In a profile at `peak`, 58% of a shard's samples were in switching to it and in 
 
 - A shard reads its link's socket itself instead of through a thread.
 - The answer to a ping replaces the next heartbeat, which by arithmetic saves 20,000 writes a second at 200,000 connections.
-- An idle shard ticks when its link's status arrives, 10 times a second, and has no timer of its own.
+- An idle shard ticks when its link's status arrives, 10 times a second, and has no timer of its own. A nearly idle
+  gateway switches 26 times a second and uses 0.4% of a core (busy), where it woke 170 times and used 1 to 3%.
 - A shard with eight calls in flight lets input gather for a quarter of their latency, at most 1 ms. A fixed interval would
   slow a lone caller.
 - A standalone gateway has a shard for each 10,000 descriptors instead of four.

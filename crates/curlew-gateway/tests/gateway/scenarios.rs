@@ -419,14 +419,20 @@ fn history_is_read_at_the_configured_rate() {
     assert_eq!(simulation.clients[0].take_transcript().len(), 2_001);
 }
 
-#[test]
-fn hot_room_is_batched_while_a_quiet_room_is_not_delayed() {
-    let config = GatewayConfig { paced_writes_per_s: 1_000, ..create_config(Topology::Embedded) };
+/// Clients 1 to 300 are in the room `hot`.
+fn start_hot_room(config: GatewayConfig) -> Simulation {
     let mut simulation = start_simulation(config, None);
     for _ in 0..300 {
         let index = simulation.add_client(None);
         simulation.join(index, &["hot"]);
     }
+    simulation
+}
+
+#[test]
+fn hot_room_is_batched_while_a_quiet_room_is_not_delayed() {
+    let config = GatewayConfig { paced_writes_per_s: 1_000, ..create_config(Topology::Embedded) };
+    let mut simulation = start_hot_room(config);
     simulation.run_for_ms(10);
     for _ in 0..500 {
         commit_records(&mut simulation, &["hot", "a"]);
@@ -444,11 +450,7 @@ fn hot_room_is_batched_while_a_quiet_room_is_not_delayed() {
 #[test]
 fn replies_to_a_hot_room_s_listeners_do_not_add_to_their_later_writes() {
     let config = GatewayConfig { paced_writes_per_s: 1, ..create_config(Topology::Embedded) };
-    let mut simulation = start_simulation(config, None);
-    for _ in 0..300 {
-        let index = simulation.add_client(None);
-        simulation.join(index, &["hot"]);
-    }
+    let mut simulation = start_hot_room(config);
     for step in 0..900 {
         if step < 400 && step % 25 == 0 {
             simulation.send(1, ClientFrame::Ping {});
@@ -468,11 +470,7 @@ fn replies_to_a_hot_room_s_listeners_do_not_add_to_their_later_writes() {
 fn stalled_listener_of_a_hot_room_catches_up_without_the_history() {
     // This rate allows one page of history, and the listener falls behind three times.
     let config = GatewayConfig { history_bytes_per_s: 1, ..create_config(Topology::Embedded) };
-    let mut simulation = start_simulation(config, None);
-    for _ in 0..300 {
-        let index = simulation.add_client(None);
-        simulation.join(index, &["hot"]);
-    }
+    let mut simulation = start_hot_room(config);
     for round in 0..3 {
         simulation.run_for_ms(10);
         simulation.clients[1].take_transcript();
