@@ -1,24 +1,12 @@
-// The demo's dashboard in real Chromium. `CHROMIUM_BIN` overrides the browser on PATH, and
+// The demo's dashboard in real Chromium.
 // `DASHBOARD_SCREENSHOT` names a file to save the page's last state to.
 
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
-import { chromium, type Page } from "playwright-core";
+import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { launchBrowser } from "./browser.ts";
 import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
-
-function findChromium(): string {
-  const candidates = (process.env.PATH ?? "")
-    .split(delimiter)
-    .flatMap((directory) =>
-      ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)),
-    );
-  const path = process.env.CHROMIUM_BIN ?? candidates.find(existsSync);
-  if (path === undefined) throw new Error("no chromium is on PATH: install it, or set CHROMIUM_BIN");
-  return path;
-}
 
 /** Waits until the feed shows `count` assignments that it does not show now. */
 async function waitForAssignments(page: Page, count: number): Promise<void> {
@@ -38,14 +26,10 @@ async function getConnectedNode(page: Page): Promise<string> {
 
 /** Starts the demo and a browser, lets `preparePage` intercept traffic, and waits for an assignment. */
 async function openDashboard(preparePage?: (page: Page) => Promise<unknown>) {
-  const demo = new LocalCluster("demo");
+  const demo = new LocalCluster(["demo"]);
   onTestFinished(() => demo.stop());
   const url = await demo.firstLine;
-  const browser = await chromium.launch({
-    executablePath: findChromium(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
-  onTestFinished(() => browser.close());
+  const browser = await launchBrowser();
   const page = await browser.newPage({ viewport: { width: 1280, height: 760 } });
   page.setDefaultTimeout(WAIT_OPTIONS.timeout);
   const pageErrors: Error[] = [];

@@ -1,6 +1,11 @@
 // Runs `curlew dev` or `curlew demo`, both of which restart a node that is killed.
 
-import { type ChildProcessWithoutNullStreams, execFile, spawn } from "node:child_process";
+import {
+  type ChildProcessWithoutNullStreams,
+  execFile,
+  type SpawnOptionsWithoutStdio,
+  spawn,
+} from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -14,7 +19,7 @@ export const REPOSITORY_DIRECTORY = resolve(fileURLToPath(import.meta.url), "../
 export const WAIT_OPTIONS = { timeout: 90_000, interval: 50 };
 export const TEST_TIMEOUT_MS = 300_000;
 
-const BINARY = resolve(REPOSITORY_DIRECTORY, process.env.CURLEW_BIN ?? "target/debug/curlew");
+export const BINARY = resolve(REPOSITORY_DIRECTORY, process.env.CURLEW_BIN ?? "target/debug/curlew");
 
 interface NodeProcess {
   name: string;
@@ -32,19 +37,20 @@ export class LocalCluster {
   private readonly closed: Promise<unknown>;
   /** The first line of standard output, which the command prints once it serves. */
   readonly firstLine: Promise<string>;
+  /** The lines of standard error so far. */
+  readonly notices: string[] = [];
 
-  constructor(...commandArguments: string[]) {
-    this.child = spawn(BINARY, commandArguments);
+  constructor(commandArguments: string[], options?: SpawnOptionsWithoutStdio) {
+    this.child = spawn(BINARY, commandArguments, options);
     this.closed = once(this.child, "close");
-    const log: string[] = [];
     createInterface(this.child.stderr).on("line", (line) => {
-      log.push(line);
+      this.notices.push(line);
       const [, name, pid, url] = /(\S+) pid=(\d+) url=(\S+)/.exec(line) ?? [];
       if (name && url) this.nodes.set(name, { name, pid: Number(pid), url });
     });
     this.firstLine = Promise.race([
       once(createInterface(this.child.stdout), "line").then(([line]) => line),
-      this.closed.then(() => Promise.reject(new Error(`${BINARY} exited:\n${log.join("\n")}`))),
+      this.closed.then(() => Promise.reject(new Error(`${BINARY} exited:\n${this.notices.join("\n")}`))),
     ]);
   }
 
@@ -88,7 +94,7 @@ export async function startDevCluster(appDirectory: string, nodeCount: number, s
   const directory = await mkdtemp(join(tmpdir(), "curlew-client-"));
   const secretFile = join(directory, "secret");
   if (secret !== undefined) await writeFile(secretFile, secret, { mode: 0o600 });
-  const cluster = new LocalCluster("dev", appDirectory, `--nodes=${nodeCount}`, `--data-dir=${directory}`);
+  const cluster = new LocalCluster(["dev", appDirectory, `--nodes=${nodeCount}`, `--data-dir=${directory}`]);
   return {
     cluster,
     urls: (await cluster.firstLine).split(","),
