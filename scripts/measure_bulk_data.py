@@ -4,22 +4,16 @@
 Usage: scripts/measure_bulk_data.py ROW_COUNT, after `cargo build --release`. The rows are jobs of the dispatch example.
 """
 
-import json
 import multiprocessing
 import random
-import shutil
-import socket
-import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-BINARY = ROOT / "target/release/curlew"
-NODE_COUNT = 5
+from local_cluster import NODE_COUNT, ROOT, Cluster
+
 PART_ROW_COUNT = 100_000
 HEADER = b"id,zone,state,driverId,revision,address,note,lat,lng,feeCents,createdAtMs,updatedAtMs,deadlineMs\n"
 
@@ -39,57 +33,7 @@ def generate_rows(ids: range) -> bytes:
     return "".join(lines).encode()
 
 
-def find_free_addresses(count: int) -> list[str]:
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
-    for listener in sockets:
-        listener.close()
-    return addresses
-
-
-class Cluster:
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.addresses = find_free_addresses(2 * NODE_COUNT)
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        (directory / "secret").write_bytes(subprocess.check_output([BINARY, "secret"]))
-
-    def start_node(self, index: int) -> None:
-        peers = ",".join(f"n{peer}={self.addresses[NODE_COUNT + peer]}" for peer in range(NODE_COUNT))
-        flags = {
-            "name": f"n{index}",
-            "data-dir": self.directory / f"n{index}",
-            "listen": self.addresses[index],
-            "peer-listen": self.addresses[NODE_COUNT + index],
-            "peers": peers,
-            "secret-file": self.directory / "secret",
-        }
-        arguments = [f"--{name}={value}" for name, value in flags.items()]
-        self.processes[index] = subprocess.Popen([BINARY, "node", *arguments], stderr=subprocess.DEVNULL)
-
-    def stop_node(self, index: int, is_wiped: bool) -> None:
-        process = self.processes.pop(index)
-        process.kill()
-        process.wait()
-        if is_wiped:
-            shutil.rmtree(self.directory / f"n{index}")
-
-    def restart_node(self, index: int) -> None:
-        self.start_node(index)
-        while self.processes[index].poll() is None:
-            try:
-                with urllib.request.urlopen(f"http://{self.addresses[index]}/v1/status", timeout=5) as response:
-                    if json.load(response)["ready"]:
-                        return
-            except OSError:
-                pass
-            time.sleep(0.05)
-        raise RuntimeError(f"n{index} has exited")
-
-    def run_command(self, *arguments: str | Path) -> None:
-        flags = [f"--url=http://{self.addresses[0]}", f"--secret-file={self.directory / 'secret'}"]
-        subprocess.run([BINARY, *arguments, *flags], check=True, stdout=subprocess.DEVNULL)
-
+class MeasuredCluster(Cluster):
     def measure_step(self, name: str, run_step: Callable[[], None]) -> None:
         """Prints the step's duration, and each node's highest resident memory since it started."""
         started_at = time.monotonic()
@@ -100,7 +44,7 @@ class Cluster:
         print(f"{name}: {duration_s:.1f} s, peak GB {peaks_gb}", flush=True)
 
 
-def measure_all_steps(cluster: Cluster, row_count: int) -> None:
+def measure_all_steps(cluster: MeasuredCluster, row_count: int) -> None:
     csv_path, backup_path = cluster.directory / "jobs.csv", cluster.directory / "backup"
     parts = [range(start, min(start + PART_ROW_COUNT, row_count)) for start in range(0, row_count, PART_ROW_COUNT)]
     with multiprocessing.Pool() as pool, csv_path.open("wb") as csv_file:
@@ -120,8 +64,7 @@ def measure_all_steps(cluster: Cluster, row_count: int) -> None:
     cluster.measure_step("restart", lambda: cluster.restart_node(1))
     cluster.stop_node(2, is_wiped=True)
     cluster.measure_step("catch-up of a wiped node", lambda: cluster.restart_node(2))
-    for index in range(NODE_COUNT):
-        cluster.stop_node(index, is_wiped=True)
+    cluster.stop_all_nodes(is_wiped=True)
     for index in range(NODE_COUNT):
         cluster.start_node(index)
     cluster.measure_step("restore", lambda: cluster.run_command("restore", backup_path))
@@ -130,12 +73,11 @@ def measure_all_steps(cluster: Cluster, row_count: int) -> None:
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory))
+        cluster = MeasuredCluster(Path(directory))
         try:
             measure_all_steps(cluster, int(sys.argv[1]))
         finally:
-            for index in list(cluster.processes):
-                cluster.stop_node(index, is_wiped=False)
+            cluster.stop_all_nodes(is_wiped=False)
 
 
 if __name__ == "__main__":
