@@ -183,7 +183,7 @@ impl Profile {
                         kill_leader_during_burst(cluster, timeline, workload.task_count).await
                     }
                     Self::Gps => keep_follower_down(cluster, timeline).await,
-                    Self::RollingRestart => restart_nodes_in_turn(cluster, timeline).await,
+                    Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
                     _ => kill_leaders(cluster, timeline, kill_count).await,
                 }
             };
@@ -277,20 +277,28 @@ async fn time_restart(cluster: &mut LocalCluster, timeline: &Timeline) -> Result
     Ok(())
 }
 
-/// Restarts the leader first, so that later restarts may meet its successor. Each must fall within the load.
-async fn restart_nodes_in_turn(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+/// Restarts the leader first, so that later restarts may meet its successor, and the standalone gateways last.
+/// Each restart must fall within the load.
+async fn restart_servers_in_turn(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
     let (first_index, _) = timeline.access.wait_for_leader().await?;
     let node_count = cluster.nodes().len();
-    for turn in 0..node_count {
-        timeline.sleep_until_fraction((turn as f64 + 0.1) / node_count as f64).await;
+    let turn_count = node_count + cluster.gateways().len();
+    for turn in 0..turn_count {
+        timeline.sleep_until_fraction((turn as f64 + 0.1) / turn_count as f64).await;
         require_option(
             timeline.is_load_running(),
-            format!("the load ended after {turn} of {node_count} restarts: raise --duration-s"),
+            format!("the load ended after {turn} of {turn_count} restarts: raise --duration-s"),
         )?;
-        let index = (first_index + turn) % node_count;
         timeline.record_crash();
-        cluster.nodes_mut()[index].terminate(RECOVERY_TIMEOUT)?;
-        start_and_catch_up(cluster, timeline, index).await?;
+        if let Some(index) = turn.checked_sub(node_count) {
+            cluster.gateways_mut()[index].terminate(RECOVERY_TIMEOUT)?;
+            cluster.start_all()?;
+            timeline.watch_processes(cluster);
+        } else {
+            let index = (first_index + turn) % node_count;
+            cluster.nodes_mut()[index].terminate(RECOVERY_TIMEOUT)?;
+            start_and_catch_up(cluster, timeline, index).await?;
+        }
     }
     Ok(())
 }

@@ -1,5 +1,9 @@
 //! SIGKILL and SIGTERM under load.
 
+use std::time::Duration;
+
+use curlew_client::{CallOptions, Endpoints, HttpClient};
+
 use crate::support::*;
 
 #[test]
@@ -52,6 +56,41 @@ fn terminating_each_node_in_turn_hands_over_and_fails_no_call() {
             cluster.commit_increments().await;
             cluster.start_all()?;
         }
+        Ok(())
+    });
+    assert_eq!((summary.failed_write_count, summary.failed_read_count, summary.gap_count), (0, 0, 0));
+}
+
+/// Follows the rolling restart of `docs/operations.md`, with a listener and a continuous HTTP caller.
+#[test]
+fn a_rolling_restart_of_nodes_and_gateways_fails_no_call_and_leaves_no_gap() {
+    let summary = Setup { gateway_count: 2, ..Setup::default() }.run_under_load(async |cluster, _| {
+        cluster.client = cluster.connect_to_gateways(&[0, 1]);
+        let mut listener = Listener::join(&cluster.client).await;
+        let endpoints = Endpoints::parse(cluster.gateways().iter().map(|gateway| gateway.url()))?;
+        let caller = HttpClient::new(endpoints, Some(&cluster.mint_admin_token()?))?.with_timeout(TIMEOUT);
+        let (stop_sender, stop_receiver) = tokio::sync::watch::channel(false);
+        let calls = tokio::spawn(async move {
+            let (args, mut call_count) = (encode_arguments(&json!({})), 0);
+            while !*stop_receiver.borrow() {
+                caller.call("increment", &args, &CallOptions::default()).await?.result?;
+                call_count += 1;
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            anyhow::Ok(call_count)
+        });
+        for index in cluster.list_leader_first()? {
+            assert!(cluster.nodes_mut()[index].terminate(TIMEOUT)?.success());
+            cluster.start_all()?;
+        }
+        for index in [0, 1] {
+            assert!(cluster.gateways_mut()[index].terminate(TIMEOUT)?.success());
+            cluster.start_all()?;
+        }
+        stop_sender.send(true)?;
+        cluster.count += calls.await??;
+        cluster.commit_increment().await;
+        listener.expect_events_through(cluster.count).await;
         Ok(())
     });
     assert_eq!((summary.failed_write_count, summary.failed_read_count, summary.gap_count), (0, 0, 0));
