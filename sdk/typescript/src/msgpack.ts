@@ -47,12 +47,21 @@ function restoreValue(value: unknown): unknown {
   if (typeof value === "bigint") return Number.isSafeInteger(Number(value)) ? Number(value) : value;
   if (typeof value !== "object" || value === null || value instanceof Uint8Array) return value;
   if (value instanceof DecodedBigInt) return value.value;
-  if (Array.isArray(value)) return value.map(restoreValue);
+  if (Array.isArray(value)) {
+    for (let index = 0; index < value.length; index++) value[index] = restoreValue(value[index]);
+    return value;
+  }
+  // The decoder's objects are changed in place, because copying them took most of the time.
+  const object = value as Record<string, unknown>;
+  let hasEscapedKey = false;
+  for (const key of Object.keys(object)) {
+    const item = object[key];
+    if (typeof item === "object" || typeof item === "bigint") object[key] = restoreValue(item);
+    hasEscapedKey ||= key[0] === KEY_ESCAPE;
+  }
+  if (!hasEscapedKey) return object;
   return Object.fromEntries(
-    Object.entries(value).map(([key, item]) => [
-      key.startsWith(KEY_ESCAPE) ? key.slice(1) : key,
-      restoreValue(item),
-    ]),
+    Object.entries(object).map(([key, item]) => [key[0] === KEY_ESCAPE ? key.slice(1) : key, item]),
   );
 }
 
