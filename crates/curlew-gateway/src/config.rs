@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{ClusterSecret, NodeName};
+use curlew_types::NodeName;
 
-use crate::CertificateStore;
+use crate::{CertificateStore, OriginPattern, TokenVerifier};
 
 /// The nodes that a gateway starts from. It learns the other members from them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,8 +21,10 @@ pub enum Topology {
 pub struct GatewayConfig {
     /// The name of the embedding node, or of the standalone gateway.
     pub name: NodeName,
-    /// The secret from which the token key is derived.
-    pub secret: ClusterSecret,
+    /// Verifies clients' tokens.
+    pub tokens: TokenVerifier,
+    /// The origins of the web pages that may use the gateway, besides its own.
+    pub allowed_origins: Vec<OriginPattern>,
     /// The nodes to use.
     pub topology: Topology,
     /// The certificate with which every client must use TLS. Without one, clients use plain text.
@@ -68,10 +70,11 @@ pub struct GatewayConfig {
 
 impl GatewayConfig {
     /// Returns the default settings.
-    pub fn new(name: NodeName, secret: ClusterSecret, topology: Topology) -> Self {
+    pub fn new(name: NodeName, tokens: TokenVerifier, topology: Topology) -> Self {
         Self {
             name,
-            secret,
+            tokens,
+            allowed_origins: Vec::new(),
             topology,
             certificates: None,
             tls_handshake_timeout: Duration::from_secs(10),

@@ -7,6 +7,8 @@ mod certificate;
 mod config;
 mod connector;
 pub mod core;
+mod cors;
+pub mod delegation;
 mod input_pool;
 mod metrics;
 #[cfg(feature = "oracles")]
@@ -18,13 +20,16 @@ mod server;
 mod sse;
 pub mod token;
 mod validation;
+mod verifier;
 mod websocket;
 mod wire;
 
 pub use certificate::{CertificateError, CertificateStore};
 pub use config::{GatewayConfig, Topology};
 pub use connector::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget};
+pub use cors::OriginPattern;
 pub use metrics::{Metrics, Registry};
 pub use rate_limits::RateLimits;
 pub use server::{Gateway, GatewayHandle};
+pub use verifier::{TokenAuthority, TokenVerifier};
 pub use wire::FrameDecoder;

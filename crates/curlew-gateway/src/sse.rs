@@ -24,10 +24,11 @@ use crate::wire::Format;
 /// The delays before `EventSource` reconnects, and before a retry after `overloaded`. The spread keeps clients from returning together.
 pub(crate) const RETRY_RANGE_MS: Range<u32> = 250..2000;
 
-/// `X-Accel-Buffering` keeps nginx from holding events back.
+/// `X-Accel-Buffering` keeps nginx from holding events back. A request from an origin that is not allowed
+/// never reaches a shard, so the wildcard grants nothing, and no connection has to store its origin.
 const RESPONSE_HEAD: &[u8] =
     b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncache-control: no-store\r\n\
-    x-accel-buffering: no\r\nconnection: close\r\n\r\n";
+    x-accel-buffering: no\r\naccess-control-allow-origin: *\r\nconnection: close\r\n\r\n";
 
 #[derive(Serialize)]
 struct MessageData<'a> {
@@ -95,6 +96,7 @@ fn write_event(
 pub(crate) fn write_refusal(error: CallError, is_admin: bool, output: &mut Vec<u8>) {
     let (mut parts, body) = response::create_call_response(Err(error), None, is_admin).into_parts();
     parts.headers.insert(header::CONTENT_LENGTH, body.len().into());
+    parts.headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     parts.headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
     output.extend_from_slice(&response::encode_head(&Response::from_parts(parts, ())));
     output.extend_from_slice(&body);

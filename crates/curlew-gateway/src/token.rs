@@ -1,6 +1,5 @@
 //! Mints and verifies tokens: JSON Web Tokens signed with HS256 under a key derived from the cluster secret.
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
@@ -9,19 +8,23 @@ use std::time::{Duration, SystemTime};
 use curlew_protocol::link::ADDRESS_GROUP_COUNT;
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TOKEN_BYTES};
 use curlew_types::{Auth, CallError, ClusterSecret, Payload, SystemCode};
-use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::errors::{Error, ErrorKind};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use parking_lot::RwLock;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::rate_limits::get_network;
 
 const KEY_PURPOSE: &str = "token";
-/// The total length of the tokens that a [`TokenCache`] holds. It is emptied when it is full.
-const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
+
+/// One for each group of addresses.
+pub(crate) static ANONYMOUS_AUTHS: LazyLock<[Arc<Auth>; ADDRESS_GROUP_COUNT]> = LazyLock::new(|| {
+    let create_auth =
+        |index| Auth { address_group: Some(format!("addresses {index}").into()), ..Auth::ANONYMOUS };
+    std::array::from_fn(|index| Arc::new(create_auth(index)))
+});
 
 /// A caller whose token, if it has one, was verified.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// What procedures and access rules see.
     pub auth: Arc<Auth>,
@@ -32,16 +35,29 @@ pub struct Identity {
 impl Identity {
     /// Returns the identity of a caller without a token at `address`.
     pub fn create_anonymous(address: IpAddr) -> Self {
-        static AUTHS: LazyLock<[Arc<Auth>; ADDRESS_GROUP_COUNT]> = LazyLock::new(|| {
-            let create_auth =
-                |index| Auth { address_group: Some(format!("addresses {index}").into()), ..Auth::ANONYMOUS };
-            std::array::from_fn(|index| Arc::new(create_auth(index)))
-        });
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(get_network(address));
-        Self { auth: Arc::clone(&AUTHS[hash as usize % ADDRESS_GROUP_COUNT]), expires_ms: None }
+        Self { auth: Arc::clone(&ANONYMOUS_AUTHS[hash as usize % ADDRESS_GROUP_COUNT]), expires_ms: None }
     }
 
-    fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
+    /// Checks, at the Unix time `now_ms`, the `claims` of a token whose signature is valid.
+    pub fn from_claims(claims: &serde_json::Value, now_ms: u64) -> Result<Self, CallError> {
+        let known = KnownClaims::deserialize(claims).map_err(|_| {
+            create_invalid_token_error(
+                "it needs a string `sub` and an integer `exp`, and `roles` must be strings",
+            )
+        })?;
+        check_subject(&known.sub)?;
+        if now_ms / 1000 < known.nbf {
+            return Err(create_invalid_token_error("its `nbf` is in the future"));
+        }
+        let claims = Payload::from_value(claims)
+            .map_err(|_| create_invalid_token_error("its claims are not a value"))?;
+        let auth =
+            Arc::new(Auth { subject: Some(known.sub), roles: known.roles, claims, address_group: None });
+        Self { auth, expires_ms: Some(known.exp.min(MAX_EXPIRY_S) * 1000) }.check_expiry(now_ms)
+    }
+
+    pub(crate) fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
         if self.expires_ms.is_some_and(|expires_ms| now_ms >= expires_ms) {
             Err(create_expiry_error())
         } else {
@@ -69,8 +85,8 @@ pub(crate) fn create_expiry_error() -> CallError {
     CallError::system(SystemCode::TokenExpired, "the token has expired")
 }
 
-/// `reason` never quotes the token, because errors reach logs.
-pub(crate) fn create_invalid_token_error(reason: &str) -> CallError {
+/// Returns `invalid_token`. `reason` never quotes the token, because errors reach logs.
+pub fn create_invalid_token_error(reason: &str) -> CallError {
     CallError::system(SystemCode::InvalidToken, format!("the token is invalid: {reason}"))
 }
 
@@ -81,7 +97,7 @@ fn check_subject(subject: &str) -> Result<(), CallError> {
     Err(create_invalid_token_error(&format!("its subject must have 1 to {MAX_IDENTIFIER_BYTES} bytes")))
 }
 
-fn check_length(token: &str) -> Result<(), CallError> {
+pub(crate) fn check_length(token: &str) -> Result<(), CallError> {
     if token.len() <= MAX_TOKEN_BYTES {
         return Ok(());
     }
@@ -92,23 +108,18 @@ fn check_length(token: &str) -> Result<(), CallError> {
 #[derive(Clone)]
 pub struct TokenKey {
     encoding_key: EncodingKey,
-    decoding_key: DecodingKey,
+    decoding_keys: Vec<DecodingKey>,
     validation: Validation,
 }
 
 impl TokenKey {
     /// Derives the key from `secret`.
     pub fn new(secret: &ClusterSecret) -> Self {
-        let key = secret.derive_key(KEY_PURPOSE);
-        // The library checks the algorithm and signature only. Its time checks read the system clock
-        // and allow a minute of leeway.
-        let mut validation = Validation::new(Algorithm::HS256);
-        validation.required_spec_claims.clear();
-        (validation.validate_exp, validation.validate_aud) = (false, false);
+        let keys = secret.derive_accepted_keys(KEY_PURPOSE);
         Self {
-            encoding_key: EncodingKey::from_secret(&key),
-            decoding_key: DecodingKey::from_secret(&key),
-            validation,
+            encoding_key: EncodingKey::from_secret(&keys[0]),
+            decoding_keys: keys.iter().map(|key| DecodingKey::from_secret(key)).collect(),
+            validation: create_validation(Algorithm::HS256),
         }
     }
 
@@ -124,8 +135,7 @@ impl TokenKey {
         check_subject(subject)?;
         let expires_ms = u64::try_from(u128::from(now_ms) + ttl.as_millis()).unwrap_or(u64::MAX);
         let expires_s = expires_ms.div_ceil(1000).min(MAX_EXPIRY_S);
-        let claims =
-            serde_json::json!({ "sub": subject, "roles": roles, "iat": now_ms / 1000, "exp": expires_s });
+        let claims = serde_json::json!({ "sub": subject, "roles": roles, "iat": now_ms / 1000, "iat_ms": now_ms, "exp": expires_s });
         let token = jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &self.encoding_key)
             .expect("an HMAC key signs any JSON object");
         check_length(&token).map(|()| token)
@@ -135,65 +145,30 @@ impl TokenKey {
     /// `token_expired`.
     pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
         check_length(token)?;
-        let decoded = jsonwebtoken::decode::<serde_json::Value>(token, &self.decoding_key, &self.validation);
-        let claims = decoded.map(|data| data.claims).map_err(|error| {
-            create_invalid_token_error(match error.kind() {
-                ErrorKind::InvalidSignature => "it was not signed with this cluster's secret",
+        let decode = |key| jsonwebtoken::decode::<serde_json::Value>(token, key, &self.validation);
+        let is_other_key = |error: &Error| *error.kind() == ErrorKind::InvalidSignature;
+        match self.decoding_keys.iter().map(decode).find(|result| !result.as_ref().is_err_and(is_other_key)) {
+            Some(Ok(data)) => Identity::from_claims(&data.claims, now_ms),
+            Some(Err(error)) => Err(create_invalid_token_error(match error.kind() {
                 ErrorKind::InvalidAlgorithm => "its algorithm is not HS256",
                 _ => "it is not a JSON Web Token",
-            })
-        })?;
-        let known = KnownClaims::deserialize(&claims).map_err(|_| {
-            create_invalid_token_error(
-                "it needs a string `sub` and an integer `exp`, and `roles` must be strings",
-            )
-        })?;
-        check_subject(&known.sub)?;
-        if now_ms / 1000 < known.nbf {
-            return Err(create_invalid_token_error("its `nbf` is in the future"));
+            })),
+            None => Err(create_invalid_token_error("it was not signed with this cluster's secret")),
         }
-        let claims = Payload::from_value(&claims)
-            .map_err(|_| create_invalid_token_error("its claims are not a value"))?;
-        let auth =
-            Arc::new(Auth { subject: Some(known.sub), roles: known.roles, claims, address_group: None });
-        Identity { auth, expires_ms: Some(known.exp.min(MAX_EXPIRY_S) * 1000) }.check_expiry(now_ms)
     }
+}
+
+/// Returns the settings with which the library checks only `algorithm` and the signature. Its time checks
+/// read the system clock and allow a minute of leeway.
+pub fn create_validation(algorithm: Algorithm) -> Validation {
+    let mut validation = Validation::new(algorithm);
+    validation.required_spec_claims.clear();
+    (validation.validate_exp, validation.validate_aud) = (false, false);
+    validation
 }
 
 /// The end of the year 9999. A later expiry is read as this one, which every client can represent.
 const MAX_EXPIRY_S: u64 = 253_402_300_799;
-
-/// Remembers verified tokens, because an HTTP client presents the same one with every request.
-pub(crate) struct TokenCache {
-    key: TokenKey,
-    entries: RwLock<CacheEntries>,
-}
-
-#[derive(Default)]
-struct CacheEntries {
-    identities: HashMap<Box<str>, Identity>,
-    token_bytes: usize,
-}
-
-impl TokenCache {
-    pub fn new(key: TokenKey) -> Self {
-        Self { key, entries: RwLock::default() }
-    }
-
-    pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
-        if let Some(identity) = self.entries.read().identities.get(token) {
-            return identity.clone().check_expiry(now_ms);
-        }
-        let identity = self.key.verify(token, now_ms)?;
-        let mut entries = self.entries.write();
-        if entries.token_bytes >= MAX_CACHED_TOKEN_BYTES {
-            *entries = CacheEntries::default();
-        }
-        entries.token_bytes += token.len();
-        entries.identities.insert(token.into(), identity.clone());
-        Ok(identity)
-    }
-}
 
 #[cfg(test)]
 mod tests {
@@ -218,7 +193,7 @@ mod tests {
     fn token_is_valid_until_the_millisecond_of_its_expiry() {
         let key = create_key(1);
         let token = key.mint("ann", &["driver".into()], NOW_MS, TTL).unwrap();
-        let cache = TokenCache::new(key.clone());
+        let cache = crate::TokenVerifier::new(ClusterSecret::generate([1; 32]), None);
         let identity = cache.verify(&token, NOW_MS + 59_999).unwrap();
         assert_eq!(
             (identity.auth.subject.as_deref(), identity.expires_ms),
@@ -226,7 +201,7 @@ mod tests {
         );
         assert_eq!(
             identity.auth.claims.to_json().unwrap(),
-            r#"{"sub":"ann","roles":["driver"],"iat":1700000000,"exp":1700000060}"#
+            r#"{"sub":"ann","roles":["driver"],"iat":1700000000,"iat_ms":1700000000000,"exp":1700000060}"#
         );
         for result in [key.verify(&token, NOW_MS + 60_000), cache.verify(&token, NOW_MS + 60_000)] {
             assert_eq!(get_error_code(result), Some(SystemCode::TokenExpired));

@@ -1,7 +1,7 @@
 //! The limits on requests that WebSocket and HTTP share.
 
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
-use curlew_types::{CallError, RoomAddress, SystemCode};
+use curlew_types::{CallError, RoomAddress, SessionCall, SystemCode};
 
 /// Refuses a `count` of `subject` that is above `limit`.
 pub(crate) fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), CallError> {
@@ -16,6 +16,20 @@ pub(crate) fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(
 
 pub(crate) fn validate_procedure_name(name: &str) -> Result<(), CallError> {
     check_limit("the procedure name's length in bytes", name.len(), MAX_NAME_BYTES)
+}
+
+pub(crate) fn validate_idempotency_key(key: &str) -> Result<(), CallError> {
+    if key.is_empty() {
+        return Err(create_malformed_error("the Idempotency-Key header is empty"));
+    }
+    check_limit("the Idempotency-Key's length in bytes", key.len(), MAX_IDENTIFIER_BYTES)
+}
+
+pub(crate) fn validate_session_call(number: u64, order: SessionCall) -> Result<(), CallError> {
+    if order.previous >= number || order.lowest > number {
+        return Err(create_malformed_error("mutate requires previous < id and lowest <= id"));
+    }
+    Ok(())
 }
 
 pub(crate) fn validate_room_count(room_count: usize) -> Result<(), CallError> {

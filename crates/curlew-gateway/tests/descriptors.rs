@@ -7,7 +7,9 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_gateway::{Connector, Gateway, GatewayConfig, GatewaySink, LinkSender, LinkTarget, Topology};
+use curlew_gateway::{
+    Connector, Gateway, GatewayConfig, GatewaySink, LinkSender, LinkTarget, TokenVerifier, Topology,
+};
 use curlew_protocol::link::LinkRequest;
 use curlew_types::ClusterSecret;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -54,7 +56,11 @@ fn gateway_survives_a_lack_of_descriptors_and_leaves_a_reserve() {
     let clients: Vec<_> = (0..DESCRIPTOR_LIMIT).map(|_| create_client()).collect();
     let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT.into()), ..getrlimit(Resource::Nofile) };
     setrlimit(Resource::Nofile, limit).unwrap();
-    let config = GatewayConfig::new("n1".into(), ClusterSecret::generate([1; 32]), Topology::Embedded);
+    let config = GatewayConfig::new(
+        "n1".into(),
+        TokenVerifier::new(ClusterSecret::generate([1; 32]), None),
+        Topology::Embedded,
+    );
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let gateway =
         Gateway::start(GatewayConfig { shard_count: 1, ..config }, listener, Arc::new(SilentNode)).unwrap();

@@ -3,7 +3,11 @@
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use curlew_gateway::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget};
+use curlew_gateway::delegation::{Refusal, check_request};
+use curlew_gateway::token::read_unix_time_ms;
+use curlew_gateway::{
+    Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget, TokenVerifier,
+};
 use curlew_protocol::codec::{CodecError, encode_link_message, take_link_message};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use parking_lot::Mutex;
@@ -11,7 +15,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::dispatcher::{Dispatcher, RouterLink};
-use crate::transport::{Connection, MessageSender, PolledConnection, TransportConfig, dial_gateway_link};
+use crate::token_checks::{NodeAuthority, serve_token_checks};
+use crate::transport::{
+    Connection, MessageSender, PolledConnection, Purpose, TransportConfig, dial_gateway_link,
+};
 
 /// Link messages are packed into one transport message until it has this size.
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
@@ -24,6 +31,8 @@ pub(crate) struct NodeConnector {
     /// The embedding node, if there is one.
     pub local_node: Option<Arc<Dispatcher>>,
     pub transport_config: TransportConfig,
+    /// Learns the nodes' addresses, if the gateway has only a gateway credential.
+    pub node_authority: Option<Arc<NodeAuthority>>,
 }
 
 impl Connector for NodeConnector {
@@ -33,6 +42,9 @@ impl Connector for NodeConnector {
                 self.local_node.as_ref().expect("only an embedded gateway has a local node").open_link(sink),
             );
         };
+        if let Some(authority) = &self.node_authority {
+            authority.record_address(Arc::clone(&address));
+        }
         let state = Arc::new(Mutex::new(RemoteState::Dialing(Vec::new())));
         let (config, thread_state, thread_sink) =
             (self.transport_config.clone(), Arc::clone(&state), Arc::clone(&sink));
@@ -125,9 +137,30 @@ impl LinkReader for RemoteReader {
 }
 
 /// Serves a link that a gateway in another process has opened, until it closes.
-pub(crate) fn serve_remote_link(dispatcher: &Arc<Dispatcher>, connection: Connection) {
-    let link = dispatcher.open_link(Arc::new(RemoteSink(connection.get_sender())));
-    receive_messages(connection, |requests| link.send_requests(requests));
+pub(crate) fn serve_remote_link(
+    dispatcher: &Arc<Dispatcher>,
+    tokens: &TokenVerifier,
+    connection: Connection,
+) {
+    let (purpose, sender) = (connection.get_purpose(), connection.get_sender());
+    if purpose == Purpose::TokenChecks {
+        return serve_token_checks(tokens, connection);
+    }
+    let link = dispatcher.open_link(Arc::new(RemoteSink(sender.clone())));
+    receive_messages(connection, |mut requests: Vec<LinkRequest>| {
+        if purpose != Purpose::GatewayLink {
+            let now_ms = read_unix_time_ms();
+            requests.retain_mut(|request| {
+                let Err(refusal) = check_request(tokens, request, now_ms) else { return true };
+                match refusal {
+                    Refusal::Respond(response) => send_messages(&sender, &[response]),
+                    Refusal::CloseLink => sender.close(),
+                }
+                false
+            });
+        }
+        link.send_requests(requests);
+    });
 }
 
 struct RemoteSink(MessageSender);
@@ -142,7 +175,7 @@ impl LinkSink for RemoteSink {
     }
 }
 
-fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message]) {
+pub(crate) fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message]) {
     let mut bytes = vec![LINK_VERSION];
     for (index, message) in messages.iter().enumerate() {
         encode_link_message(message, &mut bytes);
@@ -156,7 +189,7 @@ fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message
     }
 }
 
-fn receive_messages<Message: DeserializeOwned>(
+pub(crate) fn receive_messages<Message: DeserializeOwned>(
     connection: Connection,
     mut handle_batch: impl FnMut(Vec<Message>),
 ) {
@@ -172,7 +205,7 @@ fn receive_messages<Message: DeserializeOwned>(
     tracing::debug!(%remote, %reason, "a gateway link has closed");
 }
 
-fn decode_messages<Message: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<Message>, LinkError> {
+pub(crate) fn decode_messages<Message: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<Message>, LinkError> {
     let (&version, mut bytes) = bytes.split_first().ok_or(LinkError::Empty)?;
     if version != LINK_VERSION {
         return Err(LinkError::UnknownVersion(version));
@@ -183,7 +216,7 @@ fn decode_messages<Message: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<Messag
 
 /// Why a transport message is not a list of link messages.
 #[derive(Debug, thiserror::Error)]
-enum LinkError {
+pub(crate) enum LinkError {
     /// It has no bytes.
     #[error("the message has no link version")]
     Empty,

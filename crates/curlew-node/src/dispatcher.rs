@@ -232,7 +232,7 @@ impl Drop for RouterLink {
 }
 
 /// Passes what arrives at the peer port to the machines.
-pub(crate) struct PeerPortHandler(pub Arc<Dispatcher>);
+pub(crate) struct PeerPortHandler(pub Arc<Dispatcher>, pub curlew_gateway::TokenVerifier);
 
 impl TransportHandler for PeerPortHandler {
     fn handle_message(&self, peer: &NodeName, _lane: Lane, message: Vec<u8>) {
@@ -248,6 +248,6 @@ impl TransportHandler for PeerPortHandler {
     }
 
     fn serve_gateway_link(&self, link: Connection) {
-        serve_remote_link(&self.0, link);
+        serve_remote_link(&self.0, &self.1, link);
     }
 }

@@ -3,14 +3,17 @@
 mod connector;
 pub mod disk;
 mod dispatcher;
+mod jwks;
 mod logging;
 mod machine_thread;
 mod mailbox;
 mod metrics;
 mod options;
 mod process;
+mod secret_file;
 mod shared_machine;
 mod tls;
+mod token_checks;
 pub mod transport;
 mod watchdog;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use curlew_consensus::Timeouts;
+use curlew_gateway::OriginPattern;
 use curlew_replica::ReplicaConfig;
 use curlew_types::NodeName;
 use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX_NAME_BYTES};
@@ -69,7 +70,7 @@ pub struct ServerOptions {
     /// The address for clients: HTTP, WebSocket and Server-Sent Events.
     #[arg(long, env = "CURLEW_LISTEN", value_name = "HOST:PORT", value_parser = parse_address)]
     pub listen: String,
-    /// The file that holds the output of `curlew secret`.
+    /// The file that holds the output of `curlew secret`, or for a gateway of `curlew secret --gateway`. It is reloaded when it changes.
     #[arg(long, env = "CURLEW_SECRET_FILE", value_name = "FILE")]
     pub secret_file: PathBuf,
     /// The calls a second that one subject, or one address without a token, may make here. Admins are exempt.
@@ -80,6 +81,12 @@ pub struct ServerOptions {
     #[arg(long, env = "CURLEW_MAX_JOINS_PER_S", value_name = "COUNT", default_value_t = DEFAULT_MAX_JOINS_PER_S)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub max_joins_per_s: u32,
+    /// An origin whose web pages may use this process, such as https://app.example, http://localhost:* or *. Repeat it for several.
+    #[arg(long, env = "CURLEW_ALLOW_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
+    pub allow_origin: Vec<OriginPattern>,
+    /// The flags of an outside login service.
+    #[command(flatten)]
+    pub login: LoginOptions,
     /// The flags that decide whether clients use TLS.
     #[command(flatten)]
     pub tls: TlsOptions,
@@ -100,6 +107,24 @@ pub struct ServerOptions {
     /// The least severe entries to log, such as `debug` or `info,curlew_consensus=debug`.
     #[arg(long, env = "CURLEW_LOG", value_name = "FILTER", default_value = "info")]
     pub log_level: String,
+}
+
+/// The flags that make a process accept an outside login service's tokens.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoginOptions {
+    /// The JSON Web Key Set of an outside login service. Its tokens never grant the admin role.
+    #[arg(long, env = "CURLEW_JWKS_URL", value_name = "URL", requires_all = ["jwt_issuer", "jwt_audience"])]
+    pub jwks_url: Option<reqwest::Url>,
+    /// The `iss` that its tokens must have.
+    #[arg(long, env = "CURLEW_JWT_ISSUER", value_name = "ISSUER", requires = "jwks_url")]
+    pub jwt_issuer: Option<String>,
+    /// An `aud` that its tokens must include. Repeat it to accept any of several.
+    #[arg(long, env = "CURLEW_JWT_AUDIENCE", value_name = "AUDIENCE", requires = "jwks_url")]
+    pub jwt_audience: Vec<String>,
+    /// How often the key set is fetched again, and so how long a removed key stays valid.
+    #[arg(long, env = "CURLEW_JWKS_REFRESH_S", value_name = "SECONDS", default_value_t = 60)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub jwks_refresh_s: u64,
 }
 
 /// The flags for TLS on the --listen address.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use curlew_gateway::{
-    CertificateError, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, Topology,
+    CertificateError, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology,
 };
 use curlew_replica::{
     BootError, Inspector, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
@@ -21,10 +21,13 @@ use signal_hook::iterator::Signals;
 use crate::connector::NodeConnector;
 use crate::disk::{FileDisk, OpenDiskError};
 use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
+use crate::jwks::KeySet;
 use crate::logging::initialize_logging;
 use crate::machine_thread::{spawn_machine, spawn_thread};
 use crate::options::{ServerOptions, count_cores};
+use crate::secret_file::{read_secret, watch_secret};
 use crate::tls::prepare_tls;
+use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
 use crate::watchdog::spawn_workers;
 use crate::{GatewayOptions, NodeOptions};
@@ -52,6 +55,9 @@ pub enum NodeError {
         /// What is wrong with it.
         reason: String,
     },
+    /// `--jwks-url` cannot be used, for this reason.
+    #[error("cannot use --jwks-url: {0}")]
+    KeySet(String),
     /// A socket cannot be opened.
     #[error("cannot listen on {address}: {reason}")]
     Listen {
@@ -86,7 +92,9 @@ pub enum NodeError {
 /// Runs a node until SIGTERM or SIGINT, then hands over and drains. The caller then exits the process.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let config = options.create_replica_config()?;
-    let secret = prepare_process(&options.server)?;
+    prepare_process(&options.server);
+    let secret = read_secret(&options.server.secret_file, ClusterSecret::parse)?;
+    let tokens = TokenVerifier::new(secret.clone(), KeySet::start(&options.server.login)?);
     let disk = FileDisk::open(&options.data_dir, LOCK_TIMEOUT)?;
     let peer_socket = bind_socket(&options.peer_listen)?;
     let transport_config = TransportConfig {
@@ -104,9 +112,10 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let connector = NodeConnector {
         local_node: Some(Arc::clone(&dispatcher)),
         transport_config: transport_config.clone(),
+        node_authority: None,
     };
-    let gateway = start_gateway(&options.server, Topology::Embedded, connector, metrics)?;
-    start_storage_machines(&config, disk, transport_config, peer_socket, &dispatcher)?;
+    let gateway = start_gateway(&options.server, Topology::Embedded, tokens.clone(), connector, metrics)?;
+    start_storage_machines(&config, disk, transport_config, peer_socket, tokens, &dispatcher)?;
 
     let (mut signals, signal_dispatcher) = (Signals::new([SIGTERM, SIGINT])?, Arc::clone(&dispatcher));
     spawn_thread("signals", move || {
@@ -129,34 +138,48 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 
 /// Runs a standalone gateway until SIGTERM or SIGINT, then drains it.
 pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
-    let secret = prepare_process(&options.server)?;
+    prepare_process(&options.server);
+    let secret = read_secret(&options.server.secret_file, ClusterSecret::parse_for_gateway)?;
     // The allocator asks for huge pages, which suit a node's rows. Here they triple the memory per connection.
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot disable transparent huge pages");
     }
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
-    let connector =
-        NodeConnector { local_node: None, transport_config: TransportConfig::new(options.name, secret) };
-    let topology = Topology::Standalone(options.nodes.into_iter().map(Arc::from).collect());
-    let gateway = start_gateway(&options.server, topology, connector, Metrics::default())?;
+    let transport_config = TransportConfig::new(options.name, secret.clone());
+    let addresses: Vec<_> = options.nodes.into_iter().map(Arc::from).collect();
+    let node_authority = (secret.is_gateway_credential())
+        .then(|| Arc::new(NodeAuthority::new(transport_config.clone(), addresses.clone())));
+    let authority = match &node_authority {
+        Some(_) if options.server.login.jwks_url.is_some() => {
+            let reason = "nodes verify the tokens of a gateway with a gateway credential, so pass it to them";
+            return Err(NodeError::KeySet(reason.to_owned()));
+        }
+        Some(authority) => Some(Arc::clone(authority) as _),
+        None => KeySet::start(&options.server.login)?,
+    };
+    let connector = NodeConnector { local_node: None, transport_config, node_authority };
+    let tokens = TokenVerifier::new(secret, authority);
+    let gateway = start_gateway(
+        &options.server,
+        Topology::Standalone(addresses),
+        tokens,
+        connector,
+        Metrics::default(),
+    )?;
     signals.forever().next();
     gateway.drain();
     Ok(())
 }
 
-/// Sets up what every server process needs, and reads the secret.
-fn prepare_process(options: &ServerOptions) -> Result<ClusterSecret, NodeError> {
+/// Sets up what every server process needs.
+fn prepare_process(options: &ServerOptions) {
     initialize_logging(options.log_format, &options.log_level);
     // The usual soft limit of 1,024 descriptors suits `select`, which is not used. The hard limit stays.
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, "cannot raise the soft limit on open files to the hard limit");
     }
-    let path = &options.secret_file;
-    let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
-    text.and_then(|text| ClusterSecret::parse(&text).map_err(|error| error.to_string()))
-        .map_err(|reason| NodeError::Secret { path: path.clone(), reason })
 }
 
 fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {
@@ -166,12 +189,14 @@ fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {
 fn start_gateway(
     options: &ServerOptions,
     topology: Topology,
+    tokens: TokenVerifier,
     connector: NodeConnector,
     metrics: Metrics,
 ) -> Result<GatewayHandle, NodeError> {
-    let TransportConfig { name, secret, .. } = connector.transport_config.clone();
+    watch_secret(&options.secret_file, &connector.transport_config);
+    let name = connector.transport_config.name.clone();
     let rate_limits = RateLimits::new(options.max_calls_per_s, options.max_joins_per_s);
-    let config = GatewayConfig { rate_limits, metrics, ..GatewayConfig::new(name, secret, topology) };
+    let config = GatewayConfig { rate_limits, metrics, ..GatewayConfig::new(name, tokens, topology) };
     let listener = bind_socket(&options.listen)?;
     let config = GatewayConfig {
         certificates: prepare_tls(&options.tls, listener.local_addr()?)?,
@@ -179,6 +204,7 @@ fn start_gateway(
         shard_count: options
             .gateway_threads
             .map_or_else(|| Gateway::choose_shard_count(&config.topology, count_cores()), usize::from),
+        allowed_origins: options.allow_origin.clone(),
         allows_io_uring: !options.no_io_uring,
         ..config
     };
@@ -192,6 +218,7 @@ fn start_storage_machines(
     disk: FileDisk,
     transport_config: TransportConfig,
     peer_socket: TcpListener,
+    tokens: TokenVerifier,
     dispatcher: &Arc<Dispatcher>,
 ) -> Result<(), NodeError> {
     let mut outbox = dispatcher.create_outbox();
@@ -202,7 +229,7 @@ fn start_storage_machines(
     let transport = PeerTransport::start(
         transport_config,
         peer_socket,
-        Arc::new(PeerPortHandler(Arc::clone(dispatcher))),
+        Arc::new(PeerPortHandler(Arc::clone(dispatcher), tokens)),
     )?;
     dispatcher.transport.get_or_init(|| transport);
     spawn_machine("log-writer", machines.log_writer, |mailboxes| &mailboxes.log_writer, dispatcher);

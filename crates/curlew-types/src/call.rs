@@ -35,6 +35,17 @@ impl Auth {
         if self.subject.is_some() { &self.subject } else { &self.address_group }
     }
 
+    /// Returns the Unix time at which the token was issued: its `iat_ms`, or else its `iat`, or else 0.
+    pub fn get_issue_time_ms(&self) -> u64 {
+        #[derive(Default, Deserialize)]
+        struct IssueClaims {
+            iat_ms: Option<f64>,
+            iat: Option<f64>,
+        }
+        let IssueClaims { iat_ms, iat } = self.claims.to_value().unwrap_or_default();
+        iat_ms.or(iat.map(|seconds| seconds * 1000.0)).unwrap_or(0.0) as u64
+    }
+
     /// Returns whether the caller has the `admin` role.
     pub fn is_admin(&self) -> bool {
         self.roles.iter().any(|role| role == ADMIN_ROLE)

@@ -40,7 +40,7 @@ enum Command {
     /// Write the sources of @curlew/server and @curlew/client into an application
     Vendor(vendor::Options),
     /// Print a new cluster secret
-    Secret,
+    Secret(secret::Options),
     /// Run one node in the foreground
     Node(curlew_node::NodeOptions),
     /// Run a standalone gateway in the foreground
@@ -85,7 +85,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::New(options) => new::run(options),
         Command::Codegen(options) => codegen::run(options),
         Command::Vendor(options) => vendor::run(options),
-        Command::Secret => secret::run(),
+        Command::Secret(options) => secret::run(options),
         Command::Node(options) => Ok(curlew_node::run_node(options)?),
         Command::Gateway(options) => Ok(curlew_node::run_gateway(options)?),
         Command::Init(options) => run_async(init::run(options)),

@@ -237,7 +237,7 @@ impl<K: WorkerKind> WorkerPool<K> {
             pool.commands.push(command_sender);
             pool.counters.push(Counters::default());
             let partition = Partition { index: index as u32, count: options.worker_count };
-            let (secret_text, ca_file) = (access.secret.expose_text().to_owned(), access.ca_file.clone());
+            let (secret_text, ca_file) = (access.secret.expose_text(), access.ca_file.clone());
             let context = WorkerContext {
                 urls: urls.to_vec(),
                 secret_text,

@@ -73,7 +73,7 @@ impl WorkerHost {
                 Request::ReadClock => write_message(&mut writer, &self.clock.read_us())?,
                 Request::StartWorker { urls, partition, clock_shift_us, assignment } => {
                     let (secret_text, clock) =
-                        (self.secret.expose_text().to_owned(), self.clock.shift_by(clock_shift_us));
+                        (self.secret.expose_text(), self.clock.shift_by(clock_shift_us));
                     let context =
                         WorkerContext { urls, secret_text, ca_file: None, valkey: None, clock, partition };
                     reader.stream.set_read_timeout(None)?;

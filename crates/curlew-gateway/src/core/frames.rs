@@ -18,7 +18,9 @@ use super::schedule::Priority;
 use super::{ConnectionId, Core};
 use crate::rate_limits::{Caller, RequestClass};
 use crate::token::create_expiry_error;
-use crate::validation::{create_malformed_error, validate_procedure_name, validate_rooms};
+use crate::validation::{
+    create_malformed_error, validate_procedure_name, validate_rooms, validate_session_call,
+};
 use crate::websocket::{self, Message};
 use crate::wire::Format;
 
@@ -51,6 +53,7 @@ impl Core {
     }
 
     /// Handles a frame that connection `id` sent in `encoding`, for callers that simulate no bytes.
+    /// They send none while [`Core::poll_token`] has left its token unverified.
     pub fn handle_frame(&mut self, now: Duration, id: ConnectionId, encoding: Encoding, frame: ClientFrame) {
         self.now = now;
         if self.record_input(id) {
@@ -70,15 +73,23 @@ impl Core {
     fn handle_message(&mut self, id: ConnectionId, message: Message<'_>) {
         match message {
             _ if self.connections[id].phase == Phase::Closing => {}
-            Message::Data(encoding, bytes) => {
-                let frame = encoding.decode(bytes).map_err(|error| create_malformed_error(error.to_string()));
-                self.handle_decoded_frame(id, encoding, frame);
-            }
+            Message::Data(encoding, bytes) => self.handle_data(id, encoding, bytes),
             Message::Ping(payload) => {
                 self.append_output(id, Priority::Urgent, |bytes| websocket::write_pong(payload, bytes));
             }
             Message::Close(code) => self.close_with_code(id, code),
         }
+    }
+
+    pub(super) fn handle_data(&mut self, id: ConnectionId, encoding: Encoding, bytes: &[u8]) {
+        if self.connections[id].phase == Phase::Closing {
+            return;
+        }
+        if self.logins.is_pending(id) {
+            return self.defer_message(id, encoding, bytes);
+        }
+        let frame = encoding.decode(bytes).map_err(|error| create_malformed_error(error.to_string()));
+        self.handle_decoded_frame(id, encoding, frame);
     }
 
     fn handle_decoded_frame(
@@ -117,10 +128,8 @@ impl Core {
         }
         let to_arguments = |payload| Arguments { payload, dialect: encoding.dialect() };
         match frame {
-            ClientFrame::Hello { version, token } => {
-                self.handle_hello(id, encoding, version, token.as_deref())?
-            }
-            ClientFrame::Authenticate { token } => self.refresh_token(id, &token)?,
+            ClientFrame::Hello { version, token } => self.handle_hello(id, encoding, version, token)?,
+            ClientFrame::Authenticate { token } => self.authenticate_connection(id, token)?,
             ClientFrame::Query { id: frame_id, name, args, after } => {
                 self.forward_call(id, frame_id, name, to_arguments(args), CallMode::Query { after });
             }
@@ -134,11 +143,9 @@ impl Core {
                 previous,
                 lowest,
             } => {
-                if previous >= number || lowest > number {
-                    return Err(create_malformed_error("mutate requires previous < id and lowest <= id"));
-                }
                 let (call_id, order) =
                     (CallId::Session { session, number }, SessionCall { previous, lowest });
+                validate_session_call(number, order)?;
                 let mode = CallMode::Session { call_id, order, epoch, first_sent_ms };
                 self.forward_call(id, number, name, to_arguments(args), mode);
             }
@@ -173,7 +180,7 @@ impl Core {
         id: ConnectionId,
         encoding: Encoding,
         version: u32,
-        token: Option<&str>,
+        token: Option<String>,
     ) -> Result<(), CallError> {
         if version == SINGLE_EVENT_PROTOCOL_VERSION {
             self.connections[id].format = Format::SingleEventWebSocket(encoding);
@@ -182,27 +189,9 @@ impl Core {
                 format!("protocol version {version} is not supported; use version {PROTOCOL_VERSION}");
             return Err(create_malformed_error(message));
         }
-        if let Some(token) = token {
-            self.connections[id].identity = self.token_key.verify(token, self.get_unix_time_ms())?;
-        }
-        self.admit_connection(id);
-        Ok(())
-    }
-
-    fn refresh_token(&mut self, id: ConnectionId, token: &str) -> Result<(), CallError> {
-        let identity = self.token_key.verify(token, self.get_unix_time_ms())?;
-        let connection = &mut self.connections[id];
-        if identity.auth.subject != connection.identity.auth.subject {
-            let message = "the new token must have the connection's subject";
-            return Err(CallError::system(SystemCode::InvalidToken, message));
-        }
-        connection.identity = identity;
-        self.update_timer(id);
-        match self.count_request(id, RequestClass::Join) {
-            Ok(()) => {
-                self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() })
-            }
-            Err(_) => self.disconnect(id, DisconnectReason::Overloaded),
+        match token {
+            Some(token) => return self.authenticate_connection(id, token),
+            None => self.admit_connection(id),
         }
         Ok(())
     }
@@ -245,7 +234,7 @@ impl Core {
         }
     }
 
-    fn count_request(&self, id: ConnectionId, class: RequestClass) -> Result<(), CallError> {
+    pub(super) fn count_request(&self, id: ConnectionId, class: RequestClass) -> Result<(), CallError> {
         let connection = &self.connections[id];
         self.config.rate_limits.count_request(
             self.get_unix_time_ms(),

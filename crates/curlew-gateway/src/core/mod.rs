@@ -13,6 +13,7 @@ mod connection;
 mod delivery;
 mod frames;
 mod history;
+mod logins;
 mod moderation;
 mod operations;
 mod output;
@@ -38,6 +39,7 @@ use self::batch::Batch;
 use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
 use self::history::HistoryQueue;
+use self::logins::Logins;
 use self::moderation::Moderation;
 pub(crate) use self::output::DisconnectReason;
 use self::output::OutputQueue;
@@ -49,7 +51,6 @@ use self::statistics::Statistics;
 use self::upstream::Upstream;
 use crate::GatewayConfig;
 use crate::input_pool::InputPool;
-use crate::token::TokenKey;
 
 /// How often the core checks its links, requests and buffers.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -70,7 +71,7 @@ pub struct Core {
     /// The shard's share of [`GatewayConfig::queue_bytes`].
     queue_limit_bytes: usize,
     room_buffer_limit_bytes: usize,
-    token_key: TokenKey,
+    logins: Logins,
     rng: ChaCha8Rng,
     outputs: OutputQueue,
 
@@ -126,7 +127,7 @@ impl Core {
         Self {
             queue_limit_bytes: config.queue_bytes / shard_count,
             room_buffer_limit_bytes: config.room_buffer_bytes / shard_count,
-            token_key: TokenKey::new(&config.secret),
+            logins: Logins::default(),
             outputs: OutputQueue::default(),
             now,
             unix_time: (unix_time_ms, now),

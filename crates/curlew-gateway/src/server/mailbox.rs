@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::socket::ClientSocket;
-use crate::core::{EventStreamRequest, LinkId};
+use crate::core::{ConnectionId, EventStreamRequest, LinkId};
+use crate::token::Identity;
 use crate::{GatewaySink, LinkReader, LinkSink};
 
 /// What an HTTP connection becomes when a shard takes it.
@@ -43,6 +44,7 @@ pub(super) enum ShardMessage {
     LinkResponses(LinkId, Vec<LinkResponse>),
     LinkOpened(LinkId, Box<dyn LinkReader>),
     LinkClosed(LinkId),
+    TokenResult(ConnectionId, Result<Identity, CallError>),
     Drain,
     /// Exit when idle, or at `deadline`.
     Stop {

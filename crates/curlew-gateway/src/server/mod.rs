@@ -13,6 +13,7 @@ mod send_ring;
 mod shard;
 mod socket;
 mod tls;
+mod token_workers;
 mod writer;
 
 use std::io;
@@ -30,6 +31,7 @@ use self::metrics::ShardMetrics;
 use self::routes::Router;
 use self::shard::Shard;
 use self::tls::Handshaker;
+use self::token_workers::TokenWorkers;
 use crate::{Connector, GatewayConfig, Topology};
 
 /// How long a drain waits after its spread: until every call has timed out and been answered.
@@ -78,15 +80,17 @@ impl Gateway {
             http_thread: None,
             shards: Vec::new(),
         };
+        let token_workers = TokenWorkers::start(&config.tokens)?;
         let metrics = ShardMetrics::register(&config.metrics);
         for index in 0..config.shard_count {
-            let shard = Shard::new(config.clone(), connector.clone(), metrics.clone())?;
+            let shard =
+                Shard::new(config.clone(), connector.clone(), metrics.clone(), token_workers.clone())?;
             handle
                 .shards
                 .push((shard.get_mailbox(), spawn_thread(format!("gateway-{index}"), move || shard.run())?));
         }
         let mailboxes = handle.shards.iter().map(|(mailbox, _)| mailbox.clone()).collect();
-        let router = Arc::new(Router::new(&config, mailboxes));
+        let router = Arc::new(Router::new(&config, mailboxes, token_workers));
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(config.http_thread_count)
             .thread_name("gateway-http")

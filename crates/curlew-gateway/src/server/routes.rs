@@ -7,7 +7,7 @@ use bytes::Bytes;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode};
-use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_IDENTIFIER_BYTES, MAX_REQUEST_BYTES};
+use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{Arguments, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -17,13 +17,16 @@ use super::accept::Client;
 use super::body::{BodyReader, IncomingBody};
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
+use super::token_workers::TokenWorkers;
 use crate::core::EventStreamRequest;
 use crate::query_string::EventStreamQuery;
 use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
-use crate::token::{Identity, TokenCache, TokenKey, create_invalid_token_error, read_unix_time_ms};
-use crate::validation::{check_limit, create_malformed_error, validate_procedure_name, validate_rooms};
-use crate::{GatewayConfig, sse};
+use crate::token::{Identity, create_invalid_token_error, read_unix_time_ms};
+use crate::validation::{
+    create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
+};
+use crate::{GatewayConfig, OriginPattern, TokenVerifier, cors, sse};
 
 const CALL_PATH_PREFIX: &str = "/v1/call/";
 
@@ -36,20 +39,24 @@ pub(super) enum Routed {
 pub(super) struct Router {
     pub read_timeout: Duration,
     mailboxes: Vec<Arc<Mailbox>>,
-    tokens: TokenCache,
+    tokens: TokenVerifier,
+    token_workers: TokenWorkers,
+    allowed_origins: Vec<OriginPattern>,
     bodies: BodyReader,
     rate_limits: RateLimits,
     exporter: Exporter,
 }
 
 impl Router {
-    pub fn new(config: &GatewayConfig, mailboxes: Vec<Arc<Mailbox>>) -> Self {
+    pub fn new(config: &GatewayConfig, mailboxes: Vec<Arc<Mailbox>>, token_workers: TokenWorkers) -> Self {
         Self {
             read_timeout: config.request_read_timeout,
             mailboxes,
             exporter: Exporter::register(&config.metrics),
             rate_limits: config.rate_limits.clone(),
-            tokens: TokenCache::new(TokenKey::new(&config.secret)),
+            tokens: config.tokens.clone(),
+            token_workers,
+            allowed_origins: config.allowed_origins.clone(),
             bodies: BodyReader::new(config.queue_bytes, config.request_read_timeout),
         }
     }
@@ -61,7 +68,19 @@ impl Router {
     pub async fn route(&self, request: Request<Incoming>, client: Client) -> Routed {
         let (head, incoming) = request.into_parts();
         let mut body = IncomingBody::new(incoming);
-        let mut routed = self.dispatch_request(Request::from_parts(head, &mut body), client).await;
+        let mut routed = match cors::check_origin(&self.allowed_origins, &head.headers) {
+            Err(error) => Routed::Response(create_error_response(error)),
+            Ok(Some(origin)) if head.method == Method::OPTIONS => {
+                Routed::Response(cors::create_preflight_response(origin))
+            }
+            Ok(origin) => {
+                let mut routed = self.dispatch_request(Request::from_parts(head, &mut body), client).await;
+                if let (Routed::Response(response), Some(origin)) = (&mut routed, origin) {
+                    cors::allow_origin(response.headers_mut(), origin);
+                }
+                routed
+            }
+        };
         if let Routed::Response(response) = &routed {
             self.exporter.count_response(response.status());
         }
@@ -88,7 +107,7 @@ impl Router {
                 self.scrape_metrics(request.headers(), client).await.map(Routed::Response)
             }
             (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
-            (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client),
+            (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client).await,
             (&Method::GET | &Method::HEAD, "/v1/status") => {
                 let status = mailbox.request(ShardMessage::Status).await;
                 let body = serde_json::to_vec(&status).expect("a status has only JSON types");
@@ -115,7 +134,7 @@ impl Router {
     }
 
     /// Verifies the `Authorization` header, or else `query_token`. A caller with neither is anonymous.
-    fn authenticate(
+    async fn authenticate(
         &self,
         client: Client,
         headers: &HeaderMap,
@@ -132,10 +151,11 @@ impl Router {
             },
             None => query_token,
         };
-        token.map_or_else(
-            || Ok(Identity::create_anonymous(client.address)),
-            |token| self.tokens.verify(token, read_unix_time_ms()),
-        )
+        let Some(token) = token else { return Ok(Identity::create_anonymous(client.address)) };
+        match self.tokens.verify_locally(token, read_unix_time_ms(), true) {
+            Some(result) => result,
+            None => self.token_workers.verify_token(token).await,
+        }
     }
 
     async fn call_procedure(
@@ -144,7 +164,7 @@ impl Router {
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
-        let auth = self.authenticate(client, &head.headers, None)?.auth;
+        let auth = self.authenticate(client, &head.headers, None).await?.auth;
         let counted_at_ms = read_unix_time_ms();
         self.rate_limits.count_request(counted_at_ms, &auth, client.address, RequestClass::Call)?;
         let is_admin = auth.is_admin();
@@ -153,9 +173,8 @@ impl Router {
         let name = name.map_err(|_| create_malformed_error("the procedure name is not UTF-8"))?;
         validate_procedure_name(&name)?;
         let call_id = match get_header(&head.headers, "Idempotency-Key")? {
-            Some("") => return Err(create_malformed_error("the Idempotency-Key header is empty")),
             Some(key) => {
-                check_limit("the Idempotency-Key's length in bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
+                validate_idempotency_key(key)?;
                 CallId::Key(key.into())
             }
             None => CallId::Generated(rand::random()),
@@ -187,7 +206,7 @@ impl Router {
         request: Request<&mut IncomingBody>,
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
-        let auth = self.authenticate(client, request.headers(), None)?.auth;
+        let auth = self.authenticate(client, request.headers(), None).await?.auth;
         if !auth.is_admin() {
             let code =
                 if auth.subject.is_some() { SystemCode::AccessDenied } else { SystemCode::Unauthenticated };
@@ -210,20 +229,20 @@ impl Router {
         headers: &HeaderMap,
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
-        let auth = self.authenticate(client, headers, None)?.auth;
+        let auth = self.authenticate(client, headers, None).await?.auth;
         self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Join)?;
         let status = self.get_mailbox(client).request(ShardMessage::Status).await;
         Ok(self.exporter.create_response(&status, &auth))
     }
 
-    fn accept_event_stream(
+    async fn accept_event_stream(
         &self,
         request: &Request<&mut IncomingBody>,
         client: Client,
     ) -> Result<Routed, CallError> {
         let EventStreamQuery { rooms, after, access_token } =
             EventStreamQuery::parse(request.uri().query().unwrap_or_default());
-        let identity = self.authenticate(client, request.headers(), access_token.as_deref())?;
+        let identity = self.authenticate(client, request.headers(), access_token.as_deref()).await?;
         if rooms.is_empty() {
             return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
         }

@@ -17,6 +17,7 @@ use super::mailbox::{
 };
 use super::metrics::ShardMetrics;
 use super::socket::{ClientSocket, ReadBuffers};
+use super::token_workers::TokenWorkers;
 use super::writer::Writer;
 use crate::core::{ConnectionId, Core, Output};
 use crate::token::read_unix_time_ms;
@@ -41,6 +42,7 @@ pub(super) struct Shard {
     poll: Poll,
     mailbox: Arc<Mailbox>,
     connector: Arc<dyn Connector>,
+    token_workers: TokenWorkers,
     heartbeat_interval: Duration,
     stall_timeout: Duration,
     stop_deadline: Option<Instant>,
@@ -67,6 +69,7 @@ impl Shard {
         config: GatewayConfig,
         connector: Arc<dyn Connector>,
         metrics: ShardMetrics,
+        token_workers: TokenWorkers,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         Ok(Self {
@@ -78,6 +81,7 @@ impl Shard {
             mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
             poll,
             connector,
+            token_workers,
             stop_deadline: None,
             links: Links::default(),
             call_responders: HashMap::new(),
@@ -219,6 +223,7 @@ impl Shard {
                 }
             }
             ShardMessage::LinkClosed(link) => self.core.handle_link_closed(now, link),
+            ShardMessage::TokenResult(id, result) => self.core.handle_token_result(now, id, result),
             ShardMessage::Drain => {
                 self.core.begin_drain(now);
                 // As in the core, a stalled client must not delay a drain.
@@ -283,6 +288,11 @@ impl Shard {
     }
 
     fn dispatch_outputs(&mut self, now: Duration) {
+        while let Some((id, token)) = self.core.poll_token() {
+            let mailbox = self.mailbox.clone();
+            self.token_workers
+                .submit_token(token, move |result| mailbox.push(ShardMessage::TokenResult(id, result)));
+        }
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Connect { link, target } => {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use curlew_gateway::token::TokenKey;
-use curlew_gateway::{GatewayConfig, LinkTarget, Topology};
+use curlew_gateway::{GatewayConfig, LinkTarget, TokenVerifier, Topology};
 use curlew_protocol::link::{
     Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role,
     STREAM_WINDOW_BYTES, UnavailableReason,
@@ -22,10 +22,14 @@ const CLUSTER_SIZE: usize = 3;
 /// Small, so that streams and pages often end inside a record.
 const MAX_EVENTS_PER_MESSAGE: usize = 50;
 
+fn create_secret() -> ClusterSecret {
+    ClusterSecret::generate([7; 32])
+}
+
 pub fn create_config(topology: Topology) -> GatewayConfig {
     GatewayConfig {
         shard_count: 1,
-        ..GatewayConfig::new("gateway".into(), ClusterSecret::generate([7; 32]), topology)
+        ..GatewayConfig::new("gateway".into(), TokenVerifier::new(create_secret(), None), topology)
     }
 }
 
@@ -35,7 +39,7 @@ pub fn create_standalone_topology() -> Topology {
 
 pub fn mint_token(subject: &str, roles: &[&str], now_ms: u64, ttl: Duration) -> String {
     let roles: Vec<_> = roles.iter().map(|role| role.to_string()).collect();
-    TokenKey::new(&create_config(Topology::Embedded).secret).mint(subject, &roles, now_ms, ttl).unwrap()
+    TokenKey::new(&create_secret()).mint(subject, &roles, now_ms, ttl).unwrap()
 }
 
 pub fn to_payload(value: Value) -> Payload {

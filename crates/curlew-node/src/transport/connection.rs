@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use curlew_types::NodeName;
 
-use super::handshake::Session;
+use super::handshake::{Purpose, Session};
 use super::record::Decoder;
 use super::{MessageSender, PolledConnection, TransportConfig, TransportError};
 
@@ -16,21 +16,32 @@ const READ_BUFFER_BYTES: usize = 128 << 10;
 pub struct Connection {
     pub(super) socket: Arc<TcpStream>,
     remote_name: NodeName,
+    purpose: Purpose,
     pub(super) decoder: Decoder,
     sender: MessageSender,
 }
 
 impl Connection {
     pub(super) fn start(config: &TransportConfig, session: Session) -> Result<Self, TransportError> {
-        let Session { socket, remote, encoder, decoder, .. } = session;
+        let Session { socket, remote, encoder, decoder, purpose } = session;
         socket.set_read_timeout(Some(config.idle_timeout))?;
         let sender = MessageSender::start(config, Arc::clone(&socket), encoder)?;
-        Ok(Self { socket, remote_name: remote.name, decoder, sender })
+        Ok(Self { socket, remote_name: remote.name, purpose, decoder, sender })
     }
 
     /// Returns the name of the node or gateway at the other end.
     pub fn get_remote_name(&self) -> &NodeName {
         &self.remote_name
+    }
+
+    /// Returns what the connection was authenticated for.
+    pub fn get_purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    /// Blocks until the next message arrives.
+    pub fn receive_message(&mut self) -> Result<Vec<u8>, TransportError> {
+        self.decoder.read_message(&mut &*self.socket)
     }
 
     /// Returns a handle that sends on this connection, or closes it.

@@ -9,7 +9,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Instant;
 
-use curlew_types::NodeName;
+use curlew_types::{ClusterSecret, NodeName};
 use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
 
@@ -26,14 +26,27 @@ pub(super) const NOISE_OVERHEAD_BYTES: usize = 32 + 16;
 const STATUS_ACCEPTED: u8 = 0;
 const STATUS_REFUSED: u8 = 1;
 
+/// What a connection carries, which decides the key that opens it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Purpose {
+pub enum Purpose {
+    /// The messages of another node.
     Peer(Lane),
+    /// The link of a gateway that has the cluster secret.
     GatewayLink,
+    /// The link of a gateway that has only a gateway credential.
+    RestrictedLink,
+    /// The tokens that such a gateway needs verified.
+    TokenChecks,
 }
 
 impl Purpose {
-    pub(super) const ALL: [Self; 3] = [Self::Peer(Lane::Control), Self::Peer(Lane::Bulk), Self::GatewayLink];
+    pub(super) const ALL: [Self; 5] = [
+        Self::Peer(Lane::Control),
+        Self::Peer(Lane::Bulk),
+        Self::GatewayLink,
+        Self::RestrictedLink,
+        Self::TokenChecks,
+    ];
 
     /// Returns the last byte of the dialer's preamble.
     pub(super) fn get_code(self) -> u8 {
@@ -41,20 +54,25 @@ impl Purpose {
             Self::Peer(Lane::Control) => 1,
             Self::Peer(Lane::Bulk) => 2,
             Self::GatewayLink => 3,
+            Self::RestrictedLink => 4,
+            Self::TokenChecks => 5,
         }
     }
 
-    pub(super) fn build_noise(
-        self,
-        config: &TransportConfig,
-        is_dialer: bool,
-    ) -> Result<HandshakeState, snow::Error> {
-        let key = config.secret.derive_key(match self {
-            Self::Peer(_) => "peer connection",
-            Self::GatewayLink => "gateway link",
-        });
+    /// Returns the keys that `secret` accepts for this purpose. A dialer uses the first.
+    pub(super) fn derive_keys(self, secret: &ClusterSecret) -> Vec<[u8; 32]> {
+        match self {
+            Self::Peer(_) => secret.derive_accepted_keys("peer connection"),
+            Self::GatewayLink => secret.derive_accepted_keys("gateway link"),
+            Self::RestrictedLink | Self::TokenChecks => {
+                secret.to_gateway_credential().derive_accepted_keys("restricted gateway")
+            }
+        }
+    }
+
+    pub(super) fn build_noise(self, key: &[u8; 32], is_dialer: bool) -> Result<HandshakeState, snow::Error> {
         let prologue = encode_preamble(self.get_code());
-        let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?).psk(0, &key)?.prologue(&prologue)?;
+        let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?).psk(0, key)?.prologue(&prologue)?;
         if is_dialer { builder.build_initiator() } else { builder.build_responder() }
     }
 }
@@ -84,14 +102,18 @@ pub(super) fn dial(
     expected_name: Option<NodeName>,
 ) -> Result<Session, TransportError> {
     let mut handshake = Handshake::new(config, Arc::new(connect_socket(config, address)?))?;
-    let mut noise = purpose.build_noise(config, true)?;
+    let key = purpose.derive_keys(&config.secret)[0];
+    let mut noise = purpose.build_noise(&key, true)?;
     handshake.write_hello(&mut noise, purpose.get_code(), expected_name.clone())?;
     if read_preamble(&mut handshake)? != STATUS_ACCEPTED {
         return Err(TransportError::AuthenticationFailed);
     }
-    let remote = read_hello(&mut handshake, &mut noise)?;
+    let mut record = Vec::new();
+    read_record(&mut handshake, &mut record)?;
+    let remote = decrypt_hello(&record, &mut noise)?;
     check_name(expected_name, &remote.name)?;
     let mut session = handshake.create_session(noise, purpose, remote)?;
+    config.open_sessions.register_session(&config.secret, &session, key)?;
     session.encoder.seal_record();
     (&*session.socket).write_all(&std::mem::take(&mut session.encoder.output))?;
     Ok(session)
@@ -99,14 +121,14 @@ pub(super) fn dial(
 
 pub(super) fn accept(config: &TransportConfig, socket: Arc<TcpStream>) -> Result<Session, TransportError> {
     let mut handshake = Handshake::new(config, socket)?;
-    let (mut noise, purpose, remote) = read_request(&mut handshake, config).inspect_err(|error| {
+    let (mut noise, purpose, remote, key) = read_request(&mut handshake, config).inspect_err(|error| {
         if matches!(error, TransportError::UnknownVersion { .. } | TransportError::AuthenticationFailed) {
             handshake.write_refusal();
         }
     })?;
     // The reply precedes the check of the name, so that the dialer can report whom it reached.
     handshake.write_hello(&mut noise, STATUS_ACCEPTED, None)?;
-    if purpose != Purpose::GatewayLink {
+    if matches!(purpose, Purpose::Peer(_)) {
         let expected_name = remote.expected_name.clone().ok_or(TransportError::UnknownProtocol)?;
         check_name(Some(expected_name), &config.name)?;
         if remote.name == config.name {
@@ -115,6 +137,7 @@ pub(super) fn accept(config: &TransportConfig, socket: Arc<TcpStream>) -> Result
     }
     let mut session = handshake.create_session(noise, purpose, remote)?;
     session.decoder.open_record(&mut handshake)?;
+    config.open_sessions.register_session(&config.secret, &session, key)?;
     Ok(session)
 }
 
@@ -143,17 +166,24 @@ pub(super) fn encode_preamble(code: u8) -> Vec<u8> {
     [&MAGIC[..], &VERSION.to_le_bytes(), &[code]].concat()
 }
 
-/// Reads a dialer's preamble and its first Noise message.
+/// Reads a dialer's preamble and its first Noise message, and finds the key that the dialer used.
 pub(super) fn read_request(
     input: &mut impl Read,
     config: &TransportConfig,
-) -> Result<(HandshakeState, Purpose, Hello), TransportError> {
+) -> Result<(HandshakeState, Purpose, Hello, [u8; 32]), TransportError> {
     let code = read_preamble(input)?;
     let purpose = Purpose::ALL.into_iter().find(|purpose| purpose.get_code() == code);
     let purpose = purpose.ok_or(TransportError::UnknownProtocol)?;
-    let mut noise = purpose.build_noise(config, false)?;
-    let remote = read_hello(input, &mut noise)?;
-    Ok((noise, purpose, remote))
+    let mut record = Vec::new();
+    read_record(input, &mut record)?;
+    for key in purpose.derive_keys(&config.secret) {
+        let mut noise = purpose.build_noise(&key, false)?;
+        match decrypt_hello(&record, &mut noise) {
+            Err(TransportError::AuthenticationFailed) => {}
+            result => return Ok((noise, purpose, result?, key)),
+        }
+    }
+    Err(TransportError::AuthenticationFailed)
 }
 
 /// Checks the magic and the version, and returns the purpose or the status.
@@ -168,11 +198,9 @@ fn read_preamble(input: &mut impl Read) -> Result<u8, TransportError> {
     }
 }
 
-fn read_hello(input: &mut impl Read, noise: &mut HandshakeState) -> Result<Hello, TransportError> {
-    let mut record = Vec::new();
-    read_record(input, &mut record)?;
+fn decrypt_hello(record: &[u8], noise: &mut HandshakeState) -> Result<Hello, TransportError> {
     let mut payload = vec![0; record.len()];
-    let length = noise.read_message(&record, &mut payload)?;
+    let length = noise.read_message(record, &mut payload)?;
     postcard::from_bytes(&payload[..length]).map_err(|_| TransportError::UnknownProtocol)
 }
 

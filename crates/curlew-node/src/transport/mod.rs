@@ -13,6 +13,7 @@ mod peers;
 mod polled;
 mod record;
 mod sender;
+mod sessions;
 
 use std::time::Duration;
 
@@ -20,10 +21,11 @@ use curlew_types::{ClusterSecret, NodeName};
 
 pub use self::connection::Connection;
 pub use self::error::{SendError, TransportError};
-use self::handshake::Purpose;
+pub use self::handshake::Purpose;
 pub use self::peers::{Lane, PeerTransport, TransportHandler};
 pub use self::polled::PolledConnection;
 pub use self::sender::MessageSender;
+pub use self::sessions::OpenSessions;
 
 /// The size of one message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -37,6 +39,8 @@ pub struct TransportConfig {
     pub advertised_address: Option<String>,
     /// The secret from which the keys are derived.
     pub secret: ClusterSecret,
+    /// The connections that were opened with `secret`.
+    pub open_sessions: OpenSessions,
     /// The unsent bytes of one connection. An empty queue accepts a message of any permitted size.
     pub max_queue_bytes: usize,
     /// The time for opening a TCP connection, and again for the handshake.
@@ -56,6 +60,7 @@ impl TransportConfig {
             name,
             advertised_address: None,
             secret,
+            open_sessions: OpenSessions::default(),
             max_queue_bytes: 64 << 20,
             handshake_timeout: Duration::from_secs(2),
             keepalive_interval: Duration::from_millis(500),
@@ -67,7 +72,14 @@ impl TransportConfig {
 
 /// Opens a gateway link to the node whose peer port is at `address`. It blocks until the handshake ends.
 pub fn dial_gateway_link(config: &TransportConfig, address: &str) -> Result<Connection, TransportError> {
-    Connection::start(config, handshake::dial(config, address, Purpose::GatewayLink, None)?)
+    let purpose =
+        if config.secret.is_gateway_credential() { Purpose::RestrictedLink } else { Purpose::GatewayLink };
+    Connection::start(config, handshake::dial(config, address, purpose, None)?)
+}
+
+/// Like [`dial_gateway_link`], for a connection of [`Purpose::TokenChecks`].
+pub fn dial_token_checks(config: &TransportConfig, address: &str) -> Result<Connection, TransportError> {
+    Connection::start(config, handshake::dial(config, address, Purpose::TokenChecks, None)?)
 }
 
 fn spawn_thread(

@@ -25,7 +25,7 @@ static CIPHERS: LazyLock<[Arc<StatelessTransportState>; 2]> = LazyLock::new(|| {
 });
 
 fn write_request(purpose: Purpose, hello: &[u8]) -> Option<(HandshakeState, Vec<u8>)> {
-    let mut noise = purpose.build_noise(&CONFIG, true).ok()?;
+    let mut noise = purpose.build_noise(&purpose.derive_keys(&CONFIG.secret)[0], true).ok()?;
     let mut request = encode_preamble(purpose.get_code());
     append_record(&mut request, hello.len() + NOISE_OVERHEAD_BYTES, |record| {
         noise.write_message(hello, record)
@@ -41,7 +41,7 @@ pub fn check_handshake(bytes: &[u8]) -> bool {
     let purpose = Purpose::ALL[bytes.len() % Purpose::ALL.len()];
     let Some((_, mut request)) = write_request(purpose, bytes) else { return false };
     let received =
-        read_request(&mut &request[..], &CONFIG).ok().map(|(_, purpose, hello)| (purpose, hello.name));
+        read_request(&mut &request[..], &CONFIG).ok().map(|(_, purpose, hello, _)| (purpose, hello.name));
     assert_eq!(received, postcard::from_bytes::<Hello>(bytes).ok().map(|hello| (purpose, hello.name)));
     flip_bit(&mut request, bytes);
     assert!(read_request(&mut &request[..], &CONFIG).is_err());

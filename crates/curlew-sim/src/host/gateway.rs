@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use curlew_gateway::core::{self, ConnectionId, Core};
-use curlew_gateway::{GatewayConfig, LinkTarget, RateLimits, Topology};
+use curlew_gateway::{GatewayConfig, LinkTarget, RateLimits, TokenVerifier, Topology};
 use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
 use curlew_replica::{LinkId, Output, RouterInput};
 use curlew_types::ClusterSecret;
@@ -83,7 +83,11 @@ impl World {
             history_bytes_per_s: self.config.history_bytes_per_s,
             rate_limits: RateLimits::new(self.config.max_requests_per_s, self.config.max_requests_per_s),
             room_buffer_bytes: self.config.room_buffer_bytes,
-            ..GatewayConfig::new(self.servers[host].name.clone(), SECRET.clone(), topology)
+            ..GatewayConfig::new(
+                self.servers[host].name.clone(),
+                TokenVerifier::new(SECRET.clone(), None),
+                topology,
+            )
         };
         let core = Core::new(Duration::ZERO, self.read_clocks(host).wall_ms, config, self.random.random());
         let (sockets, closed_connections, inbox, links, requests) = Default::default();

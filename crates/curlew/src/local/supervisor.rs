@@ -22,7 +22,13 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// Starts the cluster and registers it. Commands within the canonical `app_directory` prefer it.
-    pub fn start(config: ClusterConfig, app_directory: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn start(mut config: ClusterConfig, app_directory: Option<&Path>) -> anyhow::Result<Self> {
+        // A developer's own pages are served from other ports of this machine.
+        config
+            .node_arguments
+            .push("--allow-origin=http://localhost:*,http://127.0.0.1:*,http://[::1]:*".into());
+        let extra_origins = std::env::var("CURLEW_ALLOW_ORIGIN").ok();
+        config.node_arguments.extend(extra_origins.map(|origins| format!("--allow-origin={origins}").into()));
         // From here on a signal ends `run_until_stopped` instead of the process, so destructors run.
         let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
         let stop_signals = kinds.into_iter().map(signal).collect::<Result<_, _>>()?;

@@ -11,6 +11,7 @@ mod local;
 mod monitoring;
 mod rooms;
 mod schema;
+mod security;
 mod support;
 mod tasks;
 mod tls;

@@ -1,0 +1,116 @@
+//! Decides which web pages may use the gateway. A request from any other origin is refused before it runs,
+//! because browsers send WebSocket handshakes and simple POSTs without asking first.
+
+use std::str::FromStr;
+
+use bytes::Bytes;
+use curlew_types::{CallError, SystemCode};
+use hyper::header::{self, HeaderValue};
+use hyper::http::uri::Authority;
+use hyper::{HeaderMap, Response, StatusCode};
+
+/// `*`, `SCHEME://HOST`, `SCHEME://HOST:PORT` or `SCHEME://HOST:*`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OriginPattern(String);
+
+impl FromStr for OriginPattern {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let pattern = text.trim().trim_end_matches('/').to_ascii_lowercase();
+        let is_valid = pattern.split_once("://").is_some_and(|(scheme, authority)| {
+            let authority = authority.strip_suffix(":*").unwrap_or(authority);
+            !scheme.is_empty() && !authority.contains(['*', '@']) && authority.parse::<Authority>().is_ok()
+        });
+        if !is_valid && pattern != "*" {
+            return Err(format!(
+                "the origin {text:?} must be *, SCHEME://HOST, SCHEME://HOST:PORT or SCHEME://HOST:*"
+            ));
+        }
+        // Browsers omit the default port.
+        let default_port = if pattern.starts_with("https:") { ":443" } else { ":80" };
+        Ok(Self(pattern.strip_suffix(default_port).unwrap_or(&pattern).to_owned()))
+    }
+}
+
+impl OriginPattern {
+    fn matches(&self, origin: &str) -> bool {
+        let Some(host) = self.0.strip_suffix(":*") else { return self.0 == "*" || self.0 == origin };
+        origin.strip_prefix(host).is_some_and(|rest| {
+            rest.is_empty() || rest.strip_prefix(':').is_some_and(|port| port.parse::<u16>().is_ok())
+        })
+    }
+}
+
+/// Returns the request's `Origin`, if it has one, unless that is neither the gateway's own nor allowed.
+pub(crate) fn check_origin(
+    patterns: &[OriginPattern],
+    headers: &HeaderMap,
+) -> Result<Option<HeaderValue>, CallError> {
+    let Some(value) = headers.get(header::ORIGIN) else { return Ok(None) };
+    let origin = value.to_str().unwrap_or_default();
+    // The scheme is not compared, because a proxy may have terminated TLS.
+    let is_own = origin
+        .split_once("://")
+        .zip(headers.get(header::HOST))
+        .is_some_and(|((_, authority), host)| host == authority);
+    if is_own || patterns.iter().any(|pattern| pattern.matches(origin)) {
+        return Ok(Some(value.clone()));
+    }
+    Err(CallError::system(
+        SystemCode::AccessDenied,
+        "the request's Origin is not allowed; see --allow-origin",
+    ))
+}
+
+/// Lets the page at `origin` read a response.
+pub(crate) fn allow_origin(headers: &mut HeaderMap, origin: HeaderValue) {
+    headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+    headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("Retry-After"));
+    headers.insert(header::VARY, HeaderValue::from_static("Origin"));
+}
+
+pub(crate) fn create_preflight_response(origin: HeaderValue) -> Response<Bytes> {
+    let mut response = Response::new(Bytes::new());
+    *response.status_mut() = StatusCode::NO_CONTENT;
+    allow_origin(response.headers_mut(), origin);
+    for (name, value) in [
+        (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST"),
+        (
+            header::ACCESS_CONTROL_ALLOW_HEADERS,
+            "Authorization, Cache-Control, Content-Type, Curlew-After, Idempotency-Key, Last-Event-ID",
+        ),
+        (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_matches_only_whole_origins() {
+        for (pattern, origin, is_expected) in [
+            ("https://App.example:443/", "https://app.example", true),
+            ("https://app.example", "http://app.example", false),
+            ("https://app.example", "https://app.example.other.example", false),
+            ("https://app.example", "null", false),
+            ("http://localhost:*", "http://localhost:5173", true),
+            ("http://localhost:*", "http://localhost", true),
+            ("http://localhost:*", "http://localhost.example", false),
+            ("*", "null", true),
+        ] {
+            assert_eq!(
+                pattern.parse::<OriginPattern>().unwrap().matches(origin),
+                is_expected,
+                "{pattern} {origin}"
+            );
+        }
+        for pattern in ["app.example", "https://*.example", "https://app.example/path", "null", ""] {
+            assert!(pattern.parse::<OriginPattern>().is_err(), "{pattern}");
+        }
+    }
+}

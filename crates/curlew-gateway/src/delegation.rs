@@ -1,0 +1,108 @@
+//! What a node does for a gateway that has only a gateway credential, and is therefore not trusted.
+//!
+//! Such a gateway has a node verify each token. The identity that it gets back carries the token in its
+//! `claims`. The node believes nothing else in a request's [`Auth`]: it verifies that token again.
+
+use std::sync::Arc;
+
+use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
+use curlew_types::limits::MAX_REQUEST_BYTES;
+use curlew_types::{Arguments, Auth, CallError, CallId, Payload, SystemCode};
+use serde::{Deserialize, Serialize};
+
+use crate::TokenVerifier;
+use crate::token::{ANONYMOUS_AUTHS, Identity, create_invalid_token_error};
+use crate::validation::{
+    check_limit, create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
+    validate_session_call,
+};
+
+/// A JSON number of 3 bytes becomes 9 in MessagePack.
+const MAX_ARGUMENT_BYTES: usize = 3 * MAX_REQUEST_BYTES;
+
+#[derive(Serialize, Deserialize)]
+struct DelegatedClaims {
+    token: String,
+    /// The gateway compares it with revocations.
+    iat_ms: u64,
+}
+
+/// Verifies `token` for such a gateway, and returns the identity that the gateway is to use.
+pub fn delegate_token(tokens: &TokenVerifier, token: String, now_ms: u64) -> Result<Identity, CallError> {
+    let Identity { auth, expires_ms } = verify_unprivileged(tokens, &token, now_ms)?;
+    let claims = Payload::from_value(&DelegatedClaims { token, iat_ms: auth.get_issue_time_ms() });
+    let claims = claims.expect("a string and a time are values");
+    Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms })
+}
+
+/// A request that [`check_request`] refused.
+#[derive(Debug, PartialEq)]
+pub enum Refusal {
+    /// The node answers it with this.
+    Respond(Box<LinkResponse>),
+    /// No gateway sends it, and the node closes the link.
+    CloseLink,
+}
+
+/// Gives `request` the identity that its token proves, and checks what a trusted gateway would have checked.
+pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: u64) -> Result<(), Refusal> {
+    let respond = |response| Refusal::Respond(Box::new(response));
+    match request {
+        LinkRequest::Call { id, call } => check_call(call)
+            .and_then(|()| restore_auth(tokens, &mut call.auth, now_ms))
+            .map_err(|error| respond(LinkResponse::Reply { id: *id, result: Err(error), cursor: None })),
+        LinkRequest::Authorize { id, auth, rooms, query, .. } => validate_rooms(rooms)
+            .and_then(|()| {
+                query.as_ref().map_or(Ok(()), |(name, arguments)| check_procedure(name, arguments))
+            })
+            .and_then(|()| restore_auth(tokens, auth, now_ms))
+            .map_err(|error| respond(LinkResponse::Authorized { id: *id, result: Err(error) })),
+        LinkRequest::Admin { id, .. } => {
+            Err(respond(LinkResponse::Admin { id: *id, result: Err(create_admin_error()) }))
+        }
+        LinkRequest::Subscribe { rooms, .. }
+        | LinkRequest::Unsubscribe { rooms }
+        | LinkRequest::ReadHistory { rooms, .. } => validate_rooms(rooms).map_err(|_| Refusal::CloseLink),
+        LinkRequest::StartStream { .. } | LinkRequest::Acknowledge { .. } => Ok(()),
+    }
+}
+
+fn create_admin_error() -> CallError {
+    CallError::system(SystemCode::AccessDenied, "this gateway does not serve the `admin` role; use a node")
+}
+
+fn verify_unprivileged(tokens: &TokenVerifier, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+    let identity = tokens.verify(token, now_ms)?;
+    if identity.auth.is_admin() { Err(create_admin_error()) } else { Ok(identity) }
+}
+
+fn restore_auth(tokens: &TokenVerifier, auth: &mut Arc<Auth>, now_ms: u64) -> Result<(), CallError> {
+    *auth = if auth.subject.is_some() {
+        let claims: DelegatedClaims = auth
+            .claims
+            .to_value()
+            .map_err(|_| create_invalid_token_error("the gateway did not forward it"))?;
+        verify_unprivileged(tokens, &claims.token, now_ms)?.auth
+    } else {
+        let known_auth = ANONYMOUS_AUTHS.iter().find(|known| known.address_group == auth.address_group);
+        Arc::clone(known_auth.unwrap_or(&ANONYMOUS_AUTHS[0]))
+    };
+    Ok(())
+}
+
+fn check_procedure(name: &str, arguments: &Arguments) -> Result<(), CallError> {
+    validate_procedure_name(name)?;
+    check_limit("the arguments' size in bytes", arguments.payload.0.len(), MAX_ARGUMENT_BYTES)
+}
+
+fn check_call(call: &Call) -> Result<(), CallError> {
+    check_procedure(&call.name, &call.arguments)?;
+    match &call.mode {
+        CallMode::Query { .. } | CallMode::Any { call_id: CallId::Generated(_), .. } => Ok(()),
+        CallMode::Any { call_id: CallId::Key(key), .. } => validate_idempotency_key(key),
+        CallMode::Session { call_id: CallId::Session { number, .. }, order, .. } => {
+            validate_session_call(*number, *order)
+        }
+        _ => Err(create_malformed_error("the call's id does not fit its mode")),
+    }
+}

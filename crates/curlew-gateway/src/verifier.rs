@@ -1,0 +1,126 @@
+//! Decides who verifies a token, follows rotations of the secret, and remembers verified tokens.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use curlew_types::{CallError, ClusterSecret};
+use jsonwebtoken::Algorithm;
+use parking_lot::RwLock;
+
+use crate::token::{Identity, TokenKey, check_length};
+
+/// The total length of the cached tokens. The cache is emptied when it is full.
+const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
+
+/// Verifies the tokens that a process's own secret cannot: an outside login service's, or all of them if it
+/// has only a gateway credential.
+pub trait TokenAuthority: Send + Sync {
+    /// Verifies `token` at the Unix time `now_ms`. It may block on the network. The error is
+    /// `invalid_token`, `token_expired`, or else temporary.
+    fn verify_token(&self, token: &str, now_ms: u64) -> Result<Identity, CallError>;
+
+    /// Returns a number that grows whenever a token that was valid may have become invalid.
+    fn get_generation(&self) -> u64;
+}
+
+/// The verifier of one process. Clones share its cache.
+#[derive(Clone)]
+pub struct TokenVerifier {
+    secret: ClusterSecret,
+    authority: Option<Arc<dyn TokenAuthority>>,
+    state: Arc<RwLock<VerifierState>>,
+}
+
+/// What was derived from one generation of the keys.
+struct VerifierState {
+    generation: u64,
+    /// A gateway credential has none.
+    key: Option<TokenKey>,
+    /// An HTTP client presents the same token with every request.
+    identities: HashMap<Box<str>, Identity>,
+    token_bytes: usize,
+}
+
+impl VerifierState {
+    fn new(secret: &ClusterSecret, generation: u64) -> Self {
+        let key = (!secret.is_gateway_credential()).then(|| TokenKey::new(secret));
+        Self { generation, key, identities: HashMap::new(), token_bytes: 0 }
+    }
+}
+
+impl TokenVerifier {
+    /// Creates a verifier.
+    ///
+    /// # Panics
+    /// If `secret` is a gateway credential and there is no `authority`.
+    pub fn new(secret: ClusterSecret, authority: Option<Arc<dyn TokenAuthority>>) -> Self {
+        assert!(
+            authority.is_some() || !secret.is_gateway_credential(),
+            "a gateway credential needs an authority"
+        );
+        Self { state: Arc::new(RwLock::new(VerifierState::new(&secret, 0))), secret, authority }
+    }
+
+    /// Verifies `token` at the Unix time `now_ms`. It blocks if the authority does.
+    pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        self.verify_locally(token, now_ms, true).unwrap_or_else(|| {
+            let generation = self.update_generation();
+            let authority =
+                self.authority.as_ref().expect("without an authority every token is verified locally");
+            let identity = authority.verify_token(token, now_ms)?;
+            self.cache_identity(generation, token, &identity);
+            Ok(identity)
+        })
+    }
+
+    /// Verifies `token` in microseconds, or returns `None` if it needs the authority. `is_repeated` says
+    /// whether the client is going to present it again soon.
+    pub(crate) fn verify_locally(
+        &self,
+        token: &str,
+        now_ms: u64,
+        is_repeated: bool,
+    ) -> Option<Result<Identity, CallError>> {
+        if let Err(error) = check_length(token) {
+            return Some(Err(error));
+        }
+        let generation = self.update_generation();
+        let state = self.state.read();
+        if let Some(identity) = state.identities.get(token) {
+            return Some(identity.clone().check_expiry(now_ms));
+        }
+        let is_outside =
+            || jsonwebtoken::decode_header(token).is_ok_and(|header| header.alg != Algorithm::HS256);
+        let key = state.key.as_ref().filter(|_| self.authority.is_none() || !is_outside())?;
+        let result = key.verify(token, now_ms);
+        drop(state);
+        if is_repeated && let Ok(identity) = &result {
+            self.cache_identity(generation, token, identity);
+        }
+        Some(result)
+    }
+
+    /// Drops what earlier keys have verified, and returns the current generation.
+    fn update_generation(&self) -> u64 {
+        let authority_generation = self.authority.as_ref().map_or(0, |authority| authority.get_generation());
+        let generation = self.secret.get_generation() + authority_generation;
+        if self.state.read().generation < generation {
+            let mut state = self.state.write();
+            if state.generation < generation {
+                *state = VerifierState::new(&self.secret, generation);
+            }
+        }
+        generation
+    }
+
+    fn cache_identity(&self, generation: u64, token: &str, identity: &Identity) {
+        let mut state = self.state.write();
+        if state.token_bytes >= MAX_CACHED_TOKEN_BYTES {
+            (state.identities, state.token_bytes) = (HashMap::new(), 0);
+        }
+        if state.generation == generation {
+            state.token_bytes += token.len();
+            state.identities.insert(token.into(), identity.clone());
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Verifies an outside login service's tokens with the keys that it publishes as a JSON Web Key Set.
+
+use std::error::Error;
+use std::io::Read;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use curlew_client::Endpoints;
+use curlew_gateway::TokenAuthority;
+use curlew_gateway::token::{Identity, create_invalid_token_error, create_validation};
+use curlew_types::{ADMIN_ROLE, CallError, SystemCode};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey};
+use parking_lot::{Mutex, RwLock};
+use reqwest::Url;
+use reqwest::blocking::Client;
+use serde_json::Value;
+
+use crate::NodeError;
+use crate::machine_thread::spawn_thread;
+use crate::options::LoginOptions;
+
+/// The least time between two fetches that tokens with unknown keys cause, and between retries.
+const REFETCH_INTERVAL: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_KEY_SET_BYTES: u64 = 1 << 20;
+/// The keys that one token's signature is checked against, if it names none.
+const MAX_CANDIDATE_KEY_COUNT: usize = 4;
+/// How far the service's clock may be ahead. Services set `nbf` to the time of issue.
+const NOT_BEFORE_LEEWAY_MS: u64 = 30_000;
+
+/// A published key for signatures.
+struct PublicKey {
+    /// The key as published, by which a change is detected.
+    source: Value,
+    algorithms: Vec<Algorithm>,
+    key: DecodingKey,
+}
+
+impl PublicKey {
+    /// Returns `None` for a symmetric key, a key for encryption, and one of an unknown type.
+    fn parse(source: &Value) -> Option<Self> {
+        use Algorithm::{ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
+        let get_field = |name: &str| source[name].as_str();
+        let create_curve_key = || DecodingKey::from_ec_components(get_field("x")?, get_field("y")?).ok();
+        let (mut algorithms, key) = match (get_field("kty")?, get_field("crv")) {
+            ("RSA", _) => (
+                vec![RS256, RS384, RS512, PS256, PS384, PS512],
+                DecodingKey::from_rsa_components(get_field("n")?, get_field("e")?).ok()?,
+            ),
+            ("EC", Some("P-256")) => (vec![ES256], create_curve_key()?),
+            ("EC", Some("P-384")) => (vec![ES384], create_curve_key()?),
+            ("OKP", Some("Ed25519")) => (vec![EdDSA], DecodingKey::from_ed_components(get_field("x")?).ok()?),
+            _ => return None,
+        };
+        algorithms.retain(|algorithm| get_field("alg").is_none_or(|name| name.parse() == Ok(*algorithm)));
+        get_field("use").is_none_or(|purpose| purpose == "sig").then(|| Self {
+            source: source.clone(),
+            algorithms,
+            key,
+        })
+    }
+
+    fn has_id(&self, id: Option<&str>) -> bool {
+        id.is_none() || self.source["kid"].as_str() == id
+    }
+}
+
+pub(crate) struct KeySet {
+    client: Client,
+    url: Url,
+    issuer: String,
+    audiences: Vec<String>,
+    keys: RwLock<Arc<[PublicKey]>>,
+    generation: AtomicU64,
+    /// Locked for the length of a fetch.
+    fetch_state: Mutex<FetchState>,
+}
+
+struct FetchState {
+    has_succeeded: bool,
+    /// When an unknown key may next cause a fetch.
+    refetch_at: Instant,
+}
+
+impl KeySet {
+    /// Returns the key set that `options` name, if any, and keeps it up to date. A service that is down does
+    /// not stop the process.
+    pub fn start(options: &LoginOptions) -> Result<Option<Arc<dyn TokenAuthority>>, NodeError> {
+        let (Some(url), Some(issuer)) = (&options.jwks_url, &options.jwt_issuer) else { return Ok(None) };
+        let key_set = Arc::new(Self {
+            client: create_client(url).map_err(|error| NodeError::KeySet(error.to_string()))?,
+            url: url.clone(),
+            issuer: issuer.clone(),
+            audiences: options.jwt_audience.clone(),
+            keys: RwLock::default(),
+            generation: AtomicU64::new(0),
+            fetch_state: Mutex::new(FetchState { has_succeeded: false, refetch_at: Instant::now() }),
+        });
+        let (shared_set, refresh_interval) =
+            (Arc::clone(&key_set), Duration::from_secs(options.jwks_refresh_s));
+        spawn_thread("jwks", move || {
+            loop {
+                let has_succeeded = shared_set.update_keys(&mut shared_set.fetch_state.lock());
+                std::thread::sleep(if has_succeeded {
+                    refresh_interval
+                } else {
+                    refresh_interval.min(REFETCH_INTERVAL)
+                });
+            }
+        });
+        Ok(Some(key_set))
+    }
+
+    fn fetch_keys(&self) -> Result<Arc<[PublicKey]>, Box<dyn Error>> {
+        // The timeout of a request, unlike that of a client, covers the whole body.
+        let response = self.client.get(self.url.clone()).timeout(FETCH_TIMEOUT).send();
+        let response = response.map_err(reqwest::Error::without_url)?;
+        if !response.status().is_success() {
+            return Err(format!("the response has status {}", response.status()).into());
+        }
+        let mut body = Vec::new();
+        response.take(MAX_KEY_SET_BYTES).read_to_end(&mut body)?;
+        let document: Value = serde_json::from_slice(&body)?;
+        let keys = document["keys"].as_array().ok_or("the response has no array `keys`")?;
+        Ok(keys.iter().filter_map(PublicKey::parse).collect())
+    }
+
+    /// Returns whether the fetch succeeded. Otherwise the previous keys stay.
+    fn update_keys(&self, state: &mut FetchState) -> bool {
+        let result = self.fetch_keys();
+        state.has_succeeded = result.is_ok();
+        match result {
+            Ok(keys) => {
+                let previous_keys = std::mem::replace(&mut *self.keys.write(), Arc::clone(&keys));
+                let is_removed = |previous: &PublicKey| keys.iter().all(|key| key.source != previous.source);
+                self.generation.fetch_add(previous_keys.iter().any(is_removed).into(), Ordering::Release);
+            }
+            Err(error) => tracing::warn!(?error, "cannot fetch --jwks-url; keeping the previous keys"),
+        }
+        state.has_succeeded
+    }
+
+    /// Returns the keys, after a fetch if none has `id` and the last such fetch is old enough.
+    fn get_keys(&self, id: Option<&str>) -> Result<Arc<[PublicKey]>, CallError> {
+        let get_matching_keys =
+            || Some(self.keys.read().clone()).filter(|keys| keys.iter().any(|key| key.has_id(id)));
+        if let Some(keys) = get_matching_keys() {
+            return Ok(keys);
+        }
+        // Waiting for another thread's fetch would let unknown keys occupy every verifying thread.
+        let create_error = || {
+            CallError::system(SystemCode::Unavailable, "the login service's keys are not available; retry")
+        };
+        let mut state = self.fetch_state.try_lock().ok_or_else(create_error)?;
+        if Instant::now() >= state.refetch_at {
+            self.update_keys(&mut state);
+            state.refetch_at = Instant::now() + REFETCH_INTERVAL;
+        }
+        get_matching_keys().ok_or_else(|| {
+            if state.has_succeeded {
+                create_invalid_token_error("the login service publishes no key with its `kid`")
+            } else {
+                create_error()
+            }
+        })
+    }
+
+    /// Checks the claims that only outside tokens need, and removes what they may not claim.
+    fn restrict_claims(&self, claims: &mut Value, now_ms: u64) -> Result<(), CallError> {
+        if claims["iss"] != *self.issuer {
+            return Err(create_invalid_token_error("its `iss` is not --jwt-issuer"));
+        }
+        let audiences = claims["aud"].as_array().map_or(std::slice::from_ref(&claims["aud"]), Vec::as_slice);
+        if !audiences.iter().any(|audience| self.audiences.iter().any(|expected| audience == expected)) {
+            return Err(create_invalid_token_error("its `aud` does not include --jwt-audience"));
+        }
+        if claims["nbf"].as_u64().is_some_and(|time_s| time_s <= (now_ms + NOT_BEFORE_LEEWAY_MS) / 1000) {
+            claims["nbf"] = claims["nbf"].as_u64().min(Some(now_ms / 1000)).into();
+        }
+        if let Some(Value::Array(roles)) = claims.get_mut("roles") {
+            roles.retain(|role| role != ADMIN_ROLE);
+        }
+        Ok(())
+    }
+}
+
+impl TokenAuthority for KeySet {
+    fn verify_token(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        let create_format_error = || create_invalid_token_error("it is not a JSON Web Token");
+        let header = jsonwebtoken::decode_header(token).map_err(|_| create_format_error())?;
+        let (id, validation) = (header.kid.as_deref(), create_validation(header.alg));
+        let keys = self.get_keys(id)?;
+        let candidates = keys.iter().filter(|key| key.has_id(id) && key.algorithms.contains(&header.alg));
+        for candidate in candidates.take(MAX_CANDIDATE_KEY_COUNT) {
+            match jsonwebtoken::decode::<Value>(token, &candidate.key, &validation) {
+                Ok(mut data) => {
+                    self.restrict_claims(&mut data.claims, now_ms)?;
+                    return Identity::from_claims(&data.claims, now_ms);
+                }
+                Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
+                Err(_) => return Err(create_format_error()),
+            }
+        }
+        Err(create_invalid_token_error("no key of the login service has signed it with its algorithm"))
+    }
+
+    fn get_generation(&self) -> u64 {
+        self.generation.load(Ordering::Acquire)
+    }
+}
+
+fn create_client(url: &Url) -> Result<Client, Box<dyn Error>> {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback =
+        host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
+    if url.scheme() != "https" && !(url.scheme() == "http" && is_loopback) {
+        return Err("it must use https, unless its host is loopback".into());
+    }
+    let tls_config = Arc::unwrap_or_clone(Endpoints::parse([url])?.tls_config().clone());
+    // A redirect could lead to plain text.
+    let builder =
+        Client::builder().use_preconfigured_tls(tls_config).redirect(reqwest::redirect::Policy::none());
+    Ok(if is_loopback { builder.no_proxy() } else { builder }.build()?)
+}

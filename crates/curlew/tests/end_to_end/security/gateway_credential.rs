@@ -1,0 +1,100 @@
+//! What the holder of a gateway credential can and cannot do.
+
+use std::sync::Arc;
+
+use curlew_node::transport::{Connection, TransportConfig, dial_gateway_link};
+use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::codec::{encode_link_message, take_link_message};
+use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
+use curlew_types::{Arguments, Auth, CallId, CallResult, Dialect, Payload};
+
+use super::*;
+
+/// Sends `request` on `link`, and returns the result of a call or the error of any request.
+fn send_request(link: &mut Connection, request: &LinkRequest) -> CallResult {
+    // A status arrives regularly, and starts with the link's version.
+    let mut bytes = vec![link.receive_message().unwrap()[0]];
+    encode_link_message(request, &mut bytes);
+    link.get_sender().send(bytes).unwrap();
+    loop {
+        let message = link.receive_message().unwrap();
+        let mut rest = &message[1..];
+        while !rest.is_empty() {
+            match take_link_message(&mut rest).unwrap() {
+                LinkResponse::Reply { result, .. } => return result,
+                LinkResponse::Authorized { result, .. } => return Err(result.unwrap_err()),
+                LinkResponse::Admin { result, .. } => return Err(result.unwrap_err()),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stolen_gateway_credential_claims_no_identity_whose_token_it_lacks() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (secret, credential) = (read_secret(&cluster), read_secret(&cluster).to_gateway_credential());
+    let config = TransportConfig::new("thief".into(), credential.clone());
+    let link = &mut dial_gateway_link(&config, &cluster.peer_address(0).to_string()).unwrap();
+    let claim_admin = |subject: Option<&str>, token: &str| {
+        let claims = Payload::from_value(&json!({"token": token, "iat_ms": 0})).unwrap();
+        Arc::new(Auth {
+            subject: subject.map(Arc::from),
+            roles: vec!["admin".into()],
+            claims,
+            address_group: None,
+        })
+    };
+    let create_call = |auth, name: &str| {
+        let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
+        let mode = CallMode::Any { call_id: CallId::Generated(rand::random()), after: None, sent_ms: 0 };
+        LinkRequest::Call { id: 1, call: Call { auth, name: name.into(), arguments, mode } }
+    };
+
+    for (token, expected_code) in [
+        (String::new(), "invalid_token"),
+        (mint_token(&credential, "bob", "driver"), "invalid_token"),
+        (mint_token(&secret, "bob", "admin"), "access_denied"),
+    ] {
+        let auth = claim_admin(Some("bob"), &token);
+        let join = LinkRequest::Authorize {
+            id: 1,
+            auth: auth.clone(),
+            rooms: vec!["user:bob".into()],
+            query: None,
+            after: None,
+        };
+        for request in [create_call(auth.clone(), "getContext"), create_call(auth, "$deploy"), join] {
+            assert_eq!(&*send_request(link, &request).unwrap_err().code, expected_code);
+        }
+    }
+    for (auth, expected) in [
+        (claim_admin(Some("bob"), &mint_token(&secret, "ann", "driver")), json!(["ann", ["driver"]])),
+        (claim_admin(None, ""), json!([null, []])),
+    ] {
+        let context: Value =
+            send_request(link, &create_call(auth, "getContext")).unwrap().to_value().unwrap();
+        assert_eq!(json!([context["subject"], context["roles"]]), expected);
+    }
+    let request = LinkRequest::Admin { id: 1, request: AdminRequest::Verify {} };
+    assert_eq!(&*send_request(link, &request).unwrap_err().code, "access_denied");
+}
+
+#[test]
+fn a_gateway_with_a_credential_serves_users_and_no_admin() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (_gateway, url) = start_restricted_gateway(&cluster);
+    let dispatcher = create_caller(&cluster, "ann", "dispatcher").with_url(&url);
+    let mut events = dispatcher.open_events("room=zone:1", &[]).unwrap();
+    let job = dispatcher.call("createJob", r#"{"zone": 1}"#);
+    assert_eq!(events.read_data()["jobId"], job["id"]);
+    let admin = create_caller(&cluster, "root", "admin").with_url(&url);
+    assert_contains(
+        admin.send("scanJobs", "{}").expect_error(403, "access_denied", "not_executed"),
+        "use a node",
+    );
+
+    let mut command = cluster.create_command();
+    command.args(["token", "--subject=ann", "--secret-file"]).arg(cluster.directory().join("credential"));
+    assert_contains(run_failing(&mut command), "it is a gateway credential");
+}

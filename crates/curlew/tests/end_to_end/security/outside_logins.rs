@@ -1,0 +1,204 @@
+//! Tokens of an outside login service, whose keys a mock server on loopback publishes.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use ring::rand::SystemRandom;
+use ring::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, Ed25519KeyPair, KeyPair, RsaKeyPair};
+
+use super::*;
+
+struct SigningKey {
+    header: Header,
+    key: EncodingKey,
+    public_key: Value,
+}
+
+impl SigningKey {
+    fn generate(algorithm: Algorithm, id: &str) -> Self {
+        let (random, encode) = (SystemRandom::new(), |bytes: &[u8]| BASE64_URL_SAFE_NO_PAD.encode(bytes));
+        let (key, mut public_key) = match algorithm {
+            Algorithm::EdDSA => {
+                let document = Ed25519KeyPair::generate_pkcs8(&random).unwrap();
+                let x = encode(Ed25519KeyPair::from_pkcs8(document.as_ref()).unwrap().public_key().as_ref());
+                (EncodingKey::from_ed_der(document.as_ref()), json!({"kty": "OKP", "crv": "Ed25519", "x": x}))
+            }
+            Algorithm::ES256 => {
+                let curve = &ECDSA_P256_SHA256_FIXED_SIGNING;
+                let document = EcdsaKeyPair::generate_pkcs8(curve, &random).unwrap();
+                let pair = EcdsaKeyPair::from_pkcs8(curve, document.as_ref(), &random).unwrap();
+                let (x, y) = pair.public_key().as_ref()[1..].split_at(32);
+                (
+                    EncodingKey::from_ec_der(document.as_ref()),
+                    json!({"kty": "EC", "crv": "P-256", "x": encode(x), "y": encode(y)}),
+                )
+            }
+            // `ring` generates no RSA keys. This one was made for this test alone.
+            _ => {
+                let document = include_bytes!("rsa_test_key.der");
+                let parts: ring::rsa::PublicKeyComponents<Vec<u8>> =
+                    RsaKeyPair::from_der(document).unwrap().public().into();
+                (
+                    EncodingKey::from_rsa_der(document),
+                    json!({"kty": "RSA", "alg": "RS256", "n": encode(&parts.n), "e": encode(&parts.e)}),
+                )
+            }
+        };
+        public_key["kid"] = id.into();
+        Self { header: Header { kid: Some(id.into()), ..Header::new(algorithm) }, key, public_key }
+    }
+
+    /// Signs valid claims, in which `changes` replace fields.
+    fn sign(&self, changes: Value) -> String {
+        let now_s = read_unix_time_ms() / 1000;
+        let mut claims = json!({"sub": "ann", "iss": "login", "aud": ["other", "app"], "iat": now_s, "nbf": now_s + 5, "exp": now_s + 3600});
+        claims.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        jsonwebtoken::encode(&self.header, &claims, &self.key).unwrap()
+    }
+}
+
+#[derive(Default)]
+struct KeyServer {
+    body: Mutex<String>,
+    request_count: AtomicUsize,
+}
+
+impl KeyServer {
+    fn publish_keys(&self, keys: &[&SigningKey]) {
+        let keys: Vec<_> = keys.iter().map(|key| &key.public_key).collect();
+        *self.body.lock().unwrap() = json!({"keys": keys}).to_string();
+    }
+
+    /// Starts the server, and a cluster that uses it.
+    fn start(keys: &[&SigningKey], refresh_flag: &str) -> (Arc<Self>, LocalCluster) {
+        let (server, listener) = (Arc::new(Self::default()), TcpListener::bind("127.0.0.1:0").unwrap());
+        server.publish_keys(keys);
+        let (url_flag, shared) =
+            (format!("--jwks-url=http://{}/keys", listener.local_addr().unwrap()), server.clone());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                shared.request_count.fetch_add(1, Ordering::Relaxed);
+                let body = shared.body.lock().unwrap().clone();
+                let _ = write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+            }
+        });
+        (
+            server,
+            start_cluster_with_flags(
+                1,
+                &[&url_flag, "--jwt-issuer=login", "--jwt-audience=app", refresh_flag],
+            ),
+        )
+    }
+}
+
+fn get_status(url: &str, token: &str) -> u16 {
+    Caller::new(url).with_token(Some(token)).send("getContext", "{}").status
+}
+
+#[test]
+fn outside_tokens_are_checked_and_never_grant_admin() {
+    let keys = [(Algorithm::RS256, "r"), (Algorithm::ES256, "e"), (Algorithm::EdDSA, "d")]
+        .map(|(algorithm, id)| SigningKey::generate(algorithm, id));
+    let (_server, cluster) = KeyServer::start(&keys.each_ref(), "--jwks-refresh-s=3600");
+    let (_gateway, gateway_url) = start_restricted_gateway(&cluster);
+    let [rsa_key, ..] = &keys;
+    let sign_as = |algorithm, key| {
+        SigningKey {
+            header: Header { alg: algorithm, ..rsa_key.header.clone() },
+            key,
+            public_key: Value::Null,
+        }
+        .sign(json!({}))
+    };
+    for url in [cluster.urls().remove(0), gateway_url] {
+        for key in &keys {
+            let token = key.sign(json!({"roles": ["driver", "admin"]}));
+            let caller = Caller::new(&url).with_token(Some(&token));
+            assert_eq!(caller.call("getContext", "{}")["roles"], json!(["driver"]));
+            caller.send("scanJobs", "{}").expect_error(403, "access_denied", "not_executed");
+
+            // Frames that follow a token wait for its verification, and run under it.
+            let mut socket = Socket::open(&url, Some(&key.sign(json!({"roles": ["first"]}))));
+            socket.send(json!({"query": {"id": 1, "name": "getContext"}}));
+            assert_eq!(socket.read_frame("welcome")["subject"], "ann");
+            assert_eq!(socket.read_frame("reply")["result"]["roles"], json!(["first"]));
+            socket.send(json!({"authenticate": {"token": key.sign(json!({"roles": ["second"]}))}}));
+            socket.send(json!({"query": {"id": 2, "name": "getContext"}}));
+            socket.read_frame("authenticated");
+            assert_eq!(socket.read_frame("reply")["result"]["roles"], json!(["second"]));
+        }
+        for token in [
+            rsa_key.sign(json!({"iss": "other"})),
+            rsa_key.sign(json!({"iss": null})),
+            rsa_key.sign(json!({"aud": "other"})),
+            rsa_key.sign(json!({"aud": null})),
+            rsa_key.sign(json!({"exp": null})),
+            rsa_key.sign(json!({"nbf": read_unix_time_ms() / 1000 + 3000})),
+            SigningKey::generate(Algorithm::ES256, "e").sign(json!({})),
+            sign_as(Algorithm::PS256, rsa_key.key.clone()),
+            sign_as(Algorithm::ES256, keys[1].key.clone()),
+            sign_as(
+                Algorithm::HS384,
+                EncodingKey::from_secret(rsa_key.public_key["n"].to_string().as_bytes()),
+            ),
+        ] {
+            assert_eq!(get_status(&url, &token), 401, "{token}");
+            Socket::open(&url, Some(&token)).expect_error("closed", "invalid_token");
+        }
+        Socket::open(&url, Some(&rsa_key.sign(json!({"exp": 1})))).expect_error("closed", "token_expired");
+        assert_eq!(get_status(&url, &mint_token(&read_secret(&cluster), "ann", "driver")), 200);
+    }
+}
+
+#[test]
+fn an_unknown_key_causes_a_fetch_at_a_bounded_rate_and_other_clients_do_not_wait_for_it() {
+    let [old_key, new_key] = ["old", "new"].map(|id| SigningKey::generate(Algorithm::EdDSA, id));
+    let (server, cluster) = KeyServer::start(&[&old_key], "--jwks-refresh-s=3600");
+    let url = &cluster.urls()[0];
+    assert_eq!(get_status(url, &old_key.sign(json!({}))), 200);
+    server.publish_keys(&[&new_key]);
+    let (started_at, first_count) = (Instant::now(), server.request_count.load(Ordering::Relaxed));
+
+    // The server does not answer while its body is locked.
+    let body = server.body.lock().unwrap();
+    let _waiting_socket = Socket::open(url, Some(&new_key.sign(json!({}))));
+    wait_until("the fetch has started", || server.request_count.load(Ordering::Relaxed) > first_count);
+    for _ in 0..8 {
+        Socket::open(url, Some(&old_key.sign(json!({})))).read_frame("welcome");
+    }
+    drop(body);
+
+    assert_eq!(get_status(url, &new_key.sign(json!({}))), 200);
+    assert_eq!(get_status(url, &old_key.sign(json!({}))), 401);
+    for index in 0..50 {
+        assert_eq!(
+            get_status(url, &SigningKey::generate(Algorithm::EdDSA, &index.to_string()).sign(json!({}))),
+            401
+        );
+    }
+    let fetch_count = server.request_count.load(Ordering::Relaxed) - first_count;
+    assert!(fetch_count as u64 <= 1 + started_at.elapsed().as_secs() / 5, "{fetch_count} fetches");
+}
+
+#[test]
+fn keys_outlast_a_broken_server_and_a_removed_key_stops_working() {
+    let key = SigningKey::generate(Algorithm::ES256, "key");
+    let (server, cluster) = KeyServer::start(&[&key], "--jwks-refresh-s=1");
+    let (url, token) = (&cluster.urls()[0], key.sign(json!({})));
+    assert_eq!(get_status(url, &token), 200);
+    *server.body.lock().unwrap() = "<html>".into();
+    wait_until("a fetch has failed", || {
+        cluster.nodes()[0].read_log_tail().contains("keeping the previous keys")
+    });
+    assert_eq!(get_status(url, &key.sign(json!({"sub": "bob"}))), 200);
+    server.publish_keys(&[]);
+    wait_until("the cached token is refused", || get_status(url, &token) == 401);
+}
