@@ -31,6 +31,8 @@ impl Dashboard {
             (directory.join(PAGE_DIRECTORY), directory.join(CLIENT_DIRECTORY));
         write_sources(PAGE_DIRECTORY, &page_directory)?;
         write_sources(CLIENT_DIRECTORY, &client_directory)?;
+        // It serves the type checker, and extends a file that is not embedded.
+        fs::remove_file(page_directory.join("tsconfig.json"))?;
         let aliases = [("@curlew/client", &*client_directory.join("index.ts"))];
         Ok(Self {
             page: fs::read(page_directory.join("index.html"))?.into(),
