@@ -243,7 +243,7 @@ def time_peak_beside_other_work(options: argparse.Namespace, directory: Path) ->
         if not re.search(options.filter, label):
             continue
         command = f"$CURLEW_BIN deploy {directory}/small && sleep {WORK_START_S} && {{ {action}; }} >/dev/null"
-        flags = [*PEAK_FLAGS, f"--action={command}", "--action-at-s=0", "--json"]
+        flags = [*PEAK_FLAGS, f"--action={command}", "--action-at-s=0.01", "--json"]
         summary = json.loads(subprocess.check_output([f"{BINARY}-bench", "peak", *flags]).splitlines()[-1])
         series, end_s = summary["series"], summary["action_ms"] / 1000
         before = [index for index, time_s in enumerate(series["time_s"]) if 1 <= time_s < WORK_START_S]

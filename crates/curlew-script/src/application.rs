@@ -16,7 +16,7 @@ use crate::convert::encode_value;
 
 use crate::database::Database;
 use crate::decode::Decoder;
-use crate::engine::{Kind, Runtime, Scope, Value};
+use crate::engine::{Kind, Pinned, Runtime, Scope, Value};
 use crate::failure::{Failure, get_detail};
 use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
 use crate::{CallContext, Host};
@@ -64,16 +64,21 @@ pub(crate) struct Application {
 }
 
 impl Application {
+    /// Loads `bundle`. `evaluated` must be from the same bundle, and saves running its top level.
     pub(crate) fn load(
         host: &Rc<dyn Host>,
         bundle: &Arc<Bundle>,
         catalog: &Arc<Catalog>,
+        evaluated: Option<EvaluatedBundle>,
     ) -> Result<Self, CallError> {
         // The top level is deterministic and met the time limit at the deploy. A slow node must not fail it now.
-        let (mut runtime, prelude, bindings) =
-            evaluate_bundle(host, &bundle.code, &bundle.source_map, Duration::MAX, |scope, application| {
+        let evaluate = || EvaluatedBundle::evaluate(host, &bundle.code, &bundle.source_map, Duration::MAX);
+        let mut evaluated = evaluated.map_or_else(evaluate, Ok)?;
+        let bindings =
+            evaluated.inspect(&**host, &bundle.source_map, Duration::MAX, |scope, application| {
                 Ok(Bindings::new(scope, &application.get_property("declarations")?, catalog)?)
             })?;
+        let EvaluatedBundle { mut runtime, prelude, .. } = evaluated;
         runtime.take_snapshot().map_err(convert_memory_error)?;
         let (bundle, catalog) = (bundle.clone(), catalog.clone());
         Ok(Self {
@@ -185,39 +190,49 @@ fn convert_result(
     }
 }
 
+/// Returns the declarations of a bundle, and its runtime for a later [`Application::load`].
 pub(crate) fn describe_bundle(
     host: &Rc<dyn Host>,
     code: &str,
     source_map: &str,
     deadline: Duration,
-) -> Result<Manifest, CallError> {
-    let result = evaluate_bundle(host, code, source_map, deadline, |_, application| {
-        let mut bytes = Vec::new();
-        encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
-        // A manifest's defaults are in the JSON dialect.
-        Payload(bytes.into())
-            .to_json()
-            .and_then(|text| json::from_slice(text.as_bytes()))
-            .map_err(Failure::from_bug)
+) -> Result<(Manifest, EvaluatedBundle), CallError> {
+    let result = EvaluatedBundle::evaluate(host, code, source_map, deadline).and_then(|mut evaluated| {
+        let manifest = evaluated.inspect(&**host, source_map, deadline, |_, application| {
+            let mut bytes = Vec::new();
+            encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
+            // A manifest's defaults are in the JSON dialect.
+            Payload(bytes.into())
+                .to_json()
+                .and_then(|text| json::from_slice(text.as_bytes()))
+                .map_err(Failure::from_bug)
+        })?;
+        Ok((manifest, evaluated))
     });
-    result.map(|(_, _, manifest)| manifest).map_err(|error| match error.outcome {
+    result.map_err(|error| match error.outcome {
         curlew_types::ErrorOutcome::NotExecuted => error,
         _ => CallError::system(SystemCode::InvalidDeploy, get_detail(&error)),
     })
 }
 
-/// Runs the top level of a bundle in a new runtime, and passes the object that it registers to `inspect`.
-fn evaluate_bundle<T>(
-    host: &Rc<dyn Host>,
-    code: &str,
-    source_map: &str,
-    deadline: Duration,
-    inspect: impl for<'s> FnOnce(Scope<'s>, &Value<'s>) -> Result<T, Failure>,
-) -> Result<(Runtime, Prelude, T), CallError> {
-    let mut runtime = Runtime::new(host.clone()).map_err(convert_memory_error)?;
-    let call = Call::new(&**host, TOP_LEVEL_NAME, None);
-    let (prelude, output) = runtime.enter(&call, deadline, |scope| {
-        let run_top_level = || {
+/// A runtime that has run a bundle's top level, and has no snapshot yet.
+pub(crate) struct EvaluatedBundle {
+    runtime: Runtime,
+    prelude: Prelude,
+    /// The object that the bundle registered.
+    application: Pinned,
+}
+
+impl EvaluatedBundle {
+    fn evaluate(
+        host: &Rc<dyn Host>,
+        code: &str,
+        source_map: &str,
+        deadline: Duration,
+    ) -> Result<Self, CallError> {
+        let mut runtime = Runtime::new(host.clone()).map_err(convert_memory_error)?;
+        let call = Call::new(&**host, TOP_LEVEL_NAME, None);
+        let (prelude, application) = enter_top_level(&mut runtime, &call, source_map, deadline, |scope| {
             let (prelude, prelude_object) = Prelude::install(scope)?;
             call.set_prelude(prelude);
             scope.evaluate(code, BUNDLE_FILE_NAME)?;
@@ -225,13 +240,37 @@ fn evaluate_bundle<T>(
             scope.run_promise_callbacks()?;
             let application = prelude_object.get_property("application")?;
             check_format_version(&application)?;
-            Ok((prelude, inspect(scope, &application)?))
-        };
-        call.finish(scope, run_top_level(), |stack| {
-            StackTranslator::default().translate_stack(source_map, stack)
+            Ok((prelude, scope.pin_value(application)))
+        })?;
+        Ok(Self { runtime, prelude, application })
+    }
+
+    /// Passes the registered object to `read`, under the rules of the top level.
+    fn inspect<T>(
+        &mut self,
+        host: &dyn Host,
+        source_map: &str,
+        deadline: Duration,
+        read: impl for<'s> FnOnce(Scope<'s>, &Value<'s>) -> Result<T, Failure>,
+    ) -> Result<T, CallError> {
+        let (call, application) = (Call::new(host, TOP_LEVEL_NAME, None), self.application);
+        call.set_prelude(self.prelude);
+        enter_top_level(&mut self.runtime, &call, source_map, deadline, |scope| {
+            read(scope, &scope.get_pinned(application))
         })
-    })?;
-    Ok((runtime, prelude, output))
+    }
+}
+
+fn enter_top_level<T>(
+    runtime: &mut Runtime,
+    call: &Call<'_, '_, '_>,
+    source_map: &str,
+    deadline: Duration,
+    run: impl for<'s> FnOnce(Scope<'s>) -> Result<T, Failure>,
+) -> Result<T, CallError> {
+    runtime.enter(call, deadline, |scope| {
+        call.finish(scope, run(scope), |stack| StackTranslator::default().translate_stack(source_map, stack))
+    })
 }
 
 fn check_format_version(application: &Value<'_>) -> Result<(), Failure> {

@@ -12,7 +12,7 @@ use curlew_types::{
 };
 
 use crate::Host;
-use crate::application::{self, Application, Entry, Invocation};
+use crate::application::{self, Application, Entry, EvaluatedBundle, Invocation};
 use crate::bindings::PUBLISH_EXPORT;
 
 /// The stack size of a thread that runs an interpreter: a call's limit, the engine's margin and the caller's frames.
@@ -37,12 +37,14 @@ pub struct Interpreter {
     host: Rc<dyn Host>,
     /// The most recently loaded one is first.
     applications: Vec<Application>,
+    /// The last described bundle and its hash. Writes wait while a leader runs a top level, so it runs it once.
+    described: Option<(u128, EvaluatedBundle)>,
 }
 
 impl Interpreter {
     /// Creates an interpreter without a bundle.
     pub fn new(host: impl Host + 'static) -> Self {
-        Self { host: Rc::new(host), applications: Vec::new() }
+        Self { host: Rc::new(host), applications: Vec::new(), described: None }
     }
 
     /// Runs the top level of a bundle under a call's limits, and returns its declarations.
@@ -50,7 +52,11 @@ impl Interpreter {
     /// # Errors
     /// `invalid_deploy`, with the TypeScript file and line in its message.
     pub fn describe_bundle(&mut self, code: &str, source_map: &str) -> Result<Manifest, CallError> {
-        application::describe_bundle(&self.host, code, source_map, self.compute_deadline())
+        self.described = None;
+        let (manifest, evaluated) =
+            application::describe_bundle(&self.host, code, source_map, self.compute_deadline())?;
+        self.described = Some((Bundle::new(code, source_map).hash, evaluated));
+        Ok(manifest)
     }
 
     /// Loads the bundle of `version`, if it has one, so that its first call does not wait for that.
@@ -159,7 +165,9 @@ impl Interpreter {
             return Ok(index);
         }
         self.applications.truncate(MAX_LOADED_BUNDLES - 1);
-        self.applications.insert(0, Application::load(&self.host, bundle, catalog)?);
+        let evaluated =
+            self.described.take_if(|(hash, _)| *hash == bundle.hash).map(|(_, evaluated)| evaluated);
+        self.applications.insert(0, Application::load(&self.host, bundle, catalog, evaluated)?);
         Ok(0)
     }
 }

@@ -268,3 +268,19 @@ fn the_dispatch_example_deploys() {
     fixture.deploy_directory(&directory).unwrap();
     check_result(fixture.call("listZones", "{}"), "[]", "listZones");
 }
+
+#[test]
+fn a_deploy_runs_its_top_level_once_and_a_refused_one_is_never_loaded() {
+    let create_source = |label: &str| {
+        format!(r#"console.log("{label}"); export const read = query({{ handler: () => "{label}" }});"#)
+    };
+    let table = r#"export const items = table({ id: t.int() }, { primaryKey: "id" });"#;
+    let mut fixture = Fixture::from_source(&(create_source("first") + table));
+    check_result(fixture.call("read", "{}"), r#""first""#, "after the deploy");
+    assert_eq!(*fixture.host.log.borrow(), ["Info (top level): first"]);
+
+    // This interpreter has described only a bundle that drops the table.
+    fixture.interpreter = curlew_script::Interpreter::new(fixture.host.clone());
+    fixture.deploy_source(&create_source("second")).unwrap_err();
+    check_result(fixture.call("read", "{}"), r#""first""#, "after the refused deploy");
+}
