@@ -147,7 +147,7 @@ fn rooms_get_each_published_row_once_and_a_removal_when_it_leaves() {
         (
             "{ ctx.db.update(jobs, [7], { zone: 2 }); }",
             "null",
-            vec![format_event("zone:1", "null"), format_row(2, 3)],
+            vec![format_event("zone:1", "null"), format_event("board", r#"{"id":7}"#), format_row(2, 3)],
         ),
         ("{ ctx.db.delete(jobs, [7]); throw new AppError('no', 'undone'); }", "!no", vec![]),
         ("ctx.db.update(jobs, [7], { tip: -1 })", "!procedure_failed", vec![]),

@@ -51,11 +51,15 @@ impl Transaction<'_> {
                 })
             };
             let (old_views, new_views) = (read_views(&change.old_value)?, read_views(&change.new_value)?);
+            let mut has_left_room = false;
             for address in old_views.keys().filter(|address| !new_views.contains_key(*address)) {
                 self.emit_change(change, address, &[NULL_BYTE])?;
+                has_left_room = true;
             }
-            for (address, view) in
-                new_views.iter().filter(|(address, view)| old_views.get(*address) != Some(view))
+            // A list of several rooms must learn that a row which left one of them is still in another.
+            for (address, view) in new_views
+                .iter()
+                .filter(|(address, view)| has_left_room || old_views.get(*address) != Some(view))
             {
                 self.emit_change(change, address, view)?;
             }
