@@ -39,7 +39,9 @@ export const getClaimOwner = query({ handler: (ctx) => ctx.db.get(claims, 1)?.ow
 export const writeFiller = mutation({
   args: { sizeBytes: t.int() },
   handler(ctx, { sizeBytes }) {
-    ctx.db.upsert(fillers, { id: 1, text: "".padEnd(sizeBytes, crypto.randomUUID()) });
+    // The log is compressed, so the text must not repeat.
+    const text = Array.from({ length: Math.ceil(sizeBytes / 36) }, () => crypto.randomUUID()).join("");
+    ctx.db.upsert(fillers, { id: 1, text });
   },
 });
 
