@@ -5,11 +5,13 @@
 //! body of a call. A deploy is a mutation instead: see [`DEPLOY_PROCEDURE`].
 
 mod bulk;
+mod log_reader;
 
-use curlew_types::{NodeName, Seq};
+use curlew_types::{Epoch, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use self::bulk::*;
+pub use self::log_reader::LogReader;
 
 /// The built-in, admin-only mutation that deploys. It takes [`DeployArguments`] and returns
 /// [`DeployReport`].
@@ -96,4 +98,6 @@ pub struct LogPage {
     pub next: Seq,
     /// The node's last applied record.
     pub applied_seq: Seq,
+    /// The history that the sequence numbers belong to.
+    pub epoch: Epoch,
 }

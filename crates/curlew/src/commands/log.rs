@@ -1,14 +1,12 @@
 //! `curlew log`: prints retained committed records.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use curlew_protocol::admin::{AdminRequest, LogPage};
+use curlew_protocol::admin::LogReader;
 use curlew_types::Seq;
 
 use crate::connection::{ConnectionOptions, MINTED_TOKEN_TTL};
-use crate::output::print_result;
-
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+use crate::output::write_result;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -25,23 +23,14 @@ pub struct Options {
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let connection = options.connection.resolve()?;
     let (mut client, mut client_created_at) = (connection.create_http_client()?, Instant::now());
-    let mut from = options.from.map(Seq);
-    // Without `--follow` the output ends where the log ended at the start, however fast it grows.
-    let mut initial_applied_seq = None;
-    loop {
+    let mut reader = LogReader::new(options.from.map(Seq), options.follow);
+    while let Some(delay) = reader.get_delay() {
+        tokio::time::sleep(delay).await;
         if client_created_at.elapsed() > MINTED_TOKEN_TTL / 2 {
             (client, client_created_at) = (connection.create_http_client()?, Instant::now());
         }
-        let page: LogPage = client.send_admin(&AdminRequest::ReadLog { from }).await?;
-        if !page.lines.is_empty() {
-            print_result(page.lines.join("\n"))?;
-        }
-        from = Some(page.next);
-        if !options.follow && page.next > *initial_applied_seq.get_or_insert(page.applied_seq) {
-            return Ok(());
-        }
-        if page.next > page.applied_seq {
-            tokio::time::sleep(FOLLOW_INTERVAL).await;
-        }
+        let page = client.send_admin(&reader.create_request()).await?;
+        write_result(reader.accept_page(page)?.as_bytes())?;
     }
+    Ok(())
 }

@@ -1,0 +1,83 @@
+//! Reads the log page by page, for `curlew log` and `GET /v1/log`.
+
+use std::time::Duration;
+
+use curlew_types::{CallError, Epoch, Seq, SystemCode};
+
+use super::{AdminRequest, LogPage};
+
+/// How long a reader that has every record waits before it asks again.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A position in the log. The caller sends its requests and waits its delays.
+#[derive(Clone, Debug)]
+pub struct LogReader {
+    next: Option<Seq>,
+    follow: bool,
+    /// The first page's epoch and last applied record.
+    start: Option<(Epoch, Seq)>,
+    delay: Option<Duration>,
+}
+
+impl LogReader {
+    /// Starts at `from`, or at the oldest retained record. Without `follow`, it ends with the page that reaches
+    /// the log's end at the start, however fast the log grows.
+    pub fn new(from: Option<Seq>, follow: bool) -> Self {
+        Self { next: from, follow, start: None, delay: Some(Duration::ZERO) }
+    }
+
+    /// Returns how long to wait before the next request, or `None` at the end.
+    pub fn get_delay(&self) -> Option<Duration> {
+        self.delay
+    }
+
+    /// Returns the request for the next page.
+    pub fn create_request(&self) -> AdminRequest {
+        AdminRequest::ReadLog { from: self.next }
+    }
+
+    /// Advances past `page`, and returns its records as JSON Lines.
+    ///
+    /// # Errors
+    /// `failed_precondition` once a restore or a forced recovery has reassigned the sequence numbers.
+    pub fn accept_page(&mut self, page: LogPage) -> Result<String, CallError> {
+        let (epoch, initial_applied_seq) = *self.start.get_or_insert((page.epoch, page.applied_seq));
+        if page.epoch != epoch {
+            let message = "the cluster was restored or recovered, so the records read so far may be lost";
+            return Err(CallError::system(SystemCode::FailedPrecondition, message));
+        }
+        self.next = Some(page.next);
+        self.delay = (self.follow || page.next <= initial_applied_seq)
+            .then_some(if page.next > page.applied_seq { FOLLOW_INTERVAL } else { Duration::ZERO });
+        Ok(page.lines.iter().flat_map(|line| [line, "\n"]).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_page(epoch: u64, next: u64, applied_seq: u64) -> LogPage {
+        let (next, applied_seq) = (Seq(next), Seq(applied_seq));
+        LogPage { lines: vec!["{}".into()], next, applied_seq, epoch: Epoch(epoch) }
+    }
+
+    #[test]
+    fn a_reader_without_follow_ends_although_the_log_grows() {
+        let mut reader = LogReader::new(None, false);
+        assert_eq!(reader.accept_page(create_page(1, 5, 9)).unwrap(), "{}\n");
+        assert_eq!(reader.get_delay(), Some(Duration::ZERO));
+        assert_eq!(reader.create_request(), AdminRequest::ReadLog { from: Some(Seq(5)) });
+        reader.accept_page(create_page(1, 10, 50)).unwrap();
+        assert_eq!(reader.get_delay(), None);
+    }
+
+    #[test]
+    fn a_following_reader_waits_at_the_end_and_fails_in_another_epoch() {
+        let mut reader = LogReader::new(None, true);
+        reader.accept_page(create_page(1, 10, 9)).unwrap();
+        assert_eq!(reader.get_delay(), Some(FOLLOW_INTERVAL));
+        let error = reader.accept_page(create_page(2, 11, 10)).unwrap_err();
+        assert_eq!(error.system_code(), Some(SystemCode::FailedPrecondition));
+    }
+}

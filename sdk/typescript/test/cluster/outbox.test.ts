@@ -1,0 +1,84 @@
+// The worker of examples/outbox and `GET /v1/log`, on a real cluster.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { json } from "node:stream/consumers";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { CurlewClient } from "../../src/node.ts";
+import {
+  createRange,
+  REPOSITORY_DIRECTORY,
+  startDevCluster,
+  TEST_TIMEOUT_MS,
+  WAIT_OPTIONS,
+} from "./local-cluster.ts";
+import { Shell } from "./shell.ts";
+
+vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
+
+const EXAMPLE_DIRECTORY = join(REPOSITORY_DIRECTORY, "examples/outbox");
+const ORDER_COUNT = 100;
+
+async function startExample() {
+  const dev = await startDevCluster(EXAMPLE_DIRECTORY, 1);
+  onTestFinished(dev.stop);
+  const adminToken = await dev.mintToken("1h", "admin");
+  const client = new CurlewClient({ urls: dev.urls, token: adminToken });
+  onTestFinished(() => client.close());
+  return { dev, client, adminToken };
+}
+
+test("a worker that is killed before and after the receiver accepts loses no notification", async () => {
+  const { dev, client } = await startExample();
+  const shell = new Shell();
+  await shell.runSuccessful(
+    `curlew codegen ${EXAMPLE_DIRECTORY} --output ${EXAMPLE_DIRECTORY}/api.py --check`,
+  );
+  shell.writeFile("token", await dev.mintToken("1h", "worker"));
+
+  const acceptedTexts = new Map<unknown, string>();
+  let [requestCount, repetitionCount, crashCount] = [0, 0, 0];
+  const receiver = createServer(async (request, response) => {
+    const body = (await json(request).catch(() => null)) as { text: string } | null;
+    if (body === null) return;
+    const [requestNumber, key] = [++requestCount, request.headers["idempotency-key"]];
+    if (requestNumber === 10) return worker.kill("SIGKILL");
+    if (requestNumber === 20) return response.writeHead(503).end();
+    if (requestNumber === 30) return response.writeHead(302, { location: "/" }).end();
+    if (acceptedTexts.has(key)) repetitionCount++;
+    acceptedTexts.set(key, body.text);
+    return requestNumber === 70 ? worker.kill("SIGKILL") : response.end();
+  }).listen(0, "127.0.0.1");
+  await once(receiver, "listening");
+  onTestFinished(() => receiver.close().closeAllConnections());
+
+  const env = {
+    CURLEW_URL: dev.urls.join(),
+    TOKEN_FILE: join(shell.directory, "token"),
+    WEBHOOK_URL: `http://127.0.0.1:${(receiver.address() as AddressInfo).port}/`,
+    PYTHONPATH: join(REPOSITORY_DIRECTORY, "sdk/python/src"),
+  };
+  const python = join(REPOSITORY_DIRECTORY, "target/tools/python/bin/python");
+  const startWorker = () =>
+    spawn(python, ["-B", "worker.py"], { cwd: EXAMPLE_DIRECTORY, env, stdio: "inherit" }).on(
+      "exit",
+      (_, signal) => {
+        if (signal !== "SIGKILL") return;
+        crashCount++;
+        worker = startWorker();
+      },
+    );
+  let worker: ReturnType<typeof spawn> = startWorker();
+  onTestFinished(() => void worker.removeAllListeners("exit").kill());
+
+  await Promise.all(createRange(0, ORDER_COUNT).map(() => client.mutate("placeOrder", { item: "tea" })));
+  await expect.poll(() => acceptedTexts.size, WAIT_OPTIONS).toBe(ORDER_COUNT);
+  await expect.poll(() => client.query("listDueNotifications"), WAIT_OPTIONS).toEqual([]);
+  const expectedTexts = createRange(1, ORDER_COUNT).map((id) => `Order ${id} is confirmed`);
+  expect([...acceptedTexts.values()].sort()).toEqual(expectedTexts.sort());
+  expect(crashCount).toBe(2);
+  expect(repetitionCount).toBeGreaterThan(0);
+});
