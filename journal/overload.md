@@ -111,4 +111,7 @@ mutation was sent at once, was refused as blocked, and drew the shortest backoff
    325 then failed: each round still resent the whole backlog, so every mutation's backoff reached 3 s, and a session made only 4 of
    its 8 calls a second.
 2. **A credit as well:** eight mutations after a backoff, and two more for each that ends, like TCP's slow start. Few are refused in
-   a round, so their backoffs stay short. Seeds 0 to 2,999 pass. This is the design that was kept.
+   a round, so their backoffs stay short. Seeds 0 to 2,999 pass.
+3. **A backoff below one second.** With the credit alone, the scenario `session_under_rate_limit` committed 68 calls where it
+   requires 72. Restarting the backoff whenever a mutation ends gave 66. The rate limit counts whole seconds, and a backoff of up
+   to 3 s skipped some. So a mutation's backoff now also stops doubling at 800 ms.

@@ -25,6 +25,9 @@ import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
 import { checkIdentifier, copyValue } from "./values.ts";
 
+/** Keeps the backoff that a session's mutations share below the one second of a rate limit. */
+const MAX_MUTATION_DOUBLINGS = 4;
+
 export interface ClientOptions {
   /** The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`. */
   urls: readonly string[];
@@ -409,9 +412,10 @@ export class CurlewClient {
       (request.body.kind !== "mutation" || request.unrefusedAttemptCount === 0);
     if (this.transport.shouldReconnect(error, request.failureCount))
       this.transport.handleConnectionError(error);
-    else if (isTransient(error) && !isShed)
-      this.requests.scheduleRetry(request, drawBackoffMs(request.failureCount++));
-    else this.requests.abandonRequest(request, error);
+    else if (isTransient(error) && !isShed) {
+      const maxDoublings = request.body.kind === "mutation" ? MAX_MUTATION_DOUBLINGS : Infinity;
+      this.requests.scheduleRetry(request, drawBackoffMs(Math.min(request.failureCount++, maxDoublings)));
+    } else this.requests.abandonRequest(request, error);
   }
 
   private handleRefusedResume(error: CurlewError, failureCount: number): void {

@@ -174,6 +174,12 @@ export class Requests {
     this.pendingBytes -= request.byteCount;
     if (request.body.kind !== "mutation") return;
     this.mutationCredit += 2;
+    for (const next of this.mutationCredit < Infinity ? this.pending.values() : []) {
+      if (next.body.kind !== "mutation") continue;
+      // It was refused behind this one, so its own backoff starts now.
+      next.failureCount = 0;
+      break;
+    }
     this.scheduleSave?.();
   }
 

@@ -21,6 +21,9 @@ use crate::failure::{convert_error_body, draw_backoff, is_transient};
 /// How often one node may refuse one request as `unavailable` before the client tries another.
 const MAX_REFUSALS_PER_NODE: u32 = 3;
 
+/// Keeps the backoff that a session's mutations share below the one second of a rate limit.
+const MAX_MUTATION_DOUBLINGS: u32 = 4;
+
 impl ClientCore {
     /// Reports a frame from the open WebSocket.
     pub fn handle_frame(&mut self, now: Duration, frame: ServerFrame) {
@@ -164,11 +167,14 @@ impl ClientCore {
         }
         let failure_count = request.failure_count;
         request.failure_count += 1;
+        let is_mutation = matches!(request.body, Body::Mutation { .. });
+        let doubling_count =
+            if is_mutation { failure_count.min(MAX_MUTATION_DOUBLINGS) } else { failure_count };
         request.last_error = Some(Box::new(error.clone()));
         if can_refresh_token || self.should_switch_node(&error, failure_count) {
             self.handle_connection_error(now, error);
         } else {
-            self.requests.schedule_retry(id, now + draw_backoff(&mut self.rng, failure_count));
+            self.requests.schedule_retry(id, now + draw_backoff(&mut self.rng, doubling_count));
         }
     }
 

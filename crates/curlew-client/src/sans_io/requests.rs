@@ -145,8 +145,14 @@ impl Requests {
     pub(super) fn remove_request(&mut self, id: RequestId) -> Option<Box<Request>> {
         let request = self.pending.remove(&id)?;
         self.pending_bytes -= request.body.estimate_frame_bytes();
-        if self.mutation_ids.remove(&id) {
-            self.mutation_credit = self.mutation_credit.map(|credit| credit.saturating_add(2));
+        if self.mutation_ids.remove(&id)
+            && let Some(credit) = &mut self.mutation_credit
+        {
+            *credit = credit.saturating_add(2);
+            // The next one was refused behind this one, so its own backoff starts now.
+            if let Some(next) = self.mutation_ids.first().and_then(|id| self.pending.get_mut(id)) {
+                next.failure_count = 0;
+            }
         }
         self.ready_queries.remove(&id);
         self.ready_mutations.remove(&id);

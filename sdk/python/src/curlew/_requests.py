@@ -116,8 +116,11 @@ class Requests:
         request.deadline_timer.cancel()
         del self._pending[request.id]
         self._pending_bytes -= request.byte_count
-        if request.kind == "mutate":
+        if request.kind == "mutate" and self._mutation_credit < math.inf:
             self._mutation_credit += 2
+            # The next one was refused behind this one, so its own backoff starts now.
+            if successor := next((other for other in self._pending.values() if other.kind == "mutate"), None):
+                successor.failure_count = 0
         if request.future.done():
             return
         if error is None:

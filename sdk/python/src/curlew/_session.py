@@ -14,6 +14,9 @@ from ._subscription import Event, Gap, Subscriber, Subscription
 from ._timing import Timer, draw_backoff_s
 from ._transport import Transport, TransportListener
 
+# Keeps the backoff that a session's mutations share below the one second of a rate limit.
+MAX_MUTATION_DOUBLINGS = 4
+
 
 @dataclass(frozen=True)
 class SessionOptions:
@@ -178,7 +181,10 @@ class Session:
         if self._transport.should_reconnect(error, request.failure_count):
             self._transport.handle_connection_error(error)
         elif is_transient(error) and not is_shed:
-            self.requests.schedule_retry(request, draw_backoff_s(request.failure_count))
+            doubling_count = request.failure_count
+            if request.kind == "mutate":
+                doubling_count = min(doubling_count, MAX_MUTATION_DOUBLINGS)
+            self.requests.schedule_retry(request, draw_backoff_s(doubling_count))
             request.failure_count += 1
         else:
             self.requests.abandon_request(request, error)
