@@ -121,3 +121,20 @@ impl CheckpointSource for VersionSource {
 fn convert_bounds(bounds: KeyBounds<'_>) -> KeyRange<'_> {
     KeyRange { start: bounds.start, end: bounds.end }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_storage::{CheckpointStore, Manifest, MemoryDisk};
+    use curlew_types::LogIndex;
+
+    use super::*;
+
+    #[test]
+    fn an_unknown_metadata_version_is_refused_by_name() {
+        let store = CheckpointStore::new(MemoryDisk::new(0).to_shared());
+        let manifest = Manifest { index: LogIndex(1), metadata: vec![9].into(), ranges: Vec::new() };
+        store.commit_manifest(manifest).unwrap();
+        let error = decode_metadata(&store.get_current().unwrap()).unwrap_err().to_string();
+        assert!(error.contains("format version 9, and this release reads only"), "{error}");
+    }
+}

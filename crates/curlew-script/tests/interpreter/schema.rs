@@ -278,3 +278,25 @@ fn pages_of_tasks_cover_each_task_once() {
         "after",
     );
 }
+
+#[test]
+fn a_daily_local_time_task_runs_once_on_both_transition_days() {
+    // In 2024, 02:30 did not exist in Paris on 31 March, and occurred twice on 27 October.
+    let mut fixture = Fixture::from_source(
+        "export const runs = table({ id: t.serial(), day: t.string() }, { primaryKey: 'id' });
+         export const report = task({ cron: '30 2 * * *', timeZone: 'Europe/Paris', handler(ctx) {
+             const { month, day } = ctx.toLocalTime(ctx.now, 'Europe/Paris');
+             ctx.db.insert(runs, { day: `${month}/${day}` });
+         } });
+         export const countRuns = query({ handler(ctx) {
+             const days = ctx.db.scan(runs).map((run) => run.day);
+             return [new Set(days).size, ...['3/31', '10/27'].map((day) => days.filter((other) => other === day).length)];
+         } });",
+    );
+    (0..365).for_each(|_| _ = run_next_task(&mut fixture, 0));
+    check_result(
+        fixture.call("countRuns", "{}"),
+        "[365,1,1]",
+        "distinct days, and runs on the transition days",
+    );
+}

@@ -5,6 +5,7 @@ mod aborted_handover;
 mod append_in_flight_during_rollback;
 mod backfill_under_faults;
 mod call_behind_unique_index;
+mod cluster_power_loss;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
 mod move_after_member_change;

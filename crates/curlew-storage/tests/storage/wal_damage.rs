@@ -201,3 +201,41 @@ fn an_unknown_version_is_refused_by_name() {
         assert!(matches!(error, Some(StorageError::UnknownVersion { version: 9, .. })));
     }
 }
+
+#[test]
+fn an_append_that_is_torn_at_any_byte_is_dropped() {
+    let read_file = |disk: &MemoryDisk, name: &str| {
+        let mut contents = Vec::new();
+        disk.edit_file(name, |bytes| contents.clone_from(bytes));
+        contents
+    };
+    let mut torn_count = 0;
+    for seed in 0..10 {
+        let (disk, mut wal, model) = write_log(seed);
+        let (image, files) = (disk.capture_image(), disk.get_file_sizes());
+        let index = LogIndex(model.get_last_index() + 1);
+        let entries = vec![LogEntry { index, term: Term(u64::MAX), kind: 0, data: vec![7; 100].into() }];
+        wal.append(&WalBatch { entries, ..WalBatch::default() });
+        wal.sync().unwrap();
+        drop(wal);
+        let segments = files.iter().map(|(name, _)| name).filter(|name| *name != MARKER);
+        let written_segments: Vec<_> = segments.map(|name| (name, read_file(&disk, name))).collect();
+        for (name, new) in written_segments {
+            disk.restore_image(&image, true);
+            let old = read_file(&disk, name);
+            let offsets: Vec<usize> = (0..old.len()).filter(|&offset| old[offset] != new[offset]).collect();
+            // The disk kept only the start of the append, only its end, or all but one byte.
+            for (start, end) in (1..offsets.len()).map(|count| offsets.split_at(count)) {
+                for kept_offsets in [start.to_vec(), end.to_vec(), [start, &end[1..]].concat()] {
+                    disk.restore_image(&image, true);
+                    disk.edit_file(name, |bytes| {
+                        kept_offsets.iter().for_each(|&offset| bytes[offset] = new[offset])
+                    });
+                    assert!(!check_damaged_or_complete(&disk, &model), "seed {seed}, {kept_offsets:?}");
+                    torn_count += 1;
+                }
+            }
+        }
+    }
+    assert!(torn_count > 1000, "{torn_count}");
+}

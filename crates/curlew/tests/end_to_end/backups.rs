@@ -73,7 +73,7 @@ fn a_backup_under_load_restores_every_acknowledged_write_on_other_nodes() {
 #[test]
 fn a_cursor_from_before_a_restore_gets_a_gap_notice() {
     let (source, admin) = start_cluster(1);
-    admin.call("createJob", json!({ "zone": 1 }));
+    let restored = admin.send("createJob", json!({ "zone": 1 })).body;
     let (directory, _) = take_backup(&source);
     let lost = admin.send("createJob", json!({ "zone": 1 })).body;
 
@@ -82,12 +82,14 @@ fn a_cursor_from_before_a_restore_gets_a_gap_notice() {
     let admin = create_caller(&cluster, "admin", "admin");
     let seqs = [(); 5].map(|()| admin.send("createJob", json!({ "zone": 1 })).body["seq"].as_u64());
     assert!(seqs[4] > lost["seq"].as_u64(), "the new writes must pass the old position");
-    let request = create_http_client().get(format!("{}/v1/events?room=zone:1", cluster.urls()[0]));
-    let request = request.bearer_auth(cluster.mint_admin_token().unwrap());
-    let response = request.header("Last-Event-ID", lost["cursor"].as_str().unwrap()).send().unwrap();
-    let mut lines = BufReader::new(response).lines().map(Result::unwrap);
-    assert_eq!(lines.find(|line| line.starts_with("event:")).unwrap(), "event: gap");
-    assert_contains(lines.next().unwrap(), "epoch_changed");
+    for old_reply in [restored, lost] {
+        let request = create_http_client().get(format!("{}/v1/events?room=zone:1", cluster.urls()[0]));
+        let request = request.bearer_auth(cluster.mint_admin_token().unwrap());
+        let response = request.header("Last-Event-ID", old_reply["cursor"].as_str().unwrap()).send().unwrap();
+        let mut lines = BufReader::new(response).lines().map(Result::unwrap);
+        assert_eq!(lines.find(|line| line.starts_with("event:")).unwrap(), "event: gap");
+        assert_contains(lines.next().unwrap(), "epoch_changed");
+    }
 }
 
 #[test]
