@@ -7,6 +7,7 @@ times in milliseconds. A round sends `callCount` calls at once, and ends when th
 """
 
 import argparse
+import http.client
 import json
 import os
 import random
@@ -15,6 +16,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -33,7 +35,11 @@ SEED_PART_COUNT = 20
 BATCH_CALL_COUNT = 16
 IMPORT_ROW_COUNT = 1_000_000
 PEAK_FLAGS = ["--rows=200000", "--tasks=50000", "--connections=10000", "--duration-s=11"]
+# As on machines of their own, the five nodes together get query workers for half of the cores.
+PEAK_FLAGS.append(f"--node-argument=--query-threads={max(2, (os.cpu_count() or 1) // 2 // NODE_COUNT)}")
 WORK_START_S = 5
+OUTCOME_CALL_COUNT = 200
+METRICS_DELAY_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -170,10 +176,13 @@ def measure_duration_s(run_step: Callable[[], None]) -> float:
     return time.perf_counter() - start_s
 
 
+def mint_token(cluster: Cluster) -> str:
+    flags = ["--subject=ann", "--role=user", f"--secret-file={cluster.directory / 'secret'}"]
+    return subprocess.check_output([BINARY, "token", *flags], text=True).strip()
+
+
 def time_calls(cluster: Cluster, options: argparse.Namespace) -> None:
-    token_flags = ["--subject=ann", "--role=user", f"--secret-file={cluster.directory / 'secret'}"]
-    token = subprocess.check_output([BINARY, "token", *token_flags], text=True).strip()
-    drivers = start_drivers(f"http://{cluster.addresses[1]}", token)
+    drivers = start_drivers(f"http://{cluster.addresses[1]}", mint_token(cluster))
     print_heading(f"Milliseconds for a call: alone / among {BATCH_CALL_COUNT}", *drivers)
     for cases in (CASES, LARGE_APP_CASES):
         selected_cases = [case for case in cases if re.search(options.filter, case.label)]
@@ -210,6 +219,32 @@ def time_commands(cluster: Cluster, _: argparse.Namespace) -> None:
         print_row(label, format_number(measure_duration_s(partial(cluster.run_command, *arguments))))
 
 
+def measure_outcomes(cluster: Cluster, _: argparse.Namespace) -> None:
+    """Measures what HTTP mutations add to the outcome table, and derives the rate that fills one subject's share."""
+    connection = http.client.HTTPConnection(cluster.addresses[0])
+    authorization = {"Authorization": f"Bearer {mint_token(cluster)}"}
+
+    def read_outcome_bytes() -> float:
+        time.sleep(METRICS_DELAY_S)
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+        return float(metrics.split('curlew_state_bytes{kind="outcomes"}')[1].split()[0])
+
+    print_heading("An HTTP mutation", "Stored bytes", "Kept for, s", "Calls a second that fill 1 GiB")
+    for has_key, retention_s in ((False, 70), (True, 640)):
+        for text_length in (0, 200, 60_000):
+            body, start_bytes = json.dumps({"text": generate_text(text_length)}), read_outcome_bytes()
+            for _index in range(OUTCOME_CALL_COUNT):
+                key_header = {"Idempotency-Key": str(uuid.uuid4())} if has_key else {}
+                connection.request("POST", "/v1/call/returnText", body, authorization | key_header)
+                response = connection.getresponse()
+                response_body = response.read()
+                assert response.status == 200, response_body
+            size_bytes = (read_outcome_bytes() - start_bytes) / OUTCOME_CALL_COUNT
+            label = f"{'With' if has_key else 'Without'} a key, and a result of {text_length:,} bytes"
+            print_row(label, *map(format_number, (size_bytes, retention_s, 2**30 / size_bytes / retention_s)))
+
+
 def run_on_new_cluster(options: argparse.Namespace, directory: Path) -> None:
     cluster = Cluster(directory)
     try:
@@ -219,7 +254,7 @@ def run_on_new_cluster(options: argparse.Namespace, directory: Path) -> None:
         cluster.run_command("deploy", APP_DIRECTORY)
         for part in range(SEED_PART_COUNT):
             cluster.run_command("call", "seedRows", json.dumps({"part": part, "body": LARGE_TEXT}))
-        (time_calls if options.suite == "calls" else time_commands)(cluster, options)
+        {"calls": time_calls, "commands": time_commands, "outcomes": measure_outcomes}[options.suite](cluster, options)
     finally:
         cluster.stop_all_nodes(is_wiped=False)
 
@@ -259,7 +294,7 @@ def time_peak_beside_other_work(options: argparse.Namespace, directory: Path) ->
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("suite", choices=["calls", "commands", "peak"])
+    parser.add_argument("suite", choices=["calls", "commands", "outcomes", "peak"])
     parser.add_argument("--filter", default="", help="a regular expression that selects calls or actions by label")
     parser.add_argument("--duration-ms", type=int, default=100, help="the least time for each figure of `calls`")
     options = parser.parse_args()

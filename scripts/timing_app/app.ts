@@ -81,7 +81,6 @@ export const countItems = query({
   handler: (ctx, { count }) => ctx.db.count(items, { to: count }),
 });
 
-/** Computes for about as long as `count` empty loop iterations take. */
 export const runLoop = query({
   args: counted,
   access,
@@ -91,6 +90,8 @@ export const runLoop = query({
     return sum;
   },
 });
+
+export const returnText = mutation({ args: { text: t.string() }, access, handler: (_, { text }) => text });
 
 export const updateItems = mutation({
   args: counted,
