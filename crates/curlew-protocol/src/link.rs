@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use curlew_types::{
     Arguments, Auth, CallError, CallId, CallResult, Cursor, Epoch, Event, Gap, NodeName, Position,
-    RoomAddress, Seq, SessionCall,
+    Revocation, RoomAddress, Seq, SessionCall,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,8 @@ pub enum LinkRequest {
     Admin {
         /// Echoed in the response.
         id: RequestId,
+        /// The caller, whose token may have been revoked.
+        auth: Arc<Auth>,
         /// The request.
         request: AdminRequest,
     },
@@ -201,6 +203,9 @@ pub enum LinkResponse {
         /// The JSON text of the response body.
         result: Result<String, CallError>,
     },
+    /// Part of the event stream: it precedes every event after the record of any of these revocations.
+    /// A stream repeats those of the record at which it starts.
+    Revoked(Vec<Revocation>),
 }
 
 /// The result of [`LinkRequest::Authorize`].

@@ -234,6 +234,12 @@ impl<'d, 't> Database<'d, 't> {
         })
     }
 
+    pub(crate) fn revoke_subject(&self, arguments: Arguments<'_>) -> Result<(), Failure> {
+        read_text(&arguments.get(0), "subject", |subject| {
+            Ok(self.borrow_writable()?.revoke_subject(subject)?)
+        })
+    }
+
     pub(crate) fn cancel_task(&self, arguments: Arguments<'_>) -> Result<bool, Failure> {
         read_text(&arguments.get(0), "key", |key| Ok(self.borrow_writable()?.cancel_task(key)?))
     }

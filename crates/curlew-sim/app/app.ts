@@ -116,6 +116,14 @@ export const post = mutation({
   handler: (ctx, { zones, paddingBytes }) => zones.map((id) => changeZone(ctx, id, paddingBytes)),
 });
 
+export const revokeListeners = mutation({
+  access,
+  handler(ctx) {
+    ctx.revoke("listener");
+    return null;
+  },
+});
+
 export const scheduleTick = mutation({
   args: { zone: t.int(), everyMs: t.int(), failureCount: t.int() },
   access,

@@ -68,13 +68,36 @@ impl NoteField {
 /// A call of one of the application's mutations, or a deploy.
 #[derive(Clone, Debug)]
 pub(crate) enum Mutation {
-    AcceptJob { job: usize, driver: u64, delay_ms: u64 },
-    CompleteJob { job: usize },
-    GetDriver { job: usize },
-    Post { zones: Vec<usize>, padding_bytes: usize },
-    ScheduleTick { zone: usize, every_ms: u64, failure_count: u32 },
-    PutNote { note: usize, field: NoteField, job: usize },
-    Deploy { version: usize },
+    AcceptJob {
+        job: usize,
+        driver: u64,
+        delay_ms: u64,
+    },
+    CompleteJob {
+        job: usize,
+    },
+    GetDriver {
+        job: usize,
+    },
+    Post {
+        zones: Vec<usize>,
+        padding_bytes: usize,
+    },
+    ScheduleTick {
+        zone: usize,
+        every_ms: u64,
+        failure_count: u32,
+    },
+    PutNote {
+        note: usize,
+        field: NoteField,
+        job: usize,
+    },
+    Deploy {
+        version: usize,
+    },
+    #[cfg(test)]
+    RevokeListeners,
 }
 
 impl Mutation {
@@ -113,6 +136,8 @@ impl Mutation {
             }
             Self::CompleteJob { job } => ("completeJob", json!({ "job": job })),
             Self::GetDriver { job } => ("getDriver", json!({ "job": job })),
+            #[cfg(test)]
+            Self::RevokeListeners => ("revokeListeners", json!({})),
             Self::Post { zones, padding_bytes } => {
                 ("post", json!({ "zones": zones, "paddingBytes": padding_bytes }))
             }

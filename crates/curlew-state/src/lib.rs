@@ -18,6 +18,7 @@ mod outcomes;
 mod overlay;
 mod record;
 mod references;
+mod revocations;
 mod rows;
 mod speculation;
 mod state;

@@ -80,6 +80,7 @@ impl<'a> LogFormatter<'a> {
                     events.push(LoggedEvent { room, name, data: convert_to_json(data) });
                 }
                 Effect::AdvanceSerial { .. }
+                | Effect::Revoke { .. }
                 | Effect::WriteTask { .. }
                 | Effect::Deploy { .. }
                 | Effect::DeployStep(_) => {}

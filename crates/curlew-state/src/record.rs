@@ -122,4 +122,9 @@ pub enum Effect<'a> {
     },
     /// Starts, advances or cancels a deploy that must read stored rows.
     DeployStep(#[serde(borrow)] DeployStep<'a>),
+    /// Refuses the tokens of a subject that were issued by the record's time.
+    Revoke {
+        /// The subject.
+        subject: &'a str,
+    },
 }

@@ -10,6 +10,7 @@ use crate::encoding::encode_value;
 use crate::history::{HistoryWriter, UnwrittenEvents, list_event_keys};
 use crate::metadata::Metadata;
 use crate::outcomes::{OutcomeAccounting, list_outcome_keys, store_outcome};
+use crate::revocations::apply_revocation;
 use crate::rows::IndexChanges;
 use crate::store::{DeferringStore, KeyList, METADATA_TREE, TASKS_TREE, WriteStore};
 use crate::tasks::write_task;
@@ -174,7 +175,10 @@ impl State {
                 Effect::WriteRow { table, key, .. } => keys.push_key(rows::get_table_tree(*table), key, ()),
                 Effect::Emit { room, .. } => list_event_keys(room, keys),
                 Effect::WriteTask { key, .. } => keys.push_key(TASKS_TREE, &encode_value(key), ()),
-                Effect::AdvanceSerial { .. } | Effect::Deploy { .. } | Effect::DeployStep(_) => {}
+                Effect::Revoke { .. }
+                | Effect::AdvanceSerial { .. }
+                | Effect::Deploy { .. }
+                | Effect::DeployStep(_) => {}
             }
         }
         if let Origin::Call(call) = &record.origin {
@@ -242,6 +246,9 @@ impl State {
             }
             Effect::WriteTask { key, task } => {
                 write_task(&mut self.get_deferring_store(), &key, task.as_ref())
+            }
+            Effect::Revoke { subject } => {
+                apply_revocation(&mut self.trees, subject, applied.seq, self.metadata.time_ms)
             }
             Effect::DeployStep(step) => self.deployment.apply_step(&mut self.trees, applied.seq, &step),
             Effect::Deploy { catalog, code, source_map } => {

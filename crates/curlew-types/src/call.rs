@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, Payload, SessionId};
+use crate::{CallError, Payload, Seq, SessionId, SystemCode};
 
 /// The role that every access rule allows.
 pub const ADMIN_ROLE: &str = "admin";
@@ -46,10 +46,36 @@ impl Auth {
         iat_ms.or(iat.map(|seconds| seconds * 1000.0)).unwrap_or(0.0) as u64
     }
 
+    /// Fails with `token_revoked` if `get_revocation_time_ms` returns, for the caller's subject, a time by
+    /// which its token was issued.
+    #[inline]
+    pub fn check_revocation(
+        &self,
+        get_revocation_time_ms: impl FnOnce(&str) -> Option<u64>,
+    ) -> Result<(), CallError> {
+        match self.subject.as_deref().and_then(get_revocation_time_ms) {
+            Some(time_ms) if self.get_issue_time_ms() <= time_ms => {
+                Err(CallError::system(SystemCode::TokenRevoked, "the token was revoked"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether the caller has the `admin` role.
     pub fn is_admin(&self) -> bool {
         self.roles.iter().any(|role| role == ADMIN_ROLE)
     }
+}
+
+/// Says that the tokens of `subject` that were issued by `time_ms` are refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The subject.
+    pub subject: Arc<str>,
+    /// The cluster time of the subject's last revocation.
+    pub time_ms: u64,
+    /// No event after this record may reach those tokens.
+    pub seq: Seq,
 }
 
 /// The encoding that a value arrived in, which decides how `bigint` and `bytes` are spelled.

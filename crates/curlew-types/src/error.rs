@@ -67,6 +67,8 @@ define_system_codes! {
     InvalidToken = "invalid_token", NotExecuted, 401;
     /// The token has expired.
     TokenExpired = "token_expired", NotExecuted, 401;
+    /// The token was issued before its subject was revoked.
+    TokenRevoked = "token_revoked", NotExecuted, 401;
     /// The request needs a token and has none.
     Unauthenticated = "unauthenticated", NotExecuted, 401;
     /// The access rule refuses the caller.

@@ -15,7 +15,7 @@ mod schema;
 mod secret;
 mod table;
 
-pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, SessionCall};
+pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, Revocation, SessionCall};
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};

@@ -144,6 +144,8 @@ export interface QueryContext<Subject = string | null> {
 export interface MutationContext<Subject = string | null> extends QueryContext<Subject> {
   readonly db: DatabaseWriter;
   readonly tasks: TaskScheduler;
+  /** If the call commits, refuses the tokens of `subject` that were issued by now, and ends their connections. */
+  revoke(subject: string): void;
   /** Sends an event to the room's listeners if the call commits. */
   emit<R extends Room, Name extends keyof R["events"] & string>(
     room: R,

@@ -1,11 +1,12 @@
 //! Admin requests. Each has a link of its own, so that a switch of nodes does not interrupt it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
 use curlew_types::limits::CALL_TIMEOUT_MS;
-use curlew_types::{CallError, SystemCode};
+use curlew_types::{Auth, CallError, SystemCode};
 
 use super::Core;
 use super::output::{DisconnectReason, LinkId, Output};
@@ -21,13 +22,18 @@ pub(super) struct AdminLink {
 
 impl Core {
     /// Sends an admin's request, once. [`Output::AdminReply`] answers it.
-    pub fn start_admin_request(&mut self, now: Duration, admin_request: AdminRequest) -> RequestId {
+    pub fn start_admin_request(
+        &mut self,
+        now: Duration,
+        auth: Arc<Auth>,
+        admin_request: AdminRequest,
+    ) -> RequestId {
         self.now = now;
         let request = self.requests.allocate_id();
         let error = match self.upstream.get_admin_target(now) {
             Some(target) if self.admin_links.len() < MAX_ADMIN_LINKS => {
                 let link = self.outputs.open_link(target);
-                let requests = vec![LinkRequest::Admin { id: request, request: admin_request }];
+                let requests = vec![LinkRequest::Admin { id: request, auth, request: admin_request }];
                 self.outputs.push(Output::Send { link, requests });
                 self.admin_links.insert(link, AdminLink { request, heard_at: now });
                 return request;

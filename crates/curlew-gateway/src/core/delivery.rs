@@ -83,7 +83,7 @@ impl Core {
     }
 
     /// Makes one write with all that connection `id` is owed. Returns whether the socket took all of it.
-    fn write_connection(
+    pub(super) fn write_connection(
         &mut self,
         id: ConnectionId,
         write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,

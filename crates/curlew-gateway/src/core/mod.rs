@@ -18,6 +18,7 @@ mod moderation;
 mod operations;
 mod output;
 mod requests;
+mod revocations;
 mod room_buffer;
 mod rooms;
 mod schedule;
@@ -195,6 +196,7 @@ impl Core {
                 self.handle_events(&gaps, events, frontier);
                 self.acknowledge_events(window_bytes);
             }
+            LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
             LinkResponse::Subscribed { id } => self.handle_subscribed(id),
             LinkResponse::Reply { id, result, cursor } => self.handle_reply(id, result, cursor),
             LinkResponse::Authorized { id, result } => {

@@ -14,6 +14,8 @@ use curlew_types::{
     Arguments, CallError, Cursor, GapReason, Payload, Position, RoomAddress, Seq, SystemCode,
 };
 
+use tungstenite::protocol::frame::coding::CloseCode;
+
 use super::connection::{Connection, Phase};
 use super::history::HistoryState;
 use super::output::DisconnectReason;
@@ -357,6 +359,7 @@ impl Core {
                 self.append_output(id, Priority::Urgent, |bytes| sse::write_refusal(error, is_admin, bytes));
                 self.begin_closing(id);
             }
+            _ if error.http_status() == 401 => self.close_with_error(id, error, CloseCode::Policy),
             // No frame refuses a leave or a check, and the stream must not go on as if it had been done.
             _ => {
                 let reason = match error.system_code() {

@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{Call, LinkResponse, NodeStatus};
-use curlew_types::{CallError, CallResult, Cursor};
+use curlew_types::{Auth, CallError, CallResult, Cursor};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -39,7 +39,7 @@ pub(super) type AdminResponder = oneshot::Sender<Result<String, CallError>>;
 pub(super) enum ShardMessage {
     Connection(NewConnection),
     Call(Call, CallResponder),
-    Admin(AdminRequest, AdminResponder),
+    Admin(Arc<Auth>, AdminRequest, AdminResponder),
     Status(oneshot::Sender<NodeStatus>),
     LinkResponses(LinkId, Vec<LinkResponse>),
     LinkOpened(LinkId, Box<dyn LinkReader>),

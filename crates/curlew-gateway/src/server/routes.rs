@@ -216,7 +216,10 @@ impl Router {
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
         Ok(
-            match self.get_mailbox(client).request(|responder| ShardMessage::Admin(request, responder)).await
+            match self
+                .get_mailbox(client)
+                .request(|responder| ShardMessage::Admin(auth, request, responder))
+                .await
             {
                 Ok(text) => create_json_response(StatusCode::OK, text),
                 Err(error) => create_call_response(Err(error), None, true),

@@ -206,8 +206,8 @@ impl Shard {
             ShardMessage::Call(call, responder) => {
                 self.call_responders.insert(self.core.start_call(now, call), responder);
             }
-            ShardMessage::Admin(request, responder) => {
-                self.admin_responders.insert(self.core.start_admin_request(now, request), responder);
+            ShardMessage::Admin(auth, request, responder) => {
+                self.admin_responders.insert(self.core.start_admin_request(now, auth, request), responder);
             }
             // Here and below, a send fails only if the HTTP client has gone.
             ShardMessage::Status(responder) => drop(responder.send(self.core.get_status(now))),

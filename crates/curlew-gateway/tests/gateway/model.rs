@@ -236,7 +236,7 @@ impl NodeLink {
                 cluster.history_page_count += 1;
                 self.responses.push(LinkResponse::History { id, gaps, events, through });
             }
-            LinkRequest::Admin { id, request } => {
+            LinkRequest::Admin { id, request, .. } => {
                 let result = Ok(json!({ "node": self.node, "request": request }).to_string());
                 self.responses.push(LinkResponse::Admin { id, result });
             }

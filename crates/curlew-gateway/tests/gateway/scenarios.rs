@@ -303,7 +303,11 @@ fn standalone_gateway_reports_itself_and_sends_admin_requests_to_an_unready_node
     check_transcript(&mut simulation, 1_000, &["unavailable uninitialized"]);
     let status = simulation.core.get_status(simulation.now);
     assert_eq!((&*status.name, status.role, status.ready), ("gateway", Role::Gateway, false));
-    simulation.core.start_admin_request(simulation.now, AdminRequest::Init {});
+    simulation.core.start_admin_request(
+        simulation.now,
+        curlew_types::Auth::ANONYMOUS.into(),
+        AdminRequest::Init {},
+    );
     simulation.run_for_ms(10);
     assert!(matches!(&simulation.http_replies[..], [Output::AdminReply { result: Ok(_), .. }]));
     simulation.cluster.nodes[0].unavailable = None;

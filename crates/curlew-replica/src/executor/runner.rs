@@ -61,8 +61,11 @@ impl Runner {
         let was_abandoned = (self.abandoned_work)
             .take_if(|work| matches!(work, ExecutorWork::Call(hung) if hung.to_origin() == origin))
             .is_some();
-        if was_abandoned {
-            overlay.begin(time_ms).commit_call(origin, Err(create_abandoned_error()));
+        // The node that accepted the call may not have applied the revocation yet.
+        let admission =
+            if was_abandoned { Err(create_abandoned_error()) } else { overlay.check_revocation(&call.auth) };
+        if let Err(error) = admission {
+            overlay.begin(time_ms).commit_call(origin, Err(error));
             return;
         }
         let (work, interpreter) = (ExecutorWork::Call(Arc::clone(call)), &mut *self.interpreter.borrow_mut());

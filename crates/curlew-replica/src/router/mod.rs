@@ -189,6 +189,7 @@ impl Router {
     ) {
         let end = self.version.cursor();
         if self.unavailable != Some(UnavailableReason::NoMajority) {
+            self.streams.queue_revocations(&self.version);
             self.streams.dispatch(previous, end, records.iter().flat_map(|record| &record.events));
         }
         // Every node applies every attempt, and only the leader counts it.

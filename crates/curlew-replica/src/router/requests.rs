@@ -91,7 +91,10 @@ impl Router {
             LinkRequest::Authorize { id, auth, rooms, query, after } => {
                 (id, RequestKind::Authorize { auth, rooms, query, after })
             }
-            LinkRequest::Admin { id, request } => {
+            LinkRequest::Admin { id, auth, request } => {
+                if let Err(error) = self.version.check_revocation(&auth) {
+                    return outbox.refuse_admin(ReplyAddress { link, id, call: None }, error);
+                }
                 return self.handle_admin_request(
                     now,
                     ReplyAddress { link, id, call: None },
@@ -218,6 +221,14 @@ impl Router {
         passed_barrier: bool,
         outbox: &mut Outbox,
     ) {
+        // A read is checked on the version that it reads.
+        let route = match (&route, &request.kind) {
+            (
+                Route::Read | Route::Mutate(_),
+                RequestKind::Call(Call { auth, .. }) | RequestKind::Authorize { auth, .. },
+            ) => self.version.check_revocation(auth).map_or_else(Route::Refuse, |()| route),
+            _ => route,
+        };
         match (route, request) {
             (Route::Refuse(error), request) => request.refuse(error, outbox),
             (Route::Wait(_), request) if self.barriers.len() >= MAX_WAITING_REQUESTS => {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use curlew_protocol::link::{LinkResponse, RequestId, STREAM_WINDOW_BYTES};
 use curlew_state::Version;
-use curlew_types::{Cursor, Event, Gap, Position, RoomAddress};
+use curlew_types::{Cursor, Event, Gap, Position, Revocation, RoomAddress, Seq};
 
 use crate::message::{LinkId, Outbox};
 
@@ -33,6 +33,9 @@ struct Stream {
     /// Notices and events up to the frontier that have not been sent yet.
     gaps: Vec<Gap>,
     events: Vec<Event>,
+    /// The unsent revocations before record `next_revocation_seq`. They may be ahead of the frontier.
+    revocations: Vec<Revocation>,
+    next_revocation_seq: Seq,
     /// Counts the unsent events too, which bounds the size of one message.
     unacknowledged_bytes: u64,
     /// Whether the events that are being dispatched continue this stream.
@@ -102,6 +105,11 @@ impl Streams {
         }
     }
 
+    /// Gives each stream the revocations through `version`. It must precede any advance to that version.
+    pub fn queue_revocations(&mut self, version: &Version) {
+        self.streams.values_mut().for_each(|stream| stream.queue_revocations(version));
+    }
+
     /// Appends `events`, which are all the events between `previous` and `next`, to the live streams.
     pub fn dispatch<'a>(&mut self, previous: Cursor, next: Cursor, events: impl Iterator<Item = &'a Event>) {
         for stream in self.streams.values_mut() {
@@ -135,6 +143,7 @@ impl Streams {
             if is_caught_up {
                 stream.start_if_needed(link, version.cursor(), outbox);
             }
+            stream.queue_revocations(version);
             has_more |= stream.replay_page(version);
         }
         has_more
@@ -143,7 +152,7 @@ impl Streams {
     /// Sends what the streams hold.
     pub fn send_events(&mut self, outbox: &mut Outbox) {
         for (&link, stream) in &mut self.streams {
-            if !stream.events.is_empty() || !stream.gaps.is_empty() {
+            if !stream.events.is_empty() || !stream.gaps.is_empty() || !stream.revocations.is_empty() {
                 stream.send_frontier(link, outbox);
             }
         }
@@ -220,7 +229,18 @@ impl Stream {
         };
         self.send_frontier(link, outbox);
         self.phase = Phase::Started { frontier, sent_frontier: frontier.position };
+        // The gateway's previous link may have ended between a record's events and its revocations.
+        self.next_revocation_seq = frontier.position.seq;
         outbox.respond(link, LinkResponse::StreamStarted { frontier });
+    }
+
+    fn queue_revocations(&mut self, version: &Version) {
+        if matches!(self.phase, Phase::Started { frontier, .. } if frontier.epoch == version.epoch())
+            && self.next_revocation_seq <= version.seq()
+        {
+            self.revocations.extend(version.list_revocations(self.next_revocation_seq));
+            self.next_revocation_seq = version.seq().next();
+        }
     }
 
     fn replay_page(&mut self, version: &Version) -> bool {
@@ -251,22 +271,36 @@ impl Stream {
     }
 
     fn send_frontier(&mut self, link: LinkId, outbox: &mut Outbox) {
-        let Phase::Started { frontier, sent_frontier } = &mut self.phase else { return };
-        if *sent_frontier == frontier.position && self.gaps.is_empty() {
+        let Phase::Started { frontier, .. } = self.phase else { return };
+        // The first revocation follows the events of its own record. Any others take effect early, with it,
+        // because the gateway searches all of its connections for each message.
+        if let Some(seq) = self.revocations.iter().map(|revocation| revocation.seq).min() {
+            let end = Position::end_of(seq).min(frontier.position);
+            let later_events =
+                self.events.split_off(self.events.partition_point(|event| event.position <= end));
+            self.send_events_through(link, end, outbox);
+            self.events = later_events;
+            outbox.respond(link, LinkResponse::Revoked(std::mem::take(&mut self.revocations)));
+        }
+        self.send_events_through(link, frontier.position, outbox);
+    }
+
+    fn send_events_through(&mut self, link: LinkId, end: Position, outbox: &mut Outbox) {
+        let Phase::Started { sent_frontier, .. } = &mut self.phase else { return };
+        if *sent_frontier >= end && self.gaps.is_empty() {
             return;
         }
-        *sent_frontier = frontier.position;
+        *sent_frontier = end.max(*sent_frontier);
         let (gaps, events) = (std::mem::take(&mut self.gaps), std::mem::take(&mut self.events));
         let window_bytes = events.iter().map(measure_event).sum();
-        outbox
-            .respond(link, LinkResponse::Events { gaps, events, frontier: frontier.position, window_bytes });
+        outbox.respond(link, LinkResponse::Events { gaps, events, frontier: *sent_frontier, window_bytes });
     }
 }
 
 #[cfg(test)]
 mod tests {
     use curlew_state::State;
-    use curlew_types::{Epoch, Payload, Seq};
+    use curlew_types::{Epoch, Payload};
 
     use super::*;
     use crate::Output;

@@ -17,9 +17,7 @@
     tasks: { schedule: natives.scheduleTask, cancel: natives.cancelTask, get: natives.getTask },
     emit,
     toLocalTime,
-    revoke() {
-      throw new TypeError("ctx.revoke is not supported by this version of Curlew");
-    },
+    revoke: natives.revoke,
     auth: {
       get subject() {
         return getSubject();

@@ -100,7 +100,7 @@ fn refused_operations_keep_their_code_and_can_be_caught() {
                 "ctx.tasks.schedule(remind, { id: 1 }, { cron: 5 })",
                 "!invalid_value: the option cron must be a string",
             ),
-            ("ctx.revoke('ann')", "!procedure_failed: TypeError: ctx.revoke is not supported"),
+            ("ctx.revoke('')", "!invalid_value: the subject must have 1 to"),
         ],
     );
 }

@@ -169,6 +169,8 @@ impl Model {
                 self.rows.notes[note] = Some((field, job));
                 Value::Null
             }
+            #[cfg(test)]
+            Mutation::RevokeListeners => Value::Null,
             Mutation::GetDriver { job } => self.rows.jobs[job].map(|(driver, _)| driver).into(),
             Mutation::Post { ref zones, .. } => zones.iter().map(|&zone| self.change_zone(zone)).collect(),
             Mutation::ScheduleTick { zone, every_ms, failure_count } => {

@@ -1,11 +1,12 @@
 //! A Server-Sent Events listener, which resumes from its last event id on any gateway.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::core::EventStreamRequest;
 use curlew_gateway::token::Identity;
-use curlew_types::{Cursor, Payload, RoomAddress};
-use serde_json::Value;
+use curlew_types::{Auth, Cursor, Payload, RoomAddress};
+use serde_json::{Value, json};
 
 use super::create_auth;
 use crate::application::USER_ROLE;
@@ -18,6 +19,8 @@ pub(crate) struct Listener {
     pub socket: Option<SocketAddress>,
     /// `None` until it has joined.
     pub stream: Option<StreamCheck>,
+    /// How far its stream had got whenever its token was revoked.
+    pub revoked_cursors: Vec<Cursor>,
     host: HostId,
     rooms: Vec<RoomAddress>,
     /// What a first join on the current socket must include.
@@ -29,8 +32,16 @@ pub(crate) struct Listener {
 impl World {
     pub fn add_listener(&mut self, rooms: Vec<RoomAddress>) {
         let (host, floor, heard_at) = (self.network.add_host(), ReadFloor(None), self.now);
-        let listener =
-            Listener { socket: None, stream: None, host, rooms, floor, unparsed: String::new(), heard_at };
+        let listener = Listener {
+            socket: None,
+            stream: None,
+            revoked_cursors: Vec::new(),
+            host,
+            rooms,
+            floor,
+            unparsed: String::new(),
+            heard_at,
+        };
         self.clients.listeners.push(listener);
         self.connect_listener(self.clients.listeners.len() - 1);
     }
@@ -40,12 +51,14 @@ impl World {
         let socket =
             self.create_socket(SocketOwner::Listener(index), self.clients.listeners[index].host, gateway);
         let expires_ms = Some(self.get_time_ms() + self.config.token_lifetime.as_millis() as u64);
+        let claims = Payload::from_value(&json!({"iat_ms": self.get_time_ms()})).expect("JSON is a value");
+        let auth = Arc::new(Auth { claims, ..Auth::clone(&create_auth("listener", USER_ROLE)) });
         let listener = &mut self.clients.listeners[index];
         (listener.socket, listener.heard_at) = (Some(socket), self.now);
         listener.floor = ReadFloor(self.checker.newest_cursor);
         listener.unparsed.clear();
         let request = EventStreamRequest {
-            identity: Identity { auth: create_auth("listener", USER_ROLE), expires_ms },
+            identity: Identity { auth, expires_ms },
             rooms: listener.rooms.clone(),
             after: listener.stream.as_ref().map(|stream| stream.cursor),
         };
@@ -110,6 +123,9 @@ impl World {
                 stream.check_gap(checker, rooms, reason, seq);
             }
             ("closed", ..) if data["code"] == "token_expired" => checker.coverage.record(Path::TokenExpired),
+            ("closed", _, Some(stream)) if data["code"] == "token_revoked" => {
+                listener.revoked_cursors.push(stream.cursor)
+            }
             ("unavailable", ..) => {}
             _ => panic!("listener {index} got an unexpected event: {block:?}"),
         }

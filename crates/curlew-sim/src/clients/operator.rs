@@ -66,7 +66,9 @@ impl World {
         finish: impl FnOnce(&mut Self, AdminResult) + 'static,
     ) {
         trace!(self, "the operator asks n{gateway}: {request:?}");
-        let start = move |core: &mut Core, now| core.start_admin_request(now, request);
+        let start = move |core: &mut Core, now| {
+            core.start_admin_request(now, super::create_auth("operator", curlew_types::ADMIN_ROLE), request)
+        };
         let check = move |world: &mut Self, response| {
             let Output::AdminReply { result, .. } = response else {
                 unreachable!("it answers an admin request")

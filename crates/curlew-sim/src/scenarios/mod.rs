@@ -12,6 +12,7 @@ mod move_after_member_change;
 mod power_loss_after_promotion;
 mod recovery_ahead_of_reports;
 mod retry_with_expired_token;
+mod revocation_behind_partition;
 mod rolled_back_founder;
 mod session_under_rate_limit;
 mod wiped_node_and_deposed_leader;

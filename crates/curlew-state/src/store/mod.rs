@@ -46,6 +46,10 @@ pub(crate) const ROOMS_TREE: TreeId = 12;
 pub(crate) const HOT_ROOMS_TREE: TreeId = 13;
 /// A ring of the unkeyed tasks that failed last: a slot to a task's key, and the empty key to the next slot.
 pub(crate) const FAILED_TASKS_TREE: TreeId = 20;
+/// A subject to the time and the record of its last revocation.
+pub(crate) const REVOCATIONS_TREE: TreeId = 24;
+/// The record of a subject's last revocation, followed by the subject, to its time and the previous one's record.
+pub(crate) const REVOCATIONS_BY_SEQ_TREE: TreeId = 25;
 /// One entry, with the empty key: the room at which the search for rooms without events continues.
 pub(crate) const ROOM_SWEEP_TREE: TreeId = 32;
 /// Lower ids are reserved for system trees. Tables and indexes have the rest.

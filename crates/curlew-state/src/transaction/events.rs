@@ -1,12 +1,13 @@
-//! Emitting events.
+//! Emitting events, and revoking subjects, of which gateways are told along with the events.
 
-use curlew_types::limits::MAX_EVENT_BYTES;
+use curlew_types::limits::{MAX_EVENT_BYTES, MAX_IDENTIFIER_BYTES};
 use curlew_types::{CallError, Dialect, SystemCode, check_value};
 
 use super::{
     Buffers, Resource, Transaction, convert_type_error, create_invalid_value_error, create_private_error,
 };
 use crate::Effect;
+use crate::revocations::write_pending_revocation;
 
 impl Transaction<'_> {
     /// Emits the event `name` with `data` to the room exported as `room`. `key` is null for a room
@@ -30,6 +31,20 @@ impl Transaction<'_> {
         check_value(&event.value_type, data, Dialect::Native, value)
             .map_err(|error| convert_type_error(error.in_field(name).in_field(room)))?;
         self.push_event(room, name)
+    }
+
+    /// Refuses the tokens of `subject` that were issued by now. It counts as one event.
+    pub fn revoke_subject(&mut self, subject: &str) -> Result<(), CallError> {
+        let overlay = self.source.get_overlay()?;
+        if !(1..=MAX_IDENTIFIER_BYTES).contains(&subject.len()) {
+            return Err(create_invalid_value_error(format!(
+                "the subject must have 1 to {MAX_IDENTIFIER_BYTES} bytes"
+            )));
+        }
+        self.usage.charge_output(Resource::Events, subject.len())?;
+        write_pending_revocation(&mut overlay.store, subject, self.time_ms);
+        overlay.effects.push(&Effect::Revoke { subject });
+        Ok(())
     }
 
     /// Emits the address and the data in the buffers. `source` is the room or table that errors name.

@@ -76,7 +76,7 @@ fn a_stolen_gateway_credential_claims_no_identity_whose_token_it_lacks() {
             send_request(link, &create_call(auth, "getContext")).unwrap().to_value().unwrap();
         assert_eq!(json!([context["subject"], context["roles"]]), expected);
     }
-    let request = LinkRequest::Admin { id: 1, request: AdminRequest::Verify {} };
+    let request = LinkRequest::Admin { id: 1, auth: claim_admin(None, ""), request: AdminRequest::Verify {} };
     assert_eq!(&*send_request(link, &request).unwrap_err().code, "access_denied");
 }
 

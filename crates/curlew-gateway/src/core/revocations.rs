@@ -1,0 +1,36 @@
+//! Ends the connections whose tokens were revoked. Nodes refuse those tokens' later requests, so a gateway
+//! remembers no revocation.
+
+use std::collections::BTreeMap;
+
+use curlew_types::Revocation;
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::Core;
+use super::connection::{Connection, Phase};
+use super::schedule::Priority;
+
+impl Core {
+    pub(super) fn handle_revocations(&mut self, revocations: &[Revocation]) {
+        // A subject's later entry has the later time, and replaces the earlier one.
+        let times_ms: BTreeMap<&str, u64> =
+            revocations.iter().map(|revocation| (&*revocation.subject, revocation.time_ms)).collect();
+        let check = |connection: &Connection| {
+            connection.identity.auth.check_revocation(|subject| times_ms.get(subject).copied())
+        };
+        let open_connections =
+            self.connections.iter().filter(|(_, connection)| connection.phase != Phase::Closing);
+        let revoked: Vec<_> =
+            open_connections.filter_map(|(id, connection)| Some((id, check(connection).err()?))).collect();
+        for (id, error) in revoked {
+            // The buffered events come first, such as one that tells the user why.
+            let mut output = Vec::new();
+            self.write_connection(id, &mut |_, bytes| {
+                output.extend_from_slice(bytes);
+                bytes.len()
+            });
+            self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(&output));
+            self.close_with_error(id, error, CloseCode::Policy);
+        }
+    }
+}

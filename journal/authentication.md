@@ -1,0 +1,43 @@
+# Authentication
+
+The options below were compared by reasoning. Only the chosen ones were built, and none was timed.
+
+## Where signatures are checked
+
+A shard verified HS256 tokens inline. Public-key checks cost much more, and a key fetch blocks, so both would stall a shard
+during a reconnect storm. They run on worker threads. A connection's later frames wait in a side table that is empty otherwise, so a
+connection gains no field. A thread that finds a key fetch in progress answers `unavailable`: waiting would let tokens with invented
+key ids occupy every worker.
+
+## The gateway credential
+
+HS256 lets whoever verifies also mint, so the gateway cannot have the token key.
+
+| Option | Verdict |
+|---|---|
+| Sign tokens with Ed25519, and give gateways the public key | Existing tokens stop working, and nodes must still distrust the identity that a gateway reports. |
+| Nodes seal an identity, and gateways return the seal | A second kind of token, with its own expiry and rotation. |
+| Nodes verify the token, and each request carries it | Chosen. It reuses the worker threads and the cache, and only these gateways pay for it. |
+
+Open: subscriptions are not tied to an authorization, because a gateway subscribes before it authorizes and again after each
+switch of nodes. A credential therefore receives any room's events. A signed grant for each room would close that.
+
+## Revocation
+
+| Option | Verdict |
+|---|---|
+| An event in a reserved room | The history expires, and a gap would lose a revocation. |
+| A copy of the table in each gateway | Memory and a transfer in proportion to all subjects ever revoked. |
+| Nodes check requests, and streams carry revocations from a tree ordered by record | Chosen. Any cursor can be served, and gateways keep nothing. |
+
+The leader checks again, because the accepting node may lag. That and the router's check each add one search of a tree that is usually empty.
+A subject has one entry, so a second revocation hides the first from a gateway that is behind. The entry therefore names its
+predecessor's record, and takes effect at once for a stream that had not passed it. Gateways have no index by subject, which would
+cost memory for each connection. They search all connections once for each message, and nodes batch revocations into one.
+
+`iat` has whole seconds, so logging in again straight after a revocation would fail. Minted tokens also carry `iat_ms`.
+
+## Rotation
+
+The file is reloaded, since three rolling restarts of large nodes are slow. Further secrets have a prefix because an existing secret
+may span lines. Removing a secret closes the links that it opened; otherwise its holder would stay connected.
