@@ -75,7 +75,12 @@ fn format_log_page(from: Option<Seq>, version: &Version, batches: &[Bytes]) -> R
     let mut formatter = LogFormatter::new(version);
     let selected = records.iter().filter(|record| (from..=version.seq()).contains(&record.seq));
     let lines = selected.map(|record| formatter.format_record(record)).collect::<Result<Vec<_>, _>>()?;
-    Ok(LogPage { next: Seq(from.0 + lines.len() as u64), lines, applied_seq: version.seq(), epoch: version.epoch() })
+    Ok(LogPage {
+        next: Seq(from.0 + lines.len() as u64),
+        lines,
+        applied_seq: version.seq(),
+        epoch: version.epoch(),
+    })
 }
 
 impl StateMachine for Inspector {

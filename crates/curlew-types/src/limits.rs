@@ -108,6 +108,8 @@ pub const MAJORITY_TIMEOUT_MS: u64 = 1_000;
 
 /// The stored rows that one record of a deploy in progress reads while calls are running.
 pub const BACKFILL_ROWS_PER_RECORD: u32 = 512;
+/// The rows in one page of `$readRows`.
+pub const MAX_ROWS_PER_PAGE: usize = 1_000;
 /// The tasks in one page of the list that admins read.
 pub const MAX_TASKS_PER_PAGE: usize = 1_000;
 /// The size of the arguments that this list shows.

@@ -5,6 +5,7 @@
 
 mod accept;
 mod body;
+mod console;
 mod links;
 mod mailbox;
 mod metrics;

@@ -15,6 +15,7 @@ use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 
 use super::accept::Client;
 use super::body::{BodyReader, IncomingBody};
+use super::console;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
@@ -124,10 +125,15 @@ impl Router {
                     Err(CallError::system(SystemCode::Unavailable, message))
                 }
             }
+            (&Method::GET, "/console/session") => (self.authenticate_admin(client, request.headers()).await)
+                .map(|()| Routed::Response(create_json_response(StatusCode::OK, "{}"))),
+            (&Method::GET | &Method::HEAD, path) if let Some(response) = console::serve_file(path) => {
+                Ok(Routed::Response(response))
+            }
             _ => Err(CallError::system(
                 SystemCode::NotFound,
                 "no such method and path; the endpoints are POST /v1/call/NAME, POST /v1/admin, \
-                 and GET /v1/events, /v1/ws, /v1/status, /metrics, /healthz and /readyz",
+                 and GET /v1/events, /v1/ws, /v1/status, /metrics, /console/, /console/session, /healthz and /readyz",
             )),
         };
         result.unwrap_or_else(|error| Routed::Response(create_error_response(add_random_retry_hint(error))))
@@ -156,6 +162,16 @@ impl Router {
             Some(result) => result,
             None => self.token_workers.verify_token(token).await,
         }
+    }
+
+    async fn authenticate_admin(&self, client: Client, headers: &HeaderMap) -> Result<(), CallError> {
+        let auth = self.authenticate(client, headers, None).await?.auth;
+        if !auth.is_admin() {
+            let code =
+                if auth.subject.is_some() { SystemCode::AccessDenied } else { SystemCode::Unauthenticated };
+            return Err(CallError::system(code, "an admin request needs a token with the `admin` role"));
+        }
+        Ok(())
     }
 
     async fn call_procedure(
@@ -206,12 +222,7 @@ impl Router {
         request: Request<&mut IncomingBody>,
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
-        let auth = self.authenticate(client, request.headers(), None).await?.auth;
-        if !auth.is_admin() {
-            let code =
-                if auth.subject.is_some() { SystemCode::AccessDenied } else { SystemCode::Unauthenticated };
-            return Err(CallError::system(code, "an admin request needs a token with the `admin` role"));
-        }
+        self.authenticate_admin(client, request.headers()).await?;
         let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES, None).await?;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;

@@ -3,9 +3,9 @@
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MAX_TASKS_PER_PAGE};
 use curlew_types::{
-    CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult, GET_DEPLOY_PROGRESS_PROCEDURE,
-    LIST_TASKS_PROCEDURE, ListTasksArguments, Payload, RETRY_TASK_PROCEDURE, SystemCode, TaskArguments,
-    TaskPage, TaskState, TaskSummary,
+    CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult, DESCRIBE_PROCEDURE,
+    GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments, Payload, READ_ROWS_PROCEDURE,
+    RETRY_TASK_PROCEDURE, SystemCode, TaskArguments, TaskPage, TaskState, TaskSummary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +17,10 @@ use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::tasks::read_task;
 use crate::{Effect, Task, TaskKey};
 
-/// The size of a page's arguments and errors at which it takes no further task.
-const TARGET_PAGE_BYTES: usize = 1 << 20;
+/// The size at which a page takes no further task or row.
+pub(super) const TARGET_PAGE_BYTES: usize = 1 << 20;
 
-fn create_arguments_error(message: impl ToString) -> CallError {
+pub(super) fn create_arguments_error(message: impl ToString) -> CallError {
     CallError::system(SystemCode::InvalidArguments, message.to_string())
 }
 
@@ -28,7 +28,7 @@ fn decode_arguments<'a, T: Deserialize<'a>>(arguments: &'a Payload) -> Result<T,
     arguments.to_value().map_err(create_arguments_error)
 }
 
-fn encode_result(result: &impl Serialize) -> CallResult {
+pub(super) fn encode_result(result: &impl Serialize) -> CallResult {
     Payload::from_value(result)
         .map_err(|error| CallError::system(SystemCode::InvalidValue, error.to_string()))
 }
@@ -49,6 +49,8 @@ impl Transaction<'_> {
     /// Runs the built-in procedure `name` with `arguments`, which match its declaration.
     pub fn run_builtin(&mut self, name: &str, arguments: &Payload) -> CallResult {
         match name {
+            DESCRIBE_PROCEDURE => self.describe_application(),
+            READ_ROWS_PROCEDURE => self.read_row_page(&decode_arguments(arguments)?),
             LIST_TASKS_PROCEDURE => encode_result(&self.list_tasks(&decode_arguments(arguments)?)?),
             RETRY_TASK_PROCEDURE => {
                 let (key, task) = self.find_task(arguments)?;

@@ -2,6 +2,7 @@
 //!
 //! Each operation makes all of its checks before its first write, so one that fails changes nothing.
 
+mod browsing;
 mod builtins;
 mod events;
 mod publishing;

@@ -24,6 +24,28 @@ pub const CANCEL_TASK_PROCEDURE: &str = "$cancelTask";
 pub const GET_DEPLOY_PROGRESS_PROCEDURE: &str = "$getDeployProgress";
 /// A mutation that makes the deploy in progress fail, and returns whether there was one.
 pub const CANCEL_DEPLOY_PROCEDURE: &str = "$cancelDeploy";
+/// A query that returns the application's tables, procedures, rooms and tasks.
+pub const DESCRIBE_PROCEDURE: &str = "$describe";
+/// A query that takes [`ReadRowsArguments`], and returns `rows` and the `next` page's `after`.
+pub const READ_ROWS_PROCEDURE: &str = "$readRows";
+
+/// The arguments of [`READ_ROWS_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ReadRowsArguments {
+    /// The table's name.
+    pub table: String,
+    /// The index that orders the rows, or `None` for the primary key.
+    pub index: Option<String>,
+    /// An array of the values that the key's first fields must have.
+    #[serde(with = "inline::optional")]
+    pub prefix: Option<Payload>,
+    /// Whether to start at the highest key.
+    pub descending: Option<bool>,
+    /// The `next` of the previous page.
+    pub after: Option<bytes::Bytes>,
+    /// The most rows in the page.
+    pub limit: Option<i64>,
+}
 
 /// Whether a task will run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,7 +148,17 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         create_optional("after", Type::String),
         create_optional("limit", Type::Int),
     ];
+    let read_fields = vec![
+        Field::new("table", Type::String),
+        create_optional("index", Type::String),
+        create_optional("prefix", Type::Array(Box::new(Type::Json))),
+        create_optional("descending", Type::Bool),
+        create_optional("after", Type::Bytes),
+        create_optional("limit", Type::Int),
+    ];
     vec![
+        declare(DESCRIBE_PROCEDURE, ProcedureKind::Query, Vec::new()),
+        declare(READ_ROWS_PROCEDURE, ProcedureKind::Query, read_fields),
         declare(LIST_TASKS_PROCEDURE, ProcedureKind::Query, list_fields),
         declare(RETRY_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
         declare(CANCEL_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),

@@ -13,9 +13,9 @@ use curlew_types::ErrorOutcome;
 use super::codegen::{is_generated_file, write_client_code};
 use super::deploy::{create_arguments, send_deploy};
 use crate::connection::{Connection, read_secret};
-use crate::local::Supervisor;
 use crate::local::app_page::{API_FILE, AppPage, PAGE_FILE};
 use crate::local::page_server::{bind_listener, serve_pages};
+use crate::local::{Supervisor, announce_console};
 use crate::output::{print_notice, print_result};
 
 const DEFAULT_DATA_DIRECTORY: &str = ".curlew";
@@ -57,6 +57,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let listener = if has_page { Some(bind_listener(options.web_port.unwrap_or(0)).await?) } else { None };
     let page_address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
     let supervisor = Supervisor::start(config, Some(&app_directory))?;
+    announce_console(&supervisor.cluster)?;
     let urls = supervisor.cluster.urls().join(",");
     let connection = Connection::create_local(&supervisor.cluster)?;
     let key = TokenKey::new(&read_secret(supervisor.cluster.secret_file())?);

@@ -1,6 +1,6 @@
 //! Types, keys, indexes, scans and access rules.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::support::*;
 
@@ -85,4 +85,69 @@ fn access_is_denied_unless_a_rule_allows_it() {
     assert_eq!(callers[0].call("getContext", "{}")["subject"], json!(null));
     let expected = json!({ "subject": "ann", "roles": ["driver"], "isDateConstant": true, "hourInTokyo": 9 });
     assert_eq!(callers[1].call("getContext", "{}"), expected);
+}
+
+const NOTES_APPLICATION: &str = r#"
+export const notes = table(
+  { big: t.bigint(), blob: t.bytes(), group: t.int(), text: t.string().default("none") },
+  { primaryKey: ["big", "blob"], indexes: { byGroup: { fields: ["group"] } } },
+);
+export const addNotes = mutation({
+  args: { start: t.int(), count: t.int(), size: t.int() },
+  handler(ctx, { start, count, size }) {
+    for (let n = start; n < start + count; n++)
+      ctx.db.insert(notes, { big: 2n ** 62n + BigInt(n), blob: new Uint8Array([n]), group: n % 2, text: "x".repeat(size) });
+  },
+});"#;
+const FIRST_KEY: u64 = 1 << 62;
+
+/// Returns the offsets from `FIRST_KEY` of the rows of each page.
+fn read_pages(admin: &Caller, mut arguments: Value) -> Vec<Vec<u64>> {
+    arguments["table"] = "notes".into();
+    let mut pages = Vec::new();
+    loop {
+        let page = admin.call("$readRows", &arguments);
+        let parse_offset = |row: &Value| row["big"].as_str().unwrap().parse::<u64>().unwrap() - FIRST_KEY;
+        pages.push(page["rows"].as_array().unwrap().iter().map(parse_offset).collect());
+        if page["next"].is_null() {
+            return pages;
+        }
+        arguments["after"] = page["next"].clone();
+    }
+}
+
+#[test]
+fn an_admin_pages_through_a_table_by_any_key() {
+    let cluster = start_empty_cluster(1);
+    cluster.deploy(create_application(NOTES_APPLICATION).path()).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    admin.call("addNotes", json!({ "start": 0, "count": 6, "size": 1 }));
+    let table = &admin.call("$describe", "{}")["tables"][0];
+    assert_eq!((&table["rowCount"], &table["primaryKey"]), (&json!(6), &json!(["big", "blob"])));
+    assert_eq!(table["fields"][3]["type"], json!({ "default": { "type": "string", "value": "none" } }));
+
+    assert_eq!(read_pages(&admin, json!({ "limit": 3 })), [[0, 1, 2], [3, 4, 5]]);
+    let arguments = json!({ "index": "byGroup", "prefix": [1], "descending": true, "limit": 2 });
+    assert_eq!(read_pages(&admin, arguments), [vec![5, 3], vec![1]]);
+    assert_eq!(read_pages(&admin, json!({ "prefix": [(FIRST_KEY + 4).to_string(), "BA=="] })), [[4]]);
+    admin.call("addNotes", json!({ "start": 6, "count": 3, "size": 600_000 }));
+    assert_eq!(read_pages(&admin, json!({})), [Vec::from_iter(0..8), vec![8]]);
+
+    for (arguments, expected) in [
+        (json!({ "table": "missing" }), "no table named missing"),
+        (json!({ "table": "notes", "index": "missing" }), "missing"),
+        (json!({ "table": "notes", "prefix": [true] }), "big"),
+        (json!({ "table": "notes", "prefix": [1, "", 3] }), "the key has 2"),
+        (json!({ "table": "notes", "after": "wQ==" }), "after"),
+    ] {
+        assert_contains(&admin.send("$readRows", arguments).body["error"]["message"], expected);
+    }
+    for (name, arguments) in [("$describe", json!({})), ("$readRows", json!({ "table": "notes" }))] {
+        create_caller(&cluster, "ann", "metrics").send(name, &arguments).expect_error(
+            403,
+            "access_denied",
+            "not_executed",
+        );
+        admin.with_token(None).send(name, &arguments).expect_error(401, "unauthenticated", "not_executed");
+    }
 }

@@ -135,6 +135,28 @@ fn callers_create_no_series_and_see_no_application_names() {
 }
 
 #[test]
+fn a_standalone_gateway_reports_a_listener_that_does_not_read() {
+    let mut cluster = start_empty_cluster(1);
+    let source = r#"export const news = room({ key: null, events: { item: t.string() } });
+        export const publish = mutation({ handler(ctx) { ctx.emit(news, null, "item", "x".repeat(50_000)); } });"#;
+    cluster.deploy(create_application(source).path()).unwrap();
+    let index = cluster.add_gateway(Vec::new()).unwrap();
+    let urls = [cluster.gateways()[index].url()];
+    let (admin, token) = (create_caller(&cluster, "admin", "admin"), cluster.mint_token("ann", &[]).unwrap());
+    wait_for_sum(&urls, &token, "curlew_ready", |sum| sum == 1.0);
+    let stream = admin.with_url(&urls[0]).open_events("room=news", &[]).unwrap();
+    wait_until("the listener has stalled", || {
+        (0..10).for_each(|_| drop(admin.call("publish", "{}")));
+        Scrape::fetch(&urls[0], None).values["curlew_stalled_connections"] == 1.0
+    });
+    drop(stream);
+    wait_for_sum(&urls, &token, "curlew_stalled_connections", |sum| sum == 0.0);
+    let scrape = Scrape::fetch(&urls[0], None);
+    assert!(scrape.values["curlew_sent_bytes_total"] > 50_000.0);
+    assert!(!scrape.list_families().contains("curlew_state_bytes"));
+}
+
+#[test]
 fn the_most_verbose_json_log_holds_no_token() {
     let config = ClusterConfig {
         timeout: TIMEOUT,

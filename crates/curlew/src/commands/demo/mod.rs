@@ -9,8 +9,8 @@ use curlew_launcher::ClusterConfig;
 
 use self::dashboard::Dashboard;
 use crate::connection::read_secret;
-use crate::local::Supervisor;
 use crate::local::page_server::{bind_listener, serve_pages};
+use crate::local::{Supervisor, announce_console};
 use crate::output::{print_notice, print_result};
 
 const CLUSTER_SIZE: usize = 5;
@@ -36,6 +36,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let (urls, secret) = (cluster.urls(), read_secret(cluster.secret_file())?);
     let dashboard = Dashboard::build(&cluster.directory().join("dashboard"), urls.clone(), &secret)?;
 
+    announce_console(cluster)?;
     print_notice("Open the dashboard. To see a failover, kill -9 the leader that `curlew status` names.");
     print_result(dashboard_url)?;
     let work = async {

@@ -14,8 +14,10 @@ use super::*;
 
 /// Stored in a row and in an outcome. No refusal may contain it.
 const PRIVATE_TEXT: &str = "private-text";
-const PUBLIC_PATHS: [&str; 4] = ["/v1/status", "/metrics", "/healthz", "/readyz"];
-const ADMIN_PROCEDURES: [&str; 9] = [
+const PUBLIC_PATHS: [&str; 5] = ["/console/", "/v1/status", "/metrics", "/healthz", "/readyz"];
+const ADMIN_PROCEDURES: [&str; 11] = [
+    "$describe",
+    "$readRows",
     "$deploy",
     "$import",
     "$listTasks",

@@ -1,0 +1,83 @@
+// Signs an admin in, and shows the view that the URL's fragment names.
+
+import { fetchChecked, getToken, setToken } from "./api.js";
+import {
+  createElement,
+  createField,
+  createForm,
+  createHint,
+  createPanel,
+  createSubmitButton,
+  getElement,
+  runAction,
+  showNotice,
+} from "./dom.js";
+import { showOverview } from "./overview.js";
+import { showProcedures } from "./procedures.js";
+import { showRooms } from "./rooms.js";
+import { showTables } from "./tables.js";
+import { showTasks } from "./tasks.js";
+
+/** @type {Record<string, (view: HTMLElement, signal: AbortSignal) => Promise<void>>} */
+const VIEWS = {
+  Overview: showOverview,
+  Tables: showTables,
+  Procedures: showProcedures,
+  Rooms: showRooms,
+  Tasks: showTasks,
+};
+const TOKEN_FRAGMENT = "#token=";
+
+/** Ends the current view's requests and timers. */
+let currentView = new AbortController();
+
+function createSignInPanel() {
+  const input = createElement("input", { type: "password", required: true, autocomplete: "off" });
+  const signIn = () => {
+    setToken(input.value.trim());
+    return showPage();
+  };
+  const form = createForm(signIn, createField("Admin token", input), createSubmitButton("Sign in"));
+  form.className = "column";
+  const command = createElement("code", {}, "curlew token --subject NAME --role admin");
+  const panel = createPanel("Sign in", form, createHint("This command prints a token:"), command);
+  panel.classList.add("sign-in");
+  return panel;
+}
+
+/** @param {unknown} [reason] */
+function signOut(reason) {
+  setToken(null);
+  showPage();
+  showNotice(reason);
+}
+
+async function showPage() {
+  // A browser never sends a fragment. It is removed so that a copied URL holds no token.
+  if (location.hash.startsWith(TOKEN_FRAGMENT)) {
+    setToken(location.hash.slice(TOKEN_FRAGMENT.length));
+    history.replaceState(null, "", location.pathname);
+  }
+  currentView.abort();
+  currentView = new AbortController();
+  const { signal } = currentView;
+  const view = createElement("div", { className: "view" });
+  getElement("view").replaceChildren(view);
+  getElement("navigation").replaceChildren();
+  getElement("sign-out").hidden = getToken() === null;
+  if (getToken() === null) return view.append(createSignInPanel());
+
+  // This needs no majority, so an admin can see the members during an outage.
+  await fetchChecked("console/session", { signal });
+  const toFragment = (/** @type {string} */ name) => `#${name.toLowerCase()}`;
+  const current = Object.keys(VIEWS).find((name) => toFragment(name) === location.hash) ?? "Overview";
+  const createLink = (/** @type {string} */ name) =>
+    createElement("a", { href: toFragment(name), ariaCurrent: String(name === current) }, name);
+  getElement("navigation").append(...Object.keys(VIEWS).map(createLink));
+  await VIEWS[current]?.(view, signal);
+}
+
+getElement("sign-out").onclick = () => signOut();
+addEventListener("tokenrefused", (event) => signOut(event instanceof CustomEvent ? event.detail : undefined));
+addEventListener("hashchange", () => runAction(showPage));
+runAction(showPage);

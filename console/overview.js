@@ -1,0 +1,186 @@
+// The overview: members and lag, charts, and the busiest procedures.
+
+import { fetchChecked } from "./api.js";
+import { Chart } from "./chart.js";
+import { createBadge, createElement, createHint, createPanel, createTable, runAction, sleep } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
+import { Interval, Scrape } from "./metrics.js";
+
+/**
+ * @typedef {{name: string, peerAddress: string, voter: boolean, role: string | null,
+ *   appliedSeq: number | null, ready: boolean}} Member
+ * @typedef {{name: string, role: string, leader: string | null, term: number, appliedSeq: number,
+ *   detail: string | null, members: Member[]}} Status
+ */
+
+const POLL_INTERVAL_MS = 1_000;
+const POLL_TIMEOUT_MS = 5_000;
+/** The scrapes over which the procedures' figures are computed. */
+const WINDOW_SCRAPE_COUNT = 11;
+const MAX_PROCEDURE_COUNT = 12;
+const CALLS = "curlew_procedure_calls_total";
+
+/** @param {string} label @param {string} name @param {Record<string, string>} [filter] @returns {import("./chart.js").Series} */
+function createRateSeries(label, name, filter) {
+  return { label, compute: (interval) => interval.computeRate(name, filter) };
+}
+
+/** @param {string} label @param {number} quantile @param {string} name @param {Record<string, string>} filter @returns {import("./chart.js").Series} */
+function createQuantileSeries(label, quantile, name, filter) {
+  return { label, compute: (interval) => interval.computeQuantile(quantile, name, filter) };
+}
+
+/** @param {Interval} interval @param {string} name @param {Record<string, string>} [filter] */
+function computeErrorRate(interval, name, filter) {
+  return Math.max(
+    0,
+    interval.computeRate(name, filter) - interval.computeRate(name, { ...filter, code: "ok" }),
+  );
+}
+
+// The charts outlive the view, so that they keep their points while another view is shown.
+const charts = [
+  new Chart("Cluster: records per second", formatRate, [createRateSeries("committed", "curlew_applied_seq")]),
+  new Chart("Calls per second", formatRate, [
+    createRateSeries("queries", "curlew_call_duration_seconds_count", { kind: "query" }),
+    createRateSeries("mutations", "curlew_call_duration_seconds_count", { kind: "mutation" }),
+    { label: "errors", compute: (interval) => computeErrorRate(interval, "curlew_calls_total") },
+  ]),
+  new Chart("Sent to clients per second", formatBytes, [
+    createRateSeries("bytes", "curlew_sent_bytes_total"),
+  ]),
+  new Chart(
+    "Call latency",
+    formatDuration,
+    ["query", "mutation"].flatMap((kind) =>
+      [50, 99].map((percent) =>
+        createQuantileSeries(`${kind} p${percent}`, percent / 100, "curlew_call_duration_seconds", { kind }),
+      ),
+    ),
+  ),
+  ...Object.entries({
+    "Commit stages, p99": ["queue", "execute", "replicate", "sync", "apply"],
+    "Read stages, p99": ["query_queue", "query", "emit"],
+  }).map(
+    ([title, stages]) =>
+      new Chart(
+        title,
+        formatDuration,
+        stages.map((stage) => createQuantileSeries(stage, 0.99, "curlew_stage_duration_seconds", { stage })),
+      ),
+  ),
+];
+
+/** @param {Status} status @param {Scrape} scrape */
+function createTiles(status, scrape) {
+  const readNodeMetric = (/** @type {string} */ name, /** @type {Record<string, string>} */ filter) =>
+    scrape.hasMetric(name) ? scrape.computeSum(name, filter) : Number.NaN;
+  const tiles = {
+    [`This ${status.role === "gateway" ? "gateway" : "node"}`]: status.name,
+    Leader: status.leader === null ? "none" : `${status.leader}, term ${status.term}`,
+    Connections: formatCount(scrape.computeSum("curlew_connections")),
+    "Slow listeners": formatCount(scrape.computeSum("curlew_stalled_connections")),
+    "Pending tasks": formatCount(readNodeMetric("curlew_tasks", { state: "pending" })),
+    "Failed tasks": formatCount(readNodeMetric("curlew_tasks", { state: "failed" })),
+    State: formatBytes(readNodeMetric("curlew_state_bytes", { kind: "live" })),
+  };
+  return Object.entries(tiles).map(([label, value]) =>
+    createElement(
+      "div",
+      { className: "panel" },
+      createElement("span", {}, label),
+      createElement("b", {}, value),
+    ),
+  );
+}
+
+/** @param {Status} status @param {Scrape} scrape */
+function createMemberTable(status, scrape) {
+  const lags = scrape.computeSums("curlew_member_lag_records", "member");
+  const rows = status.members.map((member) => [
+    member.name,
+    member.role === "leader" ? createElement("b", {}, "leader") : (member.role ?? "–"),
+    member.role === null
+      ? createBadge("unreachable", "bad")
+      : member.ready
+        ? createBadge("ready", "good")
+        : createBadge("not ready", "warning"),
+    member.peerAddress,
+    formatCount(member.appliedSeq ?? Number.NaN),
+    formatCount(lags.get(member.name) ?? Number.NaN),
+  ]);
+  return createTable(
+    ["Name", "Role", "State", "Peer address", "Applied", "Lag (records)"],
+    rows,
+    "No member is known.",
+  );
+}
+
+/** @param {Interval} interval */
+function createProcedureTable(interval) {
+  const startCounts = interval.start.computeSums(CALLS, "procedure");
+  const busiest = Array.from(interval.end.computeSums(CALLS, "procedure"), ([procedure, count]) => ({
+    procedure,
+    count: count - (startCounts.get(procedure) ?? 0),
+  }))
+    .filter(({ count }) => count > 0)
+    .sort((first, second) => second.count - first.count);
+  const rows = busiest
+    .slice(0, MAX_PROCEDURE_COUNT)
+    .map(({ procedure }) => [
+      procedure,
+      formatRate(interval.computeRate(CALLS, { procedure })),
+      formatRate(computeErrorRate(interval, CALLS, { procedure })),
+      ...[0.5, 0.99].map((quantile) =>
+        formatDuration(
+          interval.computeQuantile(quantile, "curlew_procedure_duration_seconds", { procedure }),
+        ),
+      ),
+    ]);
+  return createTable(["Name", "Calls/s", "Errors/s", "p50", "p99"], rows, "No call was answered here.");
+}
+
+/** @param {HTMLElement} view @param {AbortSignal} signal */
+export async function showOverview(view, signal) {
+  const tiles = createElement("div", { className: "tiles" });
+  const members = createElement("div", { id: "members" });
+  const procedures = createElement("div", { id: "procedure-rates" });
+  const hint = createHint("");
+  view.append(
+    tiles,
+    createElement(
+      "div",
+      { className: "grid wide" },
+      createPanel("Members", members),
+      createPanel("Busiest procedures, last 10 s", procedures),
+    ),
+    createElement("div", { className: "grid" }, ...charts.map((chart) => chart.element)),
+    hint,
+  );
+  /** @type {Scrape[]} */
+  let scrapes = [];
+  let source = "";
+  const refresh = async () => {
+    const options = { signal: AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MS)]) };
+    /** @type {Status} */
+    const status = await (await fetchChecked("v1/status", options)).json();
+    const scrape = new Scrape(await (await fetchChecked("metrics", options)).text(), performance.now());
+    // Counters of two processes cannot be subtracted, as after a restart or behind a load balancer.
+    const newSource = `${status.name} ${scrape.computeSum("process_start_time_seconds")}`;
+    if (newSource !== source) [source, scrapes] = [newSource, []];
+    const previous = scrapes.at(-1);
+    scrapes = [...scrapes, scrape].slice(-WINDOW_SCRAPE_COUNT);
+    for (const chart of charts) if (previous) chart.addPoint(new Interval(previous, scrape));
+    tiles.replaceChildren(...createTiles(status, scrape));
+    members.replaceChildren(
+      createMemberTable(status, scrape),
+      ...(status.detail ? [createHint(status.detail)] : []),
+    );
+    procedures.replaceChildren(createProcedureTable(new Interval(scrapes[0] ?? scrape, scrape)));
+    hint.textContent = `Calls, stages and connections are those of ${status.name}. Only the leader has the stages queue, execute and replicate. Members report ten times a second, so a lag of 100 ms of records is normal.`;
+  };
+  while (!signal.aborted) {
+    await runAction(refresh);
+    await sleep(POLL_INTERVAL_MS, signal);
+  }
+}

@@ -1,0 +1,49 @@
+// Steps through pages that each name the next one.
+
+import { createButton, createElement } from "./dom.js";
+
+/** @typedef {(after: string | null) => Promise<{content: Node, next: string | null}>} PageLoader */
+
+export class Pager {
+  #content = createElement("div");
+  #label = createElement("span");
+  #previousButton = createButton("Previous", () => this.#showPage(this.#cursors.slice(0, -1)));
+  #nextButton = createButton("Next", () => this.#showPage([...this.#cursors, this.#next]));
+  /** The `after` of each page up to the current one. @type {(string | null)[]} */
+  #cursors = [];
+  /** @type {string | null} */
+  #next = null;
+  /** @type {PageLoader | undefined} */
+  #loadPage;
+  #requestCount = 0;
+  element = createElement(
+    "div",
+    {},
+    this.#content,
+    createElement("div", { className: "pager" }, this.#previousButton, this.#label, this.#nextButton),
+  );
+
+  /** @param {PageLoader} loadPage */
+  showFirstPage(loadPage) {
+    this.#loadPage = loadPage;
+    this.#content.replaceChildren();
+    this.#previousButton.disabled = this.#nextButton.disabled = true;
+    return this.#showPage([null]);
+  }
+
+  reloadPage() {
+    return this.#showPage(this.#cursors);
+  }
+
+  /** @param {(string | null)[]} cursors */
+  async #showPage(cursors) {
+    const requestNumber = ++this.#requestCount;
+    const page = await this.#loadPage?.(cursors.at(-1) ?? null);
+    if (page === undefined || requestNumber !== this.#requestCount) return;
+    [this.#cursors, this.#next] = [cursors, page.next];
+    this.#content.replaceChildren(page.content);
+    this.#label.textContent = `Page ${cursors.length}`;
+    this.#previousButton.disabled = cursors.length === 1;
+    this.#nextButton.disabled = page.next === null;
+  }
+}

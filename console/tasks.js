@@ -1,0 +1,89 @@
+// Pending and failed tasks, with retry and cancel.
+
+import { callBuiltin, fetchDescription } from "./api.js";
+import {
+  createButton,
+  createElement,
+  createField,
+  createForm,
+  createPanel,
+  createSelect,
+  createSubmitButton,
+  createTable,
+  createValue,
+  runAction,
+} from "./dom.js";
+import { formatTime } from "./format.js";
+import { Pager } from "./pager.js";
+
+/**
+ * @typedef {{id: string, name: string, args: unknown, runAtMs: number | null, attempt: number,
+ *   everyMs: number | null, cron: string | null, timeZone: string | null, lastError: string | null}} Task
+ */
+
+const PAGE_TASK_COUNT = 50;
+const ANY_NAME = "any task";
+const HEADINGS = ["ID", "Name", "Next attempt", "Attempt", "Recurs", "Arguments", "Last error", ""];
+
+/** @param {Task} task @param {Pager} pager */
+function createCells(task, pager) {
+  const changeTask = (/** @type {string} */ procedure) =>
+    callBuiltin(procedure, { id: task.id }).finally(() => pager.reloadPage());
+  const actions = createElement("div", { className: "actions" });
+  if (task.runAtMs === null || task.attempt > 1)
+    actions.append(createButton("Retry", () => changeTask("$retryTask")));
+  actions.append(
+    createButton("Cancel", () => confirm(`Cancel the task ${task.id}?`) && changeTask("$cancelTask")),
+  );
+  const interval = task.everyMs === null ? "" : `every ${task.everyMs / 1000} s`;
+  return [
+    createValue(task.id),
+    task.name,
+    task.runAtMs === null ? "none" : formatTime(task.runAtMs),
+    String(task.attempt),
+    task.cron === null ? interval : `${task.cron} ${task.timeZone}`,
+    createValue(task.args),
+    createValue(task.lastError ?? ""),
+    actions,
+  ];
+}
+
+/** @param {HTMLElement} view @param {AbortSignal} signal */
+export async function showTasks(view, signal) {
+  const stateSelect = createSelect(["pending", "failed"]);
+  const nameSelect = createSelect([ANY_NAME, ...(await fetchDescription(signal)).tasks]);
+  const prefixInput = createElement("input");
+  const pager = new Pager();
+  const loadTasks = () => {
+    const name = nameSelect.value === ANY_NAME ? null : nameSelect.value;
+    const args = { state: stateSelect.value, name, keyPrefix: prefixInput.value || null };
+    return pager.showFirstPage(async (after) => {
+      /** @type {Task[]} */
+      const tasks = [];
+      let next = after;
+      // The server bounds the tasks that one call reads, so its page can be empty though more follow.
+      do {
+        /** @type {{tasks: Task[], next: string | null}} */
+        const page = await callBuiltin(
+          "$listTasks",
+          { ...args, after: next, limit: PAGE_TASK_COUNT - tasks.length },
+          signal,
+        );
+        tasks.push(...page.tasks);
+        next = page.next;
+      } while (next !== null && tasks.length < PAGE_TASK_COUNT);
+      const rows = tasks.map((task) => createCells(task, pager));
+      return { content: createTable(HEADINGS, rows, `No ${args.state} tasks.`), next };
+    });
+  };
+  stateSelect.onchange = nameSelect.onchange = () => runAction(loadTasks);
+  const form = createForm(
+    loadTasks,
+    createField("State", stateSelect),
+    createField("Name", nameSelect),
+    createField("Key prefix", prefixInput),
+    createSubmitButton("Load"),
+  );
+  view.append(createPanel("Tasks", form, pager.element));
+  await loadTasks();
+}
