@@ -61,8 +61,22 @@ def copy_call(name: str, args: Mapping[str, object] | None) -> Fields:
     }
 
 
+def is_plain_scalar(value: object) -> bool:
+    """Returns True for the common values that need neither a copy nor a path for an error."""
+    if type(value) is str:
+        return value.isascii()
+    if type(value) is int:
+        return -(2**63) <= value < 2**63
+    return math.isfinite(value) if type(value) is float else value is None or type(value) is bool
+
+
 def copy_value(value: object, path: str, depth: int = 0) -> object:
     """Returns a deep copy, so that a resend has the same arguments even if the application changes them."""
+    if type(value) is dict and depth < MAX_NESTING_DEPTH and all(type(key) is str and key.isascii() for key in value):
+        return {
+            key: item if is_plain_scalar(item) else copy_value(item, f"{path}.{key}", depth + 1)
+            for key, item in value.items()
+        }
     match value:
         case int() if not -(2**63) <= value < 2**63:
             problem = "is out of range, expected a signed 64-bit integer"
@@ -81,7 +95,10 @@ def copy_value(value: object, path: str, depth: int = 0) -> object:
         case list() | tuple() | Mapping() if depth == MAX_NESTING_DEPTH:
             problem = f"is nested deeper than {MAX_NESTING_DEPTH} levels"
         case list() | tuple():
-            return [copy_value(item, f"{path}[{index}]", depth + 1) for index, item in enumerate(value)]
+            return [
+                item if is_plain_scalar(item) else copy_value(item, f"{path}[{index}]", depth + 1)
+                for index, item in enumerate(value)
+            ]
         case Mapping() if all(isinstance(key, str) for key in value):
             return {
                 copy_value(key, f"a key of {path}"): copy_value(item, f"{path}.{key}", depth + 1)
