@@ -15,6 +15,9 @@ The export's requests pin a version until they are closed, and send 1 MiB of sto
 forgotten tab would pin memory. `$readRows` is an ordinary built-in query instead: it seeks to the last key of the previous page
 and holds nothing between pages. Its cursor is that key as MessagePack, because JSON loses the types of bigints and bytes.
 
+On 3 million rows (one node, development build, busy machine, three `curl` requests each), a page of 50 took 1.3 to 2.5 ms, whether
+it was the first, the last, or an index's prefix in the middle. It was not run on 60 million.
+
 ## Signing in without a majority
 
 Any admin-only query would check the role, but an outage is when the members' view matters, and no query is answered then.
