@@ -6,7 +6,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use http_body_util::Full;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -18,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
+use super::log_stream::create_response_body;
 use super::mailbox::{NewConnection, ShardMessage};
 use super::routes::{Routed, Router};
 use super::socket::ClientSocket;
@@ -157,11 +157,13 @@ async fn serve_connection(
     // hyper releases a socket only after status 101, and an event stream needs it too. So a request that is
     // handed over gets no response from hyper: its handler stays pending while the socket is taken.
     let (handover_sender, mut handover_receiver) = mpsc::channel(1);
-    let (router, handover_sender) = (&*router, &handover_sender);
+    let (router, handover_sender, stream_lifecycle) = (&*router, &handover_sender, &lifecycle.clone());
     let service = service_fn(move |request| {
         Box::pin(async move {
             match router.route(request, client).await {
-                Routed::Response(response) => Ok::<_, Infallible>(response.map(Full::new)),
+                Routed::Response(response) => {
+                    Ok::<_, Infallible>(create_response_body(response, stream_lifecycle))
+                }
                 Routed::Handover(handover) => {
                     handover_sender.send(handover).await.expect("the receiver outlives the service");
                     pending().await

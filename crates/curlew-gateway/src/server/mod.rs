@@ -7,6 +7,7 @@ mod accept;
 mod body;
 mod console;
 mod links;
+mod log_stream;
 mod mailbox;
 mod metrics;
 mod routes;

@@ -16,6 +16,7 @@ use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 use super::accept::Client;
 use super::body::{BodyReader, IncomingBody};
 use super::console;
+use super::log_stream::open_log_stream;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
@@ -62,7 +63,7 @@ impl Router {
         }
     }
 
-    pub fn get_mailbox(&self, client: Client) -> &Mailbox {
+    pub fn get_mailbox(&self, client: Client) -> &Arc<Mailbox> {
         &self.mailboxes[client.shard_index % self.mailboxes.len()]
     }
 
@@ -107,6 +108,7 @@ impl Router {
             (&Method::GET | &Method::HEAD, "/metrics") => {
                 self.scrape_metrics(request.headers(), client).await.map(Routed::Response)
             }
+            (&Method::GET, "/v1/log") => self.read_log(&request, client).await.map(Routed::Response),
             (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
             (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client).await,
             (&Method::GET | &Method::HEAD, "/v1/status") => {
@@ -126,14 +128,14 @@ impl Router {
                 }
             }
             (&Method::GET, "/console/session") => (self.authenticate_admin(client, request.headers()).await)
-                .map(|()| Routed::Response(create_json_response(StatusCode::OK, "{}"))),
+                .map(|_| Routed::Response(create_json_response(StatusCode::OK, "{}"))),
             (&Method::GET | &Method::HEAD, path) if let Some(response) = console::serve_file(path) => {
                 Ok(Routed::Response(response))
             }
             _ => Err(CallError::system(
                 SystemCode::NotFound,
                 "no such method and path; the endpoints are POST /v1/call/NAME, POST /v1/admin, \
-                 and GET /v1/events, /v1/ws, /v1/status, /metrics, /console/, /console/session, /healthz and /readyz",
+                 and GET /v1/events, /v1/log, /v1/ws, /v1/status, /metrics, /console/, /console/session, /healthz and /readyz",
             )),
         };
         result.unwrap_or_else(|error| Routed::Response(create_error_response(add_random_retry_hint(error))))
@@ -164,14 +166,15 @@ impl Router {
         }
     }
 
-    async fn authenticate_admin(&self, client: Client, headers: &HeaderMap) -> Result<(), CallError> {
-        let auth = self.authenticate(client, headers, None).await?.auth;
+    async fn authenticate_admin(&self, client: Client, headers: &HeaderMap) -> Result<Identity, CallError> {
+        let identity = self.authenticate(client, headers, None).await?;
+        let auth = &identity.auth;
         if !auth.is_admin() {
             let code =
                 if auth.subject.is_some() { SystemCode::AccessDenied } else { SystemCode::Unauthenticated };
             return Err(CallError::system(code, "an admin request needs a token with the `admin` role"));
         }
-        Ok(())
+        Ok(identity)
     }
 
     async fn call_procedure(
@@ -217,12 +220,22 @@ impl Router {
         Ok(create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin))
     }
 
+    async fn read_log(
+        &self,
+        request: &Request<&mut IncomingBody>,
+        client: Client,
+    ) -> Result<Response<Bytes>, CallError> {
+        let identity = self.authenticate_admin(client, request.headers()).await?;
+        let query = request.uri().query().unwrap_or_default();
+        open_log_stream(Arc::clone(self.get_mailbox(client)), query, identity).await
+    }
+
     async fn send_admin_request(
         &self,
         request: Request<&mut IncomingBody>,
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
-        self.authenticate_admin(client, request.headers()).await?;
+        let auth = self.authenticate_admin(client, request.headers()).await?.auth;
         let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES, None).await?;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;

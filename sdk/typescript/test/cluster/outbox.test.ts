@@ -82,3 +82,38 @@ test("a worker that is killed before and after the receiver accepts loses no not
   expect(crashCount).toBe(2);
   expect(repetitionCount).toBeGreaterThan(0);
 });
+
+test("GET /v1/log gives admins what `curlew log` prints, and follows until the token expires", async () => {
+  const { dev, client, adminToken } = await startExample();
+  const readLog = (query: string, token?: string) =>
+    fetch(`${dev.urls[0]}/v1/log${query}`, { headers: token ? { authorization: `Bearer ${token}` } : {} });
+  const parseLines = (text: string) =>
+    text
+      .trimEnd()
+      .split("\n")
+      .map((line) => JSON.parse(line));
+  expect((await readLog("")).status).toBe(401);
+  expect((await readLog("", await dev.mintToken())).status).toBe(403);
+  expect((await readLog("?form=1", adminToken)).status).toBe(400);
+
+  // These records fill several pages.
+  for (const _ of createRange(0, 6)) await client.mutate("placeOrder", { item: "x".repeat(300_000) });
+  const response = await readLog("", adminToken);
+  expect(response.headers.get("content-type")).toBe("application/x-ndjson");
+  const text = await response.text();
+  const records = parseLines(text);
+  expect(records.map(({ seq }) => seq)).toEqual(createRange(1, records.length));
+  expect(records.filter(({ procedure }) => procedure === "placeOrder")).toHaveLength(6);
+  const printed = await new Shell().runSuccessful(`curlew log --url ${dev.urls[0]} --token ${adminToken}`);
+  expect(printed === text.trimEnd()).toBe(true);
+
+  const stream = await readLog(
+    `?from=${records.length + 1}&follow=true`,
+    await dev.mintToken("10s", "admin"),
+  );
+  await client.mutate("placeOrder", { item: "tea" });
+  expect(parseLines(await stream.text())).toMatchObject([
+    { seq: records.length + 1, procedure: "placeOrder", result: { item: "tea" } },
+    { error: { code: "token_expired" } },
+  ]);
+});
