@@ -111,6 +111,14 @@ impl Disk for FileDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
     }
+
+    #[cfg(target_os = "linux")]
+    fn evict_from_cache(&self, name: &str) {
+        // It is only advice, and whoever reads the file reports that it is missing.
+        if let Ok(file) = File::open(self.path.join(name)) {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
 }
 
 struct DataFile {

@@ -30,6 +30,8 @@ pub trait Disk: Send + Sync {
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
+    /// Advises that a file is unlikely to be read again, so that its pages in the cache can be reused.
+    fn evict_from_cache(&self, _name: &str) {}
 }
 
 /// An open file. After a crash, each byte written since the last sync has its old or its new value.

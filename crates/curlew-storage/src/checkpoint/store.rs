@@ -179,6 +179,10 @@ impl CheckpointStore {
         }
     }
 
+    pub(super) fn evict_from_cache(&self, range: &RangeInfo) {
+        self.files.directory.0.evict_from_cache(&FileName::Range(range.file_hash).to_string());
+    }
+
     /// Stores a range file, which the caller has pinned.
     pub(crate) fn write_file(&self, hash: u128, contents: &[u8]) -> Result<()> {
         let _guard = self.files.get_lock(hash).lock();

@@ -172,9 +172,18 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
 
     fn write_ranges(&mut self, range_count: usize, run_parallel: RunParallel) -> Result<WriterStep> {
         let (mut scanned_bytes, mut written_bytes) = (0, 0);
+        let (passed_count, finished_count) = (self.list_passed_ranges().len(), self.manifest.ranges.len());
         for _ in 0..range_count {
             let Some(&tree) = self.trees.last() else { break };
             scanned_bytes += self.take_range(tree) as u64;
+        }
+        // The new files reuse the cache's pages of those that they supersede. Otherwise removing the old files
+        // frees gigabytes at once, and a virtual machine that reports free pages to its host then loses its
+        // network for about an election timeout. See journal/fleet.md.
+        for previous in &self.list_passed_ranges()[passed_count..] {
+            if !self.manifest.ranges[finished_count..].contains(previous) {
+                self.store.evict_from_cache(previous);
+            }
         }
         let (store, pins) = (&self.store, Mutex::new(&mut self.pins));
         let results = map_in_parallel(run_parallel, &self.unwritten, |(_, entries)| {
@@ -242,8 +251,19 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         scanned_bytes
     }
 
+    fn list_previous_ranges(&self) -> &[RangeInfo] {
+        self.previous.as_ref().map_or(&[], |previous| &previous.get_manifest().ranges)
+    }
+
+    /// Returns the previous checkpoint's ranges that start before the next key to take.
+    fn list_passed_ranges(&self) -> &[RangeInfo] {
+        let ranges = self.list_previous_ranges();
+        let Some(&tree) = self.trees.last() else { return ranges };
+        &ranges[..ranges.partition_point(|range| (range.tree, &range.start_key) < (tree, &self.next_key))]
+    }
+
     fn find_span(&self, tree: u32, start_key: &Bytes) -> Span {
-        let ranges = self.previous.as_ref().map_or(&[][..], |previous| &previous.get_manifest().ranges);
+        let ranges = self.list_previous_ranges();
         let (before, after) = ranges
             .split_at(ranges.partition_point(|range| (range.tree, &range.start_key) <= (tree, start_key)));
         Span {

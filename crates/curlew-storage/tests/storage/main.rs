@@ -1,5 +1,6 @@
 //! Seeded crash, corruption and transfer tests on the in-memory disk.
 
+mod cache_eviction;
 mod checkpoint;
 mod fixture;
 mod transfer;
