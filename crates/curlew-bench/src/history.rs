@@ -314,6 +314,21 @@ pub struct History {
 }
 
 impl History {
+    /// Replaces every time that a worker read from its clock.
+    pub(crate) fn convert_times(&mut self, convert_us: impl Fn(u64) -> u64) {
+        let writes = self
+            .writes
+            .iter_mut()
+            .flat_map(|write| [&mut write.scheduled_us, &mut write.sent_us, &mut write.received_us]);
+        let listeners = self.listeners.iter_mut().flat_map(|listener| {
+            let outages =
+                listener.outages.iter_mut().flat_map(|outage| [&mut outage.start_us, &mut outage.end_us]);
+            listener.deliveries.iter_mut().map(|delivery| &mut delivery.received_us).chain(outages)
+        });
+        let pages = self.final_pages.iter_mut().map(|page| &mut page.sent_us);
+        writes.chain(listeners).chain(pages).for_each(|time_us| *time_us = convert_us(*time_us));
+    }
+
     /// Adds another worker's records.
     pub fn merge(&mut self, mut other: Self) {
         let event_offset = self.events.len() as u32;

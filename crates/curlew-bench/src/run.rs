@@ -292,10 +292,15 @@ impl<'a> Run<'a> {
         let read_command = Command::ReadFinalState { end_job_id };
         let final_seq = self.workers.run_phase("reading the final state", read_command).await?.final_seq;
         self.workers.run_phase("collecting the histories", Command::Finish { final_seq }).await?;
-        let hot_error_us = hot_results.as_ref().and_then(|hot| hot.clock_error_us);
-        let clock_error_us = self.workers.measure_clock_error_us()?.max(hot_error_us);
-        let mut results =
-            self.workers.into_results().into_iter().fold(WorkerResults::default(), WorkerResults::merge);
+        let mut clock_error_us = hot_results.as_ref().and_then(|hot| hot.clock_error_us);
+        let mut results = WorkerResults::default();
+        for (mut worker_results, drift) in self.workers.into_results()? {
+            if let Some(drift) = drift {
+                worker_results.history.convert_times(|time_us| drift.correct_time_us(time_us));
+                clock_error_us = clock_error_us.max(Some(drift.compute_corrected_error_us()));
+            }
+            results = results.merge(worker_results);
+        }
         results.history.clock_error_us = clock_error_us;
         results.history.isolations.clone_from(&observations.isolations);
         if self.workload.shows_progress {

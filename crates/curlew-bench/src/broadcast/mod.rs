@@ -167,9 +167,13 @@ impl Broadcast {
     pub async fn finish(mut self) -> Result<BroadcastResults, BenchError> {
         let command = ListenCommand::Finish { outcomes: self.publisher_results.outcomes.clone() };
         self.workers.run_phase("draining the listeners", command).await?;
-        let clock_error_us = self.workers.measure_clock_error_us()?;
+        let mut clock_error_us = None;
         let mut listeners = ListenerResults::default();
-        self.workers.into_results().into_iter().for_each(|results| listeners.merge(results));
+        for (results, drift) in self.workers.into_results()? {
+            // Listeners compute their latencies themselves, so these cannot be corrected.
+            clock_error_us = clock_error_us.max(drift.map(|drift| drift.compute_uncorrected_error_us()));
+            listeners.merge(results);
+        }
         Ok(BroadcastResults { publisher: self.publisher_results, listeners, clock_error_us })
     }
 }

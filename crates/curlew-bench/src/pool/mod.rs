@@ -1,6 +1,7 @@
 //! Starts the workers, as threads, as processes or on other machines, and takes them through the phases together.
 
 mod channel;
+mod drift;
 mod remote;
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use self::drift::ClockDrift;
 use self::remote::RemoteHost;
 pub use self::remote::WorkerHost;
 use crate::broadcast::worker::{ListenSetup, ListenWorker};
@@ -210,7 +212,8 @@ pub(crate) struct WorkerPool<K: WorkerKind> {
     hosts: Vec<RemoteHost>,
     counters: Vec<Counters>,
     shows_progress: bool,
-    results: Vec<K::Results>,
+    /// Each with its worker's index.
+    results: Vec<(usize, K::Results)>,
 }
 
 impl<K: WorkerKind> WorkerPool<K> {
@@ -290,7 +293,7 @@ impl<K: WorkerKind> WorkerPool<K> {
                     maximum.final_seq = maximum.final_seq.max(marks.final_seq);
                     maximum.has_aborted |= marks.has_aborted;
                 }
-                Report::Results(results) => self.results.push(*results),
+                Report::Results(results) => self.results.push((index, *results)),
                 Report::Failed(description) => return Err(BenchError::Worker(description)),
             }
             let now_us = self.clock.read_us();
@@ -312,13 +315,6 @@ impl<K: WorkerKind> WorkerPool<K> {
         self.processes.iter().map(Child::id).chain([std::process::id()]).collect()
     }
 
-    /// Returns how far a remote worker's clock can have been from the coordinator's, if there is one.
-    pub fn measure_clock_error_us(&self) -> io::Result<Option<u64>> {
-        self.hosts
-            .iter()
-            .try_fold(None, |error_us, host| Ok(error_us.max(Some(host.measure_clock_error_us()?))))
-    }
-
     /// Returns the workers' totals as last reported.
     pub fn sum_counters(&self) -> Counters {
         let sum = |get_field: fn(&Counters) -> u64| self.counters.iter().map(get_field).sum();
@@ -332,9 +328,11 @@ impl<K: WorkerKind> WorkerPool<K> {
         }
     }
 
-    /// Returns the results that the last command brought.
-    pub fn into_results(mut self) -> Vec<K::Results> {
-        std::mem::take(&mut self.results)
+    /// Returns the results that the last command brought, each with its worker's clock drift if it is remote.
+    pub fn into_results(mut self) -> io::Result<Vec<(K::Results, Option<ClockDrift>)>> {
+        let drifts = self.hosts.iter().map(RemoteHost::measure_drift).collect::<io::Result<Vec<_>>>()?;
+        let add_drift = |(index, results)| (results, drifts.iter().cycle().nth(index).cloned());
+        Ok(self.results.drain(..).map(add_drift).collect())
     }
 }
 

@@ -9,9 +9,11 @@ use std::thread;
 use std::time::Duration;
 
 use curlew_types::ClusterSecret;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::channel::{ChannelReader, ChannelWriter, Side, open_channel};
+use super::drift::{ClockDrift, ClockShift};
 use super::{Assignment, WorkerContext, read_message, spawn_process, write_message};
 use crate::Clock;
 use crate::worker::Partition;
@@ -19,6 +21,7 @@ use crate::worker::Partition;
 /// How long either side waits for the other before a worker has started.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONNECTION_COUNT: usize = 256;
+const CLOCK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const CLOCK_PROBE_COUNT: usize = 64;
 
 /// The host's first message is the hash of its program. These follow.
@@ -90,20 +93,14 @@ impl WorkerHost {
     }
 }
 
-/// What to add to a host's clock to get the coordinator's.
-#[derive(Clone, Copy)]
-struct ClockShift {
-    shift_us: i64,
-    /// Half of the shortest round trip, within which the host read its clock.
-    error_us: u64,
-}
-
 /// A worker host, as its coordinator sees it.
+#[derive(Clone)]
 pub(super) struct RemoteHost {
     address: String,
     secret: ClusterSecret,
     clock: Clock,
-    initial_shift: ClockShift,
+    /// A thread adds a shift every [`CLOCK_PROBE_INTERVAL`], until this is dropped.
+    drift: Arc<Mutex<ClockDrift>>,
 }
 
 /// Opens a channel to the host at `address`, and returns it with the hash of the host's program.
@@ -122,7 +119,7 @@ fn estimate_clock_shift(
     reader: &mut ChannelReader,
     clock: Clock,
 ) -> io::Result<ClockShift> {
-    let mut best = ClockShift { shift_us: 0, error_us: u64::MAX };
+    let mut best = ClockShift { at_us: 0, shift_us: 0, error_us: u64::MAX };
     for _ in 0..CLOCK_PROBE_COUNT {
         let sent_us = clock.read_us();
         write_message(&mut *writer, &Request::ReadClock)?;
@@ -130,7 +127,8 @@ fn estimate_clock_shift(
         // Each reading is rounded down to a microsecond.
         let error_us = (clock.read_us() - sent_us).div_ceil(2) + 1;
         if error_us < best.error_us {
-            best = ClockShift { shift_us: (sent_us + error_us).wrapping_sub(host_us) as i64, error_us };
+            let at_us = sent_us + error_us;
+            best = ClockShift { at_us, shift_us: at_us.wrapping_sub(host_us) as i64, error_us };
         }
     }
     Ok(best)
@@ -147,8 +145,18 @@ impl RemoteHost {
             );
             return Err(io::Error::other(message));
         }
-        let initial_shift = estimate_clock_shift(&mut writer, &mut reader, clock)?;
-        Ok(Self { address: address.to_owned(), secret: secret.clone(), clock, initial_shift })
+        let drift =
+            Arc::new(Mutex::new(ClockDrift(vec![estimate_clock_shift(&mut writer, &mut reader, clock)?])));
+        let host = Self { address: address.to_owned(), secret: secret.clone(), clock, drift };
+        let prober = host.clone();
+        thread::spawn(move || {
+            while Arc::strong_count(&prober.drift) > 1 {
+                // A missing shift only widens the error bound.
+                drop(prober.measure_drift());
+                thread::sleep(CLOCK_PROBE_INTERVAL);
+            }
+        });
+        Ok(host)
     }
 
     /// Starts a worker, and returns the channel of its commands and reports.
@@ -159,7 +167,7 @@ impl RemoteHost {
         assignment: Assignment,
     ) -> io::Result<(ChannelWriter, ChannelReader)> {
         let (mut writer, reader, _) = connect_channel(&self.address, &self.secret)?;
-        let clock_shift_us = self.initial_shift.shift_us;
+        let clock_shift_us = self.drift.lock().0[0].shift_us;
         write_message(
             &mut writer,
             &Request::StartWorker { urls: urls.to_vec(), partition, clock_shift_us, assignment },
@@ -168,10 +176,12 @@ impl RemoteHost {
         Ok((writer, reader))
     }
 
-    /// Returns how far its workers' clocks can have been from the coordinator's, if they drifted steadily.
-    pub fn measure_clock_error_us(&self) -> io::Result<u64> {
+    /// Compares the clocks once more, and returns the drift so far.
+    pub fn measure_drift(&self) -> io::Result<ClockDrift> {
         let (mut writer, mut reader, _) = connect_channel(&self.address, &self.secret)?;
-        let ClockShift { shift_us, error_us } = estimate_clock_shift(&mut writer, &mut reader, self.clock)?;
-        Ok(self.initial_shift.error_us.max(error_us + shift_us.abs_diff(self.initial_shift.shift_us)))
+        // Holding the lock keeps the shifts in order of time.
+        let mut drift = self.drift.lock();
+        drift.0.push(estimate_clock_shift(&mut writer, &mut reader, self.clock)?);
+        Ok(drift.clone())
     }
 }
