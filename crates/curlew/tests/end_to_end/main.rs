@@ -12,6 +12,7 @@ mod monitoring;
 mod rooms;
 mod schema;
 mod security;
+mod stored_formats;
 mod support;
 mod tasks;
 mod tls;

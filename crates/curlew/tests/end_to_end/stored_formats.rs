@@ -1,0 +1,134 @@
+//! Opens the logs, checkpoints and backups that earlier versions wrote. `docs/storage-format.md` says how to add one.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use curlew_launcher::{ClusterConfig, LocalCluster};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const STORED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored_formats");
+/// With it, the generated fixture is stored under that name.
+const FIXTURE_NAME_VARIABLE: &str = "CURLEW_NEW_FIXTURE";
+const LAST_SHOP_ID: u64 = 4;
+
+/// A directory with `log`, `checkpoint` and `backup`, and the expected contents of each in `NAME.json`.
+struct Fixture(TempDir);
+
+fn prepare_node() -> LocalCluster {
+    LocalCluster::prepare(ClusterConfig { timeout: TIMEOUT, ..ClusterConfig::new(BINARY, 1) }).unwrap()
+}
+
+fn copy_files(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+}
+
+impl Fixture {
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn extract(archive: &Path) -> Self {
+        let fixture = Self(TempDir::new().unwrap());
+        run_successful(Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(fixture.0.path()));
+        fixture
+    }
+
+    fn generate() -> Self {
+        let (fixture, mut cluster) = (Self(TempDir::new().unwrap()), start_empty_cluster(1));
+        let admin = create_caller(&cluster, "admin", "admin");
+        let store_contents = |name: &str| {
+            let contents = admin.call("readContents", "{}").to_string();
+            fs::write(fixture.get_path(&format!("{name}.json")), contents).unwrap();
+        };
+        let store_data_directory = |cluster: &mut LocalCluster, name: &str| {
+            store_contents(name);
+            assert!(cluster.nodes_mut()[0].terminate(TIMEOUT).unwrap().success());
+            copy_files(&cluster.data_directory(0), &fixture.get_path(name));
+            cluster.start_all().unwrap();
+        };
+
+        // The second deploy adds an index to a table with rows, so the log holds a backfill.
+        let source = fs::read_to_string(Path::new(STORED_DIRECTORY).join("app.ts")).unwrap();
+        let first_source = source.replace(r#", byNote: { fields: ["note"] }"#, "");
+        assert_ne!(first_source, source);
+        let first_app = TempDir::new().unwrap();
+        fs::write(first_app.path().join("app.ts"), first_source).unwrap();
+        cluster.deploy(first_app.path()).unwrap();
+        for (name, article_count) in [("north", 30), ("east", 1), ("south", 4), ("west", 2)] {
+            admin.call("openShop", json!({ "name": name, "articleCount": article_count }));
+        }
+        cluster.deploy(Path::new(STORED_DIRECTORY)).unwrap();
+        admin.call("closeShop", json!({ "name": "west" }));
+        admin.send("closeShop", json!({ "name": "west" })).expect_error(422, "unknown_shop", "rejected");
+        store_data_directory(&mut cluster, "log");
+        assert!(!fixture.get_path("log/checkpoint-manifest").exists());
+
+        // A backup also leaves a checkpoint on its node. The last call is only in the log after it.
+        store_contents("backup");
+        cluster.run_admin_command(["backup".into(), fixture.get_path("backup")]).unwrap();
+        admin.call("closeShop", json!({ "name": "east" }));
+        store_data_directory(&mut cluster, "checkpoint");
+        assert!(fixture.get_path("checkpoint/checkpoint-manifest").exists());
+        fixture
+    }
+
+    /// Compares the contents, and checks that the stored code, serial, unique index and reference still work.
+    fn check_contents(&self, cluster: &LocalCluster, name: &str) {
+        let expected = fs::read(self.get_path(&format!("{name}.json"))).unwrap();
+        let expected: Value = serde_json::from_slice(&expected).unwrap();
+        let admin = create_caller(cluster, "admin", "admin");
+        assert_eq!(admin.call("readContents", "{}"), expected, "the contents of the {name}");
+        // A node that took its checkpoint for damaged would reach the same contents from its log.
+        assert!(!fs::read_to_string(cluster.nodes()[0].log_file()).unwrap().contains("damaged"));
+
+        assert_eq!(admin.call("openShop", json!({ "name": "new", "articleCount": 2 })), LAST_SHOP_ID + 1);
+        let duplicate = admin.send("openShop", json!({ "name": "north", "articleCount": 0 }));
+        duplicate.expect_error(409, "duplicate_key", "rejected");
+        admin.call("closeShop", json!({ "name": "new" }));
+        assert_eq!(admin.call("readContents", "{}"), expected);
+    }
+
+    fn check_all_formats(&self) {
+        for name in ["log", "checkpoint"] {
+            let mut cluster = prepare_node();
+            copy_files(&self.get_path(name), &cluster.data_directory(0));
+            cluster.nodes_mut()[0].start().unwrap();
+            cluster.wait_until_ready().unwrap();
+            self.check_contents(&cluster, name);
+        }
+        let mut cluster = prepare_node();
+        cluster.nodes_mut()[0].start().unwrap();
+        cluster.run_admin_command(["restore".into(), self.get_path("backup")]).unwrap();
+        self.check_contents(&cluster, "backup");
+    }
+}
+
+#[test]
+fn every_stored_log_checkpoint_and_backup_opens_with_its_contents() {
+    let paths = fs::read_dir(STORED_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
+    let archives: Vec<_> =
+        paths.filter(|path| path.extension().is_some_and(|suffix| suffix == "gz")).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        eprintln!("opening {}", archive.display());
+        Fixture::extract(&archive).check_all_formats();
+    }
+}
+
+#[test]
+fn a_fixture_of_this_version_opens_with_its_contents() {
+    let fixture = Fixture::generate();
+    fixture.check_all_formats();
+    if let Ok(name) = std::env::var(FIXTURE_NAME_VARIABLE) {
+        let archive = Path::new(STORED_DIRECTORY).join(format!("{name}.tar.gz"));
+        assert!(!archive.exists(), "{} exists, and a fixture is never replaced", archive.display());
+        run_successful(Command::new("tar").arg("-czf").arg(archive).arg("-C").arg(fixture.0.path()).arg("."));
+    }
+}
