@@ -13,7 +13,9 @@ fn a_power_loss_of_all_nodes_loses_no_acknowledged_write() {
             for _ in 0..20 {
                 world.mutate_in_session(session, Mutation::Post { zones: vec![0], padding_bytes: 0 });
             }
-            world.step_until("a call is answered", |world| !world.clients.sessions[session].replies.is_empty());
+            world.step_until("a call is answered", |world| {
+                !world.clients.sessions[session].replies.is_empty()
+            });
             members.into_iter().for_each(|host| world.stop_process(host, Exit::PowerLoss));
             world.run_for(ms(10));
             members.into_iter().for_each(|host| world.start_process(host));
