@@ -107,13 +107,15 @@ impl SegmentPool {
         }
     }
 
-    /// Maps or unmaps one segment, or else waits for a change.
-    fn run_supplier_step(&self) {
+    /// Maps one segment, or unmaps one and runs `pause`, or else waits for a change.
+    fn run_supplier_step(&self, pause: impl FnOnce()) {
         let mut state = self.state.lock();
         state.has_supplier = true;
         if state.mappings.len() > 2 * READY_SEGMENT_COUNT {
             let mapping = state.mappings.pop();
-            MutexGuard::unlocked(&mut state, || drop(mapping));
+            drop(state);
+            drop(mapping);
+            pause();
         } else if state.has_demand && state.mappings.len() < READY_SEGMENT_COUNT {
             let mapping = MutexGuard::unlocked(&mut state, || {
                 let mut mapping = Mapping::new();
@@ -129,9 +131,11 @@ impl SegmentPool {
 
 /// Maps, faults in and unmaps the memory of all forests of the process, so that their writers need not.
 /// It holds at most 64 MiB when idle. Without a thread that runs it, the writers do that work themselves.
-pub fn supply_tree_memory() -> ! {
+///
+/// `pause` runs after each 2 MiB that it unmaps. Surplus segments are reused meanwhile.
+pub fn supply_tree_memory(pause: impl Fn()) -> ! {
     loop {
-        SEGMENT_POOL.run_supplier_step();
+        SEGMENT_POOL.run_supplier_step(&pause);
     }
 }
 
@@ -146,13 +150,14 @@ mod tests {
         pool.return_mapping(pool.take_mapping());
         assert_eq!(count_ready(), 0);
 
-        (0..READY_SEGMENT_COUNT).for_each(|_| pool.run_supplier_step());
-        assert_eq!(count_ready(), READY_SEGMENT_COUNT);
+        let mut pause_count = 0;
+        (0..READY_SEGMENT_COUNT).for_each(|_| pool.run_supplier_step(|| pause_count += 1));
+        assert_eq!((count_ready(), pause_count), (READY_SEGMENT_COUNT, 0));
         let taken = Vec::from_iter((0..2 * READY_SEGMENT_COUNT + 3).map(|_| pool.take_mapping()));
         assert_eq!(count_ready(), 0);
 
         taken.into_iter().for_each(|mapping| pool.return_mapping(mapping));
-        (0..3).for_each(|_| pool.run_supplier_step());
-        assert_eq!(count_ready(), 2 * READY_SEGMENT_COUNT);
+        (0..3).for_each(|_| pool.run_supplier_step(|| pause_count += 1));
+        assert_eq!((count_ready(), pause_count), (2 * READY_SEGMENT_COUNT, 3));
     }
 }

@@ -36,6 +36,9 @@ use crate::{GatewayOptions, NodeOptions};
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a stopping leader waits for a successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The trees return at most 40 MiB a second to the kernel. A virtual machine that reports free pages to its host
+/// loses its network while it does so, for as long as an election timeout after a large release. See journal/fleet.md.
+const UNMAP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The highest nice value.
 #[cfg(target_os = "linux")]
@@ -240,7 +243,7 @@ fn start_storage_machines(
         dispatcher,
     );
     spawn_machine("applier", machines.applier, |mailboxes| &mailboxes.applier, dispatcher);
-    spawn_thread("tree-memory", || curlew_btree::supply_tree_memory());
+    spawn_thread("tree-memory", || curlew_btree::supply_tree_memory(|| std::thread::sleep(UNMAP_INTERVAL)));
     spawn_machine("checkpointer", machines.checkpointer, |mailboxes| &mailboxes.checkpointer, dispatcher);
     let dispatcher = Arc::clone(dispatcher);
     spawn_thread("driver", move || dispatcher.driver.run(machines.driver, &dispatcher));
