@@ -99,9 +99,8 @@ fn node_that_keeps_refusing_a_call_as_unavailable_is_replaced() {
     let id = harness.start_query();
     for _ in 0..3 {
         harness.advance_time(200);
-        let commands: Vec<_> =
-            harness.take_commands().into_iter().filter(|command| *command != PING).collect();
-        assert!(matches!(commands[..], [Command::Send(ClientFrame::Query { .. })]));
+        let commands = harness.take_commands();
+        assert!(matches!(&commands[..], [Command::Send(ClientFrame::Query { .. }), ping] if *ping == PING));
         harness.refuse_request(id, SystemCode::Unavailable);
     }
     assert_eq!(harness.take_commands(), [Command::Close]);

@@ -76,6 +76,13 @@ impl History {
         self.entries.push((entry.clone(), self.state.publish()));
     }
 
+    /// Returns whether `effects` is that of a failed backfill: one deploy of the running code, which
+    /// removes the staged indexes.
+    fn keeps_application(&self, effects: &[Effect<'_>]) -> bool {
+        let bundle = self.entries.last().and_then(|(_, version)| version.bundle());
+        matches!((effects, bundle), ([Effect::Deploy { code, .. }], Some(bundle)) if **code == *bundle.code)
+    }
+
     fn append_record(
         &mut self,
         record: Record<'_>,
@@ -91,10 +98,12 @@ impl History {
                 let call = calls.find_call(origin);
                 calls.check_commit(call, &self.call_seqs);
                 self.call_seqs.insert(call, seq);
-                // A deploy that fails after its backfill began has one effect, which removes its indexes.
                 let ends_backfill = self.model.has_staged_deploy()
-                    && (result.is_ok() || effects.len() == 1)
-                    && matches!(effects.first(), Some(Effect::Deploy { .. }));
+                    && matches!(calls.get_mutation(call), Mutation::Deploy { .. })
+                    && match code {
+                        Some(SystemCode::InvalidDeploy) => self.keeps_application(&effects),
+                        _ => result.is_ok() && matches!(effects.first(), Some(Effect::Deploy { .. })),
+                    };
                 assert!(
                     result.is_ok() || effects.is_empty() || ends_backfill,
                     "the rejected call of record {seq} has effects"
@@ -126,7 +135,12 @@ impl History {
                 self.model.stage_deploy();
                 Ok(None)
             }
-            Origin::Time | Origin::VerifyMarker { .. } | Origin::DeployStep => Ok(None),
+            Origin::DeployStep => {
+                let is_step = effects.iter().all(|effect| matches!(effect, Effect::DeployStep(_)));
+                assert!(is_step, "the deploy step of record {seq} has other effects: {effects:?}");
+                Ok(None)
+            }
+            Origin::Time | Origin::VerifyMarker { .. } => Ok(None),
         };
         self.model.finish_record();
         let is_expected = match (&expected, &result) {

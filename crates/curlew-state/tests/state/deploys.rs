@@ -1,5 +1,6 @@
 //! Deploys over stored rows and pending tasks, and the log across them.
 
+use curlew_btree::{Direction, KeyRange};
 use curlew_state::{Batch, LogFormatter, Version};
 use curlew_types::SystemCode;
 use serde_json::{Value, json};
@@ -14,24 +15,33 @@ fn change_manifest(pointer: &str, value: Value) -> Value {
     manifest
 }
 
+/// Returns every entry except those of the metadata, the catalog's history and the outcomes, which the
+/// records of a failed backfill change.
+fn list_application_entries(version: &Version) -> Vec<(u32, Vec<u8>, Vec<u8>)> {
+    const BOOKKEEPING_TREES: [u32; 5] = [0, 2, 6, 7, 8];
+    let mut entries = Vec::new();
+    for (id, tree) in version.trees().filter(|(id, _)| !BOOKKEEPING_TREES.contains(id)) {
+        tree.range(KeyRange::starting_at(&[]), Direction::Ascending)
+            .for_each(|key, value| entries.push((id, key.to_vec(), value.to_vec())));
+    }
+    entries
+}
+
 fn check_refusal(fixture: &mut Fixture, manifest: Value, expected_text: &str) {
-    // A refusal that follows a backfill has records, so the counters and the outcomes differ.
-    let describe_application = |version: Version| {
-        let sizes: Vec<_> =
-            version.trees().filter(|(id, _)| *id >= 64).map(|(id, tree)| (id, tree.len())).collect();
-        let catalog = version.catalog();
-        (
-            sizes,
-            catalog.tables().cloned().collect::<Vec<_>>(),
-            catalog.tasks().cloned().collect::<Vec<_>>(),
-            version.bundle().cloned(),
-        )
+    let before = fixture.drain();
+    let error = match fixture.start_deploy(manifest, &[]) {
+        Ok(call) => fixture.finish_deploy(&call).unwrap_err(),
+        Err(error) => {
+            assert_eq!(fixture.drain().compute_hash(), before.compute_hash());
+            error
+        }
     };
-    let application = describe_application(fixture.drain());
-    let error = fixture.deploy(manifest, &[]).unwrap_err();
     assert_eq!(error.system_code(), Some(SystemCode::InvalidDeploy));
     assert!(error.message.contains(expected_text), "{error}");
-    assert_eq!(describe_application(fixture.drain()), application);
+    let after = fixture.drain();
+    assert_eq!(list_application_entries(&after), list_application_entries(&before));
+    assert!(after.catalog().tables().eq(before.catalog().tables()));
+    assert!(after.catalog().tasks().eq(before.catalog().tasks()));
 }
 
 #[test]
