@@ -13,6 +13,8 @@ import {
 } from "@curlew/server";
 import { version } from "./schema-version";
 
+export * from "./market";
+
 const ACCOUNT_COUNT = 8;
 const INITIAL_BALANCE = 100;
 const SLOT_COUNT = 16;
@@ -96,6 +98,14 @@ export const tick = task({
   },
 });
 
+export const cronTick = task({
+  cron: "*/2 * * * * *",
+  timeZone: "Asia/Kathmandu",
+  handler(ctx) {
+    commitOperation(ctx, "cronTick", { everyMs: 2000, dueMs: ctx.task.dueMs }, () => undefined);
+  },
+});
+
 export const setUp = defineOperation("setUp", { intervalsMs: t.array(t.int()) }, (ctx, { intervalsMs }) => {
   for (let id = 0; id < ACCOUNT_COUNT; id++) ctx.db.insert(accounts, { id, balance: INITIAL_BALANCE });
   for (const everyMs of intervalsMs)
@@ -154,10 +164,17 @@ export const release = defineOperation("release", { slot: t.int() }, (ctx, { slo
 
 /** Grows the log, so that nodes write checkpoints and a stopped node falls behind the retained log. */
 export const writeBlob = defineOperation("writeBlob", { id: t.int(), size: t.int() }, (ctx, args) => {
+  // Batches are compressed, so only half of the blobs repeat their text.
+  const length = args.id % 2 ? Math.ceil(args.size / 36) : 1;
   ctx.db.upsert(blobs, {
     id: args.id % BLOB_COUNT,
-    text: args.operationId.padEnd(args.size, crypto.randomUUID()),
+    text: args.operationId.padEnd(args.size, Array.from({ length }, () => crypto.randomUUID()).join("")),
   });
+  return undefined;
+});
+
+export const revokeSubject = defineOperation("revokeSubject", { subject: t.string() }, (ctx, { subject }) => {
+  ctx.revoke(subject);
   return undefined;
 });
 

@@ -16,6 +16,8 @@ PIPELINE_DEPTH = 6
 THINK_TIME_S = 0.01
 # Half of the documented retention of an idempotency key.
 MAX_REPLAY_AGE_S = 300
+# Takes about 7 ms.
+SLOW_CALL_ITERATION_COUNT = 300_000
 Operation = tuple[str, JsonObject]
 
 
@@ -84,6 +86,16 @@ async def run_pinned_caller(client: Client, endpoint: str) -> None:
         )
 
 
+async def run_flooding_caller(client: Client, end_s: float) -> None:
+    """Sends slow mutations until `end_s`. Hundreds of these at once overload the leader."""
+    while time.monotonic() < end_s:
+        endpoint, args = client.generator.choice(ENDPOINTS), {"iterationCount": SLOW_CALL_ITERATION_COUNT}
+        attempt = await client.call_procedure(endpoint, "runSlowly", args, timeout_s=12, is_recorded=False)
+        if attempt.error.get("code") == "overloaded":
+            client.cluster.history.operation_counts["refusals of the flooding caller"] += 1
+        await asyncio.sleep(client.generator.uniform(0, 1))
+
+
 class SessionCaller:
     """A WebSocket session that pipelines mutations and resends them as docs/protocol.md prescribes."""
 
@@ -95,9 +107,25 @@ class SessionCaller:
         self.awaited: dict[int, JsonObject] = {}
         self.unanswered: dict[int, Attempt] = {}
         self.newest_reply: JsonObject | None = None
+        self.attempts = client.cluster.history.attempts
+        self.is_draining = False
+
+    async def wait_for_free_slots(self) -> int:
+        """Returns the number of new mutations to send."""
+        return PIPELINE_DEPTH - len(self.awaited)
+
+    async def wait_after_reply(self, reply: JsonObject) -> None:
+        await asyncio.sleep(THINK_TIME_S / 2 if "cursor" in reply else BACKOFF_S)
+
+    def generate_query(self) -> Operation:
+        return "readState", {}
+
+    def generate_mutation(self, operation_id: str) -> Operation:
+        return generate_operation(self.client.generator, operation_id)
 
     async def run(self) -> None:
-        while True:
+        """Returns once `is_draining` is set and every mutation has its outcome."""
+        while self.awaited or not self.is_draining:
             endpoint = self.client.generator.choice(ENDPOINTS)
             with suppress(*NETWORK_ERRORS):
                 async with self.client.open_websocket(endpoint, self.is_binary) as (websocket, welcome):
@@ -110,9 +138,11 @@ class SessionCaller:
         generator = self.client.generator
         offset_ms = welcome["timeMs"] - time.monotonic() * 1000
         for _ in range(generator.randint(1, 600)):
-            while len(self.awaited) < PIPELINE_DEPTH:
+            if self.is_draining and not self.awaited:
+                return
+            for _ in range(0 if self.is_draining else await self.wait_for_free_slots()):
                 call_id = next(self.call_ids)
-                procedure, args = generate_operation(generator, f"{self.client.name}-{call_id}")
+                procedure, args = self.generate_mutation(f"{self.client.name}-{call_id}")
                 self.awaited[call_id] = {
                     "id": call_id,
                     "name": procedure,
@@ -127,17 +157,18 @@ class SessionCaller:
                     self.record_attempt(endpoint, fields).session_call_id = call_id
                     await websocket.send_frame("mutate", fields)
             if self.newest_reply is not None and generator.random() < 0.2:
-                fields = {"id": next(self.call_ids), "name": "readState", "args": {}}
+                procedure, args = self.generate_query()
+                fields = {"id": next(self.call_ids), "name": procedure, "args": args}
                 self.record_attempt(endpoint, fields).after_seq = self.newest_reply["seq"]
                 await websocket.send_frame("query", fields | {"after": self.newest_reply["cursor"]})
             name, fields = await websocket.receive_frame()
             if name == "reply":
                 self.handle_reply(fields)
-                await asyncio.sleep(THINK_TIME_S / 2 if "cursor" in fields else BACKOFF_S)
+                await self.wait_after_reply(fields)
 
     def record_attempt(self, endpoint: str, fields: JsonObject) -> Attempt:
         attempt = Attempt(self.client.name, endpoint, fields["name"], fields["args"], time.monotonic())
-        self.client.cluster.history.attempts.append(attempt)
+        self.attempts.append(attempt)
         self.unanswered[fields["id"]] = attempt
         return attempt
 

@@ -24,12 +24,18 @@ class WebSocket:
 
     socket: aiohttp.ClientWebSocketResponse
     is_binary: bool
+    ping_due_s: float = 0
 
     async def send_frame(self, name: str, fields: JsonObject) -> None:
         if self.is_binary:
             await self.socket.send_bytes(msgpack.packb({name: fields}))
         else:
             await self.socket.send_json({name: fields})
+
+    async def send_ping_if_due(self) -> None:
+        if time.monotonic() > self.ping_due_s:
+            self.ping_due_s = time.monotonic() + 1
+            await self.send_frame("ping", {})
 
     async def receive_frame(self) -> tuple[str, JsonObject]:
         """Returns the next frame's name and fields. Raises ConnectionError at the end of the connection."""
@@ -82,7 +88,9 @@ class Client:
         return attempt
 
     @asynccontextmanager
-    async def open_websocket(self, endpoint: str, is_binary: bool) -> AsyncIterator[tuple[WebSocket, JsonObject]]:
+    async def open_websocket(
+        self, endpoint: str, is_binary: bool, version: int = 1
+    ) -> AsyncIterator[tuple[WebSocket, JsonObject]]:
         """Yields an authenticated connection and its `welcome`."""
         async with asyncio.timeout(IDLE_TIMEOUT_S):
             socket = await self.cluster.http.ws_connect(
@@ -90,6 +98,11 @@ class Client:
             )
         async with socket:
             websocket = WebSocket(socket, is_binary)
-            await websocket.send_frame("hello", {"version": 1, "token": self.token})
+            await websocket.send_frame("hello", {"version": version, "token": self.token})
             _, welcome = await websocket.receive_frame()
             yield websocket, welcome
+
+
+async def create_client(cluster: Cluster, seed: int, name: str) -> Client:
+    token = await cluster.create_token(name, "teller", "auditor")
+    return Client(name, token, cluster, random.Random(f"{seed}:{name}"))

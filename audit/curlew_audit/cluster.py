@@ -38,12 +38,15 @@ def choose_loopback_host() -> str:
 class Cluster:
     """The processes of one run. Each ordered pair of processes has a proxy port of its own."""
 
-    def __init__(self, binary: Path, directory: Path, http: aiohttp.ClientSession, history: History) -> None:
+    def __init__(
+        self, binary: Path, directory: Path, http: aiohttp.ClientSession, history: History, has_gateway_credential: bool
+    ) -> None:
         self.binary = binary
         self.directory = directory
         self.http = http
         self.history = history
         self.secret_file = directory / "secret"
+        self.gateway_secret_file = directory / "credential" if has_gateway_credential else self.secret_file
         self.admin_token = ""
         self.version = 0
         self.epoch: str | None = None
@@ -63,13 +66,20 @@ class Cluster:
             cwd=PACKAGE_PARENT,
         )
 
-    async def create(self) -> None:
-        """Starts every process, initializes the cluster and deploys the application."""
+    async def start(self) -> None:
+        """Starts every process, with empty data directories."""
         self.send_proxy_command([[*link, port, self.peer_ports[link[1]]] for link, port in self.link_ports.items()])
         self.secret_file.touch(mode=0o600)
         self.secret_file.write_text(await self.run_command("secret"))
+        if self.gateway_secret_file != self.secret_file:
+            self.gateway_secret_file.touch(mode=0o600)
+            self.gateway_secret_file.write_text(await self.run_command("secret", "--gateway", str(self.secret_file)))
         self.admin_token = await self.create_token("admin", "admin")
         self.start_stopped_processes()
+
+    async def create(self) -> None:
+        """Starts every process, initializes the cluster and deploys the application."""
+        await self.start()
         await self.run_admin_command("init")
         await self.deploy_next_version()
         await self.wait_until_ready()
@@ -116,9 +126,9 @@ class Cluster:
                 arguments = ["node", "--data-dir", str(self.get_data_directory(name))]
                 arguments += ["--peer-listen", self.get_peer_address(name, name)]
                 arguments += ["--peers", ",".join(f"{node}={self.get_peer_address(name, node)}" for node in NODES)]
-                arguments += ["--log-retention", "1MiB", "--query-threads", "2"]
+                arguments += ["--log-retention", "1MiB", "--query-threads", "2", "--speculation-threads", "3"]
             arguments += ["--name", name, "--listen", f"{self.host}:{self.client_ports[name]}"]
-            arguments += ["--secret-file", str(self.secret_file)]
+            arguments += ["--secret-file", str(self.gateway_secret_file if name == GATEWAY else self.secret_file)]
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
 
@@ -156,9 +166,9 @@ class Cluster:
             raise ClusterError(f"`curlew {' '.join(arguments[:3])}` failed: {result.stderr.strip()}")
         return result.stdout.strip()
 
-    async def run_admin_command(self, *arguments: str) -> str:
+    async def run_admin_command(self, *arguments: str, nodes: Sequence[str] = NODES) -> str:
         """Runs a client command as the admin."""
-        urls = ",".join(self.get_url(name) for name in NODES)
+        urls = ",".join(self.get_url(name) for name in nodes)
         return await self.run_command(*arguments, "--url", urls, "--secret-file", str(self.secret_file))
 
     async def create_token(self, subject: str, *roles: str) -> str:
@@ -168,13 +178,17 @@ class Cluster:
             "token", "--subject", subject, *flags, "--ttl", "24h", "--secret-file", str(self.secret_file)
         )
 
-    async def deploy_next_version(self) -> None:
-        """Deploys new code, which adds a defaulted field and an index."""
-        self.version += 1
+    async def deploy_version(self, version: int, has_invalid_index: bool = False) -> None:
+        """Deploys code that has a defaulted field and an index for each version up to `version`."""
         app_directory = self.directory / "app"
         shutil.copytree(PACKAGE_PARENT / "app", app_directory, dirs_exist_ok=True)
-        (app_directory / "schema-version.ts").write_text(f"export const version = {self.version};\n")
+        source = f"export const version = {version}, hasInvalidIndex = {json.dumps(has_invalid_index)};\n"
+        (app_directory / "schema-version.ts").write_text(source)
         await self.run_admin_command("deploy", str(app_directory))
+
+    async def deploy_next_version(self) -> None:
+        self.version += 1
+        await self.deploy_version(self.version)
         self.history.deploy_times_s[self.version] = time.monotonic()
 
     async def get_status(self, name: str) -> JsonObject:
@@ -185,6 +199,13 @@ class Cluster:
                 return status
         except NETWORK_ERRORS:
             return {}
+
+    async def count_records_without_execution(self, name: str) -> int:
+        """Returns the applied records less the runs on the executor's thread. On a leader, speculations raise it."""
+        async with self.http.get(f"{self.get_url(name)}/metrics") as response:
+            samples = dict(line.rsplit(" ", 1) for line in (await response.text()).splitlines() if line)
+        run_count = samples['curlew_stage_duration_seconds_count{stage="execute"}']
+        return round(float(samples["curlew_applied_seq"]) - float(run_count))
 
     async def find_leader(self) -> str:
         """Returns the running node that leads the highest term, or during an election any running node."""
@@ -213,7 +234,7 @@ class Cluster:
         headers = {"Authorization": f"Bearer {self.admin_token}"}
         try:
             async with self.http.post(
-                f"{self.get_url(GATEWAY)}/v1/admin", json={"verify": {}}, headers=headers
+                f"{self.get_url(NODES[0])}/v1/admin", json={"verify": {}}, headers=headers
             ) as reply:
                 body = await reply.json()
         except NETWORK_ERRORS:

@@ -6,22 +6,28 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 
+from curlew_audit.callers import run_flooding_caller
+from curlew_audit.client import create_client
 from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, Cluster, ClusterError
 from curlew_audit.disk_faults import corrupt_files, restore_copy
 from curlew_audit.history import Fault, Isolation
+from curlew_audit.operations import Operator
 
 Injection = Callable[[], Awaitable[None]]
+FLOODING_CALLER_COUNT = 700
+FLOOD_DURATION_S = 4
 
 
 class FaultInjector:
     """Injects one fault at a time, and waits after each until all nodes are ready."""
 
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, operator: Operator, seed: int) -> None:
         self.cluster = cluster
+        self.operator = operator
         self.seed = seed
         self.generator = random.Random(seed)
 
@@ -39,6 +45,9 @@ class FaultInjector:
             "block_leader_inbound": partial(self.block_one_way, is_outbound=False),
             "remove_and_add_member": self.remove_and_add_member,
             "deploy_and_kill_leader": self.deploy_and_kill_leader,
+            "overload_by_one_caller": self.overload_by_one_caller,
+            "export_and_pause_leader": self.export_and_pause_leader,
+            "back_up_and_kill_leader": self.back_up_and_kill_leader,
         }
         without_majority: dict[str, Injection] = {
             "kill_majority": partial(self.stop_nodes, 3, with_leader=True),
@@ -56,6 +65,9 @@ class FaultInjector:
             "corrupt_disks": partial(self.damage_disks, is_wipe=False),
             "restore_old_copies": partial(self.restore_old_copies, keep_inodes=False),
             "roll_back_in_place": partial(self.restore_old_copies, keep_inodes=True),
+            "interrupt_backfill": partial(self.interrupt_operation, "backfill"),
+            "interrupt_failing_backfill": partial(self.interrupt_operation, "failing backfill"),
+            "interrupt_import": partial(self.interrupt_operation, "import"),
         }
         injections = with_majority | without_majority
         order_generator = random.Random(self.seed)
@@ -196,4 +208,39 @@ class FaultInjector:
             await self.sleep_between(0, 0.3)
             await self.stop_nodes(1, with_leader=True)
 
-        await asyncio.gather(self.cluster.deploy_next_version(), kill_leader())
+        await asyncio.gather(self.operator.deploy_with_backfill(), kill_leader())
+
+    async def interrupt_operation(self, name: str) -> None:
+        """Once the operation has committed a record, kills the leader or all nodes, or wipes disks."""
+        operator = self.operator
+        operations: dict[str, list[Callable[[], Coroutine[None, None, None]]]] = {
+            "backfill": [operator.deploy_with_backfill, operator.wait_for_backfill],
+            "failing backfill": [operator.deploy_invalid_index, operator.wait_for_backfill],
+            "import": [operator.import_parcels, operator.wait_for_imported_rows],
+        }
+        operation, progress = (asyncio.create_task(start()) for start in operations[name])
+        await asyncio.wait([operation, progress], return_when=asyncio.FIRST_COMPLETED)
+        progress.cancel()
+        self.cluster.history.operation_counts[f"interrupted {name}"] += not operation.done()
+        if self.generator.random() < 0.3:
+            await self.damage_disks(is_wipe=True)
+        else:
+            await self.stop_nodes(self.generator.choice([1, 1, len(NODES)]), with_leader=True)
+        self.cluster.start_stopped_processes()
+        await operation
+
+    async def export_and_pause_leader(self) -> None:
+        await asyncio.gather(self.operator.export_items(), self.pause_nodes(1))
+
+    async def back_up_and_kill_leader(self) -> None:
+        async def kill_leader() -> None:
+            await self.sleep_between(0, 0.3)
+            await self.cluster.stop_processes([leader])
+
+        leader, follower = await self.choose_nodes(2, with_leader=True)
+        await asyncio.gather(self.operator.back_up_and_restore(follower), kill_leader())
+
+    async def overload_by_one_caller(self) -> None:
+        client = await create_client(self.cluster, self.seed, "flooding")
+        end_s = time.monotonic() + FLOOD_DURATION_S
+        await asyncio.gather(*(run_flooding_caller(client, end_s) for _ in range(FLOODING_CALLER_COUNT)))

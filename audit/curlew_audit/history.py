@@ -1,7 +1,8 @@
 """The record of one run: what clients sent and received, and which faults were injected."""
 
 import json
-from dataclasses import asdict, dataclass, field
+from collections import Counter
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -74,6 +75,39 @@ class Fault:
 
 
 @dataclass
+class Snapshot:
+    """The table `items` in an export or a restored backup. `seq` is None if the command does not report it."""
+
+    promise: str
+    start_s: float
+    seq: int | None
+    items: list[JsonObject]
+
+
+@dataclass
+class TokenUse:
+    """A mutation, a query or a connection's last event. `seq` is None unless it succeeded."""
+
+    kind: str
+    endpoint: str
+    sent_s: float
+    received_s: float
+    seq: int | None
+    code: str | None
+
+
+@dataclass
+class RevokedToken:
+    """One token's uses, and the call that revoked its subject."""
+
+    subject: str
+    uses: list[TokenUse] = field(default_factory=list)
+    revocation_sent_s: float = float("inf")
+    revocation_received_s: float = float("inf")
+    revocation_seq: int | None = None
+
+
+@dataclass
 class Finding:
     """A broken promise. A deadline miss is a late answer; anything else is a violation."""
 
@@ -88,17 +122,23 @@ class History:
 
     attempts: list[Attempt] = field(default_factory=list)
     frames: list[StreamFrame] = field(default_factory=list)
+    market_attempts: list[Attempt] = field(default_factory=list)
+    market_frames: list[StreamFrame] = field(default_factory=list)
+    snapshots: list[Snapshot] = field(default_factory=list)
+    revoked_tokens: list[RevokedToken] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)
     deploy_times_s: dict[int, float] = field(default_factory=dict)
     journal: list[JsonObject] = field(default_factory=list)
     drained_position: int = 0
     verified_hash_count: int = 0
+    # How often each check during the run was made, and each operation was interrupted.
+    operation_counts: Counter[str] = field(default_factory=Counter)
     live_findings: list[Finding] = field(default_factory=list)
 
     def write_json_lines(self, path: Path) -> None:
         """Writes one `{field: item}` object per line."""
         with path.open("w") as file:
-            for name, value in asdict(self).items():
+            for name, value in vars(self).items():
                 for item in value if isinstance(value, list) else [value]:
-                    file.write(json.dumps({name: item}) + "\n")
+                    file.write(json.dumps({name: item}, default=vars) + "\n")

@@ -43,9 +43,11 @@ class Listener(ABC):
             self.record_frame("disconnected", {"reason": reason})
             await asyncio.sleep(self.offline_s if generator.random() < 0.1 else BACKOFF_S)
 
+    def create_frame(self, kind: str, body: JsonObject) -> StreamFrame:
+        return StreamFrame(self.client.name, self.endpoint, time.monotonic(), kind, body)
+
     def record_frame(self, kind: str, body: JsonObject) -> None:
-        frame = StreamFrame(self.client.name, self.endpoint, time.monotonic(), kind, body)
-        self.client.cluster.history.frames.append(frame)
+        self.client.cluster.history.frames.append(self.create_frame(kind, body))
         if kind == "event":
             self.position = body["data"]["position"]
 
@@ -111,16 +113,13 @@ class WebSocketListener(Listener):
                 await websocket.send_frame("resume", resume)
             new_rooms = self.rooms[len(self.joined_rooms) :][:1]
             join: Attempt | None = None
-            ping_due_s = 0.0
             for _ in range(frame_count):
                 if new_rooms and join is None and not is_resuming:
                     join = Attempt(self.client.name, self.endpoint, "readState", {}, time.monotonic())
                     self.client.cluster.history.attempts.append(join)
                     query = {"name": "readState"}
                     await websocket.send_frame("join", {"id": next(self.call_ids), "rooms": new_rooms, "query": query})
-                if time.monotonic() > ping_due_s:
-                    ping_due_s = time.monotonic() + 1
-                    await websocket.send_frame("ping", {})
+                await websocket.send_ping_if_due()
                 name, fields = await websocket.receive_frame()
                 if name in ("reply", "left"):
                     raise ConnectionError(f"{name}: {fields}")

@@ -33,8 +33,22 @@ PROMISES = {
     "deploy": "A deploy is atomic and in effect when it returns",
     "error_codes": "Valid calls get only the documented transient errors",
     "no_crash": "No process exits by itself, and SIGTERM exits cleanly",
+    "parallel": "A backlog of calls and tasks has the results of serial execution",
+    "references": "References restrict, cascade and set null",
+    "live_tables": "A join's result plus its $change events is the table's state",
+    "cron": "A cron task runs once at each match, across deploys and failovers",
+    "backfill": "An index built under writes and faults has exactly the table's rows",
+    "failed_deploy": "A backfill that finds a violation fails the deploy and changes nothing",
+    "import": "An import commits each row once, also through a failover",
+    "export": "An export is one committed state, with every earlier write",
+    "backup": "A restore has the backup's state and outcomes, and old cursors get a gap",
+    "revocation": "A revoked token gets no later commit, read or event; a new one works",
+    "fairness": "One caller's overload gets no other caller refused",
 }
 MAX_PRINTED_FINDINGS = 3
+MAX_PRINTED_MESSAGE_LENGTH = 1000
+# Above the error of the estimate, whose metrics can be 200 ms old.
+MIN_SPECULATION_COUNT = 200
 
 
 def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
@@ -57,6 +71,15 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
         "checkpoint installs": logs.count("installing a checkpoint"),
         "deploys": len(history.deploy_times_s),
         "faults": len(history.faults),
+        "market mutations": len({each.operation_id for each in history.market_attempts} - {None}),
+        "market reads": sum(each.operation_id is None and "seq" in each.response for each in history.market_attempts),
+        "market events": sum(frame.kind == "event" for frame in history.market_frames),
+        "cron commits": kinds["cronTick"],
+        "revocations": kinds["revokeSubject"],
+        "refusals of revoked tokens": sum(
+            use.code == "token_revoked" for token in history.revoked_tokens for use in token.uses
+        ),
+        **history.operation_counts,
     }
 
 
@@ -64,7 +87,8 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
     """Prints the counts, and for each promise its verdict and first findings."""
     coverage = count_coverage(history, output_directory)
     print("counts:", coverage)
-    print("errors:", dict(Counter(attempt.error["code"] for attempt in history.attempts if attempt.error)))
+    attempts = [*history.attempts, *history.market_attempts]
+    print("errors:", dict(Counter(attempt.error["code"] for attempt in attempts if attempt.error)))
     print("faults:", dict(Counter(fault.name for fault in history.faults)))
     is_exercised = {
         "equal_replicas": coverage["hash comparisons"] > 0,
@@ -72,6 +96,14 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
         "minority_refuses": bool(history.isolations),
         "notice": coverage["isolated streams"] > 0,
         "deploy": coverage["deploys"] > 1,
+        "parallel": history.operation_counts["speculations in the warm-up"] > MIN_SPECULATION_COUNT,
+        "cron": coverage["cron commits"] > 1,
+        "backfill": history.operation_counts["interrupted backfill"] > 0,
+        "failed_deploy": history.operation_counts["failed_deploy"] > 0,
+        "import": history.operation_counts["interrupted import"] > 0,
+        "backup": history.operation_counts["backup"] > 0,
+        "revocation": coverage["refusals of revoked tokens"] > 0,
+        "fairness": history.operation_counts["refusals of the flooding caller"] > 0,
     }
     for number, (promise, description) in enumerate(PROMISES.items(), 1):
         matching = sorted(
@@ -83,4 +115,4 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
             verdict = "held" if is_exercised.get(promise, True) else "not exercised"
         print(f"{number:2} {verdict:14} {description}")
         for finding in matching[:MAX_PRINTED_FINDINGS]:
-            print(f"     {finding.message}")
+            print(f"     {finding.message[:MAX_PRINTED_MESSAGE_LENGTH]}")

@@ -8,20 +8,22 @@ from pathlib import Path
 import aiohttp
 
 from curlew_audit.callers import SessionCaller, run_http_caller, run_pinned_caller, settle_operation
-from curlew_audit.client import BACKOFF_S, Client
+from curlew_audit.client import BACKOFF_S, Client, create_client
 from curlew_audit.cluster import ENDPOINTS, RECOVERY_TIMEOUT_S, Cluster, ClusterError
 from curlew_audit.faults import FaultInjector
-from curlew_audit.history import Finding, History, JsonObject
+from curlew_audit.history import Attempt, Finding, History, JsonObject
 from curlew_audit.listeners import EventStreamListener, Listener, WebSocketListener
+from curlew_audit.market_clients import BurstCaller, MarketListener
+from curlew_audit.operations import Operator
+from curlew_audit.revocations import run_revocations
 
 HTTP_CALLER_COUNT = 16
 SESSION_COUNT = 4
+BURST_SESSION_COUNT = 3
+# Longer than any hold of app/market.ts lasts.
+HOLD_TIMEOUT_S = 3
+WARM_UP_S = 3
 TICK_INTERVALS_MS = [70, 250, 1000]
-
-
-async def create_client(cluster: Cluster, seed: int, name: str) -> Client:
-    token = await cluster.create_token(name, "teller", "auditor")
-    return Client(name, token, cluster, random.Random(f"{seed}:{name}"))
 
 
 async def read_journal(client: Client) -> list[JsonObject]:
@@ -39,23 +41,43 @@ async def read_journal(client: Client) -> list[JsonObject]:
         journal += page or []
 
 
-async def drain_listeners(listeners: list[Listener], position: int) -> None:
-    """Waits until every listener has passed `position`. The event check reports those that have not."""
+async def drain_listeners(listeners: list[Listener], market_listener: MarketListener, last: Attempt) -> None:
+    """Waits until every listener has passed `last`. The event checks report those that have not."""
+    position, seq = last.response["result"]["position"], last.response["seq"]
     deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
     while time.monotonic() < deadline_s:
-        if all(listener.position > position for listener in listeners):
+        if all(listener.position > position for listener in listeners) and market_listener.seq >= seq:
             return
         await asyncio.sleep(BACKOFF_S)
+
+
+async def estimate_speculations(cluster: Cluster) -> None:
+    """Counts the records that workers executed in an interval without faults, to show that the load has a backlog."""
+    leader = await cluster.find_leader()
+    first_count = await cluster.count_records_without_execution(leader)
+    await asyncio.sleep(WARM_UP_S)
+    count = await cluster.count_records_without_execution(leader) - first_count
+    cluster.history.operation_counts["speculations in the warm-up"] = count
 
 
 async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
     """Fills `cluster.history`."""
     history = cluster.history
     auditor = await create_client(cluster, seed, "auditor")
-    await settle_operation(auditor, ("setUp", {"operationId": "setUp", "intervalsMs": TICK_INTERVALS_MS}))
+    set_up = await settle_operation(auditor, ("setUp", {"operationId": "setUp", "intervalsMs": TICK_INTERVALS_MS}))
     clients = await asyncio.gather(*(create_client(cluster, seed, f"http{i}") for i in range(HTTP_CALLER_COUNT)))
     sessions = await asyncio.gather(*(create_client(cluster, seed, f"session{i}") for i in range(SESSION_COUNT)))
     pinned = await asyncio.gather(*(create_client(cluster, seed, f"pinned-{name}") for name in ENDPOINTS))
+    operator = Operator(cluster, seed)
+    await operator.import_parcels()
+    await settle_operation(auditor, ("fillMarket", {"operationId": "fillMarket"}))
+    history.market_attempts += [each for each in history.attempts if each.procedure == "fillMarket"]
+    history.attempts = [each for each in history.attempts if each.procedure != "fillMarket"]
+    market_listener = MarketListener(await create_client(cluster, seed, "market"), set_up.response["cursor"])
+    burst_callers = [
+        BurstCaller(await create_client(cluster, seed, f"burst{index}"), is_binary=index % 2 == 0)
+        for index in range(BURST_SESSION_COUNT)
+    ]
     listeners: list[Listener] = []
     for index, client in enumerate(clients[:8]):
         rooms = [f"branch:{index % 4}", f"owner:{client.name}", "ledger" if index < 2 else f"branch:{(index + 1) % 4}"]
@@ -64,35 +86,44 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         listeners.append(listener_type(listener_client, rooms, offline_s=15 if index >= 6 else 0))
 
     async with asyncio.TaskGroup() as group:
-        listener_tasks = [group.create_task(listener.run()) for listener in listeners]
+        listener_tasks = [group.create_task(listener.run()) for listener in [*listeners, market_listener]]
+        burst_tasks = [group.create_task(caller.run()) for caller in burst_callers]
         callers = [
+            run_revocations(await create_client(cluster, seed, "revoker")),
             *map(run_http_caller, clients),
             *map(run_pinned_caller, pinned, ENDPOINTS),
             *(SessionCaller(client, is_binary=index % 2 == 1).run() for index, client in enumerate(sessions)),
         ]
         caller_tasks = [group.create_task(caller) for caller in callers]
         try:
-            await FaultInjector(cluster, seed).run_schedule(duration_s)
+            await estimate_speculations(cluster)
+            await FaultInjector(cluster, operator, seed).run_schedule(duration_s)
         except ClusterError as error:
             history.live_findings.append(Finding("recovery", f"after {history.faults[-1].name}: {error}"))
             cluster.block_links([])
             cluster.start_stopped_processes()
         for task in caller_tasks:
             task.cancel()
+        for burst_caller in burst_callers:
+            burst_caller.is_draining = True
         async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            await asyncio.wait(burst_tasks)
+            await asyncio.sleep(HOLD_TIMEOUT_S)
             last = await settle_operation(auditor, ("writeBlob", {"operationId": "last", "id": 0, "size": 1}))
         history.drained_position = last.response["result"]["position"]
-        await drain_listeners(listeners, history.drained_position)
+        await drain_listeners(listeners, market_listener, last)
         for task in listener_tasks:
             task.cancel()
     async with asyncio.timeout(RECOVERY_TIMEOUT_S):
         history.journal = await read_journal(auditor)
+        await operator.export_items()
+        await operator.check_imported_rows()
 
 
 async def record_history(binary: Path, directory: Path, seed: int, duration_s: float, history: History) -> None:
     """Runs the audit's workload against `binary`, with all files in `directory`."""
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
-        cluster = Cluster(binary, directory, http, history)
+        cluster = Cluster(binary, directory, http, history, has_gateway_credential=seed % 2 == 0)
         try:
             await cluster.create()
             await run_workload(cluster, seed, duration_s)

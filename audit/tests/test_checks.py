@@ -7,11 +7,24 @@ from dataclasses import replace
 import pytest
 
 from curlew_audit.checks import check_history
-from curlew_audit.history import Attempt, Fault, History, Isolation, JsonObject, StreamFrame
+from curlew_audit.history import (
+    Attempt,
+    Fault,
+    History,
+    Isolation,
+    JsonObject,
+    RevokedToken,
+    Snapshot,
+    StreamFrame,
+    TokenUse,
+)
+from curlew_audit.market_model import Market
 from curlew_audit.model import replay_journal
 from curlew_audit.report import PROMISES
 
 TRANSFER, CLAIM, READ, REJECTION = 1, 2, 3, 4
+FILL, MOVE, HOLD, DROP, PRICES, AISLE = range(6)
+OVERLOADED = {"error": {"source": "system", "code": "overloaded", "outcome": "not_executed"}}
 UNAVAILABLE = {"error": {"source": "system", "code": "unavailable", "outcome": "not_executed"}}
 
 
@@ -30,6 +43,37 @@ def append_commit(history: History, kind: str, args: JsonObject, time_ms: int) -
         history.attempts.append(replace(attempt, session_call_id=position))
 
 
+def append_market_calls(history: History) -> None:
+    """Fills the market, moves item 1 to a hidden price, holds it, fails to drop its shelf, reads, and releases it."""
+    market = Market()
+    market.run_call("fillMarket", {}, None)
+    events = [(100, room, {"key": key, "row": row}) for room, key, row in market.changes]
+    events += [
+        (101, "aisle:1", {"key": 1, "row": None}),
+        (101, "aisle:2", {"key": 2, "row": {"id": 2, "price": 103, "twin": None}}),
+        (104, "releases", {"id": 1, "holder": "102", "dueMs": 500, "price": 50}),
+    ]
+    for index, (seq, room, data) in enumerate(events):
+        body = {"seq": seq, "index": index, "room": room, "data": data}
+        history.market_frames.append(StreamFrame("eve", "n1", seq, "event", body))
+    aisle = market.run_call("readAisle", {"id": 3}, None)
+    items = deepcopy(market.items)
+    items[1]["price"], items[2]["price"] = 50, 103
+    for procedure, args, response in [
+        ("fillMarket", {}, {"seq": 100, "result": None}),
+        ("movePrice", {"source": 1, "target": 2, "amount": 1}, {"seq": 101, "result": [50, 103]}),
+        ("holdItem", {"id": 1}, {"seq": 102, "result": 500}),
+        ("dropShelf", {"id": 1}, {"seq": 103, "error": {"code": "broken_reference"}}),
+        ("readPrices", {"from": 1}, {"seq": 103, "result": [items[1]]}),
+        ("readAisle", {"id": 3}, {"seq": 103, "result": aisle}),
+    ]:
+        seq = response["seq"]
+        identity = {} if procedure.startswith("read") else {"operationId": str(seq)}
+        history.market_attempts.append(Attempt("eve", "n1", procedure, args | identity, seq, seq + 0.5, response))
+    history.snapshots.append(Snapshot("export", 101.9, None, list(items.values())))
+    history.snapshots.append(Snapshot("backup", 101.9, 101, deepcopy(list(items.values()))))
+
+
 def create_valid_history() -> History:
     history = History(drained_position=5)
     history.frames.append(StreamFrame("ann", "n1", 0, "started", {"rooms": ["ledger"], "position": 0}))
@@ -44,6 +88,9 @@ def create_valid_history() -> History:
     error = {"source": "app", "code": "insufficient_funds", "outcome": "rejected", "data": head}
     args = {"operationId": "d", "source": 0, "target": 1, "amount": 60}
     history.attempts.append(Attempt("bob", "n2", "transfer", args, 2.6, 2.7, {"error": error, "seq": 21}, 422))
+    append_market_calls(history)
+    uses = [TokenUse("event", "n1", 1, 3, 20, None), TokenUse("query", "n1", 3, 4, None, "token_revoked")]
+    history.revoked_tokens.append(RevokedToken("bob", uses, 2, 2.5, 20))
     return history
 
 
@@ -72,6 +119,20 @@ def keep_isolated_stream_open(history: History) -> None:
 
 def replace_event_with_gap(history: History) -> None:
     history.frames[2] = StreamFrame("ann", "n1", 2, "gap", {"rooms": ["ledger"], "seq": 20})
+
+
+def append_cron_runs(history: History, *due_times_ms: int) -> None:
+    for due_ms in due_times_ms:
+        append_commit(history, "cronTick", {"everyMs": 100, "dueMs": due_ms}, due_ms + 10)
+
+
+def refuse_call_during_flood(history: History) -> None:
+    history.faults.append(Fault("overload_by_one_caller", 2.5, 3, keeps_majority=True))
+    update_attempt(history, READ, response=OVERLOADED, http_status=429)
+
+
+def add_token_use(history: History, *fields: object) -> None:
+    history.revoked_tokens[0].uses.append(TokenUse(*fields))
 
 
 PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
@@ -109,11 +170,38 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("deploy", lambda history: history.deploy_times_s.update({2: 1.9})),
     ("deploy", lambda history: history.journal[3].update(version=2)),
     ("error_codes", lambda history: update_attempt(history, REJECTION, http_status=500)),
+    ("parallel", lambda history: history.market_attempts[MOVE].response.update(result=[50, 102])),
+    ("parallel", lambda history: history.market_frames[-1].body["data"].update(price=51)),
+    ("parallel", lambda history: history.market_attempts.pop(MOVE)),
+    ("single_order", lambda history: history.market_attempts[HOLD].response.update(seq=101)),
+    ("references", lambda history: history.market_attempts.pop(HOLD)),
+    ("live_tables", lambda history: history.market_frames.pop(-2)),
+    ("live_tables", lambda history: history.market_attempts[AISLE].response["result"].pop()),
+    ("event_order", lambda history: history.market_frames.append(history.market_frames.pop(-2))),
+    ("task_runs", lambda history: history.market_frames.pop()),
+    ("backfill", lambda history: history.market_attempts[PRICES].response.update(result=[])),
+    ("cron", lambda history: append_cron_runs(history, 1600, 1600)),
+    ("cron", lambda history: append_cron_runs(history, 1600, 1800)),
+    ("cron", lambda history: append_cron_runs(history, 1650)),
+    ("export", lambda history: history.snapshots[0].items[1].update(price=51)),
+    ("export", lambda history: history.snapshots[0].items.pop()),
+    ("backup", lambda history: vars(history.snapshots[1]).update(start_s=102.9)),
+    ("backup", lambda history: vars(history.snapshots[1]).update(start_s=0, seq=100)),
+    ("revocation", lambda history: add_token_use(history, "event", "n1", 1, 3, 21, None)),
+    ("revocation", lambda history: add_token_use(history, "query", "n1", 2.6, 3, 19, None)),
+    ("revocation", lambda history: add_token_use(history, "query", "n1", 1, 1.5, None, "token_revoked")),
+    ("fairness", refuse_call_during_flood),
 ]
 
 
 def test_valid_history_has_no_findings() -> None:
     assert check_history(create_valid_history()) == []
+
+
+def test_consecutive_cron_runs_are_valid() -> None:
+    history = create_valid_history()
+    append_cron_runs(history, 1600, 1700)
+    assert "cron" not in get_broken_promises(history)
 
 
 def test_lost_response_may_commit() -> None:
@@ -143,5 +231,5 @@ def test_planted_violation_is_found(promise: str, plant_violation: Callable[[His
 
 
 def test_every_promise_has_a_planted_violation() -> None:
-    checked_during_the_run = {"equal_replicas", "recovery", "no_crash"}
+    checked_during_the_run = {"equal_replicas", "recovery", "no_crash", "failed_deploy", "import"}
     assert {promise for promise, _ in PLANTED_VIOLATIONS} | checked_during_the_run == PROMISES.keys()

@@ -51,3 +51,12 @@ def check_progress(history: History) -> Iterator[Finding]:
             stall_s = max(later - earlier for earlier, later in itertools.pairwise(inside_s))
             if stall_s > MAX_STALL_S or (len(inside_s) == 2 and stall_s > NOTICE_DEADLINE_S):
                 yield Finding("progress", f"no write settled for {stall_s:.1f} s in {fault}", is_deadline_miss=True)
+
+
+def check_fairness(history: History) -> Iterator[Finding]:
+    """The flooding caller's attempts are not recorded, and no other caller has more than 64 pending."""
+    for fault in history.faults:
+        if fault.name == "overload_by_one_caller":
+            for attempt in itertools.chain(history.attempts, history.market_attempts):
+                if fault.start_s < attempt.sent_s < fault.end_s and attempt.error.get("code") == "overloaded":
+                    yield Finding("fairness", f"refused {attempt.sent_s - fault.start_s:.2f} s into a flood: {attempt}")

@@ -52,7 +52,12 @@ def check_interval_tasks(history: History) -> Iterator[Finding]:
     for index, entry in enumerate(history.journal):
         args = entry["args"]
         if entry["kind"] == "setUp":
-            next_due_ms = {every_ms: entry["timeMs"] + every_ms for every_ms in args["intervalsMs"]}
+            next_due_ms |= {every_ms: entry["timeMs"] + every_ms for every_ms in args["intervalsMs"]}
+        elif entry["kind"] == "cronTick":
+            every_ms = args["everyMs"]
+            if args["dueMs"] != next_due_ms.get(every_ms, args["dueMs"] - args["dueMs"] % every_ms):
+                yield Finding("cron", f"expected the first match after the last run, {next_due_ms}: {entry}")
+            next_due_ms[every_ms] = entry["timeMs"] - entry["timeMs"] % every_ms + every_ms
         elif entry["kind"] == "tick":
             every_ms = args["everyMs"]
             expected_ms = next_due_ms.get(every_ms, args["dueMs"])

@@ -55,9 +55,9 @@ def check_real_time_order(history: History) -> Iterator[Finding]:
                 yield Finding("deploy", f"old code ran after version {version} was acknowledged: {attempt}")
 
 
-def check_session_order(history: History) -> Iterator[Finding]:
+def check_session_order(attempts: list[Attempt]) -> Iterator[Finding]:
     sessions: defaultdict[str, dict[int, int]] = defaultdict(dict)
-    for attempt in history.attempts:
+    for attempt in attempts:
         if attempt.session_call_id is not None and "seq" in attempt.response:
             sessions[attempt.client][attempt.session_call_id] = attempt.response["seq"]
     for client, sequence_numbers in sessions.items():
