@@ -100,6 +100,25 @@ The admitted writes had a p99 of 654 ms. Such a short step is all onset, so it m
 fail the call, but a wild write may already have changed the state, and stopping is the only safe answer to that. A note on the
 crashing node's disk would protect only that node, so a majority would still crash once each. The fault model states the case.
 
+## Pipelined calls beside one caller's overload
+
+The audit's A7: `callers × (own + 1)` protected a caller with one call at a time, but not one with several. The limit is a count,
+derived from the rate of the overloading caller's slow calls, so it fell to between 16 and 64 although the executor ran the short
+calls of the others at once.
+
+A caller that is refused while it has over half of the node's pending calls is now *dominant* for 500 ms. Meanwhile each other caller
+may have 64 pending, and all of them 256. The cost is that bound: if the others' calls are slow too, up to 256 of them wait.
+The exact sum of `min(pending, own + 1)` would not do, since a burst of 60 exceeds such a limit by itself. Predicting by run time
+would be right, but the router does not know run times. Two overloading callers of equal size are not covered.
+
+700 concurrent HTTP calls of one subject, each about 7 ms, for 20 s on five nodes. A second subject sends 30 short calls at once to
+one node every 500 ms. The two release builds ran side by side on the busy 32-core machine, three times:
+
+| Version | The second subject's refused calls | Its p50, ms |
+|---|---|---|
+| before | 230 of 960, 257 of 960, 220 of 930 | 50, 56, 59 |
+| after | 0 of 930, 0 of 900, 0 of 930 | 61, 71, 67 |
+
 ## A retry storm in the client
 
 `max-writes --rows 1000000 --connections 8000 --tasks 400000 --writes-per-s 55000` on a busy machine, which was near its capacity,

@@ -30,6 +30,9 @@ const OVERLOAD_GROWTH_SHARE: f64 = 0.1;
 /// new calls while a backlog drains.
 const DRAIN_SLOWDOWN: u32 = 2;
 
+/// While one caller is the overload, the others together may have this many times `min_pending_mutations`.
+const OTHER_CALLERS_LIMIT_FACTOR: usize = 4;
+
 const CALLER_REFUSAL: &str = "too many mutations are pending on this node for this caller to add one";
 
 /// Measures the rate of completions while even the fastest of them is delayed.
@@ -127,6 +130,8 @@ pub(super) struct AdmissionControl {
     /// Since when every window has ended at the least limit.
     min_limit_since: Option<Duration>,
     shedding_until: Duration,
+    /// The caller that was lately refused while it had most of the pending calls, and when that expires.
+    dominant_caller: Option<(Caller, Duration)>,
     /// The meters take no completion of a call that was accepted before this time.
     measured_from: Duration,
 }
@@ -134,15 +139,24 @@ pub(super) struct AdmissionControl {
 impl AdmissionControl {
     pub fn new(config: AdmissionConfig) -> Self {
         let (node, callers, base_delay, shedding_until, measured_from) = Default::default();
-        Self { config, node, callers, base_delay, min_limit_since: None, shedding_until, measured_from }
+        Self {
+            config,
+            node,
+            callers,
+            base_delay,
+            min_limit_since: None,
+            shedding_until,
+            dominant_caller: None,
+            measured_from,
+        }
     }
 
-    /// Returns whether half of one of the fixed limits is in use.
     /// Returns the pending calls and their bytes.
     pub fn get_size(&self) -> (usize, usize) {
         (self.node.count, self.node.size_bytes)
     }
 
+    /// Returns whether half of one of the fixed limits is in use.
     pub fn is_half_full(&self) -> bool {
         self.node.count >= self.config.max_pending_mutations / 2
             || self.node.size_bytes >= MAX_PENDING_BYTES / 2
@@ -160,16 +174,43 @@ impl AdmissionControl {
         let own = self.callers.get(caller).unwrap_or(&idle);
         // The executor serves the others first, so this caller's backlog does not show in the node's meter.
         let own_limit = own.meter.predict_count(now, GRACE).unwrap_or(usize::MAX);
-        if own.count >= own_limit.max(self.config.min_pending_mutations) {
+        let own_count = own.count;
+        if own_count >= own_limit.max(self.config.min_pending_mutations) {
+            self.record_refusal(now, caller, own_count);
             return Err(CALLER_REFUSAL);
         }
         // In fair order, the call waits for no more calls of each other caller than its own has pending.
-        let ahead_count = self.node.count.min(self.callers.len() * (own.count + 1));
-        if self.compute_limit(now).is_some_and(|limit| !is_within_share(own.count, ahead_count, limit)) {
+        let ahead_count = self.node.count.min(self.callers.len() * (own_count + 1));
+        if self.compute_limit(now).is_some_and(|limit| !is_within_share(own_count, ahead_count, limit))
+            && !self.is_delayed_by_other_caller(now, caller, own_count)
+        {
             self.shedding_until = now + SHEDDING_RETENTION;
+            self.record_refusal(now, caller, own_count);
             return Err("mutations arrive faster than the cluster commits them");
         }
         Ok(())
+    }
+
+    fn get_dominant_caller(&self, now: Duration) -> Option<&Caller> {
+        self.dominant_caller.as_ref().filter(|(_, expires_at)| now < *expires_at).map(|(caller, _)| caller)
+    }
+
+    fn record_refusal(&mut self, now: Duration, caller: &Caller, own_count: usize) {
+        if 2 * own_count > self.node.count
+            && self.get_dominant_caller(now).is_none_or(|dominant| dominant == caller)
+        {
+            self.dominant_caller = Some((caller.clone(), now + SHEDDING_RETENTION));
+        }
+    }
+
+    /// Returns whether the node's measured rate is that of another caller's calls. The executor shares time,
+    /// so that rate does not predict the wait of `caller`, whose calls may be far shorter.
+    fn is_delayed_by_other_caller(&self, now: Duration, caller: &Caller, own_count: usize) -> bool {
+        let min_count = self.config.min_pending_mutations;
+        self.get_dominant_caller(now).filter(|dominant| *dominant != caller).is_some_and(|dominant| {
+            let dominant_count = self.callers.get(dominant).map_or(0, |load| load.count);
+            own_count < min_count && self.node.count - dominant_count < OTHER_CALLERS_LIMIT_FACTOR * min_count
+        })
     }
 
     /// Returns why `caller` may hold no more of the fixed limits, if it may not.
@@ -246,7 +287,7 @@ impl AdmissionControl {
     /// Forgets the backlog, because the leader changed: the pending calls waited for that, not in a queue.
     pub fn restart_measurement(&mut self, now: Duration) {
         self.measured_from = now;
-        (self.node.meter, self.shedding_until) = Default::default();
+        (self.node.meter, self.shedding_until, self.dominant_caller) = Default::default();
     }
 }
 
@@ -358,8 +399,8 @@ mod tests {
         assert!(last_retry.refused_count < 500, "{last_retry:?}");
     }
 
-    #[test]
-    fn one_callers_backlog_refuses_no_other_caller_from_its_onset() {
+    /// One caller keeps up to 700 calls of 7 ms pending. Another sends `burst_size` short ones every 700 ms.
+    fn check_light_caller(burst_size: usize) {
         let mut control = AdmissionControl::new(AdmissionConfig::default());
         let (heavy, light): (Caller, Caller) = (Some("heavy".into()), Some("light".into()));
         let (mut accepted_times, mut refused_count) = (VecDeque::new(), 0);
@@ -370,10 +411,27 @@ mod tests {
                 accepted_times.push_back(now);
             }
             refused_count += usize::from(accepted_times.len() < 700);
+            // A session's pipelined calls, which are short and so complete before the next slow one.
+            let pipelined_count = if step > 0 && step % 100 == 0 { burst_size } else { 0 };
+            for index in 0..pipelined_count {
+                assert_eq!(control.check_caller(now, &light), Ok(()), "call {index} at {now:?}");
+                control.add_call(now, &light, 100);
+            }
+            (0..pipelined_count).for_each(|_| control.remove_call(now, &light, 100, now));
             assert_eq!(control.check_caller(now, &light), Ok(()), "at {now:?}");
             control.remove_call(now, &heavy, 100, accepted_times.pop_front().unwrap());
         }
         assert!(refused_count > 1_000 && accepted_times.len() * 7 < 1_000, "{refused_count} refusals");
+    }
+
+    #[test]
+    fn one_callers_backlog_refuses_no_other_caller_from_its_onset() {
+        check_light_caller(0);
+    }
+
+    #[test]
+    fn one_callers_backlog_refuses_no_other_callers_pipelined_calls() {
+        check_light_caller(60);
     }
 
     #[test]
