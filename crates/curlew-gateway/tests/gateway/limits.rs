@@ -139,6 +139,8 @@ fn a_resume_reads_the_history_no_faster_than_the_configured_rate() {
     (0..200).for_each(|_| {
         gateway.cluster.lock().commit(&["a"], &json!("x".repeat(10_000)));
     });
+    // A join ends once the gateway's stream has passed those events. Before that, they could arrive live.
+    let _other_listener = gateway.open_listener("b");
     let started_at = Instant::now();
     let mut stream = gateway.send_request("GET /v1/events?room=a&after=1-0", &[], b"");
     assert_eq!(stream.read_event()[1], "event: joined");
