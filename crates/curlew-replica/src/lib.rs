@@ -24,6 +24,7 @@ mod config;
 mod driver;
 mod executor;
 mod export;
+mod failure_log;
 mod fair_queue;
 mod import;
 mod inspector;

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::call::{check_call, create_abandoned_error};
+use crate::failure_log::FailureLog;
 use crate::query_queue::{QueryJob, QueryQueue};
 use crate::router::{UncheckedCall, Verdict};
 use crate::{
@@ -59,6 +60,7 @@ pub struct QueryWorker {
     interpreter: SharedInterpreter,
     activity: Activity<QueryWork>,
     random: ChaCha8Rng,
+    failure_log: FailureLog,
     /// The last job, until the host passes a time that is later than its end.
     last_job: Option<(QueryQueue, u64)>,
     /// Whether the time that the host passes was read before the last job ran.
@@ -72,6 +74,7 @@ impl QueryWorker {
             interpreter,
             activity,
             random: ChaCha8Rng::from_seed(seed),
+            failure_log: FailureLog::default(),
             last_job: None,
             is_time_stale: false,
         }
@@ -93,6 +96,12 @@ impl QueryWorker {
         };
         let evaluate = || request.evaluate(&mut self.interpreter.borrow_mut(), &mut self.random);
         let Some(evaluation) = self.activity.run(request.work.clone(), evaluate) else { return };
+        for (room, error) in &evaluation.refused {
+            self.failure_log.log_call_failure(request.time_ms, room, error);
+        }
+        if let (Some((name, _)), Some(Err(error))) = (&request.call, &evaluation.query_result) {
+            self.failure_log.log_call_failure(request.time_ms, name, error);
+        }
         outbox.record(Measurement::QueryFinished(address.call, now));
         if matches!(request.work, QueryWork::Call(_)) {
             let result = evaluation.query_result.expect("a call has a query and no rooms");

@@ -26,6 +26,12 @@ pub struct ConnectionOptions {
     /// Act as an admin, with the cluster secret in this file [env: CURLEW_SECRET_FILE]
     #[arg(long, value_name = "FILE", global = true)]
     secret_file: Option<PathBuf>,
+    /// Act as the user with this subject instead of as an admin; it needs the cluster secret
+    #[arg(long = "as", value_name = "SUBJECT", conflicts_with = "token", global = true)]
+    acting_subject: Option<String>,
+    /// A role of the user in --as; repeat it for several
+    #[arg(long = "role", value_name = "ROLE", requires = "acting_subject", global = true)]
+    acting_roles: Vec<String>,
     /// Trust the PEM certificates in this file for https:// URLs, instead of the system's
     #[arg(long, env = "CURLEW_CA_FILE", value_name = "FILE", global = true)]
     ca_file: Option<PathBuf>,
@@ -47,16 +53,21 @@ impl ConnectionOptions {
         };
         let mut urls: Vec<String> = self.url.into_iter().filter(|url| !url.is_empty()).collect();
         if urls.is_empty() {
-            let local = registry::find_local_cluster().context("no --url or CURLEW_URL is given")?;
+            let local = registry::find_local_cluster().context("pass --url or set CURLEW_URL")?;
             urls = local.urls;
             secret_file.get_or_insert(local.secret_file);
         }
-        let credential = match (token, secret_file) {
-            (Some(token), _) => Credential::Token(token.trim().to_owned()),
-            (None, Some(path)) => {
+        let credential = match (self.acting_subject, token, secret_file) {
+            (Some(subject), _, secret_file) => {
+                let path = secret_file.context("--as needs --secret-file, or a running `curlew dev`")?;
+                let signer = TokenSigner::create_for_user(&read_secret(&path)?, subject, self.acting_roles)?;
+                Credential::Signer(Box::new(signer))
+            }
+            (None, Some(token), _) => Credential::Token(token.trim().to_owned()),
+            (None, None, Some(path)) => {
                 Credential::Signer(Box::new(TokenSigner::new(&read_secret(&path)?, ADMIN_ROLE)))
             }
-            (None, None) => Credential::Anonymous,
+            (None, None, None) => Credential::Anonymous,
         };
         let endpoints = Endpoints::parse_with_ca_file(urls, self.ca_file.as_deref())?;
         Ok(Connection { endpoints, credential, timeout: self.timeout })
@@ -69,21 +80,30 @@ pub fn read_secret(secret_file: &Path) -> anyhow::Result<ClusterSecret> {
     read_and_parse().with_context(|| format!("cannot read the secret file {}", secret_file.display()))
 }
 
-/// Mints tokens with one role, whose name is also their subject.
+/// Mints tokens for one identity.
 #[derive(Clone)]
 pub struct TokenSigner {
     key: TokenKey,
-    role: &'static str,
+    subject: String,
+    roles: Vec<String>,
 }
 
 impl TokenSigner {
+    /// Creates a signer for the built-in `role`, whose name is also the subject.
     pub fn new(secret: &ClusterSecret, role: &'static str) -> Self {
-        Self { key: TokenKey::new(secret), role }
+        Self { key: TokenKey::new(secret), subject: role.into(), roles: vec![role.into()] }
+    }
+
+    /// Fails if `subject` or `roles` pass the limits of a token.
+    fn create_for_user(secret: &ClusterSecret, subject: String, roles: Vec<String>) -> anyhow::Result<Self> {
+        let key = TokenKey::new(secret);
+        key.mint(&subject, &roles, read_unix_time_ms(), MINTED_TOKEN_TTL)?;
+        Ok(Self { key, subject, roles })
     }
 
     pub fn mint_token(&self) -> String {
-        let token = self.key.mint(self.role, &[self.role.into()], read_unix_time_ms(), MINTED_TOKEN_TTL);
-        token.expect("a built-in role is within the limits of a token")
+        let token = self.key.mint(&self.subject, &self.roles, read_unix_time_ms(), MINTED_TOKEN_TTL);
+        token.expect("the signer's identity is within the limits of a token")
     }
 }
 
@@ -106,6 +126,8 @@ impl Connection {
         let options = ConnectionOptions {
             url: cluster.urls(),
             token: None,
+            acting_subject: None,
+            acting_roles: Vec::new(),
             ca_file: cluster.ca_file().map(PathBuf::from),
             secret_file: Some(cluster.secret_file().into()),
             timeout: Duration::from_secs(60),

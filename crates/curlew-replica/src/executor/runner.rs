@@ -9,11 +9,9 @@ use curlew_types::{CallError, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
 use crate::call::{check_call, create_abandoned_error};
+use crate::failure_log::is_application_bug;
 use crate::import::run_import;
 use crate::{Activity, ForwardedCall, SharedInterpreter};
-
-/// The failed attempts of tasks that the node's log shows in one second. `curlew log` has all of them.
-const MAX_LOGGED_FAILURES_PER_S: u32 = 10;
 
 /// What an executor was running when it was abandoned.
 pub enum ExecutorWork {
@@ -38,26 +36,25 @@ pub(super) struct Runner {
     activity: Activity<ExecutorWork>,
     /// Work that hung this executor's predecessor. It fails instead of running again.
     pub abandoned_work: Option<ExecutorWork>,
-    /// A second of cluster time, and the attempts of tasks that failed in it.
-    recent_failures: (u64, u32),
 }
 
 impl Runner {
     pub fn new(interpreter: SharedInterpreter, activity: Activity<ExecutorWork>) -> Self {
-        Self { interpreter, activity, abandoned_work: None, recent_failures: (0, 0) }
+        Self { interpreter, activity, abandoned_work: None }
     }
 
     pub fn is_abandoned(&self) -> bool {
         self.activity.is_abandoned()
     }
 
+    /// Returns the error of the procedure, if it has a bug.
     pub fn run_call(
         &mut self,
         overlay: &mut Overlay,
         Inputs { time_ms, random_seed }: Inputs,
         call: &Arc<ForwardedCall>,
         origin: CallOrigin,
-    ) {
+    ) -> Option<CallError> {
         let was_abandoned = (self.abandoned_work)
             .take_if(|work| matches!(work, ExecutorWork::Call(hung) if hung.to_origin() == origin))
             .is_some();
@@ -66,7 +63,7 @@ impl Runner {
             if was_abandoned { Err(create_abandoned_error()) } else { overlay.check_revocation(&call.auth) };
         if let Err(error) = admission {
             overlay.begin(time_ms).commit_call(origin, Err(error));
-            return;
+            return None;
         }
         let (work, interpreter) = (ExecutorWork::Call(Arc::clone(call)), &mut *self.interpreter.borrow_mut());
         if &*call.name == DEPLOY_PROCEDURE {
@@ -78,7 +75,7 @@ impl Runner {
             if let Some(bundle) = self.activity.run(work, describe_bundle) {
                 deploy::commit_deploy(overlay, time_ms, origin, bundle);
             }
-            return;
+            return None;
         }
         let catalog = Arc::clone(overlay.base().catalog());
         let mut transaction = overlay.begin(time_ms);
@@ -92,9 +89,10 @@ impl Runner {
                 check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;
             interpreter.run_procedure(&mut transaction, procedure, &arguments, &context)
         };
-        if let Some(result) = self.activity.run(work, run_procedure) {
-            transaction.commit_call(origin, result);
-        }
+        let result = self.activity.run(work, run_procedure)?;
+        let error = result.as_ref().err().filter(|error| is_application_bug(error)).cloned();
+        transaction.commit_call(origin, result);
+        error
     }
 
     /// Returns the error of the attempt, if it failed.
@@ -113,21 +111,6 @@ impl Runner {
         let error = result.as_ref().err().cloned();
         transaction.commit_task(result);
         error
-    }
-
-    pub fn log_task_failure(&mut self, time_ms: u64, occurrence: &TaskOccurrence, error: &CallError) {
-        let (time_s, failure_count) = &mut self.recent_failures;
-        if std::mem::replace(time_s, time_ms / 1000) != *time_s {
-            *failure_count = 0;
-        }
-        *failure_count = failure_count.saturating_add(1);
-        if *failure_count <= MAX_LOGGED_FAILURES_PER_S {
-            let TaskOccurrence { name, attempt, .. } = occurrence;
-            let message = error.admin_message.as_ref().unwrap_or(&error.message);
-            tracing::warn!(task = ?name, attempt, code = ?error.code, error = ?message, "a task failed");
-        } else if *failure_count == MAX_LOGGED_FAILURES_PER_S + 1 {
-            tracing::warn!("more tasks failed in this second; `curlew log` shows all of them");
-        }
     }
 
     pub fn load_bundle(&mut self, version: &Version) {

@@ -14,6 +14,7 @@ use super::runner::{Inputs, Runner};
 use super::speculation::Attempt;
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
+use crate::failure_log::FailureLog;
 use crate::{Measurement, Outbox};
 
 pub(super) struct Scheduler {
@@ -21,6 +22,7 @@ pub(super) struct Scheduler {
     pub turns: Turns,
     pub window: Window,
     pub runner: Runner,
+    failure_log: FailureLog,
     pub counts: SpeculationCounts,
     profiles: Profiles,
     random: ChaCha8Rng,
@@ -32,7 +34,17 @@ impl Scheduler {
     pub fn new(runner: Runner, seed: [u8; 32]) -> Self {
         let (calls, turns, window, counts, profiles) = Default::default();
         let random = ChaCha8Rng::from_seed(seed);
-        Self { calls, turns, window, runner, counts, profiles, random, last_run: None }
+        Self {
+            calls,
+            turns,
+            window,
+            runner,
+            failure_log: FailureLog::default(),
+            counts,
+            profiles,
+            random,
+            last_run: None,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -140,7 +152,7 @@ impl Scheduler {
             Work::Task(position) => {
                 let task = overlay.read_task_at(position).expect("each time index entry has its task");
                 if let Some(error) = self.runner.run_task(overlay, item.inputs, &task) {
-                    self.runner.log_task_failure(item.inputs.time_ms, &task.occurrence, &error);
+                    self.failure_log.log_task_failure(item.inputs.time_ms, &task.occurrence, &error);
                 }
                 true
             }
@@ -171,8 +183,8 @@ impl Scheduler {
             // The node that forwarded it finds the answer in its own state.
             Admission::AlreadyExecuted | Admission::Expired => false,
         };
-        if should_run {
-            self.runner.run_call(overlay, item.inputs, call, origin);
+        if should_run && let Some(error) = self.runner.run_call(overlay, item.inputs, call, origin) {
+            self.failure_log.log_call_failure(item.inputs.time_ms, &call.name, &error);
         }
         match self.calls.take_successor(call) {
             Some(successor) if self.window.len() == 0 => self.calls.push_front(successor),

@@ -100,18 +100,20 @@ impl SpeculationWorker {
     }
 
     fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {
-        let mut has_task_failed = false;
+        let mut has_failed = false;
         let execute = |overlay: &mut Overlay| match &offer.work {
-            OfferedWork::Call(call) => self.runner.run_call(overlay, offer.inputs, call, call.to_origin()),
+            OfferedWork::Call(call) => {
+                has_failed = self.runner.run_call(overlay, offer.inputs, call, call.to_origin()).is_some();
+            }
             OfferedWork::Task(position) => {
                 if let Some(task) = overlay.read_task_at(position) {
-                    has_task_failed = self.runner.run_task(overlay, offer.inputs, &task).is_some();
+                    has_failed = self.runner.run_task(overlay, offer.inputs, &task).is_some();
                 }
             }
         };
         let speculation = speculator.run(offer.expected_seq, execute);
-        // A task's failure is logged too.
-        let is_logged = self.has_logged.take() || has_task_failed;
+        // A procedure's bug and a task's failure are logged too.
+        let is_logged = self.has_logged.take() || has_failed;
         speculation.filter(|_| !is_logged).map(Box::new).map_or(Attempt::Discarded, Attempt::Finished)
     }
 }

@@ -15,7 +15,7 @@ use super::deploy::{create_arguments, send_deploy};
 use crate::connection::{Connection, read_secret};
 use crate::local::app_page::{API_FILE, AppPage, PAGE_FILE};
 use crate::local::page_server::{bind_listener, serve_pages};
-use crate::local::{Supervisor, announce_console};
+use crate::local::{ApplicationLog, Supervisor, announce_console};
 use crate::output::{print_notice, print_result};
 
 const DEFAULT_DATA_DIRECTORY: &str = ".curlew";
@@ -51,6 +51,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let config = ClusterConfig {
         directory: Some(directory),
         first_client_port: options.port,
+        node_arguments: vec!["--log-format=json".into()],
         ..ClusterConfig::new(std::env::current_exe()?, options.nodes.into())
     };
     let has_page = app_directory.join(PAGE_FILE).is_file();
@@ -58,6 +59,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let page_address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
     let supervisor = Supervisor::start(config, Some(&app_directory))?;
     announce_console(&supervisor.cluster)?;
+    let logs = supervisor.cluster.nodes().iter().map(|node| ApplicationLog::open(node.log_file()));
+    let mut logs: Vec<_> = logs.collect::<Result<_, _>>().context("cannot open a node's log")?;
     let urls = supervisor.cluster.urls().join(",");
     let connection = Connection::create_local(&supervisor.cluster)?;
     let key = TokenKey::new(&read_secret(supervisor.cluster.secret_file())?);
@@ -71,6 +74,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         print_result(urls)?;
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
+            logs.iter_mut()
+                .try_for_each(ApplicationLog::print_new_entries)
+                .context("cannot read a node's log")?;
             if watcher.has_changed_file() {
                 watcher.deploy_application().await;
             }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -69,6 +69,37 @@ fn dev_deploys_every_save_restarts_nodes_and_keeps_its_data() {
     let dev = BackgroundCommand::spawn(&mut create_command(directory, &["dev"]));
     dev.read_result();
     assert_eq!(call_add(), "22");
+}
+
+#[test]
+fn dev_prints_console_output_and_the_bugs_that_users_do_not_see() {
+    let application = create_application(
+        "const fail = () => { throw new RangeError('a bug'); };
+         export const greet = query({ access: 'public', handler(ctx) { console.log('hello\\ndeployed'); return ctx.auth; } });
+         export const read = query({ access: 'public', handler: fail });
+         export const write = mutation({ access: ['member'], handler: fail });
+         export const lobby = room({ key: null, access: fail });
+         export const work = task({ retry: { maxAttempts: 1 }, handler: fail });",
+    );
+    let create_user_command = |arguments: &[&str]| {
+        create_command(application.path(), &[arguments, &["--as", "ann", "--role", "member"]].concat())
+    };
+    let dev = BackgroundCommand::spawn(&mut create_command(application.path(), &["dev", "--nodes", "2"]));
+    dev.read_result();
+
+    let auth: Value = run_successful(&mut create_user_command(&["call", "greet"])).parse().unwrap();
+    assert_eq!((&auth["subject"], &auth["roles"]), (&json!("ann"), &json!(["member"])));
+    assert_eq!(dev.wait_for_notice("[greet] "), "hello");
+    assert_eq!(dev.wait_for_notice(""), "  deployed");
+    for [command, name] in [["call", "read"], ["call", "write"], ["listen", "lobby"]] {
+        let error = run_failing(&mut create_user_command(&[command, name]));
+        assert!(error.contains("procedure_failed") && !error.contains("a bug"), "{error}");
+        let notice = dev.wait_for_notice(&format!("[{name}] "));
+        assert_eq!(notice, "a call failed with procedure_failed: RangeError: a bug");
+        assert_contains(dev.wait_for_notice(""), "app.ts:");
+    }
+    run_successful(&mut create_command(application.path(), &["task", "run", "work"]));
+    assert_eq!(dev.wait_for_notice("[work] "), "a task failed with procedure_failed: RangeError: a bug");
 }
 
 #[test]
