@@ -71,7 +71,7 @@ enum Command {
     Restore(restore::Options),
     /// List, add or remove members
     Member(member::Options),
-    /// List, retry or cancel scheduled tasks
+    /// List, run, retry or cancel scheduled tasks
     Task(task::Options),
     /// Restart a cluster that has permanently lost its majority
     Recover(recover::Options),

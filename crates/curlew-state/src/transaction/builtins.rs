@@ -3,14 +3,15 @@
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MAX_TASKS_PER_PAGE};
 use curlew_types::{
-    CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult, DESCRIBE_PROCEDURE,
+    CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult, DESCRIBE_PROCEDURE, Dialect,
     GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments, Payload, READ_ROWS_PROCEDURE,
-    RETRY_TASK_PROCEDURE, SystemCode, TaskArguments, TaskPage, TaskState, TaskSummary,
+    RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode, TaskArguments, TaskPage,
+    TaskState, TaskSummary, check_payload,
 };
 use serde::{Deserialize, Serialize};
 
 use super::Transaction;
-use super::tasks::record_task_write;
+use super::tasks::{ScheduleOptions, record_task_write};
 use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
@@ -52,6 +53,7 @@ impl Transaction<'_> {
             DESCRIBE_PROCEDURE => self.describe_application(),
             READ_ROWS_PROCEDURE => self.read_row_page(&decode_arguments(arguments)?),
             LIST_TASKS_PROCEDURE => encode_result(&self.list_tasks(&decode_arguments(arguments)?)?),
+            RUN_TASK_PROCEDURE => self.schedule_declared_task(decode_arguments(arguments)?),
             RETRY_TASK_PROCEDURE => {
                 let (key, task) = self.find_task(arguments)?;
                 if task.run_at_ms.is_some() && task.attempt == 1 {
@@ -79,6 +81,16 @@ impl Transaction<'_> {
             }
             _ => Err(CallError::system(SystemCode::UnknownProcedure, format!("{name:?} is not built in"))),
         }
+    }
+
+    fn schedule_declared_task(&mut self, RunTaskArguments { name, args }: RunTaskArguments) -> CallResult {
+        let task = (self.catalog.get_task(&name)).ok_or_else(|| {
+            create_arguments_error(format!("the application has no task named \"{name:.300}\""))
+        })?;
+        let args = if args == Payload::NULL { Payload::EMPTY_OBJECT } else { args };
+        let args = check_payload(&task.args, &args.0, Dialect::Json)
+            .map_err(|error| create_arguments_error(error.in_field("args")))?;
+        self.schedule_task(task.id, &args.0, &ScheduleOptions::default()).map(|()| Payload::NULL)
     }
 
     fn find_task(&self, arguments: &Payload) -> Result<(TaskKey, Task), CallError> {

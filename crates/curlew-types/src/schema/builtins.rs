@@ -18,6 +18,8 @@ pub const CHANGE_EVENT: &str = "$change";
 pub const LIST_TASKS_PROCEDURE: &str = "$listTasks";
 /// A mutation that takes [`TaskArguments`], and runs a task whose last attempt failed again.
 pub const RETRY_TASK_PROCEDURE: &str = "$retryTask";
+/// A mutation that takes a declared task's `name` and its `args`, and schedules an occurrence without a key for now.
+pub const RUN_TASK_PROCEDURE: &str = "$runTask";
 /// A mutation that takes [`TaskArguments`], and removes the task.
 pub const CANCEL_TASK_PROCEDURE: &str = "$cancelTask";
 /// A query that returns the [`DeployProgress`] of the deploy in progress, or null.
@@ -120,6 +122,16 @@ pub struct TaskArguments {
     pub id: String,
 }
 
+/// The arguments of [`RUN_TASK_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunTaskArguments {
+    /// The task's exported name.
+    pub name: String,
+    /// The task's arguments, in the JSON dialect.
+    #[serde(with = "inline")]
+    pub args: Payload,
+}
+
 /// How far a deploy has got with the stored rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -156,10 +168,12 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         create_optional("after", Type::Bytes),
         create_optional("limit", Type::Int),
     ];
+    let run_fields = vec![Field::new("name", Type::String), create_optional("args", Type::Json)];
     vec![
         declare(DESCRIBE_PROCEDURE, ProcedureKind::Query, Vec::new()),
         declare(READ_ROWS_PROCEDURE, ProcedureKind::Query, read_fields),
         declare(LIST_TASKS_PROCEDURE, ProcedureKind::Query, list_fields),
+        declare(RUN_TASK_PROCEDURE, ProcedureKind::Mutation, run_fields),
         declare(RETRY_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
         declare(CANCEL_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
         declare(GET_DEPLOY_PROGRESS_PROCEDURE, ProcedureKind::Query, Vec::new()),

@@ -1,11 +1,12 @@
-//! `curlew task`: lists, retries and cancels scheduled tasks.
+//! `curlew task`: lists, runs, retries and cancels scheduled tasks.
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use anyhow::Context;
 use curlew_client::HttpClient;
 use curlew_types::{
-    CANCEL_TASK_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments, RETRY_TASK_PROCEDURE, TaskArguments,
-    TaskPage, TaskState, TaskSummary,
+    CANCEL_TASK_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments, Payload, RETRY_TASK_PROCEDURE,
+    RUN_TASK_PROCEDURE, RunTaskArguments, TaskArguments, TaskPage, TaskState, TaskSummary,
 };
 
 use super::call::call_builtin;
@@ -27,6 +28,14 @@ pub struct Options {
 enum Action {
     /// Show the failed tasks, and then the pending ones in the order in which they run
     List(ListOptions),
+    /// Schedule a declared task for now, in addition to its other occurrences
+    Run {
+        /// The task's exported name
+        name: String,
+        /// Its arguments as a JSON object
+        #[arg(default_value = "{}")]
+        json: String,
+    },
     /// Run a task whose last attempt failed now, with all of its attempts
     Retry(TaskSelector),
     /// Remove a pending or failed task
@@ -69,6 +78,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let client = options.connection.resolve()?.create_http_client()?;
     let (procedure, verb, TaskSelector { key, id }) = match options.action {
         Action::List(options) => return print_tasks(&client, &options).await,
+        Action::Run { name, json } => {
+            let args = Payload::from_json(json).context("the arguments are not valid JSON")?;
+            let arguments = RunTaskArguments { name, args };
+            call_builtin::<()>(&client, RUN_TASK_PROCEDURE, &arguments).await?;
+            return print_result(format_args!("scheduled {}", arguments.name));
+        }
         Action::Retry(selector) => (RETRY_TASK_PROCEDURE, "retrying", selector),
         Action::Cancel(selector) => (CANCEL_TASK_PROCEDURE, "cancelled", selector),
     };

@@ -122,7 +122,7 @@ fn the_documented_migration_fills_every_row() {
     let (cluster, admin) =
         start_application(1, &(extract_examples(include_str!("../../../../docs/schema.md")) + helpers));
     admin.call("add", "{}");
-    admin.call("startMigration", "{}");
+    cluster.run_admin_command(["task", "run", "fillInitials", r#"{"from": 0}"#]).unwrap();
     wait_until("the migration has finished", || list_tasks(&cluster, &["--name", "fillInitials"]).is_empty());
     assert_eq!(admin.call("count", "{}"), 250);
 }
@@ -179,4 +179,32 @@ fn only_an_admin_lists_retries_and_cancels_failed_tasks() {
         cluster.run_admin_command(["task", "retry", "w2"]).unwrap_err(),
         "no task with the id key:w2",
     );
+}
+
+#[test]
+fn task_run_adds_an_occurrence_and_keeps_the_schedule() {
+    let (cluster, admin) = start_application(
+        1,
+        "export const reports = room({ key: null, events: { sent: t.bigint() } });
+         export const report = task({
+           cron: '0 0 29 2 *',
+           args: { id: t.bigint().default(1n) },
+           handler: (ctx, { id }) => ctx.emit(reports, null, 'sent', id),
+         });",
+    );
+    let (mut reports, scheduled) =
+        (admin.open_events("room=reports", &[]).unwrap(), list_tasks(&cluster, &[]));
+    for (arguments, expected) in [("{}", "1"), (r#"{"id": "9007199254740993"}"#, "9007199254740993")] {
+        assert_eq!(
+            cluster.run_admin_command(["task", "run", "report", arguments]).unwrap().trim(),
+            "scheduled report"
+        );
+        assert_eq!(reports.read_data(), expected);
+    }
+    for (name, arguments, expected) in
+        [("reports", "{}", "no task named"), ("report", r#"{"id": true}"#, "args.id: expected")]
+    {
+        assert_contains(cluster.run_admin_command(["task", "run", name, arguments]).unwrap_err(), expected);
+    }
+    assert_eq!(list_tasks(&cluster, &[]), scheduled);
 }

@@ -15,12 +15,13 @@ use super::*;
 /// Stored in a row and in an outcome. No refusal may contain it.
 const PRIVATE_TEXT: &str = "private-text";
 const PUBLIC_PATHS: [&str; 5] = ["/console/", "/v1/status", "/metrics", "/healthz", "/readyz"];
-const ADMIN_PROCEDURES: [&str; 11] = [
+const ADMIN_PROCEDURES: [&str; 12] = [
     "$describe",
     "$readRows",
     "$deploy",
     "$import",
     "$listTasks",
+    "$runTask",
     "$retryTask",
     "$cancelTask",
     "$getDeployProgress",
