@@ -6,6 +6,7 @@ use curlew_launcher::LocalCluster;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::deploys::deploy_source;
 use crate::support::*;
 
 struct Importer {
@@ -174,4 +175,37 @@ fn an_import_checks_references_and_publishes_its_rows() {
         assert_eq!(importer.export_table("parts"), "");
     }
     assert_eq!(run_successful(&mut create_import("2,7,", "")), "imported 1999 rows");
+}
+
+#[test]
+fn a_spreadsheets_times_and_capitalized_enum_values_are_imported() {
+    let cluster = start_empty_cluster(1);
+    let admin = create_caller(&cluster, "admin", "admin");
+    let importer = Importer { cluster, admin, directory: TempDir::new().unwrap() };
+    let source = "export const shifts = table(
+        { name: t.string(), state: t.enum(['open', 'taken', 'Taken']), startsAt: t.nullable(t.int()) },
+        { primaryKey: 'name' });";
+    deploy_source(&importer.cluster, source, &[]).unwrap();
+    let text = "Name,State,Starts at\na,Open,2030-01-01 1:00\nb,Taken,\n";
+    let create_import = |text: &str, flags: &[&str]| {
+        let mut command = importer.create_import("shifts", "shifts.csv", text);
+        command.args(flags);
+        command
+    };
+    let flags = ["--time-column", "Starts at", "--time-zone", "Europe/Berlin"];
+    for (text, flags, expected) in [
+        (text, &[][..], "pass --time-column"),
+        (text, &flags[..2], "line 2: startsAt: \"2030-01-01 1:00\" has no UTC offset"),
+        (text, &["--time-column", "Name"], "needs an int field"),
+        (text, &["--time-column", "Ends at"], "is none of the file's headings"),
+        (&text.replace("Taken", "TAKEN"), &flags, "line 3"),
+    ] {
+        assert_contains(run_failing(&mut create_import(text, flags)), expected);
+    }
+    run_successful(&mut create_import(text, &flags));
+    let expected = [
+        r#"{"name":"a","state":"open","startsAt":1893456000000}"#,
+        r#"{"name":"b","state":"Taken","startsAt":null}"#,
+    ];
+    assert_eq!(importer.export_table("shifts"), expected.join("\n"));
 }

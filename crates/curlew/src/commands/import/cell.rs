@@ -20,6 +20,11 @@ pub fn write_cell(
     match value_type.strip_modifiers().0 {
         Type::String => msgpack::write_str(output, cell),
         Type::Enum(values) if values.iter().any(|value| **value == *cell) => msgpack::write_str(output, cell),
+        Type::Enum(values) => {
+            let mut matches = values.iter().filter(|value| value.to_lowercase() == text.to_lowercase());
+            let only_match = matches.next().filter(|_| matches.next().is_none());
+            msgpack::write_str(output, only_match.map_or(text, |value| value));
+        }
         Type::Int | Type::Serial => msgpack::write_int(output, parse_integer(text)?),
         Type::BigInt => msgpack::write_str(output, &parse_integer(text)?.to_string()),
         Type::Float => msgpack::write_float(output, parse_float(text, has_decimal_comma)?),
@@ -42,7 +47,9 @@ pub fn write_cell(
 fn parse_integer(text: &str) -> anyhow::Result<i64> {
     let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);
     digits.parse().map_err(|_| {
-        anyhow!("expected a 64-bit integer without separators or units, got {}", quote_cell(text))
+        let is_time = text.matches(['-', '/', ':']).count() >= 2;
+        let hint = if is_time { "; pass --time-column to store times as Unix milliseconds" } else { "" };
+        anyhow!("expected a 64-bit integer without separators or units, got {}{hint}", quote_cell(text))
     })
 }
 

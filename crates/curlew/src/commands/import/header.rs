@@ -2,10 +2,12 @@
 
 use anyhow::{Context, anyhow, bail, ensure};
 use curlew_types::msgpack::{self, PendingHeader};
-use curlew_types::{Column, TableSchema, Type};
+use curlew_types::{Column, TableSchema, Type, find_time_zone};
+use jiff::tz::TimeZone;
 
 use super::cell::{quote_cell, write_cell};
 use super::csv::{CsvReader, Record};
+use super::time::parse_time_ms;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The rows that may stand above the header.
@@ -19,11 +21,19 @@ pub struct CsvOptions {
     /// Leave out the CSV column with this heading; repeat it for several
     #[arg(long, value_name = "HEADING")]
     pub ignore_column: Vec<String>,
+    /// Read the times in the CSV column with this heading, such as 2030-01-31 09:30, as Unix milliseconds; repeat it for several
+    #[arg(long, value_name = "HEADING")]
+    pub time_column: Vec<String>,
+    /// The IANA time zone of the times in a --time-column that have no UTC offset
+    #[arg(long, value_name = "ZONE", requires = "time_column", value_parser = find_time_zone)]
+    pub time_zone: Option<TimeZone>,
 }
 
 #[derive(Clone)]
 enum Heading {
     Field(Column),
+    /// An `int` field whose cells are dates or times.
+    Time(Column),
     /// Its cells must be empty too.
     Empty,
     Ignored,
@@ -35,6 +45,7 @@ pub struct Header {
     pub line: u64,
     pub has_title: bool,
     has_decimal_comma: bool,
+    time_zone: Option<TimeZone>,
     record: Record,
     headings: Vec<Heading>,
 }
@@ -106,9 +117,17 @@ impl Header {
         {
             bail!("line {title_line}: it has as many cells as a row, but is above the header in line {line}");
         }
-        let has_decimal_comma = options.decimal_comma;
+        let (has_decimal_comma, time_zone) = (options.decimal_comma, options.time_zone.clone());
         let headings = resolve_headings(&record, schema, options).with_context(|| format!("line {line}"))?;
-        Ok(Self { delimiter, line, has_title: !titles.is_empty(), has_decimal_comma, record, headings })
+        Ok(Self {
+            delimiter,
+            line,
+            has_title: !titles.is_empty(),
+            has_decimal_comma,
+            time_zone,
+            record,
+            headings,
+        })
     }
 
     /// Appends `record` as a MessagePack object in the JSON dialect.
@@ -137,7 +156,13 @@ impl Header {
             let cell = unpadded.unwrap_or(cell);
             match self.headings.get(index) {
                 Some(Heading::Ignored) => {}
-                Some(Heading::Field(column)) if is_missing(column, cell) => {}
+                Some(Heading::Field(column) | Heading::Time(column)) if is_missing(column, cell) => {}
+                Some(Heading::Time(column)) => {
+                    let time_ms = parse_time_ms(cell.trim(), self.time_zone.as_ref());
+                    msgpack::write_str(output, &column.name);
+                    msgpack::write_int(output, time_ms.with_context(|| column.name.to_string())?);
+                    field_count += 1;
+                }
                 Some(Heading::Field(column)) => {
                     msgpack::write_str(output, &column.name);
                     write_cell(&column.value_type, cell, self.has_decimal_comma, output)
@@ -183,6 +208,17 @@ fn resolve_headings(
                 list_field_names(schema.columns())
             ),
             [column] if columns.contains(&column) => bail!("two columns have the heading {quoted}"),
+            [column] if options.time_column.iter().any(|name| find_columns(schema, name) == [column]) => {
+                let is_int = *column.value_type.strip_modifiers().0 == Type::Int;
+                ensure!(
+                    is_int,
+                    "--time-column needs an int field, but {} is {}",
+                    column.name,
+                    column.value_type
+                );
+                columns.push(column);
+                Heading::Time(column.clone())
+            }
             [column] => {
                 columns.push(column);
                 Heading::Field(column.clone())
@@ -194,6 +230,10 @@ fn resolve_headings(
                 )
             }
         });
+    }
+    for name in &options.time_column {
+        let is_heading = matches!(find_columns(schema, name)[..], [column] if columns.contains(&column));
+        ensure!(is_heading, "--time-column {} is none of the file's headings", quote_cell(name));
     }
     let is_required = |column: &Column| {
         column.value_type != Type::Serial && column.value_type.get_missing_value().is_none()

@@ -11,6 +11,7 @@ mod keys;
 mod source;
 #[cfg(test)]
 mod tests;
+mod time;
 
 use std::fs::File;
 use std::path::PathBuf;

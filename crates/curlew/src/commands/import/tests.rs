@@ -34,7 +34,11 @@ async fn read_rows(
     has_decimal_comma: bool,
 ) -> Result<Vec<String>, String> {
     let (file, schema) = (std::io::Cursor::new(file.into()), create_schema());
-    let options = CsvOptions { decimal_comma: has_decimal_comma, ignore_column: vec!["Remarks".into()] };
+    let options = CsvOptions {
+        decimal_comma: has_decimal_comma,
+        ignore_column: vec!["Remarks".into()],
+        ..CsvOptions::default()
+    };
     let check_file =
         async { check_rows(RowSource::open(file, format, &schema, &options)?, &schema, false, None).await };
     let mut rows = Vec::new();
