@@ -124,6 +124,11 @@ function checkHandler(description: string, options: { args?: unknown; handler: u
   if (typeof options.handler !== "function") {
     throw new TypeError(`the handler of ${description} must be a function`);
   }
+  if (Reflect.get(options.handler, Symbol.toStringTag) === "AsyncFunction") {
+    throw new TypeError(
+      `the handler of ${description} must not be async; ctx is synchronous, so remove async and await`,
+    );
+  }
 }
 
 function checkFieldNames(description: string, names: unknown, fields: Fields): void {

@@ -1,4 +1,4 @@
-// Checks of a declaration's options. They throw while the declaration runs, so the stack names its line.
+// Checks of a declaration's options and members. They throw while it runs, so the stack names its line.
 
 /** Throws unless `value` is an object. `description` names it in the message. */
 export function checkObject(description: string, value: unknown): asserts value is object {
@@ -29,4 +29,25 @@ export function checkOptional(description: string, value: unknown, typeName: "fu
   if (value !== undefined && typeof value !== typeName) {
     throw new TypeError(`${description} must be a ${typeName}`);
   }
+}
+
+/** The members that the language itself looks up on any object. */
+const OPTIONAL_MEMBERS = ["then", "toJSON"];
+
+/**
+ * Makes reading a member that `target` lacks throw an error that lists its members. Types are not checked before a
+ * deploy or a test, and the engine's own "not a function" names nothing.
+ */
+export function refuseUnknownMembers<T extends object>(description: string, target: T, advice = ""): T {
+  const prototype = new Proxy(Object.prototype, {
+    get(objectPrototype, name, receiver) {
+      if (typeof name === "symbol" || name in objectPrototype || OPTIONAL_MEMBERS.includes(name)) {
+        return Reflect.get(objectPrototype, name, receiver);
+      }
+      const names = Object.getOwnPropertyNames(target).filter((known) => !(known in objectPrototype));
+      const problem = `has no member ${JSON.stringify(name)}; expected one of ${names.join(", ")}`;
+      throw new TypeError(`${description} ${problem}${advice}`);
+    },
+  });
+  return Object.setPrototypeOf(target, prototype);
 }

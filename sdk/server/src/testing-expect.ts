@@ -1,5 +1,7 @@
 // The assertions of tests.
 
+import { refuseUnknownMembers } from "./options.js";
+
 class AssertionError extends Error {
   override readonly name = "AssertionError";
 }
@@ -13,11 +15,17 @@ export interface Matchers<T> {
   /** Like `toEqual`, but ignores the properties that `expected` omits, at any depth. */
   toMatchObject(expected: object): void;
   toBeNull(): void;
+  toBeUndefined(): void;
+  toBeDefined(): void;
+  toBeTruthy(): void;
+  toBeFalsy(): void;
   toHaveLength(expected: number): void;
   /** Finds a substring, or an item that is equal as in `toEqual`. */
   toContain(expected: T extends readonly (infer Item)[] ? Item : string): void;
   toBeGreaterThan(expected: number | bigint): void;
+  toBeGreaterThanOrEqual(expected: number | bigint): void;
   toBeLessThan(expected: number | bigint): void;
+  toBeLessThanOrEqual(expected: number | bigint): void;
   /** Calls the function. A string is the error's `code`, a pattern matches its message, and an object its properties. */
   toThrow(expected?: string | RegExp | object): void;
 }
@@ -104,9 +112,15 @@ function createMatchers<T>(actual: T, isNegated: boolean): Matchers<T> {
     toEqual: (expected) => checkContents(expected, false),
     toMatchObject: (expected) => checkContents(expected, true),
     toBeNull: () => checkCondition(actual === null, "be null"),
+    toBeUndefined: () => checkCondition(actual === undefined, "be undefined"),
+    toBeDefined: () => checkCondition(actual !== undefined, "be defined"),
+    toBeTruthy: () => checkCondition(Boolean(actual), "be truthy"),
+    toBeFalsy: () => checkCondition(!actual, "be falsy"),
     toHaveLength: (expected) => checkCondition(getSequence().length === expected, `have length ${expected}`),
     toBeGreaterThan: (expected) => checkCondition(getNumber() > expected, `be greater than ${expected}`),
     toBeLessThan: (expected) => checkCondition(getNumber() < expected, `be less than ${expected}`),
+    toBeGreaterThanOrEqual: (expected) => checkCondition(getNumber() >= expected, `be at least ${expected}`),
+    toBeLessThanOrEqual: (expected) => checkCondition(getNumber() <= expected, `be at most ${expected}`),
     toContain(expected) {
       const sequence = getSequence();
       const isFound =
@@ -135,5 +149,6 @@ function createMatchers<T>(actual: T, isNegated: boolean): Matchers<T> {
 
 /** Returns the assertions about `actual`. Those under `not` hold where the others fail. */
 export function expect<T>(actual: T): Matchers<T> & { readonly not: Matchers<T> } {
-  return { ...createMatchers(actual, false), not: createMatchers(actual, true) };
+  const not = refuseUnknownMembers("expect(..).not", createMatchers(actual, true));
+  return refuseUnknownMembers("expect(..)", { ...createMatchers(actual, false), not });
 }

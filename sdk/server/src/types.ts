@@ -1,7 +1,7 @@
 // The `t` builders, and the TypeScript types that they stand for.
 
 import type { Key, Table } from "./declarations.js";
-import { checkObject, checkOptions, checkStrings } from "./options.js";
+import { checkObject, checkOptions, checkStrings, refuseUnknownMembers } from "./options.js";
 
 /** A value of `t.json()`. */
 export type Json = null | boolean | number | string | Json[] | { [key: string]: Json };
@@ -57,6 +57,8 @@ export class Type<Output = unknown, Input = Output> {
     return new Type(this.shape, this.defaultValue, previousName);
   }
 }
+
+refuseUnknownMembers("a type", Type.prototype, ". For an optional field, write t.nullable(TYPE)");
 
 /** Named types: a table's fields, an object's fields or a procedure's arguments. */
 export type Fields = { readonly [name: string]: Type };
@@ -166,3 +168,5 @@ export const t = {
 
   ref: declareReference,
 };
+
+refuseUnknownMembers("t", t);

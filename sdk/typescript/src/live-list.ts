@@ -9,12 +9,15 @@ const CHANGE_EVENT = "$change";
 
 type Change<Row> = Pick<RowChange<Row>, "key" | "row">;
 
+/** With generated types, a misspelled table does not compile. Such a list would load, and then never change. */
+type PublishedTable<Events> = Events extends { $change: { table: infer Table } } ? Table : string;
+
 export interface LiveListOptions<Row, Events = AnyEvents> extends RowOrder<Row> {
   rooms: RoomAddresses<Events>;
   /** Returns the rows that are in `rooms`, in the form in which they are published. */
   query: QueryCall<readonly Row[]>;
   /** The published table whose changes apply. */
-  table?: string;
+  table?: PublishedTable<Events>;
   /** For rows that are not published: returns the change that an event stands for, if any. */
   mapEvent?(event: RoomEvent<Events>, getRow: (key: unknown) => Row | undefined): Change<Row> | undefined;
   /** The condition by which `query` returns fewer rows than `rooms` hold. */

@@ -15,7 +15,7 @@ pub const DEFAULT_TIME_ZONE: &str = "UTC";
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ScheduleError {
     /// The bundled zone data has no such name.
-    #[error("{0:.64} is not an IANA time zone")]
+    #[error("{0:.64} is not an IANA time zone, such as Europe/London or UTC")]
     UnknownTimeZone(Name),
     /// The expression cannot be parsed.
     #[error("the cron expression \"{expression:.64}\" is invalid: {reason}")]
@@ -59,7 +59,13 @@ impl CronSchedule {
         }
         let parser =
             CronParser::builder().year(Year::Disallowed).fixed_time_rule(FixedTimeRule::NoWildcard).build();
-        let cron = parser.parse(&self.expression).map_err(|error| refuse_expression(error.to_string()))?;
+        let cron = parser.parse(&self.expression).map_err(|error| {
+            let reason = error.to_string();
+            refuse_expression(format!(
+                "{}; expected MINUTE HOUR DAY MONTH WEEKDAY, as in \"30 9 * * MON-FRI\"",
+                reason.trim_end_matches('.')
+            ))
+        })?;
         let time_zone = find_time_zone(&self.time_zone)?;
         Timestamp::from_second((time_ms / 1000) as i64)
             .ok()

@@ -117,7 +117,11 @@ impl Planner<'_> {
         )?;
         for (_, old) in current.tables().enumerate().filter(|(index, _)| !sources.contains(&Some(*index))) {
             if !self.is_drop_allowed(&old.name) {
-                let reason = format!("the table {} is no longer declared", old.name);
+                let reason = format!(
+                    "the table {0} is no longer declared; export it from app.ts, or if it was renamed, add \
+                     renamedFrom: {0:?} to its options",
+                    old.name
+                );
                 return Err(DeployError::DropNotAllowed { reason, name: old.name.to_string() });
             }
             self.drop_table(old);

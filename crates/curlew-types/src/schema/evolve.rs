@@ -31,7 +31,18 @@ pub(super) fn evolve_table(
     let mut columns = old.columns.clone();
     columns.iter_mut().for_each(|column| column.is_dropped = true);
     let mut replaced_indexes = Vec::new();
-    for (field, source) in definition.fields.iter().zip(sources) {
+    // A field that is removed while one of its type is added has probably been renamed.
+    let added_fields = definition.fields.iter().zip(&sources).filter(|(_, source)| source.is_none());
+    let removed_columns = (live_indexes.iter().enumerate())
+        .filter(|(position, _)| !sources.contains(&Some(*position)))
+        .map(|(_, &index)| &old.columns[index]);
+    let suggest_rename = |field: &Field, column: &Column| {
+        let (path, previous_name) = (format_path(&field.name), &column.name);
+        evolve_column(column, field).ok().map(|_| {
+            format!("; if {path} is the renamed field {previous_name}, add .renamedFrom({previous_name:?}) to its type")
+        })
+    };
+    for (field, source) in definition.fields.iter().zip(&sources) {
         let path = format_path(&field.name);
         if let Some(index) = source.map(|source| live_indexes[source]) {
             match evolve_column(&old.columns[index], field) {
@@ -51,17 +62,23 @@ pub(super) fn evolve_table(
         let absent_value =
             field.value_type.get_missing_value().ok_or_else(|| DeployError::DropNotAllowed {
                 reason: format!(
-                    "{path}: a field that is added to an existing table must be nullable or have a default"
+                    "{path}: a field that is added to an existing table must be nullable or have a default{}",
+                    removed_columns
+                        .clone()
+                        .find_map(|column| suggest_rename(field, column))
+                        .unwrap_or_default()
                 ),
                 name: definition.name.to_string(),
             })?;
         columns.push(create_column(field, Some(Payload::copy_from_slice(absent_value))));
         descriptions.push(format!("add field {path}: {}", field.value_type));
     }
-    for index in live_indexes.into_iter().filter(|&index| columns[index].is_dropped) {
+    for index in live_indexes.iter().copied().filter(|&index| columns[index].is_dropped) {
         let name = &columns[index].name;
         if !is_drop_allowed(name) && !replaced_indexes.contains(&index) {
-            let reason = format!("the field {} is no longer declared", format_path(name));
+            let hint = added_fields.clone().find_map(|(field, _)| suggest_rename(field, &columns[index]));
+            let reason =
+                format!("the field {} is no longer declared{}", format_path(name), hint.unwrap_or_default());
             return Err(DeployError::DropNotAllowed { reason, name: format_path(name) });
         }
         descriptions.push(format!("drop field {} and its data", format_path(name)));

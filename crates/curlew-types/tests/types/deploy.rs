@@ -131,6 +131,24 @@ fn a_change_that_loses_data_needs_allow_drop() {
 }
 
 #[test]
+fn a_probable_rename_is_advised_before_a_drop() {
+    let catalog = deploy_fields(&Catalog::default(), json!({ "id": "int", "seats": "int" }), &[]);
+    let plan_tables =
+        |tables: Value| plan_manifest(&catalog, json!({ "tables": tables }), &[]).unwrap_err().to_string();
+    for (value_type, is_rename) in [
+        (json!("int"), true),
+        (json!({ "nullable": "int" }), true),
+        (json!("string"), false),
+        (json!({ "nullable": "string" }), false),
+    ] {
+        let error = plan_tables(json!([declare_table(json!({ "id": "int", "capacity": value_type }))]));
+        let advice = r#"if jobs.capacity is the renamed field seats, add .renamedFrom("seats")"#;
+        assert_eq!(error.contains(advice), is_rename, "{error}");
+    }
+    assert!(plan_tables(json!([])).contains(r#"renamedFrom: "jobs""#));
+}
+
+#[test]
 fn allowing_a_table_drop_does_not_turn_a_field_drop_into_one() {
     let catalog = deploy_fields(&Catalog::default(), json!({ "id": "int", "note": "string" }), &[]);
     let manifest = json!({ "tables": [declare_table(json!({ "id": "int" }))] });

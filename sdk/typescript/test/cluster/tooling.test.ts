@@ -58,6 +58,34 @@ test("each failure names its file and line, and the other tests still run", asyn
   }
 });
 
+test("declarations and matchers in the style of other libraries work, or name the mistake", async () => {
+  const shell = new Shell();
+  for (const [declaration, message] of [
+    ["t.number()", 't has no member "number"; expected one of int, bigint, float'],
+    ["t.string().optional()", "For an optional field, write t.nullable(TYPE)"],
+    ["query({ async handler() {} })", "the handler of a query must not be async"],
+    ['task({ cron: "0 25 * * *", handler() {} })', "expected MINUTE HOUR DAY MONTH WEEKDAY"],
+  ] as const) {
+    shell.writeFile(
+      "app.ts",
+      `import { query, t, task } from "@curlew/server";\nexport const a = ${declaration};`,
+    );
+    await expectFailure(shell, "curlew codegen --output api.ts", message);
+  }
+  shell.writeFile("app.ts", "export {};");
+  shell.writeFile(
+    "app.test.ts",
+    `import { expect, test } from "@curlew/server/testing";
+    test("unknown", () => expect(1).toBeOdd());
+    for (const [name, passing, failing] of [
+      ["toBeTruthy", "a", ""], ["toBeFalsy", 0, 1], ["toBeUndefined", undefined, null], ["toBeDefined", null, undefined],
+      ["toBeGreaterThanOrEqual", 2, 1], ["toBeLessThanOrEqual", 2, 3],
+    ]) test(name, () => { expect(passing)[name](2); expect(failing).not[name](2); });`,
+  );
+  const { stdout } = await shell.runCommand("curlew test");
+  expect(stdout).toMatch(/has no member "toBeOdd"; expected one of toBe, toEqual.*6 passed, 1 failed/s);
+});
+
 test("generated TypeScript types a client, and wrong code fails to compile", async () => {
   const shell = await createApplication();
   const { stderr } = await shell.runCommand("curlew codegen --output web/api.ts");

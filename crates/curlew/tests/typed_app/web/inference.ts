@@ -1,6 +1,6 @@
 // Checked by tsc against the generated api.ts: types reach the client, and wrong code fails to compile.
 
-import type { CurlewClient } from "@curlew/client";
+import { type CurlewClient, LiveList } from "@curlew/client";
 import { delete_, type ItemsRow, list, lobby, putItem, shelf } from "./api";
 import { putItem as putBinaryItem } from "./msgpack-api";
 
@@ -21,6 +21,10 @@ export async function checkTypes(client: CurlewClient): Promise<void> {
   client.mutate(list());
   // @ts-expect-error The room has no key.
   lobby(1);
+  new LiveList(client, { rooms: shelf(true), query: list(), table: "items" });
+  // @ts-expect-error No such table is published.
+  new LiveList(client, { rooms: shelf(true), query: list(), table: "item" });
+
   client.join(shelf(true), {
     onEvent(event) {
       if (event.name === "sold out") event.data satisfies number;
