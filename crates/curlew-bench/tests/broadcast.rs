@@ -82,8 +82,8 @@ fn remote_workers_measure_on_the_coordinator_s_clock_and_need_the_secret() {
     let (url, secret_file) = (&cluster.urls()[0], cluster.secret_file().display());
     let arguments = format!("{SMALL_HOT_ROOM} --url {url} --secret-file {secret_file} --remote-workers");
 
-    let stranger = start_host(ClusterSecret::generate([7; 32]), 0);
-    check_refusal(&format!("{arguments} {stranger}"), "not signed with this cluster's secret");
+    let foreign_host = start_host(ClusterSecret::generate([7; 32]), 0);
+    check_refusal(&format!("{arguments} {foreign_host}"), "not signed with this cluster's secret");
 
     let hosts = [HOUR_US, -HOUR_US].map(|skew_us| start_host(secret.clone(), skew_us));
     let summary = run_profile(&format!("{arguments} {}", hosts.join(",")));

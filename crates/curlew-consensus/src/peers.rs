@@ -22,14 +22,14 @@ const UNSETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// The age of a probe up to which its report counts as the peer's current state.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(1500);
 /// How long a silent node that is neither a member nor in `--peers` is remembered.
-const STRANGER_TIMEOUT: Duration = Duration::from_secs(10);
+const NON_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Peers {
     /// The latest report of each peer.
     views: BTreeMap<NodeName, View>,
     /// The addresses of nodes that probed this one without being known, and when they last did.
-    strangers: BTreeMap<NodeName, (String, Duration)>,
+    non_members: BTreeMap<NodeName, (String, Duration)>,
     addresses: BTreeMap<NodeName, String>,
     pub sync_records: BTreeMap<RaftId, SyncRecord>,
     next_probe_at: Duration,
@@ -116,10 +116,11 @@ impl Consensus {
 
     pub(crate) fn handle_probe(&mut self, from: &NodeName, sender: Sender, probe: Probe) {
         if !self.config.peers.contains_key(from) && !self.newest_membership.members.contains_key(from) {
-            if self.peers.strangers.len() >= MAX_MEMBER_COUNT && !self.peers.strangers.contains_key(from) {
+            if self.peers.non_members.len() >= MAX_MEMBER_COUNT && !self.peers.non_members.contains_key(from)
+            {
                 return;
             }
-            self.peers.strangers.insert(from.clone(), (probe.address, self.now));
+            self.peers.non_members.insert(from.clone(), (probe.address, self.now));
             self.publish_peers();
         }
         let knows_boot = self.is_from_running_boot(from, sender);
@@ -272,10 +273,10 @@ impl Consensus {
 
     /// Emits the peers' addresses if they changed.
     pub(crate) fn publish_peers(&mut self) {
-        let Peers { strangers, addresses, views, .. } = &mut self.peers;
-        strangers.retain(|_, (_, heard_at)| self.now < *heard_at + STRANGER_TIMEOUT);
+        let Peers { non_members, addresses, views, .. } = &mut self.peers;
+        non_members.retain(|_, (_, heard_at)| self.now < *heard_at + NON_MEMBER_TIMEOUT);
         let mut current: BTreeMap<&NodeName, &String> =
-            (strangers.iter().map(|(name, (address, _))| (name, address)))
+            (non_members.iter().map(|(name, (address, _))| (name, address)))
                 .chain(self.newest_membership.members.iter().map(|(name, member)| (name, &member.address)))
                 .chain(&self.config.peers)
                 .collect();

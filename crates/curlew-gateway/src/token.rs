@@ -5,8 +5,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
-use curlew_protocol::link::ADDRESS_GROUP_COUNT;
-use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TOKEN_BYTES};
+use curlew_types::limits::{ADDRESS_GROUP_COUNT, MAX_IDENTIFIER_BYTES, MAX_TOKEN_BYTES};
 use curlew_types::{Auth, CallError, ClusterSecret, Payload, SystemCode};
 use jsonwebtoken::errors::{Error, ErrorKind};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};

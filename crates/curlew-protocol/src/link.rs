@@ -307,9 +307,6 @@ pub struct MemberStatus {
     pub ready: bool,
 }
 
-/// The shares of a node that callers without a token have. They are few, because addresses are cheap.
-pub const ADDRESS_GROUP_COUNT: usize = 16;
-
 /// Returns whether a caller that holds `own` of the `total` in use may take more of `limit`.
 ///
 /// It may hold three times what is free. One caller therefore gets three quarters at most, and

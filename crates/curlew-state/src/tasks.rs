@@ -5,18 +5,13 @@
 
 use std::sync::Arc;
 
-use curlew_types::limits::MAX_IDENTIFIER_BYTES;
+use curlew_types::limits::{MAX_FAILED_UNKEYED_TASKS, MAX_IDENTIFIER_BYTES, MAX_TASK_RETRY_DELAY_MS};
 use curlew_types::{CallError, Catalog, CronSchedule, Payload, RetryPolicy, Seq, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskOccurrence;
 use crate::encoding::{build_numbered_key, decode_value, encode_value};
 use crate::store::{FAILED_TASKS_TREE, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
-
-/// The unkeyed tasks that are kept after their last attempt failed. A further one replaces the oldest.
-const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;
-/// Doubling stops at this delay, unless the declared backoff is itself longer.
-const MAX_RETRY_DELAY_MS: u64 = 60 * 60_000;
 
 /// Names a scheduled task.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -169,7 +164,8 @@ impl Task {
         let last_error = Some(Box::new(error.clone()));
         if self.attempt < max_attempts {
             let delay_ms = backoff_ms.saturating_mul(2u64.saturating_pow(self.attempt - 1)).max(1);
-            let run_at_ms = Some(time_ms.saturating_add(delay_ms.min(MAX_RETRY_DELAY_MS.max(backoff_ms))));
+            let run_at_ms =
+                Some(time_ms.saturating_add(delay_ms.min(MAX_TASK_RETRY_DELAY_MS.max(backoff_ms))));
             return Self { run_at_ms, attempt: self.attempt + 1, last_error, ..self };
         }
         let next = self.clone().advance_occurrence(time_ms).unwrap_or(Self { run_at_ms: None, ..self });

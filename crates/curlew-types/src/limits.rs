@@ -21,6 +21,8 @@ pub const MAX_TOKEN_BYTES: usize = 8 * KIB;
 pub const MAX_ROOMS_PER_CONNECTION: usize = 4096;
 /// The unanswered requests of one connection.
 pub const MAX_REQUESTS_PER_CONNECTION: usize = 1024;
+/// The unwritten replies past which a connection is ended. It still gets those replies.
+pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * MIB;
 
 /// The fields of one table or object type, and the indexes of one table.
 pub const MAX_FIELDS_PER_TYPE: usize = 256;
@@ -80,6 +82,8 @@ pub const MAX_OUTCOME_BYTES_PER_SUBJECT: u64 = 1 << 30;
 pub const DEFAULT_MAX_CALLS_PER_S: u32 = 200_000;
 /// The same for joins, resumes and token refreshes.
 pub const DEFAULT_MAX_JOINS_PER_S: u32 = 50_000;
+/// The shares of a node that callers without a token have. They are few, because addresses are cheap.
+pub const ADDRESS_GROUP_COUNT: usize = 16;
 /// The mutations that await their outcome on one node.
 pub const MAX_PENDING_MUTATIONS: usize = 32_768;
 /// The queries and joins that wait for one node's workers.
@@ -93,6 +97,13 @@ pub const OVERLOAD_GRACE_MS: u64 = 1_000;
 /// The time that an admitted call spends in queues during overload.
 pub const TARGET_QUEUE_DELAY_MS: u64 = 50;
 
+/// The unkeyed tasks that are kept after their last attempt failed. A further one replaces the oldest.
+pub const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;
+/// The delay at which a task's backoff stops doubling, unless the declared backoff is itself longer.
+pub const MAX_TASK_RETRY_DELAY_MS: u64 = 60 * 60_000;
+/// The task attempts in one `advanceTime` of `curlew test`, whose response the test's runtime must hold.
+pub const MAX_ATTEMPTS_PER_ADVANCE: usize = 100_000;
+
 /// How long events stay in the history.
 pub const HISTORY_RETENTION_MS: u64 = 10 * 60_000;
 /// The size of the history.
@@ -102,6 +113,8 @@ pub const MAX_HISTORY_BYTES: u64 = 1 << 30;
 pub const MAX_BULK_SESSIONS: usize = 8;
 /// How long one of them stays open without a request.
 pub const BULK_SESSION_TIMEOUT_MS: u64 = 5 * 60_000;
+/// The text of one imported row. JSON may take six bytes for each byte of a stored row.
+pub const MAX_ROW_TEXT_BYTES: usize = 8 * MIB;
 
 /// How long a node serves without proof of a live majority.
 pub const MAJORITY_TIMEOUT_MS: u64 = 1_000;

@@ -88,60 +88,60 @@ fn wiped_node_does_not_acknowledge_a_deposed_leader() {
 
 #[test]
 fn rolled_back_node_does_not_vote_while_its_acknowledged_append_is_in_flight() {
-    let (mut cluster, [leader, victim, a, b, c]) = start_cluster();
-    let image = cluster.nodes[victim].capture_image();
-    // Only the leader and the victim get the entry, and only the leader sees the victim's sync count.
-    cluster.blocked_links.extend([a, b, c].map(|other| (victim, other)));
+    let (mut cluster, [leader, target, a, b, c]) = start_cluster();
+    let image = cluster.nodes[target].capture_image();
+    // Only the leader and the target get the entry, and only the leader sees the target's sync count.
+    cluster.blocked_links.extend([a, b, c].map(|other| (target, other)));
     cluster.filter = Box::new(move |from, to, message| match message {
-        Some(GroupMessage::Append { .. }) if from == leader && to != victim => Route::Drop,
+        Some(GroupMessage::Append { .. }) if from == leader && to != target => Route::Drop,
         _ => Route::Deliver,
     });
     let index = cluster.propose(leader).unwrap();
     cluster.run_for(milliseconds(5));
-    cluster.nodes[victim].restore_image(&image, true);
-    cluster.blocked_links = [(victim, leader), (leader, victim)].into();
-    cluster.restart(victim);
+    cluster.nodes[target].restore_image(&image, true);
+    cluster.blocked_links = [(target, leader), (leader, target)].into();
+    cluster.restart(target);
     cluster.run_for(milliseconds(60));
 
-    // Three peers have told the victim that they lack nothing that it has. Now the append arrives.
+    // Three peers have told the target that they lack nothing that it has. Now the append arrives.
     cluster.heal();
     cluster.isolate(&[leader, a]);
     cluster.wait_until("it commits", |cluster| cluster.get_committed_index() == index);
     cluster.run_for(seconds(2));
-    assert_eq!((cluster.get_condition(victim), cluster.find_leader()), (Condition::Quarantined, None));
+    assert_eq!((cluster.get_condition(target), cluster.find_leader()), (Condition::Quarantined, None));
     cluster.heal();
     cluster.wait_until_converged();
 }
 
 #[test]
 fn forgotten_vote_is_void_once_the_fence_commits() {
-    let (mut cluster, [leader, victim, candidate, a, b]) = start_cluster();
-    let image = cluster.nodes[victim].capture_image();
+    let (mut cluster, [leader, target, candidate, a, b]) = start_cluster();
+    let image = cluster.nodes[target].capture_image();
     cluster
         .blocked_links
-        .extend([leader, a, b].into_iter().flat_map(|other| [(victim, other), (other, victim)]));
+        .extend([leader, a, b].into_iter().flat_map(|other| [(target, other), (other, target)]));
     cluster.filter = Box::new(move |from, to, message| match message {
         Some(GroupMessage::VoteRequest { .. }) if to == a => Route::Hold,
-        Some(_) if (from == candidate || to == candidate) && from != victim && to != victim => Route::Drop,
+        Some(_) if (from == candidate || to == candidate) && from != target && to != target => Route::Drop,
         _ => Route::Deliver,
     });
-    // A handover makes a campaign that ignores the leader's lease. The victim's vote arrives.
+    // A handover makes a campaign that ignores the leader's lease. The target's vote arrives.
     let (term, leader_id) = (cluster.get_status(leader).term, cluster.get_raft_id(leader));
     cluster.call(candidate, |consensus, now| {
         consensus.advance_time(now);
         consensus.step_raft(leader_id, term.0, GroupMessage::TimeoutNow);
     });
     cluster.run_for(milliseconds(5));
-    assert_eq!(cluster.get_process(victim).consensus.raft.vote, cluster.get_raft_id(candidate));
+    assert_eq!(cluster.get_process(target).consensus.raft.vote, cluster.get_raft_id(candidate));
 
     cluster.nodes[candidate].paused_until = cluster.now + milliseconds(300);
-    cluster.nodes[victim].restore_image(&image, true);
-    cluster.blocked_links = [(victim, candidate), (candidate, victim)].into();
-    cluster.restart(victim);
+    cluster.nodes[target].restore_image(&image, true);
+    cluster.blocked_links = [(target, candidate), (candidate, target)].into();
+    cluster.restart(target);
     cluster.run_for(milliseconds(295));
-    assert_eq!(cluster.get_condition(victim), Condition::Trusted);
+    assert_eq!(cluster.get_condition(target), Condition::Trusted);
 
-    // With a third vote the candidate would lead, while the victim helps the old leader to commit.
+    // With a third vote the candidate would lead, while the target helps the old leader to commit.
     cluster.filter =
         Box::new(move |from, to, _| if (from, to) == (a, leader) { Route::Drop } else { Route::Deliver });
     cluster
@@ -156,25 +156,25 @@ fn forgotten_vote_is_void_once_the_fence_commits() {
 
 #[test]
 fn follower_whose_log_went_backwards_without_a_trace_is_repaired() {
-    let (mut cluster, [_, victim, _]) = start_cluster();
-    let (image, id) = (cluster.nodes[victim].capture_image(), cluster.get_raft_id(victim));
+    let (mut cluster, [_, target, _]) = start_cluster();
+    let (image, id) = (cluster.nodes[target].capture_image(), cluster.get_raft_id(target));
     cluster.commit(10);
     // The checkpoint that it will need is older than what it has acknowledged.
     compact_everywhere(&mut cluster);
     cluster.commit(10);
-    cluster.nodes[victim].restore_image(&image, true);
+    cluster.nodes[target].restore_image(&image, true);
     for process in cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
         process.consensus.peers.sync_records.insert(id, Default::default());
     }
-    cluster.restart(victim);
+    cluster.restart(target);
     cluster.wait_until_converged();
-    assert_eq!((cluster.get_raft_id(victim), cluster.get_count("confirmed by a fence")), (id, 1));
+    assert_eq!((cluster.get_raft_id(target), cluster.get_count("confirmed by a fence")), (id, 1));
 }
 
 #[test]
 fn peer_that_remembers_a_higher_sync_count_exposes_an_old_disk_for_good() {
-    let (mut cluster, [leader, victim, lagging]) = start_cluster();
-    let image = cluster.nodes[victim].capture_image();
+    let (mut cluster, [leader, target, lagging]) = start_cluster();
+    let image = cluster.nodes[target].capture_image();
     cluster.run_for(seconds(1));
     cluster.filter = Box::new(move |_, to, message| match message {
         Some(GroupMessage::Append { .. }) if to == lagging => Route::Drop,
@@ -184,14 +184,14 @@ fn peer_that_remembers_a_higher_sync_count_exposes_an_old_disk_for_good() {
     cluster.run_for(seconds(1));
     cluster.kill(leader);
     cluster.heal();
-    cluster.nodes[victim].restore_image(&image, true);
-    cluster.restart(victim);
+    cluster.nodes[target].restore_image(&image, true);
+    cluster.restart(target);
     cluster.run_for(seconds(5));
-    assert!(get_reason(&cluster, victim).contains("its disk is old"));
+    assert!(get_reason(&cluster, target).contains("its disk is old"));
     // Recording that fact was a sync, so the counts are equal now.
-    cluster.restart(victim);
+    cluster.restart(target);
     cluster.run_for(seconds(10));
-    assert_eq!((cluster.get_condition(victim), cluster.find_leader()), (Condition::Damaged, None));
+    assert_eq!((cluster.get_condition(target), cluster.find_leader()), (Condition::Damaged, None));
     cluster.restart(leader);
     cluster.wait_until_converged();
 }
@@ -243,14 +243,14 @@ fn damaged_minority_repairs_itself() {
 
 #[test]
 fn stale_join_request_does_not_evict_a_newer_incarnation() {
-    let (mut cluster, [leader, victim, _]) = start_cluster();
+    let (mut cluster, [leader, target, _]) = start_cluster();
     let membership = cluster.get_status(leader).membership;
-    let join_index = membership.members[&get_name(victim)].join_index;
-    wipe(&mut cluster, victim);
+    let join_index = membership.members[&get_name(target)].join_index;
+    wipe(&mut cluster, target);
     cluster.wait_until_converged();
     let expected = cluster.get_status(leader).membership;
     cluster.call(leader, |consensus, _| {
-        consensus.handle_join(&get_name(victim), 12345, membership.history, join_index)
+        consensus.handle_join(&get_name(target), 12345, membership.history, join_index)
     });
     cluster.run_for(seconds(1));
     assert_eq!(cluster.get_status(leader).membership, expected);
@@ -258,21 +258,21 @@ fn stale_join_request_does_not_evict_a_newer_incarnation() {
 
 #[test]
 fn node_that_briefly_ran_on_an_empty_directory_returns_to_its_own() {
-    let (mut cluster, [leader, victim, _]) = start_cluster();
-    let (image, id) = (cluster.nodes[victim].capture_image(), cluster.get_raft_id(victim));
+    let (mut cluster, [leader, target, _]) = start_cluster();
+    let (image, id) = (cluster.nodes[target].capture_image(), cluster.get_raft_id(target));
     cluster.filter = Box::new(
-        move |_, to, message| if to == victim && message.is_some() { Route::Drop } else { Route::Deliver },
+        move |_, to, message| if to == target && message.is_some() { Route::Drop } else { Route::Deliver },
     );
-    wipe(&mut cluster, victim);
+    wipe(&mut cluster, target);
     cluster.run_for(seconds(1));
     let is_every_member_a_voter =
         |cluster: &Cluster| cluster.get_status(leader).membership.get_members().all(|member| member.is_voter);
     assert!(!is_every_member_a_voter(&cluster));
     cluster.heal();
-    cluster.nodes[victim].restore_image(&image, true);
-    cluster.restart(victim);
+    cluster.nodes[target].restore_image(&image, true);
+    cluster.restart(target);
     cluster.wait_until("the learner is dropped", is_every_member_a_voter);
-    assert_eq!(cluster.get_raft_id(victim), id);
+    assert_eq!(cluster.get_raft_id(target), id);
 }
 
 #[test]

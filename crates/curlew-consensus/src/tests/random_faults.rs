@@ -30,7 +30,7 @@ struct Run {
     severity: Severity,
     images: BTreeMap<usize, Image>,
     /// The nodes that lost their disk and are not yet ready again.
-    disk_victims: Vec<usize>,
+    faulty_disk_indexes: Vec<usize>,
     /// Until this time a membership change may still shrink the cluster.
     shrinking_until: Duration,
 }
@@ -42,9 +42,9 @@ impl Run {
     }
 
     fn inject_disk_fault(&mut self, index: usize) {
-        let victim_count = self.disk_victims.iter().filter(|victim| **victim != index).count() + 1;
+        let faulty_count = self.faulty_disk_indexes.iter().filter(|target| **target != index).count() + 1;
         let is_minority =
-            victim_count * 2 < self.get_voter_count() && self.cluster.now >= self.shrinking_until;
+            faulty_count * 2 < self.get_voter_count() && self.cluster.now >= self.shrinking_until;
         if self.severity == Severity::Minority && !is_minority {
             return;
         }
@@ -65,8 +65,8 @@ impl Run {
                 node.restore_image(&node.capture_image(), false);
             }
         }
-        self.disk_victims.retain(|victim| *victim != index);
-        self.disk_victims.push(index);
+        self.faulty_disk_indexes.retain(|target| *target != index);
+        self.faulty_disk_indexes.push(index);
         self.cluster.restart(index);
     }
 
@@ -100,7 +100,7 @@ impl Run {
                     consensus.add_member(now, id, get_name(index), address)
                 });
             }
-            23 if self.disk_victims.is_empty() => {
+            23 if self.faulty_disk_indexes.is_empty() => {
                 self.shrinking_until = cluster.now + seconds(15);
                 cluster.start_admin(any_index, |consensus, now, id| {
                     consensus.remove_member(now, id, get_name(index))
@@ -135,7 +135,7 @@ impl Run {
                 cluster.is_ready(index)
                     && cluster.get_status(index).membership.members[&get_name(index)].learner_id.is_none()
             };
-            self.disk_victims.retain(|&index| !is_repaired(index));
+            self.faulty_disk_indexes.retain(|&index| !is_repaired(index));
         }
     }
 }
@@ -158,7 +158,7 @@ fn run_seed(seed: u64, severity: Severity) -> Cluster {
         cluster,
         severity,
         images: BTreeMap::new(),
-        disk_victims: Vec::new(),
+        faulty_disk_indexes: Vec::new(),
         shrinking_until: Duration::ZERO,
     };
     for _ in 0..60 {

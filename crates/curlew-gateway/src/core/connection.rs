@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
+use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
 use curlew_types::{CallError, Cursor, RoomAddress, SystemCode};
 use rand::Rng;
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -22,8 +23,6 @@ use crate::token::{Identity, create_expiry_error};
 use crate::websocket::{self, MessageReader};
 use crate::wire::Format;
 
-/// The unwritten replies past which a connection is ended. It still gets those replies.
-const MAX_OUTBOX_BYTES: usize = 64 << 20;
 /// How long a stalled connection delays a drain.
 const DRAIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -217,7 +216,7 @@ impl Core {
             self.get_stall_deadline(connection),
             self.get_silence_deadline(connection),
             self.get_token_deadline(connection),
-            (is_live && connection.outbox.len() > MAX_OUTBOX_BYTES).then_some(self.now),
+            (is_live && connection.outbox.len() > MAX_UNREAD_REPLY_BYTES).then_some(self.now),
             is_live.then_some(connection.heartbeat_at),
             connection.drain_at.filter(|&drain_at| drain_at > self.now),
         ];
@@ -293,7 +292,7 @@ impl Core {
             } else {
                 self.disconnect(id, DisconnectReason::HeartbeatTimeout);
             }
-        } else if connection.outbox.len() > MAX_OUTBOX_BYTES {
+        } else if connection.outbox.len() > MAX_UNREAD_REPLY_BYTES {
             self.disconnect(id, DisconnectReason::SlowConsumer);
         } else {
             if now >= connection.heartbeat_at {

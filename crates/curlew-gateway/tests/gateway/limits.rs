@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use curlew_gateway::RateLimits;
 use curlew_gateway::token::Identity;
-use curlew_protocol::link::ADDRESS_GROUP_COUNT;
 use curlew_types::limits::{
-    MAX_NESTING_DEPTH, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION, MAX_ROOMS_PER_CONNECTION,
+    ADDRESS_GROUP_COUNT, MAX_NESTING_DEPTH, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION,
+    MAX_ROOMS_PER_CONNECTION,
 };
 use serde_json::{Value, json};
 

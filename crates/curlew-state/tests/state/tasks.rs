@@ -1,12 +1,12 @@
 //! Firing, recurrence and retries of tasks.
 
 use curlew_state::{ScanOptions, ScheduleOptions, Task, Transaction};
+use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
 use curlew_types::{CallError, CallResult, Payload, SystemCode};
 use serde_json::json;
 
 use crate::fixture::*;
 
-const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;
 /// The id of the tree that holds the tasks, which is part of the checkpoint format.
 const TASKS_TREE: u32 = 4;
 

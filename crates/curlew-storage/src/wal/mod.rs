@@ -249,11 +249,6 @@ impl Wal {
         Ok(ActiveSegment { file, header, next_offset: FIRST_FRAME_OFFSET, has_partial_frame: false })
     }
 
-    /// Returns the count of completed syncs.
-    pub fn get_sync_count(&self) -> u64 {
-        self.tail.sync_count
-    }
-
     /// Removes the segments that hold no entry after `through`. It works on a full disk.
     ///
     /// A durable checkpoint must cover `through`, and no later batch may replace an entry up to it.

@@ -10,9 +10,9 @@ use crate::support::*;
 fn killing_leaders_and_followers_breaks_no_promise() {
     Setup::default().run_under_load(async |cluster, _| {
         // The leader, two followers, and the leader with a follower.
-        for victim_range in [0..1, 1..3, 0..2] {
-            let victims = cluster.list_leader_first()?[victim_range].to_vec();
-            cluster.kill_nodes(&victims)?;
+        for target_range in [0..1, 1..3, 0..2] {
+            let targets = cluster.list_leader_first()?[target_range].to_vec();
+            cluster.kill_nodes(&targets)?;
             cluster.commit_increments().await;
             cluster.start_all()?;
         }

@@ -31,9 +31,9 @@ fn wiping_every_node_in_turn_and_then_two_at_once_loses_nothing() {
             cluster.wipe_node(index)?;
             cluster.start_all()?;
         }
-        let victims = cluster.list_leader_first()?[..2].to_vec();
-        victims.iter().try_for_each(|&index| cluster.wipe_node(index))?;
-        rejoin_amid_an_election(cluster, &victims).await
+        let targets = cluster.list_leader_first()?[..2].to_vec();
+        targets.iter().try_for_each(|&index| cluster.wipe_node(index))?;
+        rejoin_amid_an_election(cluster, &targets).await
     });
     assert_eq!(summary.gap_count, 0);
 }
@@ -41,21 +41,21 @@ fn wiping_every_node_in_turn_and_then_two_at_once_loses_nothing() {
 #[test]
 fn old_copies_restored_as_new_files_and_in_place_lose_nothing() {
     let summary = Setup::default().run_under_load(async |cluster, _| {
-        let victims = cluster.list_leader_first()?[..2].to_vec();
+        let targets = cluster.list_leader_first()?[..2].to_vec();
         let backups = [tempfile::tempdir()?, tempfile::tempdir()?];
-        cluster.kill_nodes(&victims)?;
-        for (&index, backup) in victims.iter().zip(&backups) {
+        cluster.kill_nodes(&targets)?;
+        for (&index, backup) in targets.iter().zip(&backups) {
             copy_directory(&cluster.data_directory(index), backup.path())?;
         }
         cluster.start_all()?;
         cluster.commit_increments().await;
 
-        cluster.kill_nodes(&victims)?;
-        fs::remove_dir_all(cluster.data_directory(victims[1]))?;
-        for (&index, backup) in victims.iter().zip(&backups) {
+        cluster.kill_nodes(&targets)?;
+        fs::remove_dir_all(cluster.data_directory(targets[1]))?;
+        for (&index, backup) in targets.iter().zip(&backups) {
             copy_directory(backup.path(), &cluster.data_directory(index))?;
         }
-        rejoin_amid_an_election(cluster, &victims).await
+        rejoin_amid_an_election(cluster, &targets).await
     });
     assert_eq!(summary.gap_count, 0);
 }
@@ -76,10 +76,10 @@ fn truncate_file(path: &Path) -> std::io::Result<()> {
 fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
     let summary = Setup::default().run_under_load(async |cluster, _| {
         for prefixes in [["wal-0", "checkpoint-"], ["", ""]] {
-            let victims = cluster.list_leader_first()?[..2].to_vec();
+            let targets = cluster.list_leader_first()?[..2].to_vec();
             // A node that still has its whole log needs no checkpoint, and keeps its id.
             let find_first_segment = |cluster: &Cluster<'_>| {
-                list_files(&cluster.data_directory(victims[1]), "wal-0").unwrap().into_iter().min()
+                list_files(&cluster.data_directory(targets[1]), "wal-0").unwrap().into_iter().min()
             };
             let first_segment = find_first_segment(cluster);
             wait_until("the follower's first segment is deleted", async || {
@@ -87,13 +87,13 @@ fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
                 find_first_segment(cluster) != first_segment
             })
             .await;
-            cluster.kill_nodes(&victims)?;
-            for (&index, prefix) in victims.iter().zip(prefixes) {
+            cluster.kill_nodes(&targets)?;
+            for (&index, prefix) in targets.iter().zip(prefixes) {
                 let paths = list_files(&cluster.data_directory(index), prefix)?;
                 assert!(!paths.is_empty(), "node index {index} has no file that starts with {prefix:?}");
                 paths.iter().try_for_each(|path| damage_file(path))?;
             }
-            rejoin_amid_an_election(cluster, &victims).await?;
+            rejoin_amid_an_election(cluster, &targets).await?;
         }
         Ok(())
     });
@@ -103,22 +103,22 @@ fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
 #[test]
 fn a_node_with_a_damaged_checkpoint_and_its_whole_log_keeps_its_id() {
     let summary = Setup::default().run_under_load(async |cluster, _| {
-        let victim = cluster.list_leader_first()?[1];
+        let target = cluster.list_leader_first()?[1];
         let list_paths =
-            |cluster: &Cluster<'_>, prefix| list_files(&cluster.data_directory(victim), prefix).unwrap();
+            |cluster: &Cluster<'_>, prefix| list_files(&cluster.data_directory(target), prefix).unwrap();
         let first_segment = list_paths(cluster, "wal-0").into_iter().min();
         wait_until("the follower has a checkpoint", async || {
             cluster.write_filler().await;
-            cluster.data_directory(victim).join("checkpoint-manifest").exists()
+            cluster.data_directory(target).join("checkpoint-manifest").exists()
         })
         .await;
-        cluster.kill_nodes(&[victim])?;
+        cluster.kill_nodes(&[target])?;
         assert_eq!(list_paths(cluster, "wal-0").into_iter().min(), first_segment);
         list_paths(cluster, "checkpoint-").iter().try_for_each(|path| flip_bits(path))?;
-        let join_count = cluster.count_log_messages(victim, NEW_ID_MESSAGE);
+        let join_count = cluster.count_log_messages(target, NEW_ID_MESSAGE);
         cluster.start_all()?;
-        assert_eq!(cluster.count_log_messages(victim, NEW_ID_MESSAGE), join_count);
-        assert_eq!(cluster.count_log_messages(victim, "the checkpoint is damaged"), 1);
+        assert_eq!(cluster.count_log_messages(target, NEW_ID_MESSAGE), join_count);
+        assert_eq!(cluster.count_log_messages(target, "the checkpoint is damaged"), 1);
         Ok(())
     });
     assert_eq!(summary.gap_count, 0);

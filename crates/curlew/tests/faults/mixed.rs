@@ -49,22 +49,22 @@ fn random_overlapping_faults_break_no_promise() {
             let mut nodes = cluster.list_leader_first()?;
             let first_shuffled = usize::from(random.random_bool(0.7));
             nodes[first_shuffled..].shuffle(&mut random);
-            let victims = &nodes[..random.random_range(1..=4)];
-            for (rank, &index) in victims.iter().enumerate() {
+            let targets = &nodes[..random.random_range(1..=4)];
+            for (rank, &index) in targets.iter().enumerate() {
                 // Only a minority may lose its disks.
                 let fault = FAULTS[random.random_range(0..FAULTS.len() - usize::from(rank >= 2))];
                 eprintln!("{fault:?} {}", cluster.nodes()[index].name());
                 inject_fault(cluster, fault, index)?;
                 tokio::time::sleep(Duration::from_millis(random.random_range(0..400))).await;
             }
-            if victims.len() <= 2 {
+            if targets.len() <= 2 {
                 for _ in 0..8 {
                     cluster.write_filler().await;
                 }
             }
             cluster.network().heal_partitions();
-            cluster.start_nodes(victims)?;
-            victims.iter().try_for_each(|&index| cluster.nodes_mut()[index].resume())?;
+            cluster.start_nodes(targets)?;
+            targets.iter().try_for_each(|&index| cluster.nodes_mut()[index].resume())?;
             cluster.commit_increment().await;
             cluster.wait_until_ready()?;
         }

@@ -4,8 +4,9 @@ use std::io::{BufRead, Chain};
 
 use anyhow::{bail, ensure};
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+use curlew_types::limits::MAX_ROW_TEXT_BYTES;
 
-use super::source::{MAX_ROW_TEXT_BYTES, decode_text};
+use super::source::decode_text;
 
 /// The unquoted cells of one row.
 #[derive(Clone, PartialEq)]

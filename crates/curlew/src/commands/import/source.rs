@@ -5,13 +5,12 @@ use std::path::Path;
 
 use anyhow::{anyhow, bail, ensure};
 use curlew_types::TableSchema;
+use curlew_types::limits::MAX_ROW_TEXT_BYTES;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::csv::{CsvReader, Record};
 use super::header::{CsvOptions, Header};
 
-/// The text of one row. JSON may take six bytes for each byte of a stored row.
-pub const MAX_ROW_TEXT_BYTES: usize = 8 << 20;
 /// The text that one thread encodes at a time.
 const TARGET_CHUNK_BYTES: usize = 1 << 20;
 /// The start of a CSV file, in which its header must be.

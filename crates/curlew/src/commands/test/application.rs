@@ -8,6 +8,7 @@ use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_replica::check_call;
 use curlew_script::{CallContext, Interpreter, TestBackend};
 use curlew_state::{BatchId, CallOrigin, Overlay, State};
+use curlew_types::limits::MAX_ATTEMPTS_PER_ADVANCE;
 use curlew_types::{
     Arguments, Auth, CallError, CallId, CallResult, Dialect, Manifest, Payload, Procedure, ProcedureKind,
     SystemCode, inline,
@@ -18,8 +19,6 @@ use serde::{Deserialize, Serialize};
 
 /// The mutation that `sdk/server/src/testing-application-entry.ts` adds.
 const OPERATION_PROCEDURE: &str = "curlewTestOperation";
-/// Bounds the response to one `advanceTime`, which the test's runtime must hold.
-const MAX_ATTEMPTS_PER_ADVANCE: usize = 100_000;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
