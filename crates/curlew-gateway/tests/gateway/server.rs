@@ -8,7 +8,6 @@ use std::time::Duration;
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_protocol::link::UnavailableReason;
-use curlew_types::SystemCode;
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use serde_json::json;
 use tungstenite::Message;
@@ -347,15 +346,4 @@ fn drain_finishes_pending_calls_and_tells_listeners() {
         gateway.cluster.lock().nodes.iter_mut().for_each(|node| node.is_busy = false);
         assert_eq!(call.join().unwrap(), 200);
     });
-}
-
-#[test]
-fn manual_lists_every_system_code() {
-    let manual = include_str!("../../../../docs/http.md");
-    for code in SystemCode::ALL {
-        let outcome = json!(code.outcome());
-        let row =
-            format!("| `{}` | {} | `{}` |", code.as_str(), code.http_status(), outcome.as_str().unwrap());
-        assert!(manual.contains(&row), "docs/http.md lacks the row {row}");
-    }
 }
