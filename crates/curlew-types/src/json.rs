@@ -6,14 +6,12 @@
 
 use serde::Deserialize;
 
+use crate::limits::MAX_QUOTED_BYTES;
 use crate::msgpack::{Token, ValueError};
 use crate::number::{parse_exact_float, to_safe_integer};
 
 /// `serde_json` passes a number's literal as a struct of this name, whose only field has this name too.
 pub(crate) const NUMBER_LITERAL_NAME: &str = "$serde_json::private::Number";
-
-/// The characters of a refused literal that an error repeats.
-const MAX_REPORTED_LITERAL_BYTES: usize = 64;
 
 /// Deserializes `T` from JSON `text`. A byte-order mark, which Windows editors write, is ignored.
 pub fn from_slice<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, ValueError> {
@@ -24,7 +22,7 @@ pub fn from_slice<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, ValueErro
 /// Converts a JSON number. An integer literal is refused if neither an `i64` nor a float holds it, and a
 /// fraction if its nearest float would pass for an `int`: the declared type is not known here.
 pub(crate) fn parse_number(literal: &str) -> Result<Token<'static>, ValueError> {
-    let quote_literal = || literal[..literal.floor_char_boundary(MAX_REPORTED_LITERAL_BYTES)].into();
+    let quote_literal = || literal[..literal.floor_char_boundary(MAX_QUOTED_BYTES)].into();
     if literal.contains(['.', 'e', 'E']) {
         let value = literal.parse().ok().filter(|value: &f64| value.is_finite());
         let value = value.ok_or(ValueError::NonFiniteFloat)?;

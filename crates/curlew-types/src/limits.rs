@@ -38,6 +38,8 @@ pub const MAX_KEY_BYTES: usize = 2 * KIB;
 pub const MAX_EVENT_BYTES: usize = MIB;
 /// The length of an error's message. A longer one is truncated.
 pub const MAX_ERROR_MESSAGE_BYTES: usize = 4 * KIB;
+/// The bytes of a caller's text that an error's message repeats.
+pub const MAX_QUOTED_BYTES: usize = 64;
 
 /// The rows that one call reads.
 pub const MAX_ROWS_READ_PER_CALL: usize = 32_000;

@@ -4,10 +4,8 @@ use std::fmt;
 
 use super::Type;
 use crate::Dialect;
+use crate::limits::MAX_QUOTED_BYTES;
 use crate::msgpack::{MAX_SAFE_INTEGER, Token, ValueError};
-
-/// The bytes of a caller's string that an error repeats.
-const MAX_QUOTED_BYTES: usize = 64;
 
 /// Displayed as `PATH: expected TYPE, got VALUE`. It is boxed to keep the success path's results small.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,9 +1,8 @@
 //! Reads a CSV cell as its field's type. It never guesses what a separator in a number means.
 
 use anyhow::{anyhow, bail};
+use curlew_types::limits::MAX_QUOTED_BYTES;
 use curlew_types::{Payload, Type, msgpack};
-
-const MAX_QUOTED_BYTES: usize = 64;
 
 pub fn quote_cell(cell: &str) -> String {
     format!("{:?}", &cell[..cell.floor_char_boundary(MAX_QUOTED_BYTES)])
