@@ -26,8 +26,10 @@ It takes any object now.
 Inferring a result from the handler (`import type` of `app.ts`) would need no `returns`. But it serves only TypeScript, and ties the
 client's build to the server's sources. The generator reads the manifest instead, and `t.row(table)` makes `returns` short.
 
-The manifest cannot say which rooms a `publish` function names, or which view it passes, so `$change` is typed as any published
-table's whole row. That is wrong for views. Declaring views on the room would fix it.
+The manifest cannot say which rooms a `publish` function names, or which view it passes, so `$change` was first typed as any published
+table's whole row, which is wrong for views. Typing every `row` as an unknown object is sound, but costs applications without views
+their types. The generator therefore parses the bundle, and keeps the row types only if every use of `publishTo` is a direct call
+without a view. One view untypes the changes of all tables. Declaring views on the room would type them too.
 
 Generated Python qualifies every builtin, because an export named `list` would shadow the type. An omitted argument is a sentinel
 and not `None`, because a nullable field with a default distinguishes the two.

@@ -2,6 +2,7 @@
 
 mod build;
 mod plugin;
+mod views;
 
 use std::path::{Path, PathBuf};
 

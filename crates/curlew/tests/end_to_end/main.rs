@@ -1,6 +1,7 @@
 //! Tests of the `curlew` binary and real local clusters, through the command line and HTTP only.
 
 mod backups;
+mod codegen;
 mod commands;
 mod data;
 mod deploys;

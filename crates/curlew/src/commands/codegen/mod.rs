@@ -42,6 +42,12 @@ enum Codec {
     Msgpack,
 }
 
+struct Application {
+    manifest: Manifest,
+    /// Whether a `$change` may carry any object in place of a row. Views have no declared type.
+    may_publish_views: bool,
+}
+
 /// Whether the client sends a value, and so may omit the fields that have a default, or receives it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Direction {
@@ -56,8 +62,8 @@ impl Direction {
 }
 
 pub fn run(Options { app_directory, output, codec, check }: Options) -> anyhow::Result<()> {
-    let manifest = read_manifest(&app_directory)?;
-    let code = generate_code(&manifest, &output, codec)?;
+    let application = read_application(&app_directory)?;
+    let code = generate_code(&application, &output, codec)?;
     if check {
         let is_current = read_previous_output(&output)?.is_some_and(|text| text == code);
         ensure!(is_current, "{} is out of date; run the command without --check", output.display());
@@ -65,7 +71,7 @@ pub fn run(Options { app_directory, output, codec, check }: Options) -> anyhow::
     }
     read_previous_output(&output)?;
     write_file(&output, &code)?;
-    let untyped = manifest.procedures.iter().filter(|procedure| procedure.returns.is_none());
+    let untyped = application.manifest.procedures.iter().filter(|procedure| procedure.returns.is_none());
     let untyped_names: Vec<&str> = untyped.map(|procedure| &*procedure.name).collect();
     if !untyped_names.is_empty() {
         print_notice(format_args!("declare `returns` to type the results of: {}", untyped_names.join(", ")));
@@ -78,7 +84,7 @@ pub fn write_client_code(app_directory: &Path, output: &Path) -> anyhow::Result<
     let is_msgpack = |text: String| text.lines().nth(1) == Some(typescript::MSGPACK_NOTICE);
     let codec =
         if read_previous_output(output)?.is_some_and(is_msgpack) { Codec::Msgpack } else { Codec::Json };
-    write_file(output, &generate_code(&read_manifest(app_directory)?, output, codec)?)
+    write_file(output, &generate_code(&read_application(app_directory)?, output, codec)?)
 }
 
 /// Returns whether `curlew codegen` wrote the file at `path`.
@@ -86,15 +92,17 @@ pub fn is_generated_file(path: &Path) -> bool {
     matches!(read_previous_output(path), Ok(Some(_)))
 }
 
-fn read_manifest(app_directory: &Path) -> anyhow::Result<Manifest> {
+fn read_application(app_directory: &Path) -> anyhow::Result<Application> {
     let bundle = bundle_application(app_directory)?;
-    run_on_interpreter_thread(|| describe_bundle(&mut Interpreter::new(TerminalHost::new()), &bundle))
+    let manifest =
+        run_on_interpreter_thread(|| describe_bundle(&mut Interpreter::new(TerminalHost::new()), &bundle))?;
+    Ok(Application { manifest, may_publish_views: bundle.may_publish_views() })
 }
 
-fn generate_code(manifest: &Manifest, output: &Path, codec: Codec) -> anyhow::Result<String> {
+fn generate_code(application: &Application, output: &Path, codec: Codec) -> anyhow::Result<String> {
     match output.extension().and_then(|extension| extension.to_str()) {
-        Some("ts" | "mts") => Ok(typescript::generate_module(manifest, codec)),
-        Some("py") => Ok(python::generate_module(manifest)),
+        Some("ts" | "mts") => Ok(typescript::generate_module(application, codec)),
+        Some("py") => Ok(python::generate_module(application)),
         _ => bail!("--output must end in .ts or .py, but is {}", output.display()),
     }
 }

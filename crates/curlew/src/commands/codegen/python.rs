@@ -3,7 +3,10 @@
 use curlew_types::{Field, Manifest, PrimaryKey, Procedure, ProcedureKind, Room, RoomKey, Type};
 
 use super::names::{NameScope, convert_to_pascal_case, convert_to_snake_case};
-use super::{Direction, GENERATED_NOTICE, find_row_table, get_argument_fields, get_key_types, quote_string};
+use super::{
+    Application, Direction, GENERATED_NOTICE, find_row_table, get_argument_fields, get_key_types,
+    quote_string,
+};
 
 /// Other names are qualified, so that an application's `list` or `int` shadows nothing.
 const RESERVED_NAMES: &str = "curlew False None True and as assert async await break class continue def del elif
@@ -34,7 +37,8 @@ struct Generator<'a> {
     sections: Vec<String>,
 }
 
-pub fn generate_module(manifest: &Manifest) -> String {
+pub fn generate_module(application: &Application) -> String {
+    let manifest = &application.manifest;
     let sections = vec![format!("\"\"\"{GENERATED_NOTICE}\"\"\"\n\n{PREAMBLE}")];
     let mut generator =
         Generator { manifest, names: NameScope::new(RESERVED_NAMES), row_names: Vec::new(), sections };
@@ -44,7 +48,7 @@ pub fn generate_module(manifest: &Manifest) -> String {
         row_names.push(generator.define_object(&name, &table.fields, Direction::Received));
     }
     generator.row_names = row_names;
-    let change_types = generator.define_change_types();
+    let change_types = generator.define_change_types(application.may_publish_views);
     manifest.procedures.iter().for_each(|procedure| generator.define_procedure(procedure));
     manifest.rooms.iter().for_each(|room| generator.define_room(room, &change_types));
     generator.sections.join("\n\n\n") + "\n"
@@ -75,7 +79,7 @@ impl Generator<'_> {
     }
 
     /// The declarations do not say which rooms a table publishes to, so each room has all of these.
-    fn define_change_types(&mut self) -> Vec<String> {
+    fn define_change_types(&mut self, may_publish_views: bool) -> Vec<String> {
         let mut change_types = Vec::new();
         for (index, table) in self.manifest.tables.iter().enumerate().filter(|(_, table)| table.is_published)
         {
@@ -84,10 +88,11 @@ impl Generator<'_> {
             if let PrimaryKey::Tuple(_) = table.primary_key {
                 key = format!("_b.list[{key}]");
             }
+            let row = if may_publish_views { "_b.dict[_b.str, _b.object]" } else { &self.row_names[index] };
             let members = [
                 ("table", format!("_t.Literal[{}]", quote_string(&table.name))),
                 ("key", key),
-                ("row", format!("{} | None", self.row_names[index])),
+                ("row", format!("{row} | None")),
             ];
             let name = format!("{}Change", convert_to_pascal_case(&table.name));
             change_types.push(self.define_typed_dict(&name, &members));

@@ -4,7 +4,8 @@ use curlew_types::{Field, Manifest, PrimaryKey, Procedure, ProcedureKind, Room, 
 
 use super::names::{NameScope, convert_to_pascal_case};
 use super::{
-    Codec, Direction, GENERATED_NOTICE, find_row_table, get_argument_fields, get_key_types, quote_string,
+    Application, Codec, Direction, GENERATED_NOTICE, find_row_table, get_argument_fields, get_key_types,
+    quote_string,
 };
 
 /// The second line of the output for [`Codec::Msgpack`].
@@ -23,7 +24,8 @@ struct Generator<'a> {
     row_names: Vec<String>,
 }
 
-pub fn generate_module(manifest: &Manifest, codec: Codec) -> String {
+pub fn generate_module(application: &Application, codec: Codec) -> String {
+    let manifest = &application.manifest;
     let mut names = NameScope::new(RESERVED_NAMES);
     let allocate_row_name = |name| names.allocate_name(&format!("{}Row", convert_to_pascal_case(name)));
     let row_names = manifest.tables.iter().map(|table| &*table.name).map(allocate_row_name).collect();
@@ -38,7 +40,7 @@ pub fn generate_module(manifest: &Manifest, codec: Codec) -> String {
         let members = generator.format_members(&table.fields, Direction::Received);
         sections.push(format!("export interface {name} {{\n  {};\n}}", members.join(";\n  ")));
     }
-    sections.extend(generator.format_change_type());
+    sections.extend(generator.format_change_type(application.may_publish_views));
     sections.extend(manifest.procedures.iter().map(|procedure| generator.format_procedure(procedure)));
     sections.extend(manifest.rooms.iter().map(|room| generator.format_room(room)));
     sections.join("\n\n") + "\n"
@@ -46,7 +48,7 @@ pub fn generate_module(manifest: &Manifest, codec: Codec) -> String {
 
 impl Generator<'_> {
     /// The declarations do not say which rooms a table publishes to, so each room has this union.
-    fn format_change_type(&self) -> Option<String> {
+    fn format_change_type(&self, may_publish_views: bool) -> Option<String> {
         let tables = self.manifest.tables.iter().zip(&self.row_names);
         let mut union = String::new();
         for (table, row_name) in tables.filter(|(table, _)| table.is_published) {
@@ -55,7 +57,8 @@ impl Generator<'_> {
             if let PrimaryKey::Tuple(_) = table.primary_key {
                 key = format!("[{key}]");
             }
-            union += &format!("\n  | curlew.RowChange<{row_name}, {key}, {}>", quote_string(&table.name));
+            let row = if may_publish_views { "Record<string, unknown>" } else { row_name };
+            union += &format!("\n  | curlew.RowChange<{row}, {key}, {}>", quote_string(&table.name));
         }
         (!union.is_empty()).then(|| format!("export type TableChange ={union};"))
     }
