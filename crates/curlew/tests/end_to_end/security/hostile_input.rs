@@ -1,8 +1,10 @@
-//! Oversized, deeply nested, slow and malformed input, against a gateway whose memory is measured.
+//! Oversized, deeply nested, slow and malformed input, against a node and a gateway that are killed at a memory cap.
 
 use std::io::{Read, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tungstenite::Message;
 
 use super::*;
@@ -11,11 +13,35 @@ const ROUND_COUNT: usize = 4;
 const SLOW_CONNECTION_COUNT: usize = 300;
 /// The most by which the process's peak of resident memory may grow. The inputs announce terabytes.
 const MAX_GROWTH_KIB: u64 = 192 << 10;
+const WATCHDOG_INTERVAL: Duration = Duration::from_millis(1);
 
 fn read_peak_memory_kib(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim().trim_end_matches(" kB").parse().unwrap()
+}
+
+/// Kills process `pid` and panics once its peak memory reaches `cap_kib`. It checks for the last time
+/// after the sender of `stop` is dropped.
+fn enforce_memory_cap(pid: u32, cap_kib: u64, stop: &Receiver<()>) {
+    let mut is_running = true;
+    while is_running {
+        is_running = stop.recv_timeout(WATCHDOG_INTERVAL) == Err(RecvTimeoutError::Timeout);
+        let peak_kib = read_peak_memory_kib(pid);
+        if peak_kib >= cap_kib {
+            kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+            panic!("process {pid} used {peak_kib} KiB, and its cap is {cap_kib} KiB");
+        }
+    }
+}
+
+#[test]
+fn the_watchdog_kills_a_node_at_its_memory_cap() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (address, pid) = (cluster.nodes()[0].address(), cluster.nodes()[0].pid().unwrap());
+    let (_stop_sender, stop) = channel();
+    assert!(std::thread::spawn(move || enforce_memory_cap(pid, 1, &stop)).join().is_err());
+    wait_until("the node's port is closed", || TcpStream::connect(address).is_err());
 }
 
 /// Sends `bytes` and keeps the socket open, so a response shows that the server did not wait for more.
@@ -72,10 +98,22 @@ fn hostile_input_is_refused_within_a_memory_cap_while_healthy_clients_are_served
     let mut cluster = start_cluster_with_flags(1, &[]);
     cluster.add_gateway(Vec::new()).unwrap();
     cluster.wait_until_ready().unwrap();
-    let (url, pid) = (&cluster.gateways()[0].url(), cluster.gateways()[0].pid().unwrap());
-    let healthy_caller = create_caller(&cluster, "ann", "dispatcher").with_url(url);
+    let servers = [&cluster.nodes()[0], &cluster.gateways()[0]];
+    std::thread::scope(|scope| {
+        let _stop_senders = servers.map(|server| {
+            let (pid, (stop_sender, stop)) = (server.pid().unwrap(), channel());
+            let cap_kib = read_peak_memory_kib(pid) + MAX_GROWTH_KIB;
+            scope.spawn(move || enforce_memory_cap(pid, cap_kib, &stop));
+            stop_sender
+        });
+        servers.iter().for_each(|server| check_hostile_input(&cluster, &server.url()));
+    });
+}
+
+fn check_hostile_input(cluster: &LocalCluster, url: &str) {
+    let healthy_caller = create_caller(cluster, "ann", "dispatcher").with_url(url);
     let mut events = healthy_caller.open_events("room=zone:1", &[]).unwrap();
-    let (initial_kib, is_done) = (read_peak_memory_kib(pid), AtomicBool::new(false));
+    let is_done = AtomicBool::new(false);
 
     let slow_inputs = ["GET /v1/sta".to_owned(), create_request(1 << 20, "{"), String::new()];
     let slow_streams: Vec<_> = slow_inputs
@@ -103,6 +141,4 @@ fn hostile_input_is_refused_within_a_memory_cap_while_healthy_clients_are_served
     });
     silent_socket.expect_error("closed", "unauthenticated");
     drop(slow_streams);
-    let growth_kib = read_peak_memory_kib(pid) - initial_kib;
-    assert!(growth_kib < MAX_GROWTH_KIB, "the gateway grew by {growth_kib} KiB");
 }
