@@ -35,6 +35,12 @@ A subject has one entry, so a second revocation hides the first from a gateway t
 predecessor's record, and takes effect at once for a stream that had not passed it. Gateways have no index by subject, which would
 cost memory for each connection. They search all connections once for each message, and nodes batch revocations into one.
 
+At first only requests that reached a node were checked, so a revoked token still got `welcome`, `authenticated` while in no room,
+the application's metrics and the console's session. A gateway now asks a node. An `Authorize` without rooms would have done for
+`hello`, but it queues for a query worker, so a pipelined call's reply could precede `welcome`, and it fails without a majority, when
+metrics matter most. The router therefore answers `CheckRevocation` itself. It adds one round trip to a `hello` with a token, and
+nothing to a call or a delivery. A scrape's check has a link of its own, because the active one holds requests during an outage.
+
 `iat` has whole seconds, so logging in again straight after a revocation would fail. Minted tokens also carry `iat_ms`.
 
 ## Rotation

@@ -57,6 +57,8 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
             })
             .and_then(|()| restore_auth(tokens, auth, now_ms))
             .map_err(|error| respond(LinkResponse::Authorized { id: *id, result: Err(error) })),
+        LinkRequest::CheckRevocation { id, auth } => restore_auth(tokens, auth, now_ms)
+            .map_err(|error| respond(LinkResponse::RevocationChecked { id: *id, result: Err(error) })),
         LinkRequest::Admin { id, .. } => {
             Err(respond(LinkResponse::Admin { id: *id, result: Err(create_admin_error()) }))
         }

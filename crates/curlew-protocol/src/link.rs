@@ -93,6 +93,14 @@ pub enum LinkRequest {
         /// The request.
         request: AdminRequest,
     },
+    /// Checks a token against the revocations that the node has applied. Answered by `RevocationChecked`
+    /// ahead of any later request, even if the node does not serve.
+    CheckRevocation {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The caller.
+        auth: Arc<Auth>,
+    },
 }
 
 /// A procedure call.
@@ -206,6 +214,13 @@ pub enum LinkResponse {
     /// Part of the event stream: it precedes every event after the record of any of these revocations.
     /// A stream repeats those of the record at which it starts.
     Revoked(Vec<Revocation>),
+    /// Answers `CheckRevocation`.
+    RevocationChecked {
+        /// The request's id.
+        id: RequestId,
+        /// Why the token is refused, if it is.
+        result: Result<(), CallError>,
+    },
 }
 
 /// The result of [`LinkRequest::Authorize`].

@@ -28,12 +28,26 @@ impl Core {
         auth: Arc<Auth>,
         admin_request: AdminRequest,
     ) -> RequestId {
+        self.send_on_admin_link(now, |id| LinkRequest::Admin { id, auth, request: admin_request })
+    }
+
+    /// Asks whether the token of `auth` was revoked, even of a node that does not serve.
+    /// [`Output::AdminReply`] answers it, without text.
+    pub fn start_revocation_check(&mut self, now: Duration, auth: Arc<Auth>) -> RequestId {
+        self.send_on_admin_link(now, |id| LinkRequest::CheckRevocation { id, auth })
+    }
+
+    fn send_on_admin_link(
+        &mut self,
+        now: Duration,
+        create_request: impl FnOnce(RequestId) -> LinkRequest,
+    ) -> RequestId {
         self.now = now;
         let request = self.requests.allocate_id();
         let error = match self.upstream.get_admin_target(now) {
             Some(target) if self.admin_links.len() < MAX_ADMIN_LINKS => {
                 let link = self.outputs.open_link(target);
-                let requests = vec![LinkRequest::Admin { id: request, auth, request: admin_request }];
+                let requests = vec![create_request(request)];
                 self.outputs.push(Output::Send { link, requests });
                 self.admin_links.insert(link, AdminLink { request, heard_at: now });
                 return request;
@@ -48,6 +62,8 @@ impl Core {
     pub(super) fn handle_admin_response(&mut self, link: LinkId, response: LinkResponse) {
         if let LinkResponse::Admin { result, .. } = response {
             self.finish_admin_request(link, result);
+        } else if let LinkResponse::RevocationChecked { result, .. } = response {
+            self.finish_admin_request(link, result.map(|()| String::new()));
         } else if let Some(admin_link) = self.admin_links.get_mut(&link) {
             admin_link.heard_at = self.now;
         }

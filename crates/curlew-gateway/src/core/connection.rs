@@ -29,7 +29,7 @@ const DRAIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     AwaitingHello,
-    /// It is authenticated, and the shard does not know the epoch yet.
+    /// It is authenticated, and awaits the check for a revocation, or the shard's epoch.
     AwaitingStream,
     Open,
     /// Its last frame is in its outbox.
@@ -152,6 +152,16 @@ impl Core {
             return self.disconnect(id, reason);
         }
         self.update_timer(id);
+        let connection = &self.connections[id];
+        // An event stream's first operation checks its token before anything is sent.
+        if connection.identity.auth.subject.is_some() && connection.format != Format::EventStream {
+            self.start_hello_check(id);
+        } else {
+            self.welcome_or_await_stream(id);
+        }
+    }
+
+    pub(super) fn welcome_or_await_stream(&mut self, id: ConnectionId) {
         if self.frontier.is_some() {
             self.welcome_connection(id);
         } else {

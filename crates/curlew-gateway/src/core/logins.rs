@@ -61,14 +61,19 @@ impl Core {
             return;
         }
         if let Err(error) = result.and_then(|identity| self.set_identity(id, identity)) {
-            match error.system_code() {
-                Some(SystemCode::Overloaded) => self.disconnect(id, DisconnectReason::Overloaded),
-                Some(SystemCode::Unavailable) => self.disconnect(id, DisconnectReason::Unreachable),
-                _ => self.close_with_error(id, error, CloseCode::Policy),
-            }
+            self.refuse_token(id, error);
         }
         for (encoding, bytes) in login.messages {
             self.handle_data(id, encoding, &bytes);
+        }
+    }
+
+    /// Ends connection `id`, whose token is invalid or could not be checked.
+    pub(super) fn refuse_token(&mut self, id: ConnectionId, error: CallError) {
+        match error.system_code() {
+            Some(SystemCode::Overloaded) => self.disconnect(id, DisconnectReason::Overloaded),
+            Some(SystemCode::Unavailable) => self.disconnect(id, DisconnectReason::Unreachable),
+            _ => self.close_with_error(id, error, CloseCode::Policy),
         }
     }
 

@@ -197,6 +197,11 @@ impl Core {
                 self.acknowledge_events(window_bytes);
             }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
+            LinkResponse::RevocationChecked { id, result } => {
+                if let Some(Requester::Hello(connection)) = self.requests.complete(id) {
+                    self.handle_hello_check(connection, result);
+                }
+            }
             LinkResponse::Subscribed { id } => self.handle_subscribed(id),
             LinkResponse::Reply { id, result, cursor } => self.handle_reply(id, result, cursor),
             LinkResponse::Authorized { id, result } => {

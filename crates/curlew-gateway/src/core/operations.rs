@@ -151,7 +151,7 @@ impl Core {
                 let keys: Vec<_> = rooms.iter().filter_map(|address| self.rooms.find(address)).collect();
                 return self.leave_rooms(id, &keys);
             }
-            OperationKind::Recheck if room_count == 0 => return self.confirm_authentication(id),
+            // Without rooms, the node still checks that the new token was not revoked.
             OperationKind::Recheck => {
                 rooms = listener.iterate_rooms().map(|key| self.rooms.get_address(key)).collect();
                 (None, None)

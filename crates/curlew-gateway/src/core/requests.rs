@@ -30,6 +30,8 @@ pub(super) enum Requester {
     Frame(ConnectionId, u64),
     /// An HTTP call.
     Http,
+    /// A WebSocket whose `welcome` awaits the check for a revocation.
+    Hello(ConnectionId),
     /// A connection's running operation.
     Operation(ConnectionId),
     /// A listener that is behind the room buffers.
@@ -199,6 +201,10 @@ impl Core {
             Requester::Frame(..) | Requester::Http => {
                 self.answer_call(id, &pending, Err(reason.to_error()), None)
             }
+            Requester::Hello(connection) if self.connections.contains_key(connection) => {
+                self.disconnect(connection, reason)
+            }
+            Requester::Hello(_) => {}
             Requester::Operation(connection) => self.handle_authorization(connection, Err(reason.to_error())),
             Requester::HistoryReader(connection) => self.retry_history_page(connection, id),
         }

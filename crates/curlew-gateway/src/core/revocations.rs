@@ -3,14 +3,36 @@
 
 use std::collections::BTreeMap;
 
-use curlew_types::Revocation;
+use curlew_protocol::link::LinkRequest;
+use curlew_types::{CallError, Revocation};
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::Core;
 use super::connection::{Connection, Phase};
+use super::output::DisconnectReason;
+use super::requests::Requester;
 use super::schedule::Priority;
+use super::{ConnectionId, Core};
 
 impl Core {
+    /// Asks the node whether the token of connection `id` was revoked. The stream reports later revocations.
+    pub(super) fn start_hello_check(&mut self, id: ConnectionId) {
+        let (request_id, auth) = (self.requests.allocate_id(), self.connections[id].identity.auth.clone());
+        let request = LinkRequest::CheckRevocation { id: request_id, auth };
+        if self.submit_request(request_id, request, Requester::Hello(id)).is_err() {
+            self.disconnect(id, DisconnectReason::Overloaded);
+        }
+    }
+
+    pub(super) fn handle_hello_check(&mut self, id: ConnectionId, result: Result<(), CallError>) {
+        if self.connections.get(id).is_none_or(|connection| connection.phase == Phase::Closing) {
+            return;
+        }
+        match result {
+            Ok(()) => self.welcome_or_await_stream(id),
+            Err(error) => self.refuse_token(id, error),
+        }
+    }
+
     pub(super) fn handle_revocations(&mut self, revocations: &[Revocation]) {
         // A subject's later entry has the later time, and replaces the earlier one.
         let times_ms: BTreeMap<&str, u64> =

@@ -40,6 +40,7 @@ pub(super) enum ShardMessage {
     Connection(NewConnection),
     Call(Call, CallResponder),
     Admin(Arc<Auth>, AdminRequest, AdminResponder),
+    CheckRevocation(Arc<Auth>, AdminResponder),
     Status(oneshot::Sender<NodeStatus>),
     LinkResponses(LinkId, Vec<LinkResponse>),
     LinkOpened(LinkId, Box<dyn LinkReader>),

@@ -8,10 +8,11 @@ use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
-use curlew_types::{Arguments, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
+use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode};
+use tokio::sync::Semaphore;
 
 use super::accept::Client;
 use super::body::{BodyReader, IncomingBody};
@@ -31,6 +32,10 @@ use crate::validation::{
 use crate::{GatewayConfig, OriginPattern, TokenVerifier, cors, sse};
 
 const CALL_PATH_PREFIX: &str = "/v1/call/";
+/// Each check takes one of a shard's admin links, which scrapes must not exhaust.
+const MAX_REVOCATION_CHECKS: usize = 8;
+/// Shorter than a scraper's timeout, so that a gateway without a node still reports its public metrics.
+const REVOCATION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) enum Routed {
     Response(Response<Bytes>),
@@ -47,6 +52,7 @@ pub(super) struct Router {
     bodies: BodyReader,
     rate_limits: RateLimits,
     exporter: Exporter,
+    revocation_checks: Semaphore,
 }
 
 impl Router {
@@ -55,6 +61,7 @@ impl Router {
             read_timeout: config.request_read_timeout,
             mailboxes,
             exporter: Exporter::register(&config.metrics),
+            revocation_checks: Semaphore::new(MAX_REVOCATION_CHECKS),
             rate_limits: config.rate_limits.clone(),
             tokens: config.tokens.clone(),
             token_workers,
@@ -127,8 +134,9 @@ impl Router {
                     Err(CallError::system(SystemCode::Unavailable, message))
                 }
             }
-            (&Method::GET, "/console/session") => (self.authenticate_admin(client, request.headers()).await)
-                .map(|_| Routed::Response(create_json_response(StatusCode::OK, "{}"))),
+            (&Method::GET, "/console/session") => {
+                self.check_console_session(request.headers(), client).await.map(Routed::Response)
+            }
             (&Method::GET | &Method::HEAD, path) if let Some(response) = console::serve_file(path) => {
                 Ok(Routed::Response(response))
             }
@@ -175,6 +183,32 @@ impl Router {
             return Err(CallError::system(code, "an admin request needs a token with the `admin` role"));
         }
         Ok(identity)
+    }
+
+    /// Checks the token of a request that the gateway answers by itself.
+    async fn check_revocation(&self, auth: &Arc<Auth>, client: Client) -> Result<(), CallError> {
+        if auth.subject.is_none() {
+            return Ok(());
+        }
+        let check = async {
+            let _permit = self.revocation_checks.acquire().await.expect("the semaphore is never closed");
+            let create_message = |responder| ShardMessage::CheckRevocation(Arc::clone(auth), responder);
+            self.get_mailbox(client).request(create_message).await
+        };
+        match tokio::time::timeout(REVOCATION_CHECK_TIMEOUT, check).await {
+            Ok(Ok(_)) => Ok(()),
+            Ok(Err(error)) if error.system_code() != Some(SystemCode::OutcomeUnknown) => Err(error),
+            _ => Err(CallError::system(SystemCode::Unavailable, "no node answered the check of the token")),
+        }
+    }
+
+    async fn check_console_session(
+        &self,
+        headers: &HeaderMap,
+        client: Client,
+    ) -> Result<Response<Bytes>, CallError> {
+        self.check_revocation(&self.authenticate_admin(client, headers).await?.auth, client).await?;
+        Ok(create_json_response(StatusCode::OK, "{}"))
     }
 
     async fn call_procedure(
@@ -258,6 +292,12 @@ impl Router {
     ) -> Result<Response<Bytes>, CallError> {
         let auth = self.authenticate(client, headers, None).await?.auth;
         self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Join)?;
+        let auth = match self.check_revocation(&auth, client).await {
+            Ok(()) => auth,
+            Err(error) if error.http_status() == 401 => return Err(error),
+            // A token that cannot be checked grants nothing, and the public metrics need none.
+            Err(_) => Identity::create_anonymous(client.address).auth,
+        };
         let status = self.get_mailbox(client).request(ShardMessage::Status).await;
         Ok(self.exporter.create_response(&status, &auth))
     }

@@ -209,6 +209,9 @@ impl Shard {
             ShardMessage::Admin(auth, request, responder) => {
                 self.admin_responders.insert(self.core.start_admin_request(now, auth, request), responder);
             }
+            ShardMessage::CheckRevocation(auth, responder) => {
+                self.admin_responders.insert(self.core.start_revocation_check(now, auth), responder);
+            }
             // Here and below, a send fails only if the HTTP client has gone.
             ShardMessage::Status(responder) => drop(responder.send(self.core.get_status(now))),
             ShardMessage::LinkResponses(link, responses) => {

@@ -225,6 +225,9 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
+            LinkRequest::CheckRevocation { id, .. } => {
+                self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
+            }
             LinkRequest::Acknowledge { window_bytes } => {
                 assert!((1..=self.unacknowledged_bytes).contains(&window_bytes));
                 self.unacknowledged_bytes -= window_bytes;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::link::{Call, CallMode, LinkRequest};
+use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
 use curlew_state::{Admission, Version};
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{
@@ -101,6 +101,10 @@ impl Router {
                     request,
                     outbox,
                 );
+            }
+            LinkRequest::CheckRevocation { id, auth } => {
+                let result = self.version.check_revocation(&auth);
+                return outbox.respond(link, LinkResponse::RevocationChecked { id, result });
             }
             LinkRequest::StartStream { after } => return self.streams.request_start(link, after),
             LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),

@@ -1,6 +1,19 @@
 //! `ctx.revoke` on a cluster.
 
+use std::io::{BufRead, BufReader};
+
 use super::*;
+
+fn send_get(url: &str, path: &str, token: &str) -> reqwest::blocking::Response {
+    create_http_client().get(format!("{url}{path}")).bearer_auth(token).send().unwrap()
+}
+
+#[track_caller]
+fn expect_revoked(url: &str, path: &str, token: &str) {
+    let response = send_get(url, path, token);
+    assert_eq!(response.status(), 401, "{url}{path}");
+    assert_contains(response.text().unwrap(), "token_revoked");
+}
 
 #[test]
 fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts() {
@@ -25,6 +38,7 @@ fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts()
         listeners.push((socket, open_events(url, &old_token).unwrap()));
     }
     let mut other_events = open_events(&urls[3], &mint_token(&secret, "bob", "dispatcher")).unwrap();
+    let log = send_get(&urls[0], "/v1/log?follow", &old_admin_token).error_for_status().unwrap();
 
     admin.call("revokeSubject", r#"{"subject": "ann"}"#);
     let job = admin.call("createJob", r#"{"zone": 1}"#);
@@ -37,6 +51,8 @@ fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts()
         [other_events.read_data(), other_events.read_data()],
         [json!({"jobId": -1}), json!({"jobId": job["id"]})]
     );
+    let last_line = BufReader::new(log).lines().map(Result::unwrap).last().unwrap();
+    assert_contains(last_line, "token_revoked");
 
     let check_tokens = |cluster: &LocalCluster| {
         for url in &urls {
@@ -49,12 +65,21 @@ fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts()
                 );
             }
             open_events(url, &old_token).unwrap_err().expect_error(401, "token_revoked", "not_executed");
-            join_room(url, &old_token).expect_error("reply", "token_revoked");
+            Socket::open(url, Some(&old_token)).expect_error("closed", "token_revoked");
+            expect_revoked(url, "/metrics", &old_token);
             let new_token = mint_token(&secret, "ann", "dispatcher");
             let mut socket = join_room(url, &new_token);
             socket.read_frame("joined");
-            socket.send(json!({"authenticate": {"token": old_token}}));
-            socket.expect_error("closed", "token_revoked");
+            let mut roomless_socket = Socket::open(url, Some(&new_token));
+            roomless_socket.read_frame("welcome");
+            for mut socket in [socket, roomless_socket] {
+                socket.send(json!({"authenticate": {"token": old_token}}));
+                socket.expect_error("closed", "token_revoked");
+            }
+            assert_eq!(send_get(url, "/metrics", &new_token).status(), 200);
+        }
+        for path in ["/metrics", "/v1/log", "/console/session"] {
+            expect_revoked(&urls[0], path, &old_admin_token);
         }
         let mut command = cluster.create_command();
         assert_contains(
@@ -68,5 +93,38 @@ fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts()
     cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
     cluster.start_all().unwrap();
     check_tokens(&cluster);
+    cluster.run_admin_command(["verify"]).unwrap();
+}
+
+#[test]
+fn a_revocation_reaches_a_node_through_a_checkpoint() {
+    let mut cluster = start_cluster_with_flags(3, &["--log-retention=1KiB"]);
+    let (secret, admin) = (read_secret(&cluster), create_caller(&cluster, "root", "admin"));
+    let (old_token, admin_token) =
+        (mint_token(&secret, "ann", "metrics"), mint_token(&secret, "root", "admin"));
+    let urls = cluster.urls();
+    admin.call("revokeSubject", r#"{"subject": "ann"}"#);
+    let statuses = cluster.get_statuses().unwrap();
+    let revocation_seq = statuses.iter().flatten().map(|status| status.applied_seq.0).max().unwrap();
+    wait_until("no node retains the revoking record", || {
+        (0..20).for_each(|_| drop(admin.call("createJob", r#"{"zone": 1}"#)));
+        urls.iter().all(|url| {
+            let text = send_get(url, "/v1/log", &admin_token).text().unwrap();
+            let oldest_record: Value = text.lines().next().map_or(Value::Null, |line| line.parse().unwrap());
+            oldest_record["seq"].as_u64() > Some(revocation_seq)
+        })
+    });
+
+    cluster.wipe_node(2).unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let metrics = send_get(&urls[2], "/metrics", &admin_token).text().unwrap();
+    let install_count =
+        metrics.lines().find_map(|line| line.strip_prefix("curlew_checkpoint_installs_total "));
+    assert_ne!(install_count.unwrap(), "0");
+    // A node checks a scrape against its own state, even while its gateway uses another node.
+    expect_revoked(&urls[2], "/metrics", &old_token);
+    Socket::open(&urls[2], Some(&old_token)).expect_error("closed", "token_revoked");
+    Socket::open(&urls[2], Some(&mint_token(&secret, "ann", "metrics"))).read_frame("welcome");
     cluster.run_admin_command(["verify"]).unwrap();
 }
