@@ -8,7 +8,8 @@ were enough: the clients worked on their first run.
 delivered events, all 25 promises that the harness checks held, and no deadline was missed. Four earlier runs exposed a
 defect in how gateways chose addresses (A4). Checks by hand found one bug in the HTTP server (A5) and three small
 differences from the documents. Power loss and scale were not audited. [The repeat](#the-repeat) on 9c8ada0 held too, and
-found one weakness of overload control (A6).
+found one weakness of overload control (A6). [The extended audit](#the-extended-audit) covers the later features. It found
+no wrong answer, and one more weakness of overload control (A7).
 
 ## The problem
 
@@ -178,3 +179,89 @@ The newer promises and the earlier findings were tried by hand, in 33 checks on 
 | | A4 is fixed | Confirmed by promises 19 and 20 |
 
 The limit of 4,096 concurrent handshakes, the shedding of queries and IPv6 rate limits were not tried.
+
+## A second check of changed tests
+
+These verdicts are model-labelled, by a third model that wrote neither the product nor the changes. It read each diff. The three
+tightened tests are in aab0988, after which simulator seeds 0 to 999 pass, with 34 failed backfills among them.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The clients' probe times, 150 and 450 ms | Outdated by a deliberate change | Yes: exact to the millisecond, and a new test keeps the 3 s cases |
+| A client test ignores pings | Outdated: a ping now falls inside its 200 ms | **No**, it allowed any number. It now expects exactly one. |
+| A rejected call may have one `Effect::Deploy` | Yes: a failed backfill must remove its indexes | **No**, it allowed that for any call, error code and bundle, and any effects in a deploy step. Now only for the deploy, with `invalid_deploy` and the running code. |
+| `check_refusal` compares sizes instead of the hash | Only where a backfill runs, whose records change the hash | **No**, a changed row or task would have passed. It now compares every entry outside the bookkeeping trees, and the hash if there was no backfill. |
+| `call_behind_unique_index` starts without rows | Yes: with rows, the deploy is no longer one record | Yes: under the old schema both calls would succeed |
+| `retry_with_expired_token` holds the retry back | Yes: the faster probe retried before the token expired | Yes: same assertions, and it still waits for the refusal |
+| The simulator's checker decompresses entries | Outdated by compression | Yes: it compares the same bytes as before, and a batch that does not decompress fails |
+| The full-disk test's filler does not repeat | Yes: compressed, it never filled the disk | Yes |
+| A row that leaves one room is sent again to the others | Outdated by a documented change | Yes: still an exact list |
+| The history rate's test first opens another listener | Yes: the events could arrive live, which is not limited | Yes: same assertion |
+| The three narrowings in [simulator.md](simulator.md#independent-check-of-those-three-changes), 9c8ada0 | Yes, for the reasons given there | Yes: each only adds a condition or an assertion, and it matches its reason |
+| H2, aba78fe | Yes: `retryAfterMs` is documented | Yes: only the system's `overloaded` is skipped, and its outcome and status are still checked |
+
+It also read every other removed or changed line of the tests and checkers since a3cd471, and found no loosened limit. The
+hot room's 80 ms became 90 with the flag's default, and its limit on writes fell from 24 to 21. The history's marker test was replaced
+by one that checks every missing event, not the first 500. The benchmark's checker became parallel, with the same conditions.
+
+## The extended audit
+
+The same model extended the harness. The journal's head made every operation conflict with every other, so the leader could commit no
+speculation, and the earlier method could not test parallel execution at all.
+
+| Way to learn the order without a journal | Why, or why not |
+|---|---|
+| A journal for each key | Ranges and unique indexes span keys, and those are the risky reads |
+| **Replay in the order of `seq`** | Chosen. Sessions resend until each call has its `seq`, and each task emits an event. It trusts `seq` only as a claim: one wrong result, event or read refutes it. |
+
+- **The market** (`audit/app/market.ts`) is a live table with a unique index, range counts and scans, all three kinds of reference,
+  a serial key and bursts of tasks. Three sessions send 60 calls each at the same moment, four times a second, and 12% of the keys are hot. A Python model
+  checks every result, rejection, read, `$change` event, export and restored backup. The listener speaks protocol version 2.
+- **Six more faults:** the death of the leader or all nodes, or wiped disks, inside a backfill, a failing backfill and an import; an export with a paused
+  leader; a backup while the leader is killed, restored into a second cluster; and 700 concurrent slow calls of one subject.
+- **Also:** a cron task, a client whose tokens are revoked about once a second, half of the blobs incompressible, and with even seeds a
+  gateway that has only its credential.
+- **Does it see parallel execution?** In the 3 s before the first fault, the leader's metrics showed 880 to 1,330 more records than runs on the
+  executor's thread. A build without the validation of read ranges violated promise 47 within its first 300 records, on both seeds tried.
+
+| Commit | Seed | Seconds | Faults | Journal commits | Market mutations | Reads | Events | Revocations | Not held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| about 5b83a14 | 18 | 10 | 1 | 3,421 | 9,001 | 5,215 | 22,391 | | A7 |
+| about 5b83a14 | 19 | 240 | 39 | 46,450 | 109,741 | 68,303 | 326,280 | | H3 |
+| about 5b83a14 | 20 | 240 | 45 | 47,331 | 109,801 | 67,407 | 329,023 | | H3 |
+| ac18d6a | 21 | 220 | 42 | 59,266 | 113,521 | 83,447 | 399,362 | 234 | A7, H4 |
+| ac18d6a | 22 | 220 | 39 | 55,874 | 114,541 | 79,054 | 379,381 | 229 | none |
+| ac18d6a | 23 | 220 | 39 | 56,939 | 113,221 | 80,859 | 389,769 | 233 | A7 |
+| 1017660 | 24 | 400 | 68 | 93,212 | 188,041 | 130,661 | 633,247 | 399 | none |
+| 1017660 | 25 | 400 | 68 | 93,903 | 190,861 | 132,460 | 638,875 | 391 | none |
+| 1017660 | 26 | 400 | 71 | 96,567 | 196,201 | 136,957 | 653,960 | 404 | none |
+| 1017660 | 27 | 400 | 74 | 101,321 | 198,481 | 143,425 | 678,752 | 418 | none |
+
+They ran two to four at once on the busy 32-core machine. The first binary had no `ctx.revoke`, so those calls failed, which its runs reported under promise
+24. Four runs with only the overload fault, two before and two after the fix of A7, had no finding: it needs a slow machine or the direct reproduction.
+
+| Id | Finding | Reproduction | State |
+|---|---|---|---|
+| A7 | A6 was fixed only for callers with one call at a time. Sessions with 6 or 60 pending were still refused during another caller's overload. | Seeds 18, 21 and 23; directly, about a quarter of a second subject's calls | Fixed in e081192; see [overload.md](overload.md#pipelined-calls-beside-one-callers-overload) |
+| A8 | An export whose rows refer to later rows of their table is refused by `curlew import`, although the page promised that exports import. Nothing is imported, and the error names both lines. | Row 1 refers to row 601 | Documented |
+
+**H3, a fault of the harness.** The new listener took every heartbeat for the end of its record. After a resume inside a record, a heartbeat may repeat
+that cursor. Only a repeated cursor is now exempt. The failed runs had not recorded the heartbeat's cursor, but the finding has not recurred under that rule. Nobody else has reviewed it.
+
+**H4, a signal from outside.** A leader that the harness had paused ended with SIGHUP, which the harness never sends. The shell that had started the run exited during that
+pause, which is the likely source. Later runs had a session of their own. A node without TLS does not handle SIGHUP.
+
+These were tried once each on 1017660, in 35 checks of a throwaway script. All held, apart from A8.
+
+| No. | Promise |
+|--:|---|
+| 58 | A gateway credential mints no token, administers nothing and starts no node; its gateway refuses admins and wrong signatures |
+| 59 | An import with a wrong type, a repeated key or a missing reference in its last line imports nothing; one during a backfill is indexed |
+| 60 | A cancelled deploy changes nothing, also if the leader then dies |
+| 61 | A backup whose node dies has no `backup.json`, and a second attempt completes it; a damaged one, or a live cluster, refuses a restore |
+| 62 | A backup holds revocations, and a backfill in progress, which the restored cluster finishes |
+| 63 | A rotation of the secret under calls loses and repeats none, and then refuses the old tokens |
+| 64 | Without a majority, only `export --local` answers |
+
+Still not audited: 37 to 39, the client libraries, outside logins, origin checks, the console, cron across a clock change, CSV files, and
+what a stolen credential can do on the peer port.
