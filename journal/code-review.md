@@ -60,3 +60,33 @@ The effect on a failover's stall was not measured.
 - The two loopback results above may not hold on a slow network, where a large entry also delays heartbeats.
 - A failed task without a key is kept for ever, and a recurring one cannot be cancelled, except by a deploy that drops it.
 - The router validates HTTP arguments on its own thread, and a deploy builds an index inside one apply.
+
+## A second review: where the newer features meet
+
+Another model that had written none of the code read speculation, staged deploys, the history, the outcome table, exports,
+imports, backups and the pin cap. Its findings are model-labelled. It read code and ran unit tests, and started no cluster.
+
+| Bug | Cause | Fix | Evidence |
+|---|---|---|---|
+| A stalled or killed `curlew export` stopped a node under heavy writes. | An idle export held its version for 300 s. At the pin cap the applier pauses, and stops the node after 120 s. | Open exports check the cap every 50 ms, and end when it is reached. | `stalled_export_releases_its_version_at_the_pin_cap` failed before the fix, with a pause of 300 s. |
+| A checkpoint or a backup that needed more than 120 s after reaching the cap stopped the node. | The applier took any holder to be stuck. A large state on a slow disk takes that long. | Each step of a checkpoint at the cap restarts the 120 s. | Found by reading. A test covers the applier's side, and none the checkpointer's message. |
+
+The first fix has a cost: an export of a large table fails if writes reach the cap before it finishes. Waiting for it would
+let a client's speed stop the node's writes.
+
+Ruled out, by reading only:
+
+- **Speculation.** Cascades, reference checks, published rows, unique checks, serials and revocations all read through the
+  tracked store. An unkeyed task pins its record's number. Applying a deploy replaces the overlay, which refuses every older
+  speculation. Imports and deploys are never offered.
+- **Backfill.** Its progress is in the trees, so a checkpoint holds it. Deferred index writes are flushed before it reads.
+  Of two conflicting rows, the later to enter the index finds the other.
+- **History.** Every removal raises the floor or leaves a marker, and a room outlasts its sealed chunks.
+- **Outcomes.** A call at or below its session's highest number never runs, whether or not its outcome spilled.
+- **Slow clients.** A backup's reader pins files, and no version. A verification times out after 10 s.
+
+Open:
+
+- Writes wait while a checkpoint finishes at the cap, however long that takes.
+- A restore resumes a staged deploy that the backup holds, or rolls it back if its call can no longer be admitted. This review did not run that.
+- The `unsafe` code of the tree and of the interpreter binding was not reviewed, nor was the import command's side of an interruption.

@@ -73,7 +73,7 @@ thread drops a version last pays the third column. A record took about 390 bytes
 - **The pin limit** is a quarter of the live size, and at least 256 MiB. Past it, a running checkpoint stops throttling.
   At twice the limit the applier pauses until the old version is dropped, because readers hold plain slices and a snapshot
   cannot be revoked. Abandoning the checkpoint was rejected, because under steady load none would ever finish. A version
-  that is still held after a pause of 120 s stops the node, since only a stuck thread holds one so long. What counts is
+  that is still held after a pause of 120 s stops the node, unless a checkpoint still advances (`code-review.md`). What counts is
   the memory added since the oldest snapshot: counting all pinned nodes would pause the node when a table is dropped
   during a checkpoint, though that takes no new memory.
 - **Unchanged ranges.** A node's key range never widens without a new node, so its birth bounds the last change in that

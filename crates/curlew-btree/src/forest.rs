@@ -20,6 +20,7 @@ struct Shared {
     /// The versions of dropped snapshots. The lock orders a snapshot's reads before the frees.
     released_versions: Mutex<Vec<u64>>,
     is_pin_limit_exceeded: AtomicBool,
+    is_pin_cap_reached: AtomicBool,
     /// The memory of the forest once that is dropped.
     orphaned_memory: Mutex<Option<Memory>>,
 }
@@ -42,7 +43,6 @@ pub struct Forest {
 pub struct Snapshot {
     roots: Box<[Root]>,
     version: u64,
-    is_pin_cap_reached: bool,
     shared: Arc<Shared>,
 }
 
@@ -169,10 +169,10 @@ impl Forest {
 
         let (is_exceeded, is_pin_cap_reached) = self.memory.check_pin_limits();
         self.shared.is_pin_limit_exceeded.store(is_exceeded, Ordering::Relaxed);
+        self.shared.is_pin_cap_reached.store(is_pin_cap_reached, Ordering::Relaxed);
         Snapshot {
             roots: self.roots.as_slice().into(),
             version: self.memory.pin_version(),
-            is_pin_cap_reached,
             shared: self.shared.clone(),
         }
     }
@@ -234,10 +234,10 @@ impl Snapshot {
         self.shared.is_pin_limit_exceeded.load(Ordering::Relaxed)
     }
 
-    /// Returns whether older snapshots pinned twice that limit when this one was taken. To hold the cap,
+    /// Returns whether the forest's snapshots pinned twice that limit when its newest was taken. To hold the cap,
     /// the writer must write nothing until it takes a snapshot for which this is false.
     pub fn is_pin_cap_reached(&self) -> bool {
-        self.is_pin_cap_reached
+        self.shared.is_pin_cap_reached.load(Ordering::Relaxed)
     }
 }
 

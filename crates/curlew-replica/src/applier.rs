@@ -14,7 +14,7 @@ use crate::{DriverInput, ExecutorInput, Measurement, Now, Outbox, Output, Router
 const MAX_RECORDS_PER_VERSION: usize = 128;
 /// How often a paused applier checks whether the old versions that reached their cap are gone.
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The longest such pause. A checkpoint ends sooner, so the version's holder is then taken to be stuck.
+/// The longest such pause in which no checkpoint advances. The version's holder is then taken to be stuck.
 const MAX_PIN_PAUSE: Duration = Duration::from_secs(120);
 
 /// An input of the [`Applier`].
@@ -25,6 +25,8 @@ pub enum ApplierInput {
     FeedExecutor(bool),
     /// Asks for the current version, to write a checkpoint from.
     PinVersion,
+    /// A checkpoint has advanced at the pin cap, so the version that it holds will be dropped.
+    CheckpointAdvanced,
     /// Replaces the state.
     ReplaceState(Replacement),
     /// The router has let go of the state that is to be replaced.
@@ -43,7 +45,7 @@ pub struct Applier {
     is_feeding_executor: bool,
     /// What replaces the state once the router has released it.
     replacement: Option<Replacement>,
-    /// When applying stopped because old versions pin too much memory.
+    /// When applying stopped because old versions pin too much memory, or a checkpoint last advanced since.
     paused_at: Option<Duration>,
 }
 
@@ -154,7 +156,7 @@ impl Applier {
 impl StateMachine for Applier {
     type Input = ApplierInput;
 
-    fn handle_input(&mut self, _now: Now, input: ApplierInput, outbox: &mut Outbox) {
+    fn handle_input(&mut self, now: Now, input: ApplierInput, outbox: &mut Outbox) {
         match input {
             ApplierInput::Entries(entries) => self.entries.extend(entries),
             ApplierInput::FeedExecutor(is_feeding) => {
@@ -167,6 +169,7 @@ impl StateMachine for Applier {
                     self.applied.clone(),
                 )));
             }
+            ApplierInput::CheckpointAdvanced => self.paused_at = self.paused_at.and(Some(now.monotonic)),
             ApplierInput::ReplaceState(replacement) => {
                 self.entries.clear();
                 self.replacement = Some(replacement);
@@ -248,6 +251,21 @@ mod tests {
         drop(old_versions);
         assert!(!run_steps(&mut applier, MAX_PIN_PAUSE * 2, &mut outbox));
         assert_eq!(applier.version.seq(), Seq(3));
+    }
+
+    #[test]
+    fn slow_checkpoint_does_not_stop_the_node_while_it_advances() {
+        let mut outbox = Outbox::new("n1".into());
+        let (mut applier, _old_versions) = create_applier(&mut outbox);
+        for monotonic in (0..4).map(|count| MAX_PIN_PAUSE * count) {
+            assert!(!run_steps(&mut applier, monotonic, &mut outbox));
+            applier.handle_input(
+                Now { monotonic, wall_ms: 0 },
+                ApplierInput::CheckpointAdvanced,
+                &mut outbox,
+            );
+        }
+        assert!(run_steps(&mut applier, MAX_PIN_PAUSE * 5, &mut outbox));
     }
 
     #[test]

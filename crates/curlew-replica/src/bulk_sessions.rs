@@ -35,7 +35,7 @@ impl<Session> BulkSessions<Session> {
         let Some((session, expires_at)) = self.sessions.get_mut(&id) else {
             return Err(create_precondition_error(format!(
                 "the {} is not open on this node: it was idle for {BULK_SESSION_TIMEOUT:?}, the node has \
-                 restarted or replaced its state, or the request reached another node",
+                 restarted, replaced its state or needed the memory, or the request reached another node",
                 self.kind
             )));
         };

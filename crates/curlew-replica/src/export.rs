@@ -13,6 +13,8 @@ use crate::import::find_table;
 
 /// A page ends with the first row that takes it to this size.
 const TARGET_PAGE_BYTES: usize = 1 << 20;
+/// How often open exports check the pin cap. It bounds the pause that one can cause in the applier.
+const PIN_CAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Export {
     version: Version,
@@ -77,7 +79,13 @@ impl Exports {
         self.0.clear();
     }
 
+    /// Ends the idle exports, and all of them at the pin cap, where the applier would wait for their
+    /// clients. Returns when to call it again.
     pub fn remove_expired(&mut self, now: Duration) -> Option<Duration> {
-        self.0.remove_expired(now)
+        if self.0.iter_mut().any(|export| export.version.store().is_pin_cap_reached()) {
+            tracing::warn!("ending the open exports, because old versions pin too much memory");
+            self.close_all();
+        }
+        self.0.remove_expired(now).map(|expires_at| expires_at.min(now + PIN_CAP_POLL_INTERVAL))
     }
 }

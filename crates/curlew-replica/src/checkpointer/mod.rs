@@ -240,7 +240,12 @@ impl Checkpointer {
         }
         let bytes_per_s = (!self.is_cluster_idle).then_some(self.bytes_per_s);
         let summary = match write.run_step(now, bytes_per_s, self.run_parallel) {
-            Ok(WriterStep::Advanced { .. }) => return Ok(Some(write.step_at)),
+            Ok(WriterStep::Advanced { .. }) => {
+                if write.writer.source().0.store().is_pin_cap_reached() {
+                    outbox.push(Output::Applier(ApplierInput::CheckpointAdvanced));
+                }
+                return Ok(Some(write.step_at));
+            }
             Ok(WriterStep::Committed(checkpoint)) => {
                 self.backups.handle_written(&checkpoint, &write.writer.source().0, self.run_parallel);
                 let summary = summarize_checkpoint(&checkpoint);

@@ -1,6 +1,7 @@
 //! Tests that drive one state machine by hand, over a state with a small application.
 
 mod executor;
+mod export;
 mod query_queue;
 mod router;
 mod speculation;
@@ -70,13 +71,16 @@ fn create_call(name: &str, id: u128) -> ForwardedCall {
 
 /// Returns a state in which `APPLICATION` is deployed.
 fn create_state() -> State {
+    deploy_application(State::new())
+}
+
+fn deploy_application(mut state: State) -> State {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), APPLICATION).unwrap();
     let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
     let mut interpreter = Interpreter::new(TestHost(|_: &str| {}));
     let manifest = interpreter.describe_bundle(&bundle.code, &bundle.source_map).unwrap();
 
-    let mut state = State::new();
     state.set_epoch(EPOCH, StateConfig::default());
     let mut overlay = Overlay::new(state.publish());
     let deploy = overlay.prepare_deploy(manifest, &[]).unwrap();
