@@ -31,21 +31,28 @@ The faults of the second run, in order. The first run had the same kinds without
 | The leader's disk limited to 10 IOPS | 20 s |
 | Power loss of the leader, and its directory deleted | 3 s |
 
+The third run had 8-core machines and `--duration-s 200`. It had the same faults, with the leader's first power loss moved
+to after that of all five, within the follower's pause, which lasted 92 s.
+
 ## Results
 
 Each commit ran once.
 
-| | About `155c23c` | `9c8ada0` |
-|---|--:|--:|
-| Writes checked | 298,195 | 298,346 |
-| Reads checked | 1,194,946 | 1,195,852 |
-| Violations | 0 | 0 |
-| Failed calls | 0 | 0 |
-| Gaps | 0 | 0 |
-| Elections | 7 | 7 |
-| Handover from the leader with the slow disk | after about 8 s | within about 7 s |
+| | About `155c23c` | `9c8ada0` | `136aee4` |
+|---|--:|--:|--:|
+| Writes checked | 298,195 | 298,346 | 214,539 |
+| Reads checked | 1,194,946 | 1,195,852 | 860,924 |
+| Violations | 0 | 0 | 0 |
+| Failed calls | 0 | 0 | 0 |
+| Gaps | 0 | 0 | 0 |
+| Elections | 7 | 7 | 7 |
+| Handover from the leader with the slow disk | after about 8 s | within about 7 s | within about 11 s |
 
 In the second run the paused node and the wiped node each installed a checkpoint, and all five state hashes were equal at
 the end. The longest write stall was 6.1 s, which matches the partition without a majority. The write p50 was 11 ms, the
 p99 5.1 s and the maximum 8.9 s. These latencies include the outages, on a
 tunnelled network with round trips of about 2 ms and processors of varying speed, so they are not speed figures.
+
+In the third run, too, both nodes installed a checkpoint and the five hashes were equal. The longest write stall was 6.2 s,
+the write p50 11 ms, the p99 5.5 s and the maximum 8.8 s. The time at which the disk limit took effect is known only to
+within 10 s, so the handover's figure is an upper bound.

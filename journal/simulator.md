@@ -111,6 +111,8 @@ No check, limit or schedule was changed.
 
 Each of the four tests fails with the fixes taken out. With them, seeds 0 to 99,999 ran once at `7a0a81a`, and all passed.
 
+Seeds 0 to 19,999 then passed at `5662022`, and seeds 0 to 99,999 at `136aee4`. Each ran once.
+
 ## Planted bugs
 
 `curlew-sim plant`, at commit `c416b80`. All 20 are caught.
