@@ -111,7 +111,7 @@ No check, limit or schedule was changed.
 
 Each of the four tests fails with the fixes taken out. With them, seeds 0 to 99,999 ran once at `7a0a81a`, and all passed.
 
-Seeds 0 to 19,999 then passed at `5662022`, and seeds 0 to 99,999 at `136aee4`. Each ran once.
+Seeds 0 to 19,999 then passed at `5662022`, and seeds 0 to 99,999 at `136aee4` and at `91d556e`. Each ran once.
 
 ## Planted bugs
 
