@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_client::{Client, ClientOptions, CoreConfig, Endpoints, HttpClient, Reply, TokenSource};
 use curlew_gateway::token::{TokenKey, read_unix_time_ms};
-use curlew_protocol::admin::{AdminRequest, VerifyReport};
+use curlew_protocol::admin::{AdminRequest, LogPage, VerifyReport};
 use curlew_protocol::link::{NodeStatus, Role};
 use curlew_types::{ADMIN_ROLE, ClusterSecret, Payload, Seq};
 use futures_util::future::join_all;
@@ -138,6 +138,23 @@ impl ClusterAccess {
     /// Waits for a ready leader, and returns its index among the URLs and its status.
     pub async fn wait_for_leader(&self) -> Result<(usize, NodeStatus), BenchError> {
         self.wait_for_statuses("a leader", find_leader).await
+    }
+
+    /// Waits until the leader's log no longer holds the record `seq`.
+    pub(crate) async fn wait_for_compaction(&self, seq: Seq) -> Result<(), BenchError> {
+        let deadline = tokio::time::Instant::now() + RECOVERY_TIMEOUT;
+        while tokio::time::Instant::now() < deadline {
+            let (index, _) = self.wait_for_leader().await?;
+            let leader =
+                Self::with_ca_file(&self.list_urls()[index..=index], &self.secret, self.ca_file.as_deref())?;
+            let page = leader.http.send_admin::<LogPage>(&AdminRequest::ReadLog { from: None }).await;
+            let first_seq = page.map(|page| page.next.0 - page.lines.len() as u64);
+            if first_seq.is_ok_and(|first_seq| first_seq > seq.0) {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Err(BenchError::Timeout(format!("the leader to compact its log past record {seq}")))
     }
 
     /// Waits until the node at `index` is ready, and has applied what the leader had applied just before.

@@ -308,7 +308,12 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     let index = find_follower(cluster, timeline, 1).await?;
     let install_count = count_checkpoint_installs(cluster, index)?;
     cluster.nodes_mut()[index].pause()?;
-    tokio::join!(timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]), tokio::time::sleep(MIN_PAUSE));
+    // The follower's socket still takes some records, but not those of several seconds.
+    tokio::time::sleep(MIN_PAUSE / 3).await;
+    let (_, leader) = timeline.access.wait_for_leader().await?;
+    tokio::join!(timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]), tokio::time::sleep(MIN_PAUSE * 2 / 3));
+    // A log is compacted only after a checkpoint, and those of a large state are minutes apart.
+    timeline.access.wait_for_compaction(leader.applied_seq).await?;
     cluster.nodes_mut()[index].resume()?;
     watch_for_exits(cluster, timeline.measure_catch_up(index)).await?;
     require_checkpoint_install(cluster, timeline, index, install_count)?;
