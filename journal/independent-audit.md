@@ -9,7 +9,8 @@ delivered events, all 25 promises that the harness checks held, and no deadline 
 defect in how gateways chose addresses (A4). Checks by hand found one bug in the HTTP server (A5) and three small
 differences from the documents. Power loss and scale were not audited. [The repeat](#the-repeat) on 9c8ada0 held too, and
 found one weakness of overload control (A6). [The extended audit](#the-extended-audit) covers the later features. It found
-no wrong answer, and one more weakness of overload control (A7).
+no wrong answer, and one more weakness of overload control (A7), which is fixed. In [its repeat](#the-repeat-of-the-extended-audit)
+on bd4baa9 and 6fcbbce, all 36 promises that the harness checks held.
 
 ## The problem
 
@@ -198,6 +199,7 @@ tightened tests are in aab0988, after which simulator seeds 0 to 999 pass, with 
 | A row that leaves one room is sent again to the others | Outdated by a documented change | Yes: still an exact list |
 | The history rate's test first opens another listener | Yes: the events could arrive live, which is not limited | Yes: same assertion |
 | The three narrowings in [simulator.md](simulator.md#independent-check-of-those-three-changes), 9c8ada0 | Yes, for the reasons given there | Yes: each only adds a condition or an assertion, and it matches its reason |
+| The memory test has a watchdog instead of a final assertion | No; it was extended to a node | Yes: the same 192 MiB, checked once more at the end |
 | H2, aba78fe | Yes: `retryAfterMs` is documented | Yes: only the system's `overloaded` is skipped, and its outcome and status are still checked |
 
 It also read every other removed or changed line of the tests and checkers since a3cd471, and found no loosened limit. The
@@ -236,6 +238,9 @@ speculation, and the earlier method could not test parallel execution at all.
 | 1017660 | 25 | 400 | 68 | 93,903 | 190,861 | 132,460 | 638,875 | 391 | none |
 | 1017660 | 26 | 400 | 71 | 96,567 | 196,201 | 136,957 | 653,960 | 404 | none |
 | 1017660 | 27 | 400 | 74 | 101,321 | 198,481 | 143,425 | 678,752 | 418 | none |
+| 143be82 | 28 | 220 | 40 | 65,060 | 102,961 | 87,041 | 423,600 | 222 | none |
+| 143be82 | 29 | 220 | 40 | 65,112 | 108,541 | 88,239 | 420,439 | 226 | none |
+| 143be82 | 30 | 220 | 43 | 66,365 | 113,641 | 90,495 | 441,770 | 234 | none |
 
 They ran two to four at once on the busy 32-core machine. The first binary had no `ctx.revoke`, so those calls failed, which its runs reported under promise
 24. Four runs with only the overload fault, two before and two after the fix of A7, had no finding: it needs a slow machine or the direct reproduction.
@@ -265,3 +270,35 @@ These were tried once each on 1017660, in 35 checks of a throwaway script. All h
 
 Still not audited: 37 to 39, the client libraries, outside logins, origin checks, the console, cron across a clock change, CSV files, and
 what a stolen credential can do on the peer port.
+
+## The repeat of the extended audit
+
+Six new seeds ran three at once, at idle priority, beside other load tests. The two commits have the same server code. Every run had all 32 kinds
+of fault, and no deadline was missed. No run is left out.
+
+| Commit | Seed | Seconds | Faults | Journal commits | Market mutations | Reads | Events | Revocations | Not held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| bd4baa9 | 31 | 230 | 41 | 52,983 | 112,261 | 74,422 | 359,334 | 228 | none |
+| bd4baa9 | 32 | 230 | 42 | 53,262 | 113,341 | 75,033 | 364,098 | 230 | none |
+| bd4baa9 | 33 | 230 | 43 | 52,876 | 115,441 | 74,875 | 362,293 | 235 | none |
+| 6fcbbce | 34 | 220 | 35 | 30,359 | 86,821 | 45,202 | 220,678 | 171 | none |
+| 6fcbbce | 35 | 220 | 36 | 32,633 | 91,381 | 48,607 | 234,868 | 191 | none |
+| 6fcbbce | 36 | 220 | 36 | 31,305 | 88,861 | 47,551 | 223,080 | 185 | none |
+| Total | | | 233 | 253,418 | 608,106 | 365,690 | 1,764,351 | 1,240 | |
+
+The harness prints promises 47 to 57 as 26 to 36. Each verdict is that of all six runs.
+
+| No. | Promise | Verdict |
+|--:|---|---|
+| 1 to 25 | [As above](#promises-and-verdicts) | Each held, over 233 hash comparisons, 79 checkpoint installs and 29 isolated streams |
+| 47 | A backlog of calls and tasks has the results of serial execution | Held |
+| 48 | References restrict, cascade and set null | Held |
+| 49 | A join's result plus its `$change` events is the table's state | Held, for 375,168 events of the market |
+| 50 | A cron task runs once at each match, across deploys and failovers | Held, for 656 runs |
+| 51 | An index built under writes and faults has exactly the table's rows | Held, in 15 deploys; 6 were interrupted after their backfill had begun |
+| 52 | A backfill that finds a violation fails the deploy and changes nothing | Held, in 7 deploys |
+| 53 | An import commits each row once, also through a failover | Held, in 7 interrupted imports |
+| 54 | An export is one committed state, with every earlier write | Held |
+| 55 | A restore has the backup's state and outcomes, and old cursors get a gap | Held, in 8 restores |
+| 56 | A revoked token gets no later commit, read or event; a new one works | Held; 7,416 calls were refused |
+| 57 | One caller's overload gets no other caller refused (45 above) | Held; the overloading caller was refused 3,752 times |
