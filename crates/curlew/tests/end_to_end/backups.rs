@@ -191,6 +191,7 @@ fn an_interrupted_backup_resumes_through_a_gateway() {
     std::fs::remove_file(directory.path().join("backup.json")).unwrap();
     std::fs::write(find_largest_range_file(directory.path()), "torn").unwrap();
     let index = source.add_gateway(Vec::new()).unwrap();
+    source.wait_until_ready().unwrap();
     let mut command = source.create_command();
     command.arg("backup").arg(directory.path()).args(["--url", &source.gateways()[index].url()]);
     let summary = run_successful(command.arg("--secret-file").arg(source.secret_file()));

@@ -141,6 +141,7 @@ fn a_standalone_gateway_reports_a_listener_that_does_not_read() {
         export const publish = mutation({ handler(ctx) { ctx.emit(news, null, "item", "x".repeat(50_000)); } });"#;
     cluster.deploy(create_application(source).path()).unwrap();
     let index = cluster.add_gateway(Vec::new()).unwrap();
+    cluster.wait_until_ready().unwrap();
     let urls = [cluster.gateways()[index].url()];
     let (admin, token) = (create_caller(&cluster, "admin", "admin"), cluster.mint_token("ann", &[]).unwrap());
     wait_for_sum(&urls, &token, "curlew_ready", |sum| sum == 1.0);
