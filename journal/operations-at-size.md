@@ -1,0 +1,19 @@
+# Backup, a deploy and catching up at full size, on a busy machine
+
+`curlew-bench` at 60 million rows, 400,000 tasks and 200,000 connections, once each, without LTO. The 32-core AMD EPYC virtual machine
+was **also compiling and running tests** (load average 15 to 90), so the checks count and the latencies are upper bounds.
+[full-size.md](full-size.md) has the runs on an idle machine. No run had a violation, a failed call or a gap notice.
+
+| Commit | Arguments | Result |
+|---|---|---|
+| `1017660` | `peak --duration-s 120 --action '$CURLEW_BIN backup DIR'` | The backup took 33.3 s for 5.5 GiB. Write p99 was 21.5 ms before and 15.7 ms during it, and no delivery was late during it. |
+| `1017660` | `curlew restore DIR` of that backup, into five empty nodes | 83 s. It printed the backup's sequence number and state hash, and `curlew verify` then gave five equal hashes. |
+| `1017660` | `peak --duration-s 450 --action deploy --action-at-s 45` | The field and the index were usable after 333 s. Write p99 was 21.2 ms before and 9.4 ms during it, with a late share of 0.025% during it. Largest node 10.9 GB. |
+| `bd4baa9` | `catch-up --duration-s 300` | **No result:** the paused node needed no checkpoint. |
+| `6fcbbce` | `catch-up --duration-s 360` | Serving again after 37 s (paused) and 53 s (wiped), with one transfer each. Late share 0.070%, write p99 16.8 ms, largest node 10.4 GB. **Two elections**, with a longest stall of 130 ms. |
+
+- The deploy's "before" is inflated, because the machine became quieter during the run. Against `peak` on an idle machine (7.1 ms), the
+  9.4 ms is 1.3 times.
+- The first `catch-up` paused the follower for 75 s. A log is compacted only after a checkpoint, and at this size each node writes one about
+  every 110 s. The profile now keeps the follower paused until the leader's log has moved past it.
+- The two elections were not diagnosed, since the nodes' logs were not kept. The test suite was running beside the benchmark.
