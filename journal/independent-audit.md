@@ -251,7 +251,7 @@ They ran two to four at once on the busy 32-core machine. The first binary had n
 | A8 | An export whose rows refer to later rows of their table is refused by `curlew import`, although the page promised that exports import. Nothing is imported, and the error names both lines. | Row 1 refers to row 601 | Documented |
 
 **H3, a fault of the harness.** The new listener took every heartbeat for the end of its record. After a resume inside a record, a heartbeat may repeat
-that cursor. Only a repeated cursor is now exempt. The failed runs had not recorded the heartbeat's cursor, but the finding has not recurred under that rule. Nobody else has reviewed it.
+that cursor. Only a repeated cursor is now exempt. The failed runs had not recorded the heartbeat's cursor, but the finding has not recurred under that rule. A second, model-labelled check agreed: a cursor that the listener already holds claims nothing new.
 
 **H4, a signal from outside.** A leader that the harness had paused ended with SIGHUP, which the harness never sends. The shell that had started the run exited during that
 pause, which is the likely source. Later runs had a session of their own. A node without TLS does not handle SIGHUP.
