@@ -19,7 +19,7 @@ was **also compiling and running tests** (load average 15 to 90), so the checks 
   every 110 s. The profile now keeps the follower paused until the leader's log has moved past it.
 - The two elections were not diagnosed, since the nodes' logs were not kept. The test suite was running beside the benchmark.
 - The rolling restart was not diagnosed or repeated. A full build and the test suite ran beside it. The same profile fails no call at
-  [10,000 connections](feature-timing.md). Commits never stalled for long, so I suspect the clients of the restarted gateways: about 11,000
+  [10,000 connections](feature-timing.md). The load was steady through the nodes' restarts, until about 150 s, so I suspect the clients of the restarted gateways: about 11,000
   reconnect each time, and a client that waits 450 ms for a busy gateway reconnects too, which could feed itself. That is a guess.
 
 ## The cost of metrics, revocation and origin checks
