@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use crate::planted_bugs::{BUGS, Bug};
 
 /// What the simulator's build reads. Other directories, such as `target`, are not copied.
-const COPIED_PATHS: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "sdk"];
+const COPIED_PATHS: [&str; 5] = ["Cargo.toml", "Cargo.lock", "console", "crates", "sdk"];
 
 fn get_workspace_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
