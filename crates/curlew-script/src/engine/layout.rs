@@ -1,6 +1,6 @@
 //! Mirrors the structs of `quickjs.c` that the binding accesses directly, because the engine's API for them is slow.
 //!
-//! `Cargo.toml` pins the engine's exact version, and [`Scope::verify_layout`](super::Scope::verify_layout) checks
+//! `curlew-quickjs` pins the engine's exact version, and [`Scope::verify_layout`](super::Scope::verify_layout) checks
 //! the mirrors against each new runtime. Bit fields are in the order of little-endian GCC and Clang.
 
 use std::ffi::c_void;

@@ -2,6 +2,7 @@
 
 mod builtins;
 mod context;
+mod engine_patches;
 mod errors;
 mod fixture;
 mod isolation;
