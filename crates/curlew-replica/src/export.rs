@@ -1,12 +1,12 @@
-//! Serves the rows of a table from a pinned version, a page at a time.
+//! Serves the rows of tables from a pinned version, a page at a time.
 
 use std::time::Duration;
 
 use curlew_btree::{Direction, KeyRange};
-use curlew_protocol::admin::{Binary, BulkSessionId, RowPage, TableSnapshot};
+use curlew_protocol::admin::{Binary, BulkSessionId, RowPage, TableSnapshot, TableSummary};
 use curlew_protocol::codec::encode_link_message;
 use curlew_state::Version;
-use curlew_types::{CallError, TableId};
+use curlew_types::{CallError, TableId, TableSchema};
 
 use crate::bulk_sessions::{BULK_SESSION_TIMEOUT, BulkSessions, create_precondition_error};
 use crate::import::find_table;
@@ -18,7 +18,6 @@ const PIN_CAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Export {
     version: Version,
-    table: TableId,
     /// The last request at which the node's pinned versions were within their memory limit.
     within_limit_at: Duration,
 }
@@ -35,20 +34,30 @@ impl Exports {
         now: Duration,
         id: BulkSessionId,
         version: Version,
-        table_name: &str,
+        table_names: &[String],
     ) -> Result<TableSnapshot, CallError> {
-        let schema = find_table(version.catalog(), table_name)?;
-        let (table, seq, mut encoded_schema) = (schema.id, version.seq(), Vec::new());
-        encode_link_message(schema, &mut encoded_schema);
-        let row_count = version.get_rows(table).len() as u64;
-        self.0.insert(now, id, Export { version, table, within_limit_at: now })?;
-        Ok(TableSnapshot { id, seq, row_count, schema: Binary(encoded_schema.into()) })
+        let summarize_table = |schema: &TableSchema| {
+            let mut encoded_schema = Vec::new();
+            encode_link_message(schema, &mut encoded_schema);
+            let row_count = version.get_rows(schema.id).len() as u64;
+            TableSummary { row_count, schema: Binary(encoded_schema.into()) }
+        };
+        let tables = if table_names.is_empty() {
+            version.catalog().tables().map(summarize_table).collect()
+        } else {
+            let schemas = table_names.iter().map(|name| find_table(version.catalog(), name));
+            schemas.map(|schema| schema.map(summarize_table)).collect::<Result<_, _>>()?
+        };
+        let seq = version.seq();
+        self.0.insert(now, id, Export { version, within_limit_at: now })?;
+        Ok(TableSnapshot { id, seq, tables })
     }
 
     pub fn read_rows(
         &mut self,
         now: Duration,
         id: BulkSessionId,
+        table: TableId,
         start_key: &[u8],
     ) -> Result<RowPage, CallError> {
         let export = self.0.renew(now, id)?;
@@ -60,7 +69,13 @@ impl Exports {
                 "the export was read so slowly that its snapshot held too much of the node's memory",
             ));
         }
-        let tree = export.version.get_rows(export.table);
+        if export.version.catalog().get_table_by_id(table).is_none() {
+            return Err(create_precondition_error(format!(
+                "the export has no table with the id {}",
+                table.0
+            )));
+        }
+        let tree = export.version.get_rows(table);
         let mut cursor = tree.range(KeyRange::starting_at(start_key), Direction::Ascending);
         let mut rows = Vec::new();
         while let Some((_, row)) = cursor.get_entry().filter(|_| rows.len() < TARGET_PAGE_BYTES) {

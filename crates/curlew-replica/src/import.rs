@@ -3,7 +3,7 @@
 use curlew_protocol::admin::{Binary, IMPORT_PROCEDURE, ImportArguments, RequiredRow};
 use curlew_state::{MissingTarget, Overlay, Transaction, Version};
 use curlew_types::msgpack::Reader;
-use curlew_types::{Access, Auth, CallError, CallResult, Catalog, Payload, SystemCode, TableSchema};
+use curlew_types::{Access, Auth, CallError, CallResult, Catalog, Payload, SystemCode, TableId, TableSchema};
 
 pub(crate) fn find_table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a TableSchema, CallError> {
     catalog.get_table(name).ok_or_else(|| {
@@ -19,15 +19,19 @@ pub(crate) fn run_import(transaction: &mut Transaction<'_>, auth: &Auth, argumen
     write_rows(transaction, arguments)
 }
 
-/// Runs an import's call on an overlay that is then dropped. Returns the rows of the same table that it
-/// refers to and that are missing, because the import's earlier calls may add them.
-pub(crate) fn check_import(version: Version, arguments: &Payload) -> Result<Vec<RequiredRow>, CallError> {
+/// Runs an import's call on an overlay that is then dropped. Returns the rows of `tables` that it
+/// refers to and that are missing, because the import's other calls may add them.
+pub(crate) fn check_import(
+    version: Version,
+    arguments: &Payload,
+    tables: &[TableId],
+) -> Result<Vec<RequiredRow>, CallError> {
     let (time_ms, mut overlay) = (version.time_ms(), Overlay::new(version));
     let mut transaction = overlay.begin(time_ms);
     write_rows(&mut transaction, arguments)?;
-    let convert_target = |MissingTarget { row_index, is_same_table, key, description }| {
-        if is_same_table {
-            return Ok(RequiredRow { row_index, key: Binary(key.into()) });
+    let convert_target = |MissingTarget { row_index, table, key, description }| {
+        if tables.contains(&table) {
+            return Ok(RequiredRow { row_index, table, key: Binary(key.into()) });
         }
         Err(attach_row_index(CallError::system(SystemCode::BrokenReference, description), row_index))
     };
@@ -45,15 +49,21 @@ fn write_rows(transaction: &mut Transaction<'_>, arguments: &Payload) -> CallRes
             format!("the import's arguments are invalid: {error}"),
         )
     };
-    let ImportArguments { table, replace, rows } = arguments.to_value().map_err(convert_error)?;
-    let table = find_table(transaction.catalog(), &table)?.id;
-    let (mut reader, mut row_index) = (Reader::new(&rows), 0);
-    while !reader.is_empty() {
-        let object = reader.skip_value().map_err(convert_error)?;
-        let result =
-            if replace { transaction.upsert(table, object) } else { transaction.insert(table, object) };
-        result.map_err(|error| attach_row_index(error, row_index))?;
-        row_index += 1;
+    let ImportArguments { replace, tables, deferred_targets } =
+        arguments.to_value().map_err(convert_error)?;
+    let mut row_index = 0;
+    for (name, rows) in &tables {
+        let (table, mut reader) = (find_table(transaction.catalog(), name)?.id, Reader::new(rows));
+        while !reader.is_empty() {
+            let object = reader.skip_value().map_err(convert_error)?;
+            let result =
+                if replace { transaction.upsert(table, object) } else { transaction.insert(table, object) };
+            result.map_err(|error| attach_row_index(error, row_index))?;
+            row_index += 1;
+        }
+    }
+    for (table, key) in &deferred_targets {
+        transaction.defer_target(*table, key);
     }
     Ok(Payload::NULL)
 }

@@ -98,18 +98,21 @@ impl StateMachine for Inspector {
                 outbox.finish_admin(address, format_log_page(from, &version, &batches));
             }
             InspectorInput::ReadTable { address, request, new_id, version } => match request {
-                TableRequest::Open { table, .. } => {
-                    outbox.finish_admin(address, self.exports.open(now.monotonic, new_id, version, &table));
+                TableRequest::Open { tables, .. } => {
+                    outbox.finish_admin(address, self.exports.open(now.monotonic, new_id, version, &tables));
                 }
-                TableRequest::ReadRows { id, start_key } => {
-                    outbox.finish_admin(address, self.exports.read_rows(now.monotonic, id, &start_key.0));
+                TableRequest::ReadRows { id, table, start_key } => {
+                    outbox.finish_admin(
+                        address,
+                        self.exports.read_rows(now.monotonic, id, table, &start_key.0),
+                    );
                 }
                 TableRequest::Close(id) => {
                     self.exports.close(id);
                     outbox.acknowledge_admin(address, Ok(()));
                 }
-                TableRequest::CheckImport(arguments) => {
-                    outbox.finish_admin(address, check_import(version, &Payload(arguments.0)));
+                TableRequest::CheckImport { arguments, tables } => {
+                    outbox.finish_admin(address, check_import(version, &Payload(arguments.0), &tables));
                 }
             },
             InspectorInput::ReleaseState => self.exports.close_all(),

@@ -61,9 +61,9 @@ enum Command {
     Log(log::Options),
     /// Compare the state hashes of all nodes
     Verify(verify::Options),
-    /// Load a table's rows from a CSV or JSON Lines file
+    /// Load tables from CSV or JSON Lines files
     Import(import::Options),
-    /// Print a table's rows as JSON Lines
+    /// Write tables as JSON Lines, all at one sequence number
     Export(export::Options),
     /// Copy the running cluster's data and application into a directory
     Backup(backup::Options),

@@ -5,7 +5,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use curlew_types::Seq;
+use curlew_types::{Seq, TableId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The built-in, admin-only mutation that writes rows. It takes [`ImportArguments`]. If a row is
@@ -118,14 +118,14 @@ pub enum RestoreRequest {
     Finish(BackupSummary),
 }
 
-/// A read of one table.
+/// A read of tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum TableRequest {
     /// Pins the current version. Responds [`TableSnapshot`].
     Open {
-        /// The table's name.
-        table: String,
+        /// The tables' names, or none for all tables.
+        tables: Vec<String>,
         /// Whether to read the node's copy as it is, without a read barrier.
         local: bool,
     },
@@ -133,14 +133,20 @@ pub enum TableRequest {
     ReadRows {
         /// The snapshot.
         id: BulkSessionId,
+        /// Any table of the snapshot's version.
+        table: TableId,
         /// [`RowPage::next_key`] of the previous page, or empty for the first.
         start_key: Binary,
     },
     /// Unpins the version. Responds `{}`.
     Close(BulkSessionId),
-    /// Runs [`IMPORT_PROCEDURE`] with these arguments, as MessagePack, and discards its writes. Responds a
-    /// list of [`RequiredRow`].
-    CheckImport(Binary),
+    /// Runs [`IMPORT_PROCEDURE`] and discards its writes. Responds a list of [`RequiredRow`].
+    CheckImport {
+        /// [`ImportArguments`], as MessagePack.
+        arguments: Binary,
+        /// All tables of the import. A reference to a missing row of any other table is an error.
+        tables: Vec<TableId>,
+    },
 }
 
 /// The response to [`TableRequest::Open`].
@@ -151,6 +157,14 @@ pub struct TableSnapshot {
     pub id: BulkSessionId,
     /// Its last record.
     pub seq: Seq,
+    /// The requested tables, in the request's order.
+    pub tables: Vec<TableSummary>,
+}
+
+/// One table of a [`TableSnapshot`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TableSummary {
     /// The rows in the table.
     pub row_count: u64,
     /// The table's `TableSchema`, in the encoding of a link.
@@ -167,12 +181,14 @@ pub struct RowPage {
     pub next_key: Option<Binary>,
 }
 
-/// A row of the imported table that must exist before a checked call can commit.
+/// A row of an imported table that must exist before a checked call can commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct RequiredRow {
     /// The index of the call's row that refers to it.
     pub row_index: usize,
+    /// Its table.
+    pub table: TableId,
     /// Its encoded primary key.
     pub key: Binary,
 }
@@ -180,10 +196,11 @@ pub struct RequiredRow {
 /// The arguments of [`IMPORT_PROCEDURE`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ImportArguments {
-    /// The table's name.
-    pub table: String,
     /// Whether a row replaces an existing one with its primary key, instead of being refused.
     pub replace: bool,
-    /// Consecutive MessagePack objects.
-    pub rows: Bytes,
+    /// Each table's name, and its rows as consecutive MessagePack objects. A table may appear several times.
+    pub tables: Vec<(String, Bytes)>,
+    /// The tables and encoded primary keys of rows that later calls write, and that this call may refer to.
+    /// Only a cycle of references that is too large for one call needs them.
+    pub deferred_targets: Vec<(TableId, Bytes)>,
 }

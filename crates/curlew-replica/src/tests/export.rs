@@ -31,14 +31,15 @@ fn stalled_export_releases_its_version_at_the_pin_cap() {
     let mut state = deploy_application(State::with_memory_config(config));
     overwrite_rows(&mut state, 2);
     let (mut exports, id) = (Exports::new(), BulkSessionId(1));
-    exports.open(Duration::ZERO, id, state.publish(), "counters").unwrap();
+    let table = state.publish().catalog().get_table("counters").unwrap().id;
+    exports.open(Duration::ZERO, id, state.publish(), &[]).unwrap();
     let wake_at = exports.remove_expired(Duration::ZERO).unwrap();
-    assert!(exports.read_rows(Duration::ZERO, id, &[]).is_ok());
+    assert!(exports.read_rows(Duration::ZERO, id, table, &[]).is_ok());
 
     overwrite_rows(&mut state, 3);
     assert!(state.publish().store().is_pin_cap_reached());
     assert!(wake_at < Duration::from_secs(1), "the applier would pause for {wake_at:?}");
     exports.remove_expired(wake_at);
     assert!(!state.publish().store().is_pin_cap_reached());
-    assert!(exports.read_rows(wake_at, id, &[]).is_err());
+    assert!(exports.read_rows(wake_at, id, table, &[]).is_err());
 }

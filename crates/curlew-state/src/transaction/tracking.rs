@@ -1,11 +1,11 @@
 //! Remembers the written rows of tables with references or `publish`, and enforces the references.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
-use curlew_types::{CallError, OnDelete, SystemCode, TableId, TableSchema, msgpack};
+use curlew_types::{CallError, OnDelete, Reference, SystemCode, TableId, TableSchema, msgpack};
 
 use super::{Resource, Transaction, Usage, create_private_error};
 use crate::encoding::Key;
@@ -25,8 +25,8 @@ pub(super) struct FirstWrite {
 pub struct MissingTarget {
     /// The number of rows that the transaction wrote before the referring one.
     pub row_index: usize,
-    /// Whether the missing row belongs in the referring row's own table.
-    pub is_same_table: bool,
+    /// The missing row's table.
+    pub table: TableId,
     /// Its encoded primary key.
     pub key: Vec<u8>,
     /// Names the reference and both keys, for admins.
@@ -39,6 +39,8 @@ pub(crate) struct TrackedRows {
     pub(super) rows: BTreeMap<(TableId, Key), FirstWrite>,
     /// The deleted rows whose referrers are yet to be deleted or changed. The first stays until all are.
     deleted_rows: Vec<(TableId, Key)>,
+    /// The missing rows that the written rows may refer to.
+    deferred_targets: BTreeSet<(TableId, Vec<u8>)>,
 }
 
 impl TrackedRows {
@@ -61,7 +63,7 @@ impl TrackedRows {
 
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+        self.rows.is_empty() && self.deferred_targets.is_empty()
     }
 }
 
@@ -119,7 +121,7 @@ impl Transaction<'_> {
                 let dangling = DanglingReference::find_in_row(&self.source, schema, reference, (key, row));
                 targets.extend(dangling.map(|dangling| MissingTarget {
                     row_index: write.order,
-                    is_same_table: reference.target == *table,
+                    table: reference.target,
                     description: format!(
                         "{}: {}",
                         catalog.describe_reference(reference),
@@ -133,12 +135,28 @@ impl Transaction<'_> {
         targets
     }
 
+    /// Permits references to the missing row at `key` of `table`. The caller must write that row in a later
+    /// transaction.
+    pub fn defer_target(&mut self, table: TableId, key: &[u8]) {
+        self.buffers.tracked_rows.deferred_targets.insert((table, key.to_vec()));
+    }
+
+    fn is_target_deferred(&self, (table, key): (&TableSchema, &[u8]), reference: &Reference) -> bool {
+        let targets = &self.buffers.tracked_rows.deferred_targets;
+        !targets.is_empty()
+            && read_row(&self.source, table.id, key)
+                .and_then(|row| table.read_target_key(reference, row))
+                .is_some_and(|target_key| targets.contains(&(reference.target, target_key)))
+    }
+
     /// Returns the tracked rows and forgets them, unless one of them breaks a reference.
     pub(super) fn take_checked_rows(&mut self) -> Result<BTreeMap<(TableId, Key), FirstWrite>, CallError> {
         let catalog = self.catalog();
         for (table, key) in self.buffers.tracked_rows.rows.keys() {
             let row = (get_linked_table(catalog, *table), key.as_slice());
-            if let Some(dangling) = DanglingReference::find_after_write(&self.source, catalog, row, |_| true)
+            let is_checked = |reference: &&Reference| !self.is_target_deferred(row, reference);
+            if let Some(dangling) =
+                DanglingReference::find_after_write(&self.source, catalog, row, is_checked)
             {
                 let message =
                     format!("the call would break the {}", catalog.describe_reference(dangling.reference));

@@ -1,26 +1,34 @@
-//! `curlew export`: prints a table as JSON Lines. The node sends stored rows, and this process formats them.
+//! `curlew export`: writes tables as JSON Lines. The node sends stored rows, and this process formats them.
 
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
-use curlew_protocol::admin::{AdminRequest, Binary, RowPage, TableRequest, TableSnapshot};
+use anyhow::{Context, ensure};
+use curlew_protocol::admin::{AdminRequest, Binary, BulkSessionId, RowPage, TableRequest};
 use curlew_protocol::codec::take_link_message;
 use curlew_types::TableSchema;
 use curlew_types::inline::Inline;
 use futures_util::{TryStreamExt, stream};
+use tempfile::NamedTempFile;
 
 use crate::admin_session::AdminSession;
 use crate::connection::ConnectionOptions;
 use crate::output::{print_notice, write_result};
 use crate::progress::create_row_bar;
-use crate::table_snapshot::{close_table, open_table};
+use crate::table_snapshot::{Snapshot, SnapshotTable, close_snapshot, format_file_stem, open_snapshot};
 
 const PARALLEL_PAGE_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The table's name
-    table: String,
+    /// The tables' names [default with --output-directory: all tables]
+    #[arg(value_name = "TABLE")]
+    tables: Vec<String>,
+    /// Write each table to TABLE.jsonl in this new or empty directory, instead of one table to standard output
+    #[arg(long, short, value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
     /// Read the addressed node's copy as it is, even without a majority
     #[arg(long)]
     local: bool,
@@ -28,24 +36,56 @@ pub struct Options {
     connection: ConnectionOptions,
 }
 
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run(mut options: Options) -> anyhow::Result<()> {
+    options.tables.sort_unstable();
+    options.tables.dedup();
+    ensure!(
+        options.output_directory.is_some() || options.tables.len() == 1,
+        "name one table, or pass --output-directory to export several or all tables"
+    );
     let mut session = AdminSession::new(options.connection.resolve()?)?;
-    let (snapshot, schema) = open_table(&mut session, options.table, options.local).await?;
-    let result = print_rows(&session, &snapshot, Arc::new(schema)).await;
-    close_table(&session, snapshot.id).await;
-    result.inspect(|()| {
-        print_notice(format_args!("exported {} rows at seq {}", snapshot.row_count, snapshot.seq))
-    })
+    let snapshot = open_snapshot(&mut session, options.tables, options.local).await?;
+    let result = match &options.output_directory {
+        Some(directory) => (write_directory(&session, &snapshot, directory).await)
+            .with_context(|| format!("cannot export to {}", directory.display())),
+        None => write_table(&session, snapshot.id, &snapshot.tables[0], write_result).await,
+    };
+    close_snapshot(&session, snapshot.id).await;
+    let row_count: u64 = snapshot.tables.iter().map(|table| table.row_count).sum();
+    result.inspect(|()| print_notice(format_args!("exported {row_count} rows at seq {}", snapshot.seq)))
 }
 
-async fn print_rows(
+/// The files get their names only when all are complete, so that a failed export leaves nothing to import.
+async fn write_directory(
     session: &AdminSession,
-    snapshot: &TableSnapshot,
-    schema: Arc<TableSchema>,
+    snapshot: &Snapshot,
+    directory: &Path,
 ) -> anyhow::Result<()> {
+    std::fs::create_dir_all(directory)?;
+    ensure!(directory.read_dir()?.next().is_none(), "the directory is not empty");
+    let mut temporary_paths = Vec::new();
+    for table in &snapshot.tables {
+        let mut file = NamedTempFile::new_in(directory)?;
+        write_table(session, snapshot.id, table, |text| Ok(file.write_all(text)?)).await?;
+        file.as_file().sync_all()?;
+        temporary_paths.push(file.into_temp_path());
+    }
+    for (path, table) in temporary_paths.into_iter().zip(&snapshot.tables) {
+        path.persist_noclobber(directory.join(format_file_stem(&table.schema.name) + ".jsonl"))?;
+    }
+    Ok(std::fs::File::open(directory)?.sync_all()?)
+}
+
+async fn write_table(
+    session: &AdminSession,
+    id: BulkSessionId,
+    table: &SnapshotTable,
+    mut write_text: impl FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let schema = Arc::new(table.schema.clone());
     let pages = stream::try_unfold(Some(Binary::default()), |start_key| async {
         let Some(start_key) = start_key else { return anyhow::Ok(None) };
-        let request = TableRequest::ReadRows { id: snapshot.id, start_key };
+        let request = TableRequest::ReadRows { id, table: schema.id, start_key };
         let page: RowPage = session.send(AdminRequest::Table(request)).await?;
         Ok(Some((page.rows, page.next_key)))
     });
@@ -54,9 +94,9 @@ async fn print_rows(
         async { tokio::task::spawn_blocking(move || format_rows(&schema, &rows.0)).await? }
     });
     let mut texts = pin!(texts.try_buffered(PARALLEL_PAGE_COUNT));
-    let bar = create_row_bar("exporting", snapshot.row_count);
+    let bar = create_row_bar("exporting", table.row_count);
     while let Some((text, row_count)) = texts.try_next().await? {
-        bar.suspend(|| write_result(&text))?;
+        bar.suspend(|| write_text(&text))?;
         bar.inc(row_count);
     }
     Ok(())

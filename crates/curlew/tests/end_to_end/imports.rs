@@ -21,6 +21,13 @@ impl Importer {
         Self { cluster, admin, directory: TempDir::new().unwrap() }
     }
 
+    fn start_with_source(source: &str) -> Self {
+        let cluster = start_empty_cluster(1);
+        let admin = create_caller(&cluster, "admin", "admin");
+        deploy_source(&cluster, source, &[]).unwrap();
+        Self { cluster, admin, directory: TempDir::new().unwrap() }
+    }
+
     fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = self.cluster.create_command();
         command.args(arguments).args(["--url", &self.cluster.urls().join(",")]);
@@ -169,23 +176,20 @@ fn an_import_checks_references_and_publishes_its_rows() {
     for (first_row, last_row, expected) in [
         ("2,7,", "2001,8,", "line 2001: reference parts.owner"),
         ("2,7,", "2001,7,1", "line 2001: it refers to a row that is in neither parts nor the file"),
-        ("2,7,2000", "", "line 2: it refers to the row in line 2000, which must come first"),
+        ("2,7,2001", "", "line 2: it refers to a row that is in neither parts nor the file"),
     ] {
         assert_contains(run_failing(&mut create_import(first_row, last_row)), expected);
         assert_eq!(importer.export_table("parts"), "");
     }
-    assert_eq!(run_successful(&mut create_import("2,7,", "")), "imported 1999 rows");
+    assert_eq!(run_successful(&mut create_import("2,7,2000", "")), "imported 1999 rows");
 }
 
 #[test]
 fn a_spreadsheets_times_and_capitalized_enum_values_are_imported() {
-    let cluster = start_empty_cluster(1);
-    let admin = create_caller(&cluster, "admin", "admin");
-    let importer = Importer { cluster, admin, directory: TempDir::new().unwrap() };
     let source = "export const shifts = table(
         { name: t.string(), state: t.enum(['open', 'taken', 'Taken']), startsAt: t.nullable(t.int()) },
         { primaryKey: 'name' });";
-    deploy_source(&importer.cluster, source, &[]).unwrap();
+    let importer = Importer::start_with_source(source);
     let text = "Name,State,Starts at\na,Open,2030-01-01 1:00\nb,Taken,\n";
     let create_import = |text: &str, flags: &[&str]| {
         let mut command = importer.create_import("shifts", "shifts.csv", text);
@@ -208,4 +212,84 @@ fn a_spreadsheets_times_and_capitalized_enum_values_are_imported() {
         r#"{"name":"b","state":"Taken","startsAt":null}"#,
     ];
     assert_eq!(importer.export_table("shifts"), expected.join("\n"));
+}
+
+const LINKED_TABLES: &str = "
+    export const stops = table({ id: t.string(), parent: t.nullable(t.ref(() => stops)) }, { primaryKey: 'id' });
+    export const drivers = table({ id: t.int(), job: t.ref(() => jobs) }, { primaryKey: 'id' });
+    export const jobs = table({ id: t.int(), driver: t.ref(drivers), stop: t.ref(stops) }, { primaryKey: 'id' });
+    export const ring = table(
+      { id: t.int(), next: t.ref(() => ring) },
+      { primaryKey: 'id', indexes: { byNext: { fields: ['next'], unique: true } } });
+    export const notes = table({ id: t.serial(), job: t.ref(jobs) }, { primaryKey: 'id' });
+    export const insertRows = mutation({ handler(ctx) {
+      for (let id = 0; id < 900; id++) {
+        ctx.db.insert(stops, { id: 's' + (1000 + id), parent: id < 899 ? 's' + (1001 + id) : null });
+        ctx.db.insert(drivers, { id, job: 899 - id });
+        ctx.db.insert(jobs, { id, driver: 899 - id, stop: 's' + (1000 + id) });
+      }
+    } });
+    export const growRing = mutation({ handler(ctx) {
+      const first = ctx.db.scan(ring).length;
+      if (first > 0) ctx.db.update(ring, first - 1, { next: first });
+      for (let id = first; id < first + 2500; id++) ctx.db.insert(ring, { id, next: (id + 1) % (first + 2500) });
+    } });
+    export const deleteFromRing = mutation({ handler(ctx) { ctx.db.delete(ring, 4999); } });";
+
+#[test]
+fn tables_with_forward_and_cyclic_references_round_trip() {
+    let [source, target] = [(); 2].map(|()| Importer::start_with_source(LINKED_TABLES));
+    for procedure in ["insertRows", "growRing", "growRing"] {
+        source.admin.call(procedure, json!({}));
+    }
+    let directory = source.directory.path().join("export");
+    let directory = directory.to_str().unwrap();
+    let mut export = source.create_command(&["export", "--output-directory", directory]);
+    run_successful(&mut export);
+    assert_contains(run_failing(&mut export), "the directory is not empty");
+
+    let jobs_path = format!("{directory}/jobs.jsonl");
+    let jobs = std::fs::read_to_string(&jobs_path).unwrap();
+    std::fs::write(&jobs_path, format!("{jobs}{}", json!({ "id": 900, "driver": 900, "stop": "s1000" })))
+        .unwrap();
+    let error = run_failing(&mut target.create_command(&["import", directory]));
+    assert_contains(
+        error,
+        &format!("line 901 of {jobs_path}: it refers to a row that is in neither drivers"),
+    );
+    let tables = ["stops", "drivers", "jobs", "ring"];
+    assert_eq!(tables.map(|table| target.export_table(table)), [""; 4]);
+
+    std::fs::write(&jobs_path, jobs).unwrap();
+    for flags in [&[][..], &["--replace"]] {
+        let output = target.create_command(&["import", directory]).args(flags).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "imported 7700 rows\n", "{output:?}");
+        assert!(tables.iter().all(|table| target.export_table(table) == source.export_table(table)));
+        if flags.is_empty() {
+            assert_contains(String::from_utf8_lossy(&output.stderr), "5000 rows form cycles");
+        }
+    }
+    assert_eq!(target.admin.send("deleteFromRing", json!({})).body["error"]["code"], "broken_reference");
+}
+
+#[test]
+fn reordered_rows_get_serial_keys_in_the_files_order() {
+    let importer = Importer::start_with_source(LINKED_TABLES);
+    let format_rows =
+        |format_row: fn(u32) -> String| (1..=1200).map(format_row).collect::<Vec<_>>().join("\n");
+    let mut command = importer.create_command(&["import"]);
+    for (table, header, rows) in [
+        ("notes", "job", format_rows(|id| (1201 - id).to_string())),
+        ("jobs", "id,driver,stop", format_rows(|id| format!("{id},{id},a"))),
+        ("drivers", "id,job", format_rows(|id| format!("{id},{id}"))),
+        ("stops", "id", "a".into()),
+    ] {
+        let path = importer.directory.path().join(format!("{table}.csv"));
+        std::fs::write(&path, format!("{header}\n{rows}")).unwrap();
+        command.arg(table).arg(path);
+    }
+    assert_eq!(run_successful(&mut command), "imported 3601 rows");
+    assert!(
+        importer.export_table("notes") == format_rows(|id| json!({ "id": id, "job": 1201 - id }).to_string())
+    );
 }

@@ -2,20 +2,23 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Seek, Write};
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use curlew_protocol::admin::ImportArguments;
 use curlew_protocol::codec::{decode_link_message, encode_link_message};
 use curlew_types::msgpack::{self, PendingHeader};
-use curlew_types::{CallError, Dialect, Payload, TableSchema, Type};
+use curlew_types::{CallError, Dialect, Payload, TableId, Type};
 use serde::{Deserialize, Serialize};
 
 use super::header::Header;
+use super::inputs::{Inputs, Location};
 use super::keys::{KeyKind, RowKey};
 use super::source::{Chunk, RowText};
 
 /// One call takes the executor about a millisecond, and other calls run in between.
-const MAX_BATCH_ROW_COUNT: usize = 500;
+pub const MAX_BATCH_ROW_COUNT: usize = 500;
 const TARGET_BATCH_BYTES: usize = 128 << 10;
 pub const TEMPORARY_FILE_CONTEXT: &str =
     "cannot use a temporary file; set TMPDIR to a directory with free space";
@@ -24,39 +27,77 @@ pub const TEMPORARY_FILE_CONTEXT: &str =
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
     pub arguments: Payload,
-    /// The line of each row. There is at least one.
-    pub lines: Vec<u64>,
+    /// The location of each row. There is at least one.
+    pub locations: Vec<Location>,
 }
 
 impl Batch {
-    pub fn describe_lines(&self) -> String {
-        format!("lines {} to {}", self.lines[0], self.lines[self.lines.len() - 1])
-    }
-
     /// Names the line of the row that a node refused.
-    pub fn describe_error(&self, error: &CallError) -> String {
+    pub fn describe_error(&self, error: &CallError, inputs: &Inputs) -> String {
         let row_index = error.data.as_ref().and_then(|data| data.to_value::<usize>().ok());
         let message = error.admin_message.as_ref().unwrap_or(&error.message);
-        match row_index.and_then(|index| self.lines.get(index)) {
-            Some(line) => format!("line {line}: {message}"),
-            None => format!("{}: {message}", self.describe_lines()),
+        match row_index.and_then(|index| self.locations.get(index)) {
+            Some(location) => format!("{}: {message}", inputs.describe_location(*location)),
+            None => format!("{}: {message}", inputs.describe_locations(&self.locations)),
         }
+    }
+}
+
+/// Collects the rows of one batch.
+#[derive(Default)]
+pub struct BatchBuilder {
+    tables: Vec<(String, Vec<u8>)>,
+    locations: Vec<Location>,
+    deferred_targets: Vec<(TableId, Bytes)>,
+    size_bytes: usize,
+}
+
+impl BatchBuilder {
+    pub fn add_row(&mut self, inputs: &Inputs, location: Location, object: &[u8]) {
+        let name = &*inputs.get_schema(location).name;
+        match self.tables.last_mut() {
+            Some((last_name, rows)) if last_name == name => rows.extend_from_slice(object),
+            _ => self.tables.push((name.to_owned(), object.to_vec())),
+        }
+        self.locations.push(location);
+        self.size_bytes += object.len();
+    }
+
+    pub fn defer_target(&mut self, table: TableId, key: Vec<u8>) {
+        self.size_bytes += key.len();
+        self.deferred_targets.push((table, key.into()));
+    }
+
+    /// Returns whether `row_count` more rows belong in this batch.
+    pub fn has_capacity(&self, row_count: usize) -> bool {
+        self.locations.len() + row_count <= MAX_BATCH_ROW_COUNT && self.size_bytes < TARGET_BATCH_BYTES
+    }
+
+    /// Returns the batch unless it is empty, and starts the next one.
+    pub fn take_batch(&mut self, replace: bool) -> anyhow::Result<Option<Batch>> {
+        let Self { tables, locations, deferred_targets, .. } = std::mem::take(self);
+        if locations.is_empty() {
+            return Ok(None);
+        }
+        let tables = tables.into_iter().map(|(name, rows)| (name, rows.into())).collect();
+        let arguments = Payload::from_value(&ImportArguments { replace, tables, deferred_targets })?;
+        Ok(Some(Batch { arguments, locations }))
     }
 }
 
 #[derive(Default)]
 pub struct EncodedChunk {
     pub batches: Vec<Batch>,
-    /// The primary and unique keys of the rows.
+    /// The primary and unique keys of the rows, and their references to imported tables.
     pub keys: Vec<RowKey>,
-    /// The first line that has a serial primary key, and the first that leaves it to be assigned.
-    pub serial_lines: [Option<u64>; 2],
+    /// The first row that has a serial primary key, and the first that leaves it to be assigned.
+    pub serial_locations: [Option<Location>; 2],
 }
 
 pub struct BatchEncoder {
-    pub schema: TableSchema,
+    pub inputs: Arc<Inputs>,
+    pub file_index: usize,
     pub header: Option<Header>,
-    pub replace: bool,
 }
 
 #[derive(Default)]
@@ -64,41 +105,33 @@ struct Buffers {
     object: Vec<u8>,
     row: Vec<u8>,
     key: Vec<u8>,
-    /// The objects of the open batch.
-    rows: Vec<u8>,
 }
 
 impl BatchEncoder {
     pub fn encode_chunk(&self, chunk: &Chunk) -> anyhow::Result<EncodedChunk> {
-        let (mut encoded, mut buffers, mut lines) = (EncodedChunk::default(), Buffers::default(), Vec::new());
+        let (mut encoded, mut buffers) = (EncodedChunk::default(), Buffers::default());
+        let mut builder = BatchBuilder::default();
         for (index, (line, text)) in chunk.iter().enumerate() {
-            self.encode_row(*line, text, &mut buffers, &mut encoded)
+            let location = Location::new(self.file_index, *line);
+            self.encode_row(location, text, &mut buffers, &mut encoded)
                 .with_context(|| format!("line {line}"))?;
-            lines.push(*line);
-            if lines.len() == MAX_BATCH_ROW_COUNT
-                || buffers.rows.len() >= TARGET_BATCH_BYTES
-                || index + 1 == chunk.len()
-            {
-                let rows = std::mem::take(&mut buffers.rows).into();
-                let arguments =
-                    ImportArguments { table: self.schema.name.to_string(), replace: self.replace, rows };
-                encoded.batches.push(Batch {
-                    arguments: Payload::from_value(&arguments)?,
-                    lines: std::mem::take(&mut lines),
-                });
+            builder.add_row(&self.inputs, location, &buffers.object);
+            if !builder.has_capacity(1) || index + 1 == chunk.len() {
+                encoded.batches.extend(builder.take_batch(self.inputs.replace)?);
             }
         }
         Ok(encoded)
     }
 
+    /// Leaves the checked row in `buffers.object`.
     fn encode_row(
         &self,
-        line: u64,
+        location: Location,
         text: &RowText,
         buffers: &mut Buffers,
         encoded: &mut EncodedChunk,
     ) -> anyhow::Result<()> {
-        let (schema, Buffers { object, row, key, rows }) = (&self.schema, buffers);
+        let (schema, Buffers { object, row, key }) = (self.inputs.get_schema(location), buffers);
         object.clear();
         row.clear();
         match text {
@@ -114,30 +147,42 @@ impl BatchEncoder {
         };
         schema.encode_row(object, Dialect::Json, assign_placeholder, row)?;
         if schema.has_serial_key() {
-            encoded.serial_lines[usize::from(lacks_serial)].get_or_insert(line);
+            encoded.serial_locations[usize::from(lacks_serial)].get_or_insert(location);
         }
         key.clear();
         schema.write_primary_key(row, key)?;
         if !lacks_serial {
-            encoded.keys.push(RowKey::new(KeyKind::Primary, key, line));
+            encoded.keys.push(RowKey::new(KeyKind::Primary, schema.id.0, key, location));
         }
         for index in &schema.indexes {
             key.clear();
             let layout = schema.write_index_key(index, row, key)?;
             let has_placeholder = lacks_serial && index.columns.contains(&schema.primary_key()[0]);
             if index.is_unique && !layout.has_null && !has_placeholder {
-                encoded.keys.push(RowKey::new(KeyKind::Unique(index.id), &key[..layout.fields_length], line));
+                encoded.keys.push(RowKey::new(
+                    KeyKind::Unique,
+                    index.id.0,
+                    &key[..layout.fields_length],
+                    location,
+                ));
             }
         }
-        let (header, mut field_count) = (PendingHeader::reserve(rows), 0);
+        for reference in schema.references.iter().filter(|reference| self.inputs.has_table(reference.target))
+        {
+            if let Some(key) = schema.read_target_key(reference, row) {
+                encoded.keys.push(RowKey::new(KeyKind::Reference, reference.target.0, &key, location));
+            }
+        }
+        object.clear();
+        let (header, mut field_count) = (PendingHeader::reserve(object), 0);
         for (column, value) in
             schema.read_fields(row).filter(|(column, _)| !lacks_serial || column.value_type != Type::Serial)
         {
-            msgpack::write_str(rows, &column.name);
-            rows.extend_from_slice(&value);
+            msgpack::write_str(object, &column.name);
+            object.extend_from_slice(&value);
             field_count += 1;
         }
-        header.finish_map(rows, field_count);
+        header.finish_map(object, field_count);
         Ok(())
     }
 }
@@ -167,14 +212,15 @@ impl Spool {
         let mut bytes = Vec::with_capacity(2 * TARGET_BATCH_BYTES);
         encode_link_message(batch, &mut bytes);
         self.batch_count += 1;
-        self.row_count += batch.lines.len() as u64;
+        self.row_count += batch.locations.len() as u64;
         let result =
             self.file.write_all(&bytes.len().to_ne_bytes()).and_then(|()| self.file.write_all(&bytes));
         result.context(TEMPORARY_FILE_CONTEXT)
     }
 
-    pub fn read_batches(self) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Batch>>> {
-        let mut file = BufReader::new(self.file.into_inner().context(TEMPORARY_FILE_CONTEXT)?);
+    pub fn read_batches(&mut self) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Batch>>> {
+        self.file.flush().context(TEMPORARY_FILE_CONTEXT)?;
+        let mut file = BufReader::new(self.file.get_ref());
         file.rewind()?;
         Ok((0..self.batch_count).map(move |_| {
             let mut length = [0; size_of::<usize>()];

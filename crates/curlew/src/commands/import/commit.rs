@@ -7,13 +7,20 @@ use curlew_protocol::admin::IMPORT_PROCEDURE;
 use curlew_types::ErrorOutcome;
 
 use super::batch::Spool;
+use super::inputs::Inputs;
 use crate::connection::Connection;
 use crate::progress::create_row_bar;
 
 /// Enough to keep every stage of a commit busy. Another caller's record waits behind at most this many.
 const MAX_PENDING_BATCHES: usize = 8;
 
-pub async fn commit_batches(connection: &Connection, spool: Spool) -> anyhow::Result<()> {
+/// `is_reordered` says whether the referenced rows were moved to the start of `spool`.
+pub async fn commit_batches(
+    connection: &Connection,
+    inputs: &Inputs,
+    mut spool: Spool,
+    is_reordered: bool,
+) -> anyhow::Result<()> {
     let client = connection.create_websocket_client();
     let bar = create_row_bar("importing", spool.row_count);
     let (mut batches, mut pending, mut report) = (spool.read_batches()?, VecDeque::new(), Vec::new());
@@ -25,25 +32,31 @@ pub async fn commit_batches(connection: &Connection, spool: Spool) -> anyhow::Re
             pending.push_back((client.mutate(IMPORT_PROCEDURE, batch.arguments.clone()), batch));
         }
         let Some((reply, batch)) = pending.pop_front() else { break };
+        let lines = || inputs.describe_locations(&batch.locations);
         match reply.await.result {
-            Ok(_) if report.is_empty() => bar.inc(batch.lines.len() as u64),
-            Ok(_) => report.push(format!("{} were imported", batch.describe_lines())),
+            Ok(_) if report.is_empty() => bar.inc(batch.locations.len() as u64),
+            Ok(_) => report.push(format!("{} were imported", lines())),
             Err(error) => {
                 if report.is_empty() {
-                    report.push(format!("the import stopped: {}", batch.describe_error(&error)));
-                    report.push(format!(
-                        "the {} rows before line {} were imported",
-                        bar.position(),
-                        batch.lines[0]
-                    ));
+                    report.push(format!("the import stopped: {}", batch.describe_error(&error, inputs)));
+                    let location = inputs.describe_location(batch.locations[0]);
+                    report.push(format!("the {} rows before {location} were imported", bar.position()));
                 }
                 let verb = if error.outcome == ErrorOutcome::Unknown { "may have been" } else { "were not" };
-                report.push(format!("{} {verb} imported", batch.describe_lines()));
+                report.push(format!("{} {verb} imported", lines()));
             }
         }
     }
     if !report.is_empty() {
-        bail!("{}\nno later line was imported", report.join("\n"));
+        report.push("no later line was imported".into());
+        if inputs.files.len() > 1 {
+            let names: Vec<_> = inputs.files.iter().map(|file| file.path.display().to_string()).collect();
+            report.push(format!("the order of the files was {}", names.join(", ")));
+        }
+        if is_reordered {
+            report.push("the rows that other rows refer to were ordered before all others".into());
+        }
+        bail!("{}\nif every row has its primary key, --replace completes the import", report.join("\n"));
     }
     Ok(())
 }

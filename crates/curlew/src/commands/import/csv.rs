@@ -3,7 +3,7 @@
 use std::io::{BufRead, Chain};
 
 use anyhow::{bail, ensure};
-use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use curlew_types::limits::MAX_ROW_TEXT_BYTES;
 
 use super::source::decode_text;
@@ -13,6 +13,10 @@ use super::source::decode_text;
 pub struct Record {
     text: String,
     cell_ends: Vec<usize>,
+    /// The delimiters that a space follows.
+    pub padded_count: usize,
+    /// The delimiters that the text of an unquoted cell follows directly.
+    pub unpadded_count: usize,
 }
 
 impl Record {
@@ -30,21 +34,24 @@ pub struct CsvReader<Input> {
     /// With a final line break, only a record whose quote is open can end at the end of the input.
     input: Chain<Input, &'static [u8]>,
     parser: Reader,
+    delimiter: u8,
+    /// Whether one space after a delimiter is dropped.
+    is_padded: bool,
     line: u64,
     previous_byte: u8,
     text: Vec<u8>,
-    cell_ends: Vec<usize>,
 }
 
 impl<Input: BufRead> CsvReader<Input> {
-    pub fn new(input: Input, delimiter: u8) -> Self {
+    pub fn new(input: Input, delimiter: u8, is_padded: bool) -> Self {
         Self {
             input: input.chain(&b"\n"[..]),
             parser: ReaderBuilder::new().delimiter(delimiter).build(),
+            delimiter,
+            is_padded,
             line: 1,
             previous_byte: 0,
             text: vec![0; 1 << 10],
-            cell_ends: vec![0; 64],
         }
     }
 
@@ -65,37 +72,46 @@ impl<Input: BufRead> CsvReader<Input> {
     }
 
     fn parse_record(&mut self) -> anyhow::Result<Record> {
-        let (line, mut input_bytes, mut text_bytes, mut cell_count) = (self.line, 0, 0, 0);
+        let (line, mut input_bytes, mut text_bytes) = (self.line, 0, 0);
+        let (mut cell_ends, mut padded_count, mut unpadded_count) = (Vec::new(), 0, 0);
         loop {
             let input = self.input.fill_buf()?;
             ensure!(!input.is_empty(), "line {line}: a quote is never closed");
-            let (result, read_bytes, written_bytes, end_count) = self.parser.read_record(
-                input,
-                &mut self.text[text_bytes..],
-                &mut self.cell_ends[cell_count..],
-            );
+            let (result, read_bytes, written_bytes) =
+                self.parser.read_field(input, &mut self.text[text_bytes..]);
             self.consume_input(read_bytes)?;
-            (input_bytes, text_bytes, cell_count) =
-                (input_bytes + read_bytes, text_bytes + written_bytes, cell_count + end_count);
+            (input_bytes, text_bytes) = (input_bytes + read_bytes, text_bytes + written_bytes);
             match result {
                 _ if input_bytes > MAX_ROW_TEXT_BYTES => {
                     bail!(
                         "line {line}: the row is longer than {MAX_ROW_TEXT_BYTES} bytes, or a quote is never closed"
                     )
                 }
-                ReadRecordResult::InputEmpty => {}
-                ReadRecordResult::OutputFull => self.text.resize(2 * self.text.len(), 0),
-                ReadRecordResult::OutputEndsFull => self.cell_ends.resize(2 * self.cell_ends.len(), 0),
-                ReadRecordResult::Record | ReadRecordResult::End => break,
+                ReadFieldResult::InputEmpty => {}
+                ReadFieldResult::OutputFull => self.text.resize(2 * self.text.len(), 0),
+                ReadFieldResult::Field { record_end: false } => {
+                    cell_ends.push(text_bytes);
+                    match self.input.fill_buf()?.first() {
+                        Some(b' ') => {
+                            padded_count += 1;
+                            self.consume_input(usize::from(self.is_padded))?;
+                        }
+                        Some(byte) if ![self.delimiter, b'"', b'\r', b'\n'].contains(byte) => {
+                            unpadded_count += 1
+                        }
+                        _ => {}
+                    }
+                }
+                ReadFieldResult::Field { record_end: true } | ReadFieldResult::End => break,
             }
         }
-        let (text, cell_ends) =
-            (decode_text(self.text[..text_bytes].to_vec(), line)?, &self.cell_ends[..cell_count]);
+        cell_ends.push(text_bytes);
+        let text = decode_text(self.text[..text_bytes].to_vec(), line)?;
         ensure!(
             cell_ends.iter().all(|&end| text.is_char_boundary(end)),
             "line {line}: the text is not UTF-8"
         );
-        Ok(Record { text, cell_ends: cell_ends.to_vec() })
+        Ok(Record { text, cell_ends, padded_count, unpadded_count })
     }
 
     /// A line ends in LF, CRLF or CR.

@@ -29,6 +29,22 @@ pub struct CsvOptions {
     pub time_zone: Option<TimeZone>,
 }
 
+impl CsvOptions {
+    /// Returns the options without the time columns that are fields of `all_tables` but not of `table`.
+    pub fn select_for_table<'a>(
+        &self,
+        table: &TableSchema,
+        all_tables: impl Iterator<Item = &'a TableSchema> + Clone,
+    ) -> Self {
+        let mut options = self.clone();
+        options.time_column.retain(|name| {
+            let has_field = |schema: &TableSchema| !find_columns(schema, name).is_empty();
+            has_field(table) || !all_tables.clone().any(has_field)
+        });
+        options
+    }
+}
+
 #[derive(Clone)]
 enum Heading {
     Field(Column),
@@ -42,6 +58,8 @@ enum Heading {
 #[derive(Clone)]
 pub struct Header {
     pub delimiter: u8,
+    /// Whether one space after a delimiter belongs to the delimiter, in every row of the file.
+    pub is_padded: bool,
     pub line: u64,
     pub has_title: bool,
     has_decimal_comma: bool,
@@ -80,17 +98,33 @@ fn count_filled_cells(record: &Record) -> usize {
     record.iter_cells().filter(|cell| !cell.trim().is_empty()).count()
 }
 
-/// Returns whether a space follows every delimiter, as in a typed file.
-fn is_padded(record: &Record) -> bool {
-    record.iter_cells().skip(1).all(|cell| cell.is_empty() || cell.starts_with(' '))
+/// Returns whether exactly one space follows the delimiters of `header`, as in a typed file.
+fn is_padded(header: &Record) -> bool {
+    header.padded_count > 0
+        && header.unpadded_count == 0
+        && !header.iter_cells().any(|cell| cell.starts_with("  "))
 }
 
 impl Header {
     /// The header is the first row of `start` that names the most fields, with any delimiter.
     pub fn find(start: &[u8], schema: &TableSchema, options: &CsvOptions) -> anyhow::Result<Self> {
+        let header = Self::find_with_padding(start, schema, options, false)?;
+        if is_padded(&header.record) {
+            Self::find_with_padding(start, schema, options, true)
+        } else {
+            Ok(header)
+        }
+    }
+
+    fn find_with_padding(
+        start: &[u8],
+        schema: &TableSchema,
+        options: &CsvOptions,
+        is_padded: bool,
+    ) -> anyhow::Result<Self> {
         let (mut best, mut best_count, mut first_error) = (None, 0, None);
         for delimiter in DELIMITERS {
-            let (mut reader, mut records) = (CsvReader::new(start, delimiter), Vec::new());
+            let (mut reader, mut records) = (CsvReader::new(start, delimiter, is_padded), Vec::new());
             while records.len() <= MAX_TITLE_ROW_COUNT
                 && let Ok(Some((line, record))) =
                     reader.read_record().map_err(|error| first_error.get_or_insert(error))
@@ -121,6 +155,7 @@ impl Header {
         let headings = resolve_headings(&record, schema, options).with_context(|| format!("line {line}"))?;
         Ok(Self {
             delimiter,
+            is_padded,
             line,
             has_title: !titles.is_empty(),
             has_decimal_comma,
@@ -128,6 +163,33 @@ impl Header {
             record,
             headings,
         })
+    }
+
+    /// Refuses a leading space in a string if the file shows that it may be padding, but the header does not.
+    fn check_padding(&self, record: &Record) -> anyhow::Result<()> {
+        if self.is_padded || record.padded_count == 0 {
+            return Ok(());
+        }
+        let (mut string_column, mut has_padded_value) = (None, false);
+        for (cell, heading) in record.iter_cells().zip(&self.headings).skip(1) {
+            match heading {
+                _ if !cell.starts_with(' ') => {}
+                Heading::Field(column) if *column.value_type.strip_modifiers().0 == Type::String => {
+                    string_column = string_column.or(Some(column));
+                }
+                Heading::Field(_) | Heading::Time(_) => has_padded_value = true,
+                Heading::Empty | Heading::Ignored => {}
+            }
+        }
+        match string_column {
+            Some(column) if has_padded_value || self.record.padded_count > 0 => bail!(
+                "{}: the space after the delimiter may be padding or part of the text; if it is padding, put one \
+                 space after every delimiter of the header in line {}, and otherwise put the cell in double quotes",
+                column.name,
+                self.line
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Appends `record` as a MessagePack object in the JSON dialect.
@@ -145,15 +207,8 @@ impl Header {
             return Err(create_count_error());
         }
         let (object, mut field_count) = (PendingHeader::reserve(output), 0);
-        let has_padding = is_padded(&self.record) && is_padded(record);
+        self.check_padding(record)?;
         for (index, cell) in record.iter_cells().enumerate() {
-            let unpadded = cell.strip_prefix(' ').filter(|_| has_padding && index > 0);
-            ensure!(
-                !unpadded.is_some_and(|text| text.starts_with('"')),
-                "column {} has a space before its opening quote; remove the spaces after the delimiters",
-                index + 1
-            );
-            let cell = unpadded.unwrap_or(cell);
             match self.headings.get(index) {
                 Some(Heading::Ignored) => {}
                 Some(Heading::Field(column) | Heading::Time(column)) if is_missing(column, cell) => {}

@@ -1,4 +1,4 @@
-//! Finds two rows of a file that share a primary or unique key, and references to no earlier row.
+//! Finds two rows of an import that share a primary or unique key, and the rows that references lead to.
 //!
 //! The keys' hashes are partitioned into temporary files, and only one partition is in memory at a time.
 
@@ -6,46 +6,64 @@ use std::fs::File;
 use std::io::{BufWriter, Read, Seek, Write};
 
 use anyhow::{Context, bail};
-use curlew_types::{IndexId, TableSchema};
+use curlew_types::{IndexId, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::batch::TEMPORARY_FILE_CONTEXT;
+use super::inputs::{Inputs, Location};
 
 const PARTITION_COUNT: usize = 128;
 const HASH_BYTES: usize = 16;
-const KEY_BYTES: usize = HASH_BYTES + 8 + 8;
-/// These follow every index's id, in this order.
-const PRIMARY_KEY_ID: u64 = u64::MAX - 1;
-const REFERENCE_ID: u64 = u64::MAX;
+const KEY_BYTES: usize = HASH_BYTES + 1 + 4 + 8;
 
+/// Equal keys sort in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum KeyKind {
-    Unique(IndexId),
+    Unique,
     Primary,
     /// The primary key of a row that this one refers to.
     Reference,
+    /// The same again, if that row is neither stored nor in this row's batch.
+    RequiredReference,
 }
 
-/// A key's hash, its kind's id and its line, each in big-endian order, so that equal keys sort by line.
-pub struct RowKey([u8; KEY_BYTES]);
+/// The fields are in sorting order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowKey {
+    hash: [u8; HASH_BYTES],
+    kind: KeyKind,
+    location: Location,
+    /// The id of a unique key's index, and otherwise of the key's table. No index has a table's id.
+    owner_id: u32,
+}
 
 impl RowKey {
-    pub fn new(kind: KeyKind, key: &[u8], line: u64) -> Self {
-        let id = match kind {
-            KeyKind::Unique(index) => index.0.into(),
-            KeyKind::Primary => PRIMARY_KEY_ID,
-            KeyKind::Reference => REFERENCE_ID,
-        };
-        let mut bytes = [0; KEY_BYTES];
-        let (hash, numbers) = bytes.split_at_mut(HASH_BYTES);
-        hash.copy_from_slice(&xxh3_128_with_seed(key, id.min(PRIMARY_KEY_ID)).to_be_bytes());
-        numbers.copy_from_slice([id, line].map(u64::to_be_bytes).as_flattened());
-        Self(bytes)
+    pub fn new(kind: KeyKind, owner_id: u32, key: &[u8], location: Location) -> Self {
+        Self { hash: xxh3_128_with_seed(key, owner_id.into()).to_ne_bytes(), kind, location, owner_id }
+    }
+
+    fn write_to(&self, file: &mut impl Write) -> std::io::Result<()> {
+        let fields: [&[u8]; 4] =
+            [&self.hash, &[self.kind as u8], &self.location.0.to_ne_bytes(), &self.owner_id.to_ne_bytes()];
+        fields.into_iter().try_for_each(|field| file.write_all(field))
+    }
+
+    fn decode(bytes: &[u8; KEY_BYTES]) -> Self {
+        let kinds = [KeyKind::Unique, KeyKind::Primary, KeyKind::Reference, KeyKind::RequiredReference];
+        Self {
+            hash: bytes.as_chunks().0[0],
+            kind: kinds[usize::from(bytes[HASH_BYTES])],
+            location: Location(u64::from_ne_bytes(bytes[HASH_BYTES + 1..].as_chunks().0[0])),
+            owner_id: u32::from_ne_bytes(bytes.as_rchunks().1[KEY_BYTES / 4 - 1]),
+        }
     }
 }
 
-/// Returns the kind's id and the line.
-fn read_numbers(key: &[u8; KEY_BYTES]) -> [u64; 2] {
-    [0, 1].map(|index| u64::from_be_bytes(key[HASH_BYTES..].as_chunks().0[index]))
+/// A reference between two imported rows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowReference {
+    pub source: Location,
+    pub target: Location,
 }
 
 pub struct KeyChecker([Option<BufWriter<File>>; PARTITION_COUNT]);
@@ -57,47 +75,80 @@ impl Default for KeyChecker {
 }
 
 impl KeyChecker {
-    pub fn insert(&mut self, RowKey(key): RowKey) -> anyhow::Result<()> {
-        let file = match &mut self.0[usize::from(key[0]) % PARTITION_COUNT] {
+    pub fn insert(&mut self, key: RowKey) -> anyhow::Result<()> {
+        let file = match &mut self.0[usize::from(key.hash[0]) % PARTITION_COUNT] {
             Some(file) => file,
             empty => empty.insert(BufWriter::new(tempfile::tempfile().context(TEMPORARY_FILE_CONTEXT)?)),
         };
-        file.write_all(&key).context(TEMPORARY_FILE_CONTEXT)
+        key.write_to(file).context(TEMPORARY_FILE_CONTEXT)
     }
 
-    /// Fails with the first line that repeats a key or lacks its target.
-    pub fn check_keys(self, schema: &TableSchema) -> anyhow::Result<()> {
-        let (mut first_violation, mut bytes) = (None, Vec::new());
-        for file in self.0.into_iter().flatten() {
-            let mut file = file.into_inner().context(TEMPORARY_FILE_CONTEXT)?;
-            file.rewind()?;
+    /// Fails with the first row that repeats a key or lacks its target. If a batch needs a row of a later
+    /// batch, returns all references between the imported rows.
+    pub fn check_keys(&mut self, inputs: &Inputs) -> anyhow::Result<Option<Vec<RowReference>>> {
+        let (mut first_violation, mut needs_later_row) = (None::<[RowKey; 2]>, false);
+        self.visit_groups(|group| {
+            let first = group[0];
+            for (index, &key) in group.iter().enumerate() {
+                let is_violation = match key.kind {
+                    KeyKind::Unique | KeyKind::Primary => index > 0,
+                    KeyKind::Reference => false,
+                    KeyKind::RequiredReference => {
+                        needs_later_row |= key.location < first.location;
+                        first.kind != KeyKind::Primary
+                    }
+                };
+                if is_violation && first_violation.is_none_or(|[other, _]| key.location < other.location) {
+                    first_violation = Some([key, first]);
+                }
+            }
+        })?;
+        if let Some([key, first]) = first_violation {
+            bail!("{}: {}", inputs.describe_location(key.location), describe_violation(inputs, key, first));
+        }
+        if !needs_later_row {
+            return Ok(None);
+        }
+        let mut references = Vec::new();
+        self.visit_groups(|group| {
+            let keys = group
+                .iter()
+                .filter(|key| key.kind == KeyKind::Reference && group[0].kind == KeyKind::Primary);
+            references
+                .extend(keys.map(|key| RowReference { source: key.location, target: group[0].location }));
+        })?;
+        Ok(Some(references))
+    }
+
+    /// Calls `visit_group` with each sorted group of equal keys.
+    fn visit_groups(&mut self, mut visit_group: impl FnMut(&[RowKey])) -> anyhow::Result<()> {
+        let mut bytes = Vec::new();
+        for file in self.0.iter_mut().flatten() {
+            file.rewind().context(TEMPORARY_FILE_CONTEXT)?;
             bytes.clear();
-            file.read_to_end(&mut bytes)?;
-            let keys = bytes.as_chunks_mut::<KEY_BYTES>().0;
+            file.get_mut().read_to_end(&mut bytes)?;
+            let mut keys: Vec<RowKey> = bytes.as_chunks().0.iter().map(RowKey::decode).collect();
             keys.sort_unstable();
-            let groups = keys.chunk_by(|left, right| left[..HASH_BYTES] == right[..HASH_BYTES]);
-            first_violation = groups.filter_map(find_violation).chain(first_violation).min();
+            keys.chunk_by(|left, right| left.hash == right.hash).for_each(&mut visit_group);
         }
-        let Some((line, id, other_line)) = first_violation else { return Ok(()) };
-        match (schema.indexes.iter().find(|index| u64::from(index.id.0) == id), id) {
-            (Some(index), _) => {
-                bail!("line {line}: line {other_line} has the same fields in the unique index {}", index.name)
-            }
-            (None, PRIMARY_KEY_ID) => bail!("line {line}: line {other_line} has the same primary key"),
-            _ if other_line == line => {
-                bail!("line {line}: it refers to a row that is in neither {} nor the file", schema.name)
-            }
-            _ => bail!("line {line}: it refers to the row in line {other_line}, which must come first"),
-        }
+        Ok(())
     }
 }
 
-/// Returns the first wrong line among equal keys, with its kind's id and the line of the group's first key.
-fn find_violation(group: &[[u8; KEY_BYTES]]) -> Option<(u64, u64, u64)> {
-    let [first_id, first_line] = read_numbers(&group[0]);
-    let is_wrong = |&[id, line]: &[u64; 2]| match id {
-        REFERENCE_ID => first_id == REFERENCE_ID || line < first_line,
-        _ => line > first_line,
-    };
-    group.iter().map(read_numbers).filter(is_wrong).map(|[id, line]| (line, id, first_line)).min()
+/// `first` is the first of the keys that equal `key`.
+fn describe_violation(inputs: &Inputs, key: RowKey, first: RowKey) -> String {
+    let other_row = inputs.describe_location(first.location);
+    match key.kind {
+        KeyKind::Unique => {
+            let index = inputs.get_schema(key.location).get_index_by_id(IndexId(key.owner_id));
+            let name = &index.expect("the key is from an index of the row's table").name;
+            format!("{other_row} has the same fields in the unique index {name}")
+        }
+        KeyKind::Primary => format!("{other_row} has the same primary key"),
+        KeyKind::Reference | KeyKind::RequiredReference => {
+            let table =
+                inputs.find_table(TableId(key.owner_id)).expect("a required row is of an imported table");
+            format!("it refers to a row that is in neither {} nor the file", table.name)
+        }
+    }
 }

@@ -69,7 +69,7 @@ impl RowSource {
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut start)?;
         let header = Header::find(&start, schema, csv_options)?;
         let input: Box<dyn BufRead> = Box::new(std::io::Cursor::new(start).chain(input));
-        let mut reader = Box::new(CsvReader::new(input, header.delimiter));
+        let mut reader = Box::new(CsvReader::new(input, header.delimiter, header.is_padded));
         while reader.read_record()?.is_some_and(|(line, _)| line < header.line) {}
         Ok(Self::Csv { reader, header })
     }

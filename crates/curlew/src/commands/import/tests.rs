@@ -2,11 +2,12 @@
 
 use curlew_protocol::admin::ImportArguments;
 use curlew_types::msgpack::Reader;
-use curlew_types::{Catalog, Payload, plan_deploy};
+use curlew_types::{Catalog, Payload, TableSchema, plan_deploy};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
+use super::inputs::InputFile;
 use super::*;
 
 const CLEAN_CSV: &str =
@@ -33,18 +34,24 @@ async fn read_rows(
     format: Format,
     has_decimal_comma: bool,
 ) -> Result<Vec<String>, String> {
-    let (file, schema) = (std::io::Cursor::new(file.into()), create_schema());
     let options = CsvOptions {
         decimal_comma: has_decimal_comma,
         ignore_column: vec!["Remarks".into()],
         ..CsvOptions::default()
     };
-    let check_file =
-        async { check_rows(RowSource::open(file, format, &schema, &options)?, &schema, false, None).await };
+    let input = InputFile { path: "drivers".into(), format, schema: create_schema(), has_stored_rows: false };
+    let inputs = Arc::new(Inputs { files: vec![input], replace: false });
+    let check_file = async {
+        let source =
+            RowSource::open(std::io::Cursor::new(file.into()), format, &inputs.files[0].schema, &options)?;
+        let mut checker = Checker::create(Arc::clone(&inputs), None)?;
+        checker.check_file(0, source).await?;
+        checker.finish().await
+    };
     let mut rows = Vec::new();
-    for batch in check_file.await.map_err(|error| format!("{error:#}"))?.read_batches().unwrap() {
+    for batch in check_file.await.map_err(|error| format!("{error:#}"))?.spool.read_batches().unwrap() {
         let arguments: ImportArguments = batch.unwrap().arguments.to_value().unwrap();
-        let mut reader = Reader::new(&arguments.rows);
+        let mut reader = Reader::new(&arguments.tables[0].1);
         while !reader.is_empty() {
             rows.push(Payload::copy_from_slice(reader.skip_value().unwrap()).to_json().unwrap());
         }
@@ -74,15 +81,27 @@ async fn variants_give_the_clean_files_rows() {
         format!("sep=;\n{}", replace_delimiter(";")),
         replace_delimiter("\t"),
         CLEAN_CSV.replace('\n', ",Remarks\n"),
+        replace_delimiter(", "),
+        replace_delimiter(", ").replace("true, ", "true,").replace("2, \"", "2,\""),
+        replace_delimiter(", ").replace("driverName", "\"driverName\"").replace(", 1.5", ",1.5"),
     ] {
         assert_eq!(read_rows(&*text, Format::Csv, false).await, expected, "{text}");
     }
-    let padded = read_rows("id, driverName, rate, isActive\n1, Ann, 1, 1\n2, Bob,1,1", Format::Csv, false)
-        .await
-        .unwrap();
-    assert!(padded[0].contains(r#""Ann""#) && padded[1].contains(r#"" Bob""#), "{padded:?}");
     let text = format!("\u{feff}\n{}", CLEAN_ROWS.replace('\n', "\r\n \r\n"));
     assert_eq!(read_rows(text, Format::Jsonl, false).await, expected);
+}
+
+#[tokio::test]
+async fn the_headers_padding_holds_for_every_row() {
+    for (text, expected_names) in [
+        ("id, driverName, rate, isActive\n1, Ann, 1, 1\n2, Bob,1,1\n3,\" Cy\", 1, 1", ["Ann", "Bob", " Cy"]),
+        ("id,driverName,rate,isActive\n1, Ann,1,1\n2,Bob,1,1\n3,\" Cy\",1,1", [" Ann", "Bob", " Cy"]),
+    ] {
+        let rows = read_rows(text, Format::Csv, false).await.unwrap();
+        let parse_name =
+            |row: &String| serde_json::from_str::<serde_json::Value>(row).unwrap()["driverName"].take();
+        assert_eq!(rows.iter().map(parse_name).collect::<Vec<_>>(), expected_names);
+    }
 }
 
 #[tokio::test]
@@ -106,6 +125,11 @@ async fn an_ambiguous_file_is_refused_with_its_line_and_cause() {
         (CLEAN_CSV.replace("tags", "labels"), "line 1: the heading \"labels\" is no field of drivers"),
         (CLEAN_CSV.replace("tags", "Rate"), "line 1: two columns have the heading \"Rate\""),
         (CLEAN_CSV.replace("tags", ""), "line 2: column 5 has the value"),
+        (append_row("4, a, 1, 1,"), "line 7: driverName: the space after the delimiter may be padding"),
+        (
+            "id, driverName,rate,isActive\n1, a,1,1".into(),
+            "line 2: driverName: the space after the delimiter",
+        ),
         ("id,rate\n1,1".into(), "line 1: the header lacks the required fields driverName, isActive"),
         ("1,a,1,1,".into(), "line 1: the file has no header row"),
     ] {
