@@ -1,5 +1,7 @@
 // The console's requests. The token travels only in the Authorization header.
 
+import { describeError } from "./dom.js";
+
 /**
  * @typedef {string | {enum: string[]} | {nullable: Type} | {array: Type} | {object: Field[]}
  *   | {default: {type: Type, value: unknown}}} Type
@@ -9,9 +11,14 @@
  * @typedef {{name: string, kind: "query" | "mutation", args: Type}} Procedure
  * @typedef {{addressName: string, hasKey: boolean}} Room
  * @typedef {{tables: Table[], procedures: Procedure[], rooms: Room[], tasks: string[]}} Description
+ * @typedef {{status: number | null, result?: unknown, seq?: number,
+ *   error?: {code: string, message: string, outcome: string}}} Answer `status` is null without a response.
+ * @typedef {RequestInit & {headers?: Record<string, string>, timeoutMs?: number | null}} RequestOptions
  */
 
 const TOKEN_KEY = "curlew-token";
+/** A node holds a call for 10 s at most. */
+const REQUEST_TIMEOUT_MS = 15_000;
 
 /** The server's refusal of a request. */
 export class RequestError extends Error {
@@ -33,11 +40,29 @@ export function setToken(token) {
   else sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** @param {string} path @param {RequestInit & {headers?: Record<string, string>}} options */
-export async function sendRequest(path, options = {}) {
-  const headers = { ...options.headers, Authorization: `Bearer ${getToken()}` };
+/** Returns the subject that the token claims, without verifying it. @returns {string} */
+export function getSubject() {
+  try {
+    const claims = getToken()?.split(".")[1] ?? "";
+    return String(JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))).sub);
+  } catch {
+    return "";
+  }
+}
+
+/** Signs the user out. @param {Error} error */
+function reportRefusedToken(error) {
+  dispatchEvent(new CustomEvent("tokenrefused", { detail: error }));
+}
+
+/** `timeoutMs` covers the response's body too, and null disables it. @param {string} path @param {RequestOptions} options */
+async function sendRequest(path, { timeoutMs = REQUEST_TIMEOUT_MS, ...options } = {}) {
+  // A character that a header cannot hold is replaced, so that the server refuses the token.
+  const headers = { ...options.headers, Authorization: `Bearer ${getToken()?.replace(/[^!-~]/g, "?")}` };
+  const signals = [options.signal, timeoutMs === null ? null : AbortSignal.timeout(timeoutMs)];
+  const signal = AbortSignal.any(signals.flatMap((candidate) => candidate ?? []));
   // The path is relative, so that the console works below a proxy's prefix.
-  return fetch(`../${path}`, { ...options, headers, cache: "no-store" });
+  return fetch(`../${path}`, { ...options, headers, signal, cache: "no-store" });
 }
 
 /** Returns a successful response. A refused token signs the user out. @type {typeof sendRequest} */
@@ -46,10 +71,28 @@ export async function fetchChecked(path, options) {
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   const error = new RequestError(response.status, body.error?.message ?? `status ${response.status}`);
-  if (response.status === 401 || response.status === 403) {
-    dispatchEvent(new CustomEvent("tokenrefused", { detail: error }));
-  }
+  if (response.status === 401 || response.status === 403) reportRefusedToken(error);
   throw error;
+}
+
+/**
+ * Calls any procedure, and never rejects. `argsText` is sent as it is, because parsing it here could round a number.
+ * @param {string} name @param {string} argsText @param {string} key @returns {Promise<Answer>}
+ */
+export async function sendCall(name, argsText, key) {
+  try {
+    const options = { method: "POST", body: argsText, headers: { "Idempotency-Key": key } };
+    const response = await sendRequest(`v1/call/${encodeURIComponent(name)}`, options);
+    const body = await response.json().catch(() => ({}));
+    // A proxy's error page says nothing about the call.
+    if (body.seq === undefined && body.error?.outcome === undefined)
+      throw new Error(`a response with status ${response.status} and no outcome`);
+    if (response.status === 401) reportRefusedToken(new Error(body.error.message));
+    return { ...body, status: response.status };
+  } catch (error) {
+    const message = `no outcome arrived: ${describeError(error)}`;
+    return { status: null, error: { code: "outcome_unknown", message, outcome: "unknown" } };
+  }
 }
 
 export function createIdempotencyKey() {
@@ -57,7 +100,10 @@ export function createIdempotencyKey() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
-/** @template Result @param {string} name @param {object} args @param {AbortSignal} [signal] @returns {Promise<Result>} */
+/**
+ * Calls a built-in query.
+ * @template Result @param {string} name @param {object} args @param {AbortSignal} [signal] @returns {Promise<Result>}
+ */
 export async function callBuiltin(name, args, signal) {
   const options = { method: "POST", body: JSON.stringify(args), signal: signal ?? null };
   return (await (await fetchChecked(`v1/call/${name}`, options)).json()).result;

@@ -1,6 +1,7 @@
 // A line chart of the last two minutes at most.
 
 import { createElement, createPanel } from "./dom.js";
+import { formatTime } from "./format.js";
 
 /**
  * @typedef {{label: string, compute: (interval: import("./metrics.js").Interval) => number}} Series
@@ -25,6 +26,9 @@ export class Chart {
   #legend = createElement("div", { className: "legend" });
   /** @type {Point[]} */
   #points = [];
+  /** The label of the time axis's end. */
+  #endLabel = "now";
+  #lastPointWallMs = 0;
 
   /** @param {string} title @param {(value: number) => string} formatValue @param {Series[]} series */
   constructor(title, formatValue, series) {
@@ -54,6 +58,14 @@ export class Chart {
       );
     });
     this.#legend.replaceChildren(...entries);
+    [this.#endLabel, this.#lastPointWallMs] = ["now", Date.now()];
+    this.#draw();
+  }
+
+  /** Removes the current values, and labels the time axis with the last point's time, until the next point. */
+  markStale() {
+    this.#legend.replaceChildren();
+    this.#endLabel = this.#points.length > 0 ? formatTime(this.#lastPointWallMs) : "";
     this.#draw();
   }
 
@@ -84,9 +96,9 @@ export class Chart {
       context.fillStyle = "#8c9db2";
       context.fillText(value === 0 ? "0" : this.formatValue(value), MARGIN.left - 8, toY(value));
     }
-    context.fillText("now", right, bottom + 13);
+    context.fillText(this.#endLabel, right, bottom + 13);
     context.textAlign = "left";
-    context.fillText(`${Math.round(spanMs / 1000)} s ago`, MARGIN.left, bottom + 13);
+    context.fillText(`${Math.round(spanMs / 1000)} s earlier`, MARGIN.left, bottom + 13);
 
     Object.assign(context, { lineWidth: 1.75, lineJoin: "round", lineCap: "round" });
     for (const index of this.series.keys()) {

@@ -22,11 +22,16 @@ export function getElement(id) {
   return element;
 }
 
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof Error ? error.message : String(error ?? "");
+}
+
 /** Shows `error` above the view, or hides the last one. @param {unknown} [error] */
 export function showNotice(error) {
   const notice = getElement("notice");
   notice.hidden = error === undefined;
-  notice.textContent = error instanceof Error ? error.message : String(error ?? "");
+  notice.textContent = describeError(error);
 }
 
 /** Runs a user's action, and shows its failure. @param {() => unknown} action */
@@ -119,15 +124,15 @@ export function createTable(headings, rows, emptyText) {
   return wrapTableBody(headings, createElement("tbody", {}, ...rows.map(createRow)));
 }
 
-/** Waits for `delayMs`, or until `signal` aborts. @param {number} delayMs @param {AbortSignal} signal */
+/** Waits for `delayMs`, or until `signal` aborts. @param {number} delayMs @param {AbortSignal} [signal] */
 export function sleep(delayMs, signal) {
   return new Promise((resolve) => {
     const finish = () => {
       clearTimeout(timer);
-      signal.removeEventListener("abort", finish);
+      signal?.removeEventListener("abort", finish);
       resolve(undefined);
     };
     const timer = setTimeout(finish, delayMs);
-    signal.addEventListener("abort", finish);
+    signal?.addEventListener("abort", finish);
   });
 }

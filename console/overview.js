@@ -2,19 +2,13 @@
 
 import { fetchChecked } from "./api.js";
 import { Chart } from "./chart.js";
-import { createBadge, createElement, createHint, createPanel, createTable, runAction, sleep } from "./dom.js";
+import { createBadge, createElement, createHint, createPanel, createTable, describeError } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
+import { addHealthListener, getHealth, POLL_TIMEOUT_MS } from "./health.js";
 import { Interval, Scrape } from "./metrics.js";
 
-/**
- * @typedef {{name: string, peerAddress: string, voter: boolean, role: string | null,
- *   appliedSeq: number | null, ready: boolean}} Member
- * @typedef {{name: string, role: string, leader: string | null, term: number, appliedSeq: number,
- *   detail: string | null, members: Member[]}} Status
- */
+/** @typedef {import("./health.js").Status} Status */
 
-const POLL_INTERVAL_MS = 1_000;
-const POLL_TIMEOUT_MS = 5_000;
 /** The scrapes over which the procedures' figures are computed. */
 const WINDOW_SCRAPE_COUNT = 11;
 const MAX_PROCEDURE_COUNT = 12;
@@ -116,6 +110,16 @@ function createMemberTable(status, scrape) {
   );
 }
 
+/** Lists the members of an old status, of which only the names and addresses still hold. @param {Status | undefined} status */
+function createUnknownMemberTable(status) {
+  const rows = (status?.members ?? []).map((member) => [
+    member.name,
+    createBadge("unknown", "warning"),
+    member.peerAddress,
+  ]);
+  return createTable(["Name", "State", "Peer address"], rows, "No member is known.");
+}
+
 /** @param {Interval} interval */
 function createProcedureTable(interval) {
   const startCounts = interval.start.computeSums(CALLS, "procedure");
@@ -160,11 +164,20 @@ export async function showOverview(view, signal) {
   /** @type {Scrape[]} */
   let scrapes = [];
   let source = "";
-  const refresh = async () => {
-    const options = { signal: AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MS)]) };
-    /** @type {Status} */
-    const status = await (await fetchChecked("v1/status", options)).json();
-    const scrape = new Scrape(await (await fetchChecked("metrics", options)).text(), performance.now());
+  /** @type {Status | undefined} */
+  let lastStatus;
+  let pollCount = 0;
+  /** @param {string} reason */
+  const clearFigures = (reason) => {
+    for (const figure of tiles.querySelectorAll("b")) figure.textContent = "–";
+    for (const chart of charts) chart.markStale();
+    members.replaceChildren(createUnknownMemberTable(lastStatus));
+    procedures.replaceChildren(createHint(reason));
+    scrapes = [];
+  };
+  /** @param {Status} status @param {Scrape} scrape */
+  const showFigures = (status, scrape) => {
+    lastStatus = status;
     // Counters of two processes cannot be subtracted, as after a restart or behind a load balancer.
     const newSource = `${status.name} ${scrape.computeSum("process_start_time_seconds")}`;
     if (newSource !== source) [source, scrapes] = [newSource, []];
@@ -172,15 +185,32 @@ export async function showOverview(view, signal) {
     scrapes = [...scrapes, scrape].slice(-WINDOW_SCRAPE_COUNT);
     for (const chart of charts) if (previous) chart.addPoint(new Interval(previous, scrape));
     tiles.replaceChildren(...createTiles(status, scrape));
-    members.replaceChildren(
-      createMemberTable(status, scrape),
-      ...(status.detail ? [createHint(status.detail)] : []),
-    );
+    // A gateway without a ready node only remembers the members.
+    const isCurrent = status.ready || status.role !== "gateway";
+    members.replaceChildren(isCurrent ? createMemberTable(status, scrape) : createUnknownMemberTable(status));
     procedures.replaceChildren(createProcedureTable(new Interval(scrapes[0] ?? scrape, scrape)));
     hint.textContent = `Calls, stages and connections are those of ${status.name}. Only the leader has the stages queue, execute and replicate. Members report ten times a second, so a lag of 100 ms of records is normal.`;
   };
-  while (!signal.aborted) {
-    await runAction(refresh);
-    await sleep(POLL_INTERVAL_MS, signal);
-  }
+  let shownPollNumber = 0;
+  /** @param {import("./health.js").Health} health */
+  const handleHealth = async ({ status }) => {
+    const pollNumber = ++pollCount;
+    let render = () => clearFigures("No figures are available.");
+    try {
+      if (status !== null) {
+        const response = await fetchChecked("metrics", { signal, timeoutMs: POLL_TIMEOUT_MS });
+        const scrape = new Scrape(await response.text(), performance.now());
+        render = () => showFigures(status, scrape);
+      }
+    } catch (error) {
+      render = () => clearFigures(`The metrics cannot be read: ${describeError(error)}`);
+    }
+    if (signal.aborted || pollNumber < shownPollNumber) return;
+    shownPollNumber = pollNumber;
+    render();
+  };
+  for (const chart of charts) chart.markStale();
+  addHealthListener(handleHealth, signal);
+  const health = getHealth();
+  if (health) await handleHealth(health);
 }

@@ -1,6 +1,8 @@
 // Steps through pages that each name the next one.
 
-import { createButton, createElement } from "./dom.js";
+import { createButton, createElement, runAction } from "./dom.js";
+import { formatTime } from "./format.js";
+import { addHealthListener } from "./health.js";
 
 /** @typedef {(after: string | null) => Promise<{content: Node, next: string | null}>} PageLoader */
 
@@ -23,12 +25,21 @@ export class Pager {
     createElement("div", { className: "pager" }, this.#previousButton, this.#label, this.#nextButton),
   );
 
+  /** Reloads the page after an outage or a mutation, until `signal` aborts. @param {AbortSignal} signal */
+  constructor(signal) {
+    const reload = () => runAction(() => this.reloadPage());
+    addHealthListener(({ hasRecovered }) => hasRecovered && reload(), signal);
+    addEventListener("mutationresolved", reload, { signal });
+  }
+
   /** @param {PageLoader} loadPage */
   showFirstPage(loadPage) {
     this.#loadPage = loadPage;
+    this.#cursors = [null];
     this.#content.replaceChildren();
+    this.#label.textContent = "Not loaded";
     this.#previousButton.disabled = this.#nextButton.disabled = true;
-    return this.#showPage([null]);
+    return this.reloadPage();
   }
 
   reloadPage() {
@@ -42,7 +53,7 @@ export class Pager {
     if (page === undefined || requestNumber !== this.#requestCount) return;
     [this.#cursors, this.#next] = [cursors, page.next];
     this.#content.replaceChildren(page.content);
-    this.#label.textContent = `Page ${cursors.length}`;
+    this.#label.textContent = `Page ${cursors.length}, as read at ${formatTime(Date.now())}`;
     this.#previousButton.disabled = cursors.length === 1;
     this.#nextButton.disabled = page.next === null;
   }

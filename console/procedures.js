@@ -1,8 +1,7 @@
 // The procedure runner.
 
-import { createIdempotencyKey, fetchDescription, sendRequest } from "./api.js";
+import { createIdempotencyKey, fetchDescription, sendCall } from "./api.js";
 import {
-  createBadge,
   createElement,
   createField,
   createForm,
@@ -11,7 +10,8 @@ import {
   createSelect,
   createSubmitButton,
 } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { formatDuration, formatTime } from "./format.js";
+import { createOutcomeBadge, runExclusively, runMutation } from "./mutations.js";
 import { createExample, formatType } from "./schema.js";
 
 /** @param {HTMLElement} view @param {AbortSignal} signal */
@@ -27,8 +27,6 @@ export async function showProcedures(view, signal) {
     { id: "result" },
     createHint("The call runs with your token, as an admin."),
   );
-  /** The last call, until its outcome is known. Running it again then cannot commit it twice. */
-  let unresolved = { call: "", key: "" };
 
   select.onchange = () => {
     for (const { kind, args } of procedures.filter(({ name }) => name === select.value)) {
@@ -40,38 +38,34 @@ export async function showProcedures(view, signal) {
   select.dispatchEvent(new Event("change"));
 
   const runProcedure = async () => {
-    const call = `${select.value} ${input.value}`;
-    if (unresolved.call !== call) unresolved = { call, key: createIdempotencyKey() };
+    const name = select.value;
+    const isQuery = procedures.some((procedure) => procedure.name === name && procedure.kind === "query");
     const startedMs = performance.now();
-    output.replaceChildren();
-    // The text is sent as it is, because parsing it here could round a number.
-    const response = await sendRequest(`v1/call/${encodeURIComponent(select.value)}`, {
-      method: "POST",
-      body: input.value,
-      headers: { "Idempotency-Key": unresolved.key },
-    });
-    const { result, error, seq } = await response.json();
-    if (response.status < 429) unresolved = { call: "", key: "" };
+    const pendingAnswer = isQuery
+      ? sendCall(name, input.value, createIdempotencyKey())
+      : runMutation(name, input.value);
+    output.replaceChildren(createHint(`Running ${name}…`));
+    const answer = await pendingAnswer;
+    const { status, result, error, seq } = answer;
     const duration = formatDuration((performance.now() - startedMs) / 1000);
-    const badge = error ? createBadge(error.outcome, "bad") : createBadge("ok", "good");
+    const summary = `${status === null ? "No response" : `Status ${status}`} in ${duration}`;
     output.replaceChildren(
       createElement(
         "p",
         {},
-        badge,
-        ` Status ${response.status} in ${duration}${seq === undefined ? "" : `, at seq ${seq}`}`,
+        createOutcomeBadge(answer),
+        ` ${summary}${seq === undefined ? "" : `, at seq ${seq}`}`,
       ),
+      createHint(`${name}, at ${formatTime(Date.now())}`),
       createElement("pre", {}, JSON.stringify(error ?? result ?? null, null, 2)),
     );
   };
-  const submitCall = () => {
-    button.disabled = true;
-    return runProcedure().finally(() => {
-      button.disabled = false;
-    });
-  };
+  // Resend resolves a call without this form, which would otherwise keep showing it as unknown.
+  const clearResult = () =>
+    output.querySelector(".warning") && output.replaceChildren(createHint("See the outcome below."));
+  addEventListener("mutationresolved", clearResult, { signal });
   const form = createForm(
-    submitCall,
+    () => runExclusively(button, runProcedure),
     createField("Procedure", select),
     signature,
     createField("Arguments", input),

@@ -15,10 +15,14 @@ import {
   sleep,
   wrapTableBody,
 } from "./dom.js";
+import { formatTime } from "./format.js";
+import { addHealthListener } from "./health.js";
 
 const MAX_ROW_COUNT = 200;
 const RENDER_INTERVAL_MS = 100;
 const RETRY_DELAY_MS = 1_000;
+/** Two heartbeat intervals of an event stream. */
+const SILENCE_TIMEOUT_MS = 20_000;
 
 /** Yields the fields of each Server-Sent Event. @param {Response} response */
 async function* readEvents(response) {
@@ -43,17 +47,27 @@ async function followRooms(rooms, signal, handleEvent) {
   const query = new URLSearchParams(rooms.map((room) => ["room", room]));
   let cursor = "";
   while (!signal.aborted) {
+    const attempt = new AbortController();
+    const attemptSignal = AbortSignal.any([signal, attempt.signal]);
+    let lastReceivedMs = performance.now();
+    addHealthListener(({ isLive }) => {
+      if (!isLive || performance.now() - lastReceivedMs > SILENCE_TIMEOUT_MS) attempt.abort();
+    }, attemptSignal);
     try {
       const response = await fetchChecked(`v1/events?${query}`, {
-        signal,
+        signal: attemptSignal,
+        timeoutMs: null,
         headers: { "Last-Event-ID": cursor },
       });
       for await (const { event = "message", id, data } of readEvents(response)) {
+        lastReceivedMs = performance.now();
         cursor = id ?? cursor;
         if (data !== undefined) handleEvent(event, data);
       }
     } catch (error) {
       if (signal.aborted || (error instanceof RequestError && error.status < 429)) throw error;
+    } finally {
+      attempt.abort();
     }
     handleEvent("unavailable", "{}");
     await sleep(RETRY_DELAY_MS, signal);
@@ -94,12 +108,18 @@ export async function showRooms(view, signal) {
     [tail, unrendered] = [current, []];
     body.replaceChildren();
     const joined = input.value.split(",").map((address) => address.trim());
+    let lastLiveMs = Date.now();
+    /** @param {string} text */
+    const showNotLive = (text) =>
+      state.replaceChildren(createBadge(text, "warning"), ` Not live since ${formatTime(lastLiveMs)}`);
+    state.replaceChildren(createBadge("connecting", "warning"));
     await followRooms(joined.filter(Boolean), AbortSignal.any([signal, current.signal]), (kind, text) => {
+      if (kind === "unavailable" || kind === "closed") return showNotLive("reconnecting");
+      lastLiveMs = Date.now();
       if (kind === "joined") state.replaceChildren(createBadge("live", "good"));
-      if (kind === "unavailable") state.replaceChildren(createBadge("reconnecting", "warning"));
       if (kind === "message" || kind === "gap") unrendered.push({ kind, text });
       if (unrendered.length > MAX_ROW_COUNT) unrendered.shift();
-    }).finally(() => tail === current && state.replaceChildren(createBadge("stopped", "warning")));
+    }).finally(() => tail === current && showNotLive("stopped"));
   };
   const form = createForm(
     startTail,
@@ -112,9 +132,9 @@ export async function showRooms(view, signal) {
     `Rooms: ${addresses.join(", ") || "none"}. The latest ${MAX_ROW_COUNT} events are shown, newest first.`,
   );
   view.append(createPanel("Room tail", form, hint, wrapTableBody(["Seq", "Room", "Event", "Data"], body)));
-  while (!signal.aborted) {
+  const renderTimer = setInterval(() => {
     body.prepend(...unrendered.splice(0).reverse().map(createEventRow));
     while (body.rows.length > MAX_ROW_COUNT) body.deleteRow(-1);
-    await sleep(RENDER_INTERVAL_MS, signal);
-  }
+  }, RENDER_INTERVAL_MS);
+  signal.addEventListener("abort", () => clearInterval(renderTimer));
 }

@@ -21,12 +21,15 @@ import { formatType, parseKeyField } from "./schema.js";
 const PAGE_ROW_COUNT = 50;
 const PRIMARY_KEY = "primary key";
 
-/** @param {HTMLElement} container @param {import("./api.js").Table} table @param {AbortSignal} signal */
-function showTable(container, table, signal) {
+/**
+ * @param {HTMLElement} container @param {import("./api.js").Table} table @param {AbortSignal} signal
+ * @param {() => Promise<import("./api.js").Table[]>} reloadTables
+ */
+function showTable(container, table, signal, reloadTables) {
   const indexSelect = createSelect([PRIMARY_KEY, ...table.indexes.map((index) => index.name)]);
   const orderSelect = createSelect(["ascending", "descending"]);
   const keyFields = createElement("div", { className: "contents" });
-  const pager = new Pager();
+  const pager = new Pager(signal);
   /** @type {{name: string, type: import("./api.js").Type, input: HTMLInputElement}[]} */
   let keyInputs = [];
   const findIndex = () => table.indexes.find((index) => index.name === indexSelect.value);
@@ -43,9 +46,11 @@ function showTable(container, table, signal) {
       limit: PAGE_ROW_COUNT,
     };
     return pager.showFirstPage(async (after) => {
-      /** @type {{rows: Record<string, unknown>[], next: string | null}} */
-      const { rows, next } = await callBuiltin("$readRows", { ...args, after }, signal);
-      const names = table.fields.map((field) => field.name);
+      /** @type {Promise<{rows: Record<string, unknown>[], next: string | null}>} */
+      const pendingPage = callBuiltin("$readRows", { ...args, after }, signal);
+      const [{ rows, next }, tables] = await Promise.all([pendingPage, reloadTables()]);
+      const { fields } = tables.find(({ name }) => name === table.name) ?? table;
+      const names = fields.map((field) => field.name);
       const cells = rows.map((row) => names.map((name) => createValue(row[name] ?? null)));
       return { content: createTable(names, cells, "No rows."), next };
     });
@@ -75,15 +80,33 @@ export async function showTables(view, signal) {
   const { tables } = await fetchDescription(signal);
   if (tables.length === 0) return view.append(createHint("The application has no tables."));
   const container = createElement("div");
-  const buttons = tables.map((table) => {
-    const button = createButton(table.name, () => {
-      for (const other of buttons) other.ariaCurrent = String(other === button);
-      return showTable(container, table, signal);
+  const list = createElement("div", { className: "list" });
+  let selectedName = "";
+  let selection = new AbortController();
+  /** @param {import("./api.js").Table[]} currentTables */
+  const showList = (currentTables) => {
+    const buttons = currentTables.map((table) => {
+      const button = createButton(table.name, () => selectTable(table, currentTables));
+      button.ariaCurrent = String(table.name === selectedName);
+      button.append(createElement("span", {}, formatCount(table.rowCount)));
+      return button;
     });
-    button.append(createElement("span", {}, formatCount(table.rowCount)));
-    return button;
-  });
-  const list = createPanel("Tables", createElement("div", { className: "list" }, ...buttons));
-  view.append(createElement("div", { className: "split" }, list, container));
-  buttons[0]?.click();
+    // Replacing equal buttons would lose the focus, and a click in progress.
+    const isUnchanged =
+      buttons.length === list.children.length &&
+      buttons.every((button, index) => button.isEqualNode(list.children[index] ?? null));
+    if (!isUnchanged) list.replaceChildren(...buttons);
+    return currentTables;
+  };
+  /** @param {import("./api.js").Table} table @param {import("./api.js").Table[]} currentTables @returns {Promise<void>} */
+  const selectTable = (table, currentTables) => {
+    selection.abort();
+    [selectedName, selection] = [table.name, new AbortController()];
+    const tableSignal = AbortSignal.any([signal, selection.signal]);
+    showList(currentTables);
+    const reloadTables = async () => showList((await fetchDescription(tableSignal)).tables);
+    return showTable(container, table, tableSignal, reloadTables);
+  };
+  view.append(createElement("div", { className: "split" }, createPanel("Tables", list), container));
+  runAction(() => tables[0] && selectTable(tables[0], tables));
 }

@@ -14,6 +14,7 @@ import {
   runAction,
 } from "./dom.js";
 import { formatTime } from "./format.js";
+import { runExclusively, runMutation } from "./mutations.js";
 import { Pager } from "./pager.js";
 
 /**
@@ -25,10 +26,9 @@ const PAGE_TASK_COUNT = 50;
 const ANY_NAME = "any task";
 const HEADINGS = ["ID", "Name", "Next attempt", "Attempt", "Recurs", "Arguments", "Last error", ""];
 
-/** @param {Task} task @param {Pager} pager */
-function createCells(task, pager) {
-  const changeTask = (/** @type {string} */ procedure) =>
-    callBuiltin(procedure, { id: task.id }).finally(() => pager.reloadPage());
+/** @param {Task} task @param {(procedure: string, id: string) => unknown} runTaskMutation */
+function createCells(task, runTaskMutation) {
+  const changeTask = (/** @type {string} */ procedure) => runTaskMutation(procedure, task.id);
   const actions = createElement("div", { className: "actions" });
   if (task.runAtMs === null || task.attempt > 1)
     actions.append(createButton("Retry", () => changeTask("$retryTask")));
@@ -53,10 +53,19 @@ export async function showTasks(view, signal) {
   const stateSelect = createSelect(["pending", "failed"]);
   const nameSelect = createSelect([ANY_NAME, ...(await fetchDescription(signal)).tasks]);
   const prefixInput = createElement("input");
-  const pager = new Pager();
+  const pager = new Pager(signal);
+  const fieldset = createElement("fieldset", {}, pager.element);
+  /** The rows move when the page reloads, so all buttons are disabled until then. @param {string} procedure @param {string} id */
+  const runTaskMutation = (procedure, id) =>
+    runExclusively(fieldset, async () => {
+      const { error } = await runMutation(procedure, JSON.stringify({ id }));
+      if (error?.outcome !== "unknown") await pager.reloadPage();
+    });
   const loadTasks = () => {
     const name = nameSelect.value === ANY_NAME ? null : nameSelect.value;
-    const args = { state: stateSelect.value, name, keyPrefix: prefixInput.value || null };
+    // The list shows a key with the prefix of its id.
+    const keyPrefix = prefixInput.value.replace(/^key:/, "") || null;
+    const args = { state: stateSelect.value, name, keyPrefix };
     return pager.showFirstPage(async (after) => {
       /** @type {Task[]} */
       const tasks = [];
@@ -72,7 +81,7 @@ export async function showTasks(view, signal) {
         tasks.push(...page.tasks);
         next = page.next;
       } while (next !== null && tasks.length < PAGE_TASK_COUNT);
-      const rows = tasks.map((task) => createCells(task, pager));
+      const rows = tasks.map((task) => createCells(task, runTaskMutation));
       return { content: createTable(HEADINGS, rows, `No ${args.state} tasks.`), next };
     });
   };
@@ -84,6 +93,6 @@ export async function showTasks(view, signal) {
     createField("Key prefix", prefixInput),
     createSubmitButton("Load"),
   );
-  view.append(createPanel("Tasks", form, pager.element));
+  view.append(createPanel("Tasks", form, fieldset));
   await loadTasks();
 }

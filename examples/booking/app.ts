@@ -24,6 +24,9 @@ const STAFF = ["staff"];
 /** The bookings of one meeting room, by its code. */
 export const schedule = room({ key: t.string(), access: STAFF });
 
+/** The list of meeting rooms. */
+export const directory = room({ key: null, access: STAFF });
+
 /** One user's notifications. */
 export const inbox = room({
   key: t.string(),
@@ -33,7 +36,11 @@ export const inbox = room({
 
 export const meetingRooms = table(
   { code: t.string(), name: t.string(), seats: t.int(), hasScreen: t.bool().default(false) },
-  { primaryKey: "code", indexes: { byName: { fields: ["name"], unique: true } } },
+  {
+    primaryKey: "code",
+    indexes: { byName: { fields: ["name"], unique: true } },
+    publish: () => publishTo(directory, null),
+  },
 );
 
 export const bookings = table(

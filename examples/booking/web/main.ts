@@ -1,21 +1,28 @@
 // The page: one meeting room's live schedule, and a form that books it. Open it with ?user=NAME to be somebody else.
 
-import { CurlewClient, LiveList } from "@curlew/client";
+import { CurlewClient, CurlewError, LiveList, StalenessMonitor } from "@curlew/client";
 import {
   type BookingsRow,
   bookRoom,
   cancelBooking,
   checkIn,
+  directory,
   inbox,
   listBookings,
   listMeetingRooms,
   schedule,
 } from "./api";
 
+/** How long a row's buttons are disabled after it took another row's position: the length of a double click. */
+const MOVE_GUARD_MS = 500;
+
 const subject = new URLSearchParams(location.search).get("user") ?? "ann";
 const form = document.querySelector("form") as HTMLFormElement;
 const roomSelect = document.querySelector("select") as HTMLSelectElement;
-const notice = document.querySelector("p") as HTMLElement;
+const fieldset = document.querySelector("fieldset") as HTMLFieldSetElement;
+const bookingList = document.querySelector("ul") as HTMLElement;
+const notice = document.querySelector("#notice") as HTMLElement;
+const stalenessMessage = document.querySelector("#staleness") as HTMLElement;
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 // Only `curlew dev` has this endpoint. In production, your login service issues the token.
@@ -24,31 +31,88 @@ const fetchConfig = async (): Promise<{ urls: string[]; token: string }> => (awa
 const client = new CurlewClient({
   urls: (await fetchConfig()).urls,
   token: async () => (await fetchConfig()).token,
+  // Without a timeout, the client retries a mutation until it has the outcome, so the user need not repeat it.
+  timeoutMs: Infinity,
+});
+const monitor = new StalenessMonitor(client, (staleness) => {
+  const since = staleness?.sinceMs ? ` since ${new Date(staleness.sinceMs).toLocaleString()}` : "";
+  stalenessMessage.textContent = staleness ? `Not live${since}: ${staleness.reason}` : "";
 });
 
-async function showOutcome(call: Promise<unknown>): Promise<void> {
+/** The rows on the page, or `undefined` until the selected meeting room's have loaded. */
+let shownBookings: readonly BookingsRow[] | undefined;
+/** The bookings with a mutation that has no outcome yet. */
+const pendingIds = new Set<number>();
+/** The timer of each booking that has just moved, so that a click may have been meant for another. */
+const moveTimers = new Map<number, number>();
+
+/** Shows the outcome of `mutation`, and returns whether it committed. */
+async function reportOutcome(mutation: Promise<unknown>, confirmation: string): Promise<boolean> {
   notice.textContent = "";
-  await call.catch((error: Error) => notice.replaceChildren(error.message));
+  try {
+    await mutation;
+    notice.textContent = confirmation;
+    return true;
+  } catch (error) {
+    const isUnknown = error instanceof CurlewError && error.outcome === "unknown";
+    const summary = isUnknown
+      ? "The outcome is unknown, so check the schedule before you repeat it"
+      : "Not saved";
+    notice.textContent = `${summary}: ${(error as Error).message}`;
+    return false;
+  }
 }
 
-function createButton(label: string, mutate: () => Promise<unknown>): HTMLElement {
-  return Object.assign(document.createElement("button"), {
-    textContent: label,
-    onclick: () => showOutcome(mutate()),
-  });
+function createButton(id: number, label: string, mutate: () => Promise<unknown>): HTMLButtonElement {
+  const button = document.createElement("button");
+  button.textContent = label;
+  button.disabled = pendingIds.has(id) || moveTimers.has(id);
+  button.onclick = async (event) => {
+    if (event.detail > 1) return; // This is the second click of a double click.
+    pendingIds.add(id);
+    renderBookings();
+    await mutate();
+    pendingIds.delete(id);
+    renderBookings();
+  };
+  return button;
 }
 
 function renderBooking({ id, title, organizer, startMs, endMs, isCheckedIn }: BookingsRow): HTMLElement {
   const item = document.createElement("li");
-  item.append(`${timeFormat.formatRange(startMs, endMs)}: ${title} (${organizer})`);
+  const interval = timeFormat.formatRange(startMs, endMs);
+  item.append(`${interval}: ${title} (${organizer})`);
   if (organizer !== subject) return item;
-  if (!isCheckedIn) item.append(createButton("Check in", () => client.mutate(checkIn({ id }))));
-  item.append(createButton("Cancel", () => client.mutate(cancelBooking({ id }))));
+  // This button stays after the check-in, so that Cancel does not take its position.
+  const checkInButton = createButton(id, isCheckedIn ? "Checked in" : "Check in", () =>
+    reportOutcome(client.mutate(checkIn({ id })), `You checked in for ${interval}.`),
+  );
+  checkInButton.disabled ||= isCheckedIn;
+  const cancelButton = createButton(id, "Cancel", () =>
+    reportOutcome(client.mutate(cancelBooking({ id })), `You cancelled ${interval}.`),
+  );
+  item.append(checkInButton, cancelButton, pendingIds.has(id) ? " Saving, not confirmed yet…" : "");
   return item;
 }
 
+function renderBookings(): void {
+  if (shownBookings === undefined) bookingList.textContent = "This meeting room's schedule has not loaded.";
+  else bookingList.replaceChildren(...shownBookings.map(renderBooking));
+}
+
+function showBookings(bookings: readonly BookingsRow[] | undefined): void {
+  for (const [index, { id }] of (bookings ?? []).entries()) {
+    if ((shownBookings?.[index]?.id ?? id) === id) continue;
+    const enableButtons = () => moveTimers.delete(id) && renderBookings();
+    clearTimeout(moveTimers.get(id));
+    moveTimers.set(id, setTimeout(enableButtons, MOVE_GUARD_MS));
+  }
+  shownBookings = bookings;
+  renderBookings();
+}
+
 /** Keeps the page's list current, until the returned function is called. */
-function showSchedule(roomCode: string): () => void {
+function watchSchedule(roomCode: string): () => void {
   const fromMs = Date.now();
   const list = new LiveList(client, {
     rooms: schedule(roomCode),
@@ -57,26 +121,43 @@ function showSchedule(roomCode: string): () => void {
     filter: (booking) => booking.endMs > fromMs,
     orderBy: ["startMs"],
   });
-  return list.subscribe(() => {
-    const { rows, error } = list.getSnapshot();
-    document.querySelector("ul")?.replaceChildren(...rows.map(renderBooking));
-    if (error instanceof Error) notice.textContent = error.message;
+  return monitor.watchList(list, () => {
+    const { status, rows } = list.getSnapshot();
+    if (status === "live") showBookings(rows);
   });
 }
 
-for (const { code, name, seats, hasScreen } of await client.query(listMeetingRooms())) {
-  roomSelect.add(new Option(`${name} (${seats} seats${hasScreen ? ", screen" : ""})`, code));
+let selection: { roomCode: string; unsubscribe?: () => void } = { roomCode: "" };
+
+function selectMeetingRoom(): void {
+  const roomCode = roomSelect.value;
+  if (roomCode === selection.roomCode) return;
+  selection.unsubscribe?.();
+  showBookings(undefined);
+  selection = roomCode === "" ? { roomCode } : { roomCode, unsubscribe: watchSchedule(roomCode) };
 }
-if (roomSelect.length === 0)
-  notice.textContent = "Run `curlew import meetingRooms meeting-rooms.csv`, and reload.";
 
-let unsubscribe = roomSelect.length > 0 ? showSchedule(roomSelect.value) : undefined;
-roomSelect.onchange = () => {
-  unsubscribe?.();
-  unsubscribe = showSchedule(roomSelect.value);
-};
+const meetingRooms = new LiveList(client, {
+  rooms: directory(),
+  query: listMeetingRooms(),
+  table: "meetingRooms",
+  primaryKey: "code",
+  orderBy: ["name"],
+});
+monitor.watchList(meetingRooms, () => {
+  const { status, rows } = meetingRooms.getSnapshot();
+  if (status !== "live") return;
+  const options = rows.map(({ code, name, seats, hasScreen }) => {
+    const label = `${code}: ${name} (${seats} seats${hasScreen ? ", screen" : ""})`;
+    return new Option(label, code, false, code === selection.roomCode);
+  });
+  roomSelect.replaceChildren(...options);
+  selectMeetingRoom();
+  if (rows.length === 0) bookingList.textContent = "Run `curlew import meetingRooms meeting-rooms.csv`.";
+});
+roomSelect.onchange = selectMeetingRoom;
 
-form.onsubmit = (event) => {
+form.onsubmit = async (event) => {
   event.preventDefault();
   const fields = new FormData(form);
   const startMs = Date.parse(String(fields.get("start")));
@@ -87,7 +168,12 @@ form.onsubmit = (event) => {
     startMs,
     endMs: startMs + Number(fields.get("minutes")) * 60_000,
   };
-  void showOutcome(client.mutate(bookRoom(request)));
+  const confirmation = `You booked ${request.roomCode} for ${timeFormat.formatRange(startMs, request.endMs)}.`;
+  fieldset.disabled = true;
+  // The title is required, so the form cannot be sent again by accident once it is empty.
+  if (await reportOutcome(client.mutate(bookRoom(request)), confirmation))
+    (form.elements.namedItem("title") as HTMLInputElement).value = "";
+  fieldset.disabled = false;
 };
 
 await client.join(inbox(subject), {

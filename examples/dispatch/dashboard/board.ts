@@ -1,6 +1,6 @@
 // The page's copy of the zones: live lists of the zones, their drivers and their jobs.
 
-import { type CurlewClient, LiveList, type QueryCall } from "@curlew/client";
+import { type CurlewClient, LiveList, type QueryCall, type StalenessMonitor } from "@curlew/client";
 
 export interface Location {
   lat: number;
@@ -33,7 +33,6 @@ type ZoneEvents = { moved: Movement } & Record<"created" | Exclude<JobState, "op
 
 /** The number of zones on the page. */
 const ZONE_LIMIT = 40;
-export const RETRY_DELAY_MS = 1_000;
 
 export interface BoardListener {
   onJobsLoaded(): void;
@@ -50,11 +49,13 @@ export class Board {
   seq = 0;
   private unsubscribeFunctions: (() => void)[] = [];
 
+  constructor(private readonly monitor: StalenessMonitor) {}
+
   /** The table `zones` is published, so its list needs no mapping. */
   followZones(client: CurlewClient, listener: BoardListener): void {
     const query = { name: "listZones", args: { limit: ZONE_LIMIT } };
     const list = new LiveList<Zone>(client, { rooms: "zoneList", query, table: "zones", limit: ZONE_LIMIT });
-    this.followList(client, list, listener, (zones) => {
+    this.followList(list, (zones) => {
       const joinIds = (rows: readonly Zone[]) => rows.map((zone) => zone.id).join();
       const hasOtherZones = joinIds(zones) !== joinIds(this.zones);
       this.zones = zones;
@@ -105,37 +106,28 @@ export class Board {
       onGap: ({ reason }) => listener.onNotice(`Reload: events were missed (${reason})`),
     });
     this.unsubscribeFunctions = [
-      this.followList(client, drivers, listener, (rows) => {
+      this.followList(drivers, (rows) => {
         this.drivers = rows;
       }),
-      this.followList(client, jobs, listener, (rows, isLoad) => {
+      this.followList(jobs, (rows, isLoad) => {
         this.jobs = rows;
         if (isLoad) listener.onJobsLoaded();
       }),
     ];
   }
 
-  /** Passes the rows of `list` to `onRows` while it is live, and retries it after a failure. */
+  /** Passes the rows of `list` to `onRows` while it is live. */
   private followList<Row, Events>(
-    client: CurlewClient,
     list: LiveList<Row, Events>,
-    listener: BoardListener,
     onRows: (rows: readonly Row[], isLoad: boolean) => void,
   ): () => void {
     let wasLive = false;
-    return list.subscribe(() => {
-      const { status, rows, seq, error } = list.getSnapshot();
-      this.seq = Math.max(this.seq, seq);
+    return this.monitor.watchList(list, () => {
+      const { status, rows, seq } = list.getSnapshot();
+      // A load replaces the position, which is lower after a restore.
+      if (status === "live") this.seq = wasLive ? Math.max(this.seq, seq) : seq;
       if (status === "live") onRows(rows, !wasLive);
       wasLive = status === "live";
-      if (status === "failed" && client.state.status !== "closed") {
-        listener.onNotice(describeFailure(error));
-        setTimeout(list.reload, RETRY_DELAY_MS);
-      }
     });
   }
-}
-
-export function describeFailure(error: unknown): string {
-  return `Cannot load the board: ${error instanceof Error ? error.message : error}`;
 }

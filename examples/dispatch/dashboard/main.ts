@@ -1,9 +1,11 @@
 // The dispatcher's page: it connects, and draws the board's live lists.
 
-import { CurlewClient } from "@curlew/client";
-import { Board, describeFailure, RETRY_DELAY_MS } from "./board.ts";
+import { CurlewClient, StalenessMonitor } from "@curlew/client";
+import { Board } from "./board.ts";
 import { MapView } from "./map.ts";
 import { Feed, getElement, showConnection, showCounts, showNotice } from "./panels.ts";
+
+const RETRY_DELAY_MS = 1_000;
 
 async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
   const response = await fetch("/config.json", { cache: "no-store" });
@@ -17,14 +19,17 @@ async function connectClient(): Promise<CurlewClient> {
       const { urls } = await fetchConfig();
       return new CurlewClient({ urls, token: async () => (await fetchConfig()).token });
     } catch (error) {
-      showNotice(describeFailure(error));
+      showConnection({ sinceMs: undefined, reason: String(error) }, { status: "connecting" });
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
   }
 }
 
 async function runDashboard(): Promise<void> {
-  const board = new Board();
+  const client = await connectClient();
+  const board = new Board(
+    new StalenessMonitor(client, (staleness) => showConnection(staleness, client.state)),
+  );
   const map = new MapView(getElement("map"), board);
   const renderFrame = () => {
     map.drawFrame();
@@ -33,8 +38,6 @@ async function runDashboard(): Promise<void> {
   };
   renderFrame();
 
-  const client = await connectClient();
-  client.onStateChange(showConnection);
   const feed = new Feed(
     board,
     async (jobId) => (await client.query<{ address: string } | null>("getJob", { jobId }))?.address,

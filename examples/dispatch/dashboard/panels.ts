@@ -1,6 +1,6 @@
 // The text parts of the page. Stored text only ever reaches `textContent`, never markup.
 
-import type { ConnectionState } from "@curlew/client";
+import type { ConnectionState, Staleness } from "@curlew/client";
 import type { Board, Job } from "./board.ts";
 
 const MAX_FEED_LENGTH = 40;
@@ -23,13 +23,14 @@ export function showNotice(text: string): void {
   getElement("notice").textContent = `${formatTime(Date.now())} · ${text}`;
 }
 
-export function showConnection(state: ConnectionState): void {
+/** Names the node while the board is live. Otherwise it dims the board, and says since when. */
+export function showConnection(staleness: Staleness | undefined, state: ConnectionState): void {
   const element = getElement("connection");
-  element.dataset.status = state.status;
-  if (state.status === "connected") element.textContent = `Live on ${state.node}`;
-  else element.textContent = state.status === "closed" ? "Disconnected" : "Connecting";
-  if (state.status === "reconnecting") showNotice(`Connection lost: ${state.reason}`);
-  if (state.status === "closed") showNotice(state.error.message);
+  const isLive = staleness === undefined && state.status === "connected";
+  const since = staleness?.sinceMs === undefined ? "" : ` since ${formatTime(staleness.sinceMs)}`;
+  element.dataset.status = isLive ? "connected" : "stale";
+  element.textContent = isLive ? `Live on ${state.node}` : `Not live${since}`;
+  getElement("staleness").textContent = isLive ? "" : `The board may be out of date: ${staleness?.reason}`;
 }
 
 export function showCounts(board: Board): void {

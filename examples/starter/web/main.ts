@@ -1,11 +1,15 @@
 // The page. `curlew dev` serves this file as main.js. Open it with ?user=NAME to be somebody else.
 
-import { CurlewClient, LiveList } from "@curlew/client";
+import { CurlewClient, CurlewError, LiveList, StalenessMonitor } from "@curlew/client";
 import { addTodo, completeTodo, listTodos, type TodosRow, todoList } from "./api";
 
 const LIST_NAME = "home";
 const form = document.querySelector("form") as HTMLFormElement;
-const errorMessage = document.querySelector("p") as HTMLElement;
+const fieldset = document.querySelector("fieldset") as HTMLFieldSetElement;
+const errorMessage = document.querySelector("#error") as HTMLElement;
+const stalenessMessage = document.querySelector("#staleness") as HTMLElement;
+/** The to-dos whose completion has no outcome yet. */
+const pendingIds = new Set<number>();
 
 /** Only `curlew dev` has this endpoint. In production, your login service issues the token. */
 async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
@@ -14,19 +18,53 @@ async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
 }
 
 const { urls } = await fetchConfig();
-const client = new CurlewClient({ urls, token: async () => (await fetchConfig()).token });
+// Without a timeout, the client retries a mutation until it has the outcome, so the user need not repeat it.
+const client = new CurlewClient({
+  urls,
+  token: async () => (await fetchConfig()).token,
+  timeoutMs: Infinity,
+});
 
-function showError(error: unknown): void {
-  errorMessage.textContent = error instanceof Error ? error.message : "";
+/** Shows the failure of `mutation`, and returns whether it committed. */
+async function reportOutcome(mutation: Promise<unknown>): Promise<boolean> {
+  errorMessage.textContent = "";
+  try {
+    await mutation;
+    return true;
+  } catch (error) {
+    const isUnknown = error instanceof CurlewError && error.outcome === "unknown";
+    const summary = isUnknown
+      ? "The outcome is unknown, so check the list before you repeat it"
+      : "Not saved";
+    errorMessage.textContent = `${summary}: ${(error as Error).message}`;
+    return false;
+  }
 }
 
-function renderTodo(todo: TodosRow): HTMLElement {
+function renderTodo({ id, title, author, done }: TodosRow): HTMLElement {
+  const isPending = pendingIds.has(id) && !done;
   const checkbox = document.createElement("input");
-  Object.assign(checkbox, { type: "checkbox", checked: todo.done, disabled: todo.done });
-  checkbox.onchange = () => client.mutate(completeTodo({ id: todo.id })).catch(showError);
+  // Only a committed row checks the box.
+  Object.assign(checkbox, {
+    type: "checkbox",
+    checked: done,
+    disabled: done || isPending,
+    ariaLabel: "Done",
+  });
+  checkbox.onchange = async () => {
+    pendingIds.add(id);
+    renderTodos();
+    await reportOutcome(client.mutate(completeTodo({ id })));
+    pendingIds.delete(id);
+    renderTodos();
+  };
   const item = document.createElement("li");
-  item.append(checkbox, ` ${todo.title} (${todo.author})`);
+  item.append(checkbox, ` ${title} (${author})`, isPending ? " Saving, not confirmed yet…" : "");
   return item;
+}
+
+function renderTodos(): void {
+  document.querySelector("ul")?.replaceChildren(...todos.getSnapshot().rows.map(renderTodo));
 }
 
 const todos = new LiveList(client, {
@@ -34,14 +72,17 @@ const todos = new LiveList(client, {
   query: listTodos({ list: LIST_NAME }),
   table: "todos",
 });
-todos.subscribe(() => {
-  const { rows, error } = todos.getSnapshot();
-  document.querySelector("ul")?.replaceChildren(...rows.map(renderTodo));
-  showError(error);
+const monitor = new StalenessMonitor(client, (staleness) => {
+  const since = staleness?.sinceMs ? ` since ${new Date(staleness.sinceMs).toLocaleString()}` : "";
+  stalenessMessage.textContent = staleness ? `Not live${since}: ${staleness.reason}` : "";
 });
+monitor.watchList(todos, renderTodos);
 
-form.onsubmit = (event) => {
+form.onsubmit = async (event) => {
   event.preventDefault();
   const title = String(new FormData(form).get("title"));
-  client.mutate(addTodo({ list: LIST_NAME, title })).then(() => form.reset(), showError);
+  fieldset.disabled = true;
+  if (await reportOutcome(client.mutate(addTodo({ list: LIST_NAME, title })))) form.reset();
+  fieldset.disabled = false;
+  form.querySelector("input")?.focus();
 };

@@ -98,6 +98,8 @@ export class CurlewClient {
   /** The last resume of the connection, until one is accepted. */
   private resume: { id: number; failureCount: number } | undefined;
   private readonly resumeTimer = new Timer();
+  /** The callbacks of `probeConnection` that wait for this connection's next heartbeat. */
+  private readonly probeCallbacks: (() => void)[] = [];
 
   /** Starts connecting. Requests may be made at once. */
   constructor(private readonly options: ClientOptions) {
@@ -122,7 +124,8 @@ export class CurlewClient {
         onFrame: (frame) => this.handleFrame(frame),
         onLost: (reason) => this.handleLoss(reason),
         onRefused: (error) => this.closeWith(error),
-        isAnswerOwed: () => this.requests.unansweredCount > 0 || this.rooms.hasPins,
+        isAnswerOwed: () =>
+          this.requests.unansweredCount > 0 || this.rooms.hasPins || this.probeCallbacks.length > 0,
       },
     );
     if (options.persistence && savedState) {
@@ -174,6 +177,13 @@ export class CurlewClient {
     const call = options.query ? copyCall(options.query.name, options.query.args) : null;
     const listener = options as JoinOptions<unknown>;
     return this.submitRequest({ kind: "join", call, rooms: addresses, listener }, options);
+  }
+
+  /** Pings the node, which then calls `onAnswer` or counts as dead. For this package only. */
+  probeConnection(onAnswer: () => void): void {
+    if (!this.transport.isOpen) return;
+    this.probeCallbacks.push(onAnswer);
+    this.transport.sendRequest({ ping: {} });
   }
 
   /** Stops permanently. Pending requests fail, and subscriptions lose their rooms. */
@@ -341,6 +351,7 @@ export class CurlewClient {
   }
 
   private handleLoss(reason: string): void {
+    this.probeCallbacks.length = 0;
     this.resume = undefined;
     this.resumeTimer.cancel();
     this.requests.resetConnection();
@@ -349,6 +360,7 @@ export class CurlewClient {
   }
 
   private handleFrame({ reply, joined, events, gap, left, heartbeat }: ServerFrame): void {
+    if (heartbeat) for (const onAnswer of this.probeCallbacks.splice(0)) onAnswer();
     if (events) {
       this.handleEvents(events);
     } else if (reply) {

@@ -2,8 +2,9 @@
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { type Browser, chromium } from "playwright-core";
-import { onTestFinished } from "vitest";
+import { type Browser, chromium, type Locator, type Page } from "playwright-core";
+import { expect, onTestFinished } from "vitest";
+import { WAIT_OPTIONS } from "./local-cluster.ts";
 
 function findChromium(): string {
   const candidates = (process.env.PATH ?? "")
@@ -24,4 +25,23 @@ export async function launchBrowser(): Promise<Browser> {
   });
   onTestFinished(() => browser.close());
   return browser;
+}
+
+export function pollTexts(page: Page, selector: string) {
+  return expect.poll(() => page.locator(selector).allInnerTexts(), WAIT_OPTIONS);
+}
+
+/** Clicks twice at one point, and runs `waitBetween` so that the second click meets what the first has changed. */
+export async function doubleClick(target: Locator, waitBetween: () => Promise<unknown>): Promise<void> {
+  const { mouse } = target.page();
+  await target.click();
+  await waitBetween();
+  await mouse.down({ clickCount: 2 });
+  await mouse.up({ clickCount: 2 });
+}
+
+/** Saves the page as `NAME.png` if `SCREENSHOT_DIRECTORY` is set. */
+export async function saveScreenshot(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`) });
 }

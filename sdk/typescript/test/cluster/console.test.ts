@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { launchBrowser } from "./browser.ts";
+import { doubleClick, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import {
   LocalCluster,
   REPOSITORY_DIRECTORY,
@@ -49,8 +49,13 @@ async function openConsole(nodeCount: number) {
   return { cluster, directory, page, problems, url, callProcedure };
 }
 
-function pollTexts(page: Page, selector: string) {
-  return expect.poll(() => page.locator(selector).allInnerTexts(), WAIT_OPTIONS);
+/** Lets the next call of `name` reach the node, and drops its response. */
+function dropNextResponse(page: Page, name: string) {
+  return page.route(
+    (url) => url.pathname === `/v1/call/${encodeURIComponent(name)}`,
+    (route) => route.fetch().then(() => route.abort()),
+    { times: 1 },
+  );
 }
 
 test("the overview follows members and calls, and only an admin gets in", async () => {
@@ -64,21 +69,22 @@ test("the overview follows members and calls, and only an admin gets in", async 
   }, WAIT_OPTIONS);
 
   // Without a majority no query is answered, and the members must still be shown.
-  const pids = ["n2", "n3"].map((name) => cluster.getNode(name).pid);
-  for (const pid of pids) process.kill(pid, "SIGSTOP");
-  try {
+  await cluster.runWithFrozenNodes(["n2", "n3"], async () => {
     await pollTexts(page, "#members .badge").toEqual(["not ready", "unreachable", "unreachable"]);
     await page.reload();
     await pollTexts(page, "#members .badge").toEqual(["not ready", "unreachable", "unreachable"]);
-  } finally {
-    for (const pid of pids) process.kill(pid, "SIGCONT");
-  }
+    await pollTexts(page, "#staleness").toEqual([
+      expect.stringMatching(/^Not live since .* reconnect n2, n3/),
+    ]);
+    await saveScreenshot(page, "console-no-majority");
+  });
 
   await page.getByRole("button", { name: "Sign out" }).click();
   const secretFile = `--secret-file=${join(directory, "secret")}`;
   const metricsToken = await runCurlew("token", secretFile, "--subject=ann", "--role=metrics");
   for (const [token, expected] of [
     ["forged", "token"],
+    ["forged…", "token"],
     [metricsToken, "`admin` role"],
   ] as const) {
     await page.getByLabel("Admin token").fill(token);
@@ -148,5 +154,138 @@ test("a room's tail resumes after a restart, and tasks are retried and cancelled
   const retried = page.waitForResponse(/retryTask/);
   await page.getByRole("button", { name: "Retry" }).click();
   expect((await retried).status()).toBe(200);
+  expect(problems).toEqual([]);
+});
+
+test("a mutation commits once after a lost response, a refused retry, a reload and a double click", async () => {
+  const { page, problems } = await openConsole(1);
+  const runButton = page.getByRole("button", { name: "Run mutation" });
+  const enterCall = async (argsText: string) => {
+    await page.getByRole("link", { name: "Procedures" }).click();
+    await page.getByLabel("Procedure").selectOption("increment");
+    await page.getByLabel("Arguments").fill(argsText);
+  };
+  await enterCall('{"name": "lost"}');
+  await dropNextResponse(page, "increment");
+  await runButton.click();
+  await pollTexts(page, "#result .badge").toEqual(["unknown"]);
+  await saveScreenshot(page, "console-unknown-outcome");
+
+  // Neither of these refusals says anything about the first attempt.
+  const error = { code: "access_denied", message: "refused by a gateway", outcome: "not_executed" };
+  for (const response of [
+    { status: 403, json: { error } },
+    { status: 400, body: "a proxy's page" },
+  ]) {
+    await page.route("**/v1/call/increment", (route) => route.fulfill(response), { times: 1 });
+    await runButton.click();
+    await pollTexts(page, "#result").toEqual([
+      expect.stringMatching(new RegExp(`^unknown.*${response.status}`, "s")),
+    ]);
+  }
+
+  await enterCall('{"name": "double"}');
+  await doubleClick(runButton, () => pollTexts(page, "#result .badge").toEqual(["ok"]));
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.reload();
+  await pollTexts(page, "#calls .badge").toEqual(["unknown"]);
+  await enterCall('{ "name":"lost" }');
+  await runButton.click();
+  await pollTexts(page, "#calls .badge").toEqual(["ok"]);
+
+  // Once the stored outcome may have expired, the console no longer sends the call.
+  await enterCall('{"name": "old"}');
+  await dropNextResponse(page, "increment");
+  await runButton.click();
+  await pollTexts(page, "#result .badge").toEqual(["unknown"]);
+  await page.clock.setFixedTime(Date.now() + 600_000);
+  await page.getByRole("button", { name: "Resend" }).click();
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("may have committed")]);
+  await page.getByRole("button", { name: "Dismiss" }).click();
+
+  await page.getByRole("link", { name: "Tables" }).click();
+  await page.getByRole("button", { name: "counters" }).click();
+  await pollTexts(page, "tbody td").toEqual(["double", "1", "lost", "1", "old", "1"]);
+  expect(problems).toEqual([]);
+});
+
+test("a double click on Retry retries one task, and a lost cancellation spares the key's next task", async () => {
+  const { page, problems, callProcedure } = await openConsole(1);
+  const scheduleTick = (key: string, delayMs: number, failingAttempts = 0) =>
+    callProcedure("scheduleTick", { schedule: { key, delayMs }, failingAttempts });
+  const getTask = async (key: string) => JSON.parse(await callProcedure("getTask", { key }));
+  for (const key of ["a", "b"]) await scheduleTick(key, 0, 3);
+  for (const key of ["a", "b"])
+    await expect.poll(() => getTask(key), WAIT_OPTIONS).toMatchObject({ failed: true });
+  const retriedIds: string[] = [];
+  page.on(
+    "request",
+    (request) => /retryTask/.test(request.url()) && retriedIds.push(request.postDataJSON().id),
+  );
+  await page.getByRole("link", { name: "Tasks" }).click();
+  await page.getByLabel("State").selectOption("failed");
+  await pollTexts(page, "tbody td:first-child").toEqual(["key:a", "key:b"]);
+  await doubleClick(page.getByRole("button", { name: "Retry" }).first(), () =>
+    page.locator("#calls .badge.good").waitFor(),
+  );
+  await saveScreenshot(page, "console-tasks");
+
+  await scheduleTick("later", 3_600_000);
+  await page.getByLabel("Key prefix").fill("key:lat");
+  await page.getByLabel("State").selectOption("pending");
+  await pollTexts(page, "tbody td:first-child").toEqual(["key:later"]);
+  await dropNextResponse(page, "$cancelTask");
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await pollTexts(page, "#calls .badge").toEqual(["unknown", "ok"]);
+  await scheduleTick("later", 3_600_000);
+  await page.getByRole("button", { name: "Resend" }).click();
+  await pollTexts(page, "#calls .badge").toEqual(["ok"]);
+  expect(await getTask("later")).toMatchObject({ failed: false });
+  expect(retriedIds).toEqual(["key:a"]);
+  expect(problems).toEqual([]);
+});
+
+test("every view says since when its frozen node is silent, and recovers", async () => {
+  const { cluster, page, problems, url, callProcedure } = await openConsole(1);
+  const openView = async (name: string) => {
+    const other = (await page.context().browser()?.newPage()) as Page;
+    other.setDefaultTimeout(WAIT_OPTIONS.timeout);
+    await other.goto(`${url}#token=${await page.evaluate('sessionStorage.getItem("curlew-token")')}`);
+    await other.getByRole("link", { name }).click();
+    return other;
+  };
+  const [roomsPage, tablesPage] = [await openView("Rooms"), await openView("Tables")];
+  await roomsPage.getByLabel("Rooms").fill("ticks");
+  await roomsPage.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(roomsPage, "#tail-state").toEqual(["live"]);
+  await tablesPage.getByRole("button", { name: "counters 0" }).click();
+  await tablesPage.getByText("as read at").waitFor();
+  await callProcedure("increment", { name: "a" });
+  await pollTexts(page, "#members .badge").toEqual(["ready"]);
+
+  await cluster.runWithFrozenNodes(["n1"], async () => {
+    await pollTexts(page, "#members .badge").toEqual(["unknown"]);
+    expect(new Set(await page.locator(".tiles b").allInnerTexts())).toEqual(new Set(["–"]));
+    await saveScreenshot(page, "console-frozen-node");
+    await pollTexts(roomsPage, "#tail-state").toEqual([expect.stringContaining("Not live since")]);
+    await tablesPage.getByText("Not live since").waitFor();
+    const banner = await page.locator("#staleness").innerText();
+    await page.getByRole("link", { name: "Tasks" }).click();
+    await page.waitForEvent("requestfailed", (request) => request.url().endsWith("/v1/status"));
+    expect(await page.locator("nav a").count()).toBe(5);
+    expect(await page.locator("#staleness").innerText()).toBe(banner);
+  });
+  await page.getByText("No pending tasks.").waitFor();
+  await pollTexts(roomsPage, "#tail-state").toEqual(["live"]);
+  await pollTexts(tablesPage, "tbody td").toEqual(["a", "1"]);
+  await tablesPage.getByRole("button", { name: "counters 1" }).waitFor();
+  for (const recovered of [page, roomsPage, tablesPage])
+    await recovered.locator("#staleness").waitFor({ state: "hidden" });
+
+  // A view that cannot load retries by itself.
+  await page.route("**/console/session", (route) => route.abort(), { times: 1 });
+  await page.getByRole("link", { name: "Overview" }).click();
+  await pollTexts(page, "#members .badge").toEqual(["ready"]);
   expect(problems).toEqual([]);
 });

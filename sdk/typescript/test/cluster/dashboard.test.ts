@@ -3,7 +3,7 @@
 
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { launchBrowser } from "./browser.ts";
+import { launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
@@ -53,6 +53,27 @@ test("assignments keep appearing after the leader and the page's node are killed
 
   expect(pageErrors).toEqual([]);
   if (process.env.DASHBOARD_SCREENSHOT) await page.screenshot({ path: process.env.DASHBOARD_SCREENSHOT });
+});
+
+test("the board says since when it is not live while a majority is down, and recovers", async () => {
+  const { demo, page, pageErrors } = await openDashboard();
+  await demo.runWithFrozenNodes(["n1", "n2", "n3"], async () => {
+    for (const name of ["n4", "n5"]) {
+      const fetchReadiness = async () => (await fetch(`${demo.getNode(name).url}/readyz`)).ok;
+      await expect.poll(fetchReadiness, WAIT_OPTIONS).toBe(false);
+    }
+    await pollTexts(page, "#staleness").toEqual([expect.stringContaining("no_majority")]);
+    const label = await page.locator("#connection").innerText();
+    expect(label).toMatch(/^Not live since \d/);
+    await saveScreenshot(page, "dashboard-no-majority");
+    // Later attempts to connect must not advance the time.
+    await page.waitForTimeout(2_000);
+    expect(await page.locator("#connection").innerText()).toBe(label);
+  });
+  await getConnectedNode(page);
+  await waitForAssignments(page, 2);
+  await pollTexts(page, "#staleness, #notice").toEqual(["", ""]);
+  expect(pageErrors).toEqual([]);
 });
 
 test("a gap notice reloads the board, and stored markup is shown as text", async () => {

@@ -77,6 +77,17 @@ export class LocalCluster {
     this.nodes.delete(name);
   }
 
+  /** Stops the processes of the nodes `names` with SIGSTOP while `action` runs. */
+  async runWithFrozenNodes(names: string[], action: () => Promise<unknown>): Promise<void> {
+    const pids = names.map((name) => this.getNode(name).pid);
+    for (const pid of pids) process.kill(pid, "SIGSTOP");
+    try {
+      await action();
+    } finally {
+      for (const pid of pids) process.kill(pid, "SIGCONT");
+    }
+  }
+
   async stop(): Promise<void> {
     this.child.kill("SIGTERM");
     await this.closed;

@@ -1,0 +1,77 @@
+// Polls the status of the process that serves the page, and says above every view since when it is not live.
+
+import { fetchChecked } from "./api.js";
+import { describeError, getElement, sleep } from "./dom.js";
+import { formatTime } from "./format.js";
+
+/**
+ * @typedef {{name: string, peerAddress: string, voter: boolean, role: string | null,
+ *   appliedSeq: number | null, ready: boolean}} Member
+ * @typedef {{name: string, role: string, leader: string | null, term: number, appliedSeq: number,
+ *   ready: boolean, detail: string | null, members: Member[]}} Status
+ * @typedef {{status: Status | null, isLive: boolean, hasRecovered: boolean}} Health
+ *   `status` is null if the process did not answer.
+ */
+
+const POLL_INTERVAL_MS = 1_000;
+export const POLL_TIMEOUT_MS = 2_500;
+
+/** @type {Set<(health: Health) => unknown>} */
+const listeners = new Set();
+/** @type {Health | undefined} */
+let lastHealth;
+
+/** Calls `listener` after each poll, until `signal` aborts. @param {(health: Health) => unknown} listener @param {AbortSignal} signal */
+export function addHealthListener(listener, signal) {
+  if (signal.aborted) return;
+  listeners.add(listener);
+  signal.addEventListener("abort", () => listeners.delete(listener));
+}
+
+/** Returns the last poll's result, if there has been one. */
+export function getHealth() {
+  return lastHealth;
+}
+
+/** @param {Status} status */
+function describeUnreadyStatus({ name, detail, members }) {
+  const silentNames = members.filter(({ role }) => role === null).map((member) => member.name);
+  const advice = silentNames.length > 0 ? ` First start or reconnect ${silentNames.join(", ")}.` : "";
+  return `${name} answers no calls.${advice} Its report: ${detail ?? "not ready"}.`;
+}
+
+/** @param {AbortSignal} signal */
+export async function pollHealth(signal) {
+  const banner = getElement("staleness");
+  /** @param {string} text */
+  const showBanner = (text) => {
+    // Replacing equal text would make a screen reader repeat the alert.
+    if (banner.textContent !== text) banner.textContent = text;
+    banner.hidden = text === "";
+    document.body.classList.toggle("stale", text !== "");
+  };
+  signal.addEventListener("abort", () => {
+    lastHealth = undefined;
+    showBanner("");
+  });
+  let lastLiveMs = Date.now();
+  while (!signal.aborted) {
+    /** @type {Status | null} */
+    let status = null;
+    let reason = "";
+    try {
+      const response = await fetchChecked("v1/status", { signal, timeoutMs: POLL_TIMEOUT_MS });
+      status = /** @type {Status} */ (await response.json());
+      if (!status.ready) reason = describeUnreadyStatus(status);
+    } catch (error) {
+      reason = `${location.host} does not answer (${describeError(error)}). Another node's console may.`;
+    }
+    if (signal.aborted) return;
+    const isLive = reason === "";
+    if (isLive) lastLiveMs = Date.now();
+    showBanner(isLive ? "" : `Not live since ${formatTime(lastLiveMs)}: ${reason}`);
+    lastHealth = { status, isLive, hasRecovered: isLive && lastHealth?.isLive === false };
+    for (const listener of [...listeners]) listener(lastHealth);
+    await sleep(POLL_INTERVAL_MS, signal);
+  }
+}

@@ -1,0 +1,154 @@
+// Sends every mutation of the console, and shows the outcomes below every view.
+//
+// A call keeps its idempotency key until its outcome is known, across other calls, views and reloads. Sending the same
+// call again meanwhile is therefore a retry, which cannot commit it twice.
+
+import { createIdempotencyKey, getSubject, sendCall } from "./api.js";
+import { createBadge, createButton, createElement, createValue, getElement, sleep } from "./dom.js";
+import { formatTime } from "./format.js";
+
+/**
+ * @typedef {import("./api.js").Answer} Answer
+ * @typedef {{name: string, argsText: string, key: string, subject: string, firstSentMs: number}} Call
+ */
+
+const STORAGE_KEY = "curlew-unresolved-calls";
+/** The cluster keeps an outcome for at least 10 minutes. The margin covers a retry's time in transit. */
+const RETRY_WINDOW_MS = 9 * 60_000;
+/** The usual longest time between the clicks of a double click. */
+const DOUBLE_CLICK_MS = 500;
+
+/** The answers that are awaited, by idempotency key. @type {Map<string, Promise<Answer>>} */
+const pendingAnswers = new Map();
+/** @type {{call: Call, answer: Answer} | undefined} */
+let lastResolved;
+
+/** @returns {Call[]} */
+function readUnresolvedCalls() {
+  return JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]");
+}
+
+/** @param {Call} call */
+function removeUnresolvedCall(call) {
+  const others = readUnresolvedCalls().filter(({ key }) => key !== call.key);
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(others));
+}
+
+/** Returns one text for all arguments that differ only in spacing or in the order of fields. @param {string} argsText */
+function normalizeArguments(argsText) {
+  /** @param {string} _name @param {unknown} value */
+  const sortFields = (_name, value) =>
+    value?.constructor === Object
+      ? Object.fromEntries(Object.entries(value).sort(([first], [second]) => (first < second ? -1 : 1)))
+      : value;
+  try {
+    return JSON.stringify(JSON.parse(argsText.trim() || "{}"), sortFields);
+  } catch {
+    return argsText;
+  }
+}
+
+/** Returns why the cluster would not recognize `call`'s key, or null if it would. @param {Call} call */
+function findRetryObstacle(call) {
+  if (call.subject !== getSubject()) return `it was sent as ${call.subject}`;
+  return Date.now() - call.firstSentMs > RETRY_WINDOW_MS ? "its stored outcome may have expired" : null;
+}
+
+/** @param {Call} call @param {boolean} isRetry @returns {Promise<Answer>} */
+async function sendAttempt(call, isRetry) {
+  const answer = await sendCall(call.name, call.argsText, call.key);
+  pendingAnswers.delete(call.key);
+  // A refusal without `seq` describes this attempt alone, so it does not resolve an earlier one.
+  const isResolved = answer.seq !== undefined || (!isRetry && answer.error?.outcome !== "unknown");
+  if (isResolved) {
+    removeUnresolvedCall(call);
+    lastResolved = { call, answer };
+  }
+  showCalls();
+  if (isResolved) dispatchEvent(new Event("mutationresolved"));
+  return isResolved || !answer.error ? answer : { ...answer, error: { ...answer.error, outcome: "unknown" } };
+}
+
+/** Runs a mutation, or retries the same call if its outcome is unknown. @param {string} name @param {string} argsText */
+export function runMutation(name, argsText) {
+  const calls = readUnresolvedCalls();
+  const normalized = normalizeArguments(argsText);
+  const earlier = calls.find(
+    (call) => call.name === name && normalizeArguments(call.argsText) === normalized,
+  );
+  const obstacle = earlier && findRetryObstacle(earlier);
+  if (obstacle) {
+    throw new Error(
+      `The same call may have committed, and ${obstacle}. Check its effects, and dismiss it below to run it again.`,
+    );
+  }
+  const call = earlier ?? {
+    name,
+    argsText,
+    key: createIdempotencyKey(),
+    subject: getSubject(),
+    firstSentMs: Date.now(),
+  };
+  if (!earlier) sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...calls, call]));
+  const answer = pendingAnswers.get(call.key) ?? sendAttempt(call, earlier !== undefined);
+  pendingAnswers.set(call.key, answer);
+  showCalls();
+  return answer;
+}
+
+/** Disables `control` during `action`, and afterwards for as long as a double click lasts. @param {{disabled: boolean}} control @param {() => unknown} action */
+export async function runExclusively(control, action) {
+  if (control.disabled) return;
+  control.disabled = true;
+  try {
+    await action();
+  } finally {
+    sleep(DOUBLE_CLICK_MS).then(() => {
+      control.disabled = false;
+    });
+  }
+}
+
+/** @param {Answer} answer */
+export function createOutcomeBadge({ error }) {
+  if (!error) return createBadge("ok", "good");
+  return createBadge(error.outcome, error.outcome === "unknown" ? "warning" : "bad");
+}
+
+/** @param {Call} call @param {HTMLElement} badge @param {string} text @param {HTMLElement[]} buttons */
+function createCallItem(call, badge, text, ...buttons) {
+  const description = createValue(`${call.name} ${normalizeArguments(call.argsText)}`);
+  const detail = createElement("span", {}, `Sent at ${formatTime(call.firstSentMs)}. ${text}`);
+  return createElement("li", {}, badge, description, detail, ...buttons);
+}
+
+/** @param {Call} call @param {HTMLFieldSetElement} fieldset */
+function createUnresolvedItem(call, fieldset) {
+  if (pendingAnswers.has(call.key)) return createCallItem(call, createBadge("pending", "warning"), "");
+  const resendCall = () => runExclusively(fieldset, () => runMutation(call.name, call.argsText));
+  const dismissCall = () =>
+    runExclusively(fieldset, () => {
+      removeUnresolvedCall(call);
+      showCalls();
+    });
+  return createCallItem(
+    call,
+    createBadge("unknown", "warning"),
+    "It may have committed. Resending it cannot commit it twice.",
+    createButton("Resend", resendCall),
+    createButton("Dismiss", dismissCall),
+  );
+}
+
+/** Lists the calls without a known outcome, and the last outcome. */
+export function showCalls() {
+  const fieldset = /** @type {HTMLFieldSetElement} */ (getElement("calls"));
+  const items = readUnresolvedCalls().map((call) => createUnresolvedItem(call, fieldset));
+  if (lastResolved) {
+    const { call, answer } = lastResolved;
+    const text = answer.error?.message ?? `It committed at seq ${answer.seq}.`;
+    items.push(createCallItem(call, createOutcomeBadge(answer), text));
+  }
+  fieldset.replaceChildren(createElement("ul", {}, ...items));
+  fieldset.hidden = items.length === 0;
+}

@@ -1,0 +1,97 @@
+// Tells a page whether its live lists are current, and if not, since when.
+
+import type { CurlewClient } from "./client.ts";
+import { describeError } from "./errors.ts";
+import type { LiveListSnapshot } from "./live-list.ts";
+import { Timer } from "./platform.ts";
+
+/** The interval at which the connection is probed and failed lists are reloaded. */
+const PROBE_INTERVAL_MS = 1_000;
+
+export interface Staleness {
+  /** The device's time at which the lists were last known to be live, or `undefined` if they never were. */
+  readonly sinceMs: number | undefined;
+  readonly reason: string;
+}
+
+/** The part of a `LiveList` that does not depend on its row type. */
+export interface MonitoredList {
+  subscribe(listener: () => void): () => void;
+  getSnapshot(): Pick<LiveListSnapshot<unknown>, "status" | "error">;
+  reload(): void;
+}
+
+/** It pings the node, so that a frozen one is noticed within seconds instead of two heartbeat intervals. */
+export class StalenessMonitor {
+  private readonly lists = new Set<MonitoredList>();
+  private readonly timer = new Timer();
+  private readonly unsubscribeFromClient: () => void;
+  private staleness: Staleness | undefined = { sinceMs: undefined, reason: "connecting" };
+  private lastLiveMs: number | undefined;
+  private isStopped = false;
+
+  /** Calls `onChange` with the first state and at each change. Its argument is `undefined` while all is live. */
+  constructor(
+    private readonly client: CurlewClient,
+    private readonly onChange: (staleness: Staleness | undefined) => void,
+  ) {
+    this.unsubscribeFromClient = client.onStateChange(() => this.updateStaleness());
+    client.runListener(() => onChange(this.staleness));
+    this.timer.start(0, () => this.runProbe());
+  }
+
+  /** Subscribes to `list`, and reloads it after a failure, until the returned function is called. */
+  watchList(list: MonitoredList, listener: () => void): () => void {
+    this.lists.add(list);
+    const unsubscribe = list.subscribe(() => {
+      this.updateStaleness();
+      listener();
+    });
+    this.updateStaleness();
+    return () => {
+      unsubscribe();
+      this.lists.delete(list);
+      // Deferred, so that replacing one list with another does not count as a live moment.
+      Promise.resolve().then(() => this.updateStaleness());
+    };
+  }
+
+  /** Ends the probes, the reloads and the calls of `onChange`. Closing the client does so too. */
+  stop(): void {
+    this.isStopped = true;
+    this.timer.cancel();
+    this.unsubscribeFromClient();
+  }
+
+  private runProbe(): void {
+    this.timer.start(PROBE_INTERVAL_MS, () => this.runProbe());
+    this.updateStaleness();
+    if (this.isStopped) return;
+    for (const list of this.lists) if (list.getSnapshot().status === "failed") list.reload();
+    this.client.probeConnection(() => {
+      if (this.staleness === undefined) this.lastLiveMs = Date.now();
+    });
+  }
+
+  /** Returns why the lists are not live, or `undefined` if they are. */
+  private findReason(): string | undefined {
+    const { state } = this.client;
+    if (state.status === "closed") return describeError(state.error);
+    if (state.status === "reconnecting") return state.reason;
+    if (state.status === "connecting") return "connecting";
+    const snapshots = [...this.lists].map((list) => list.getSnapshot());
+    const failed = snapshots.find(({ status }) => status === "failed");
+    if (failed) return describeError(failed.error);
+    return snapshots.find(({ status }) => status !== "live")?.status;
+  }
+
+  private updateStaleness(): void {
+    if (this.isStopped) return;
+    if (this.client.state.status === "closed") this.stop();
+    const reason = this.findReason();
+    if (reason === this.staleness?.reason) return;
+    if (reason === undefined) this.lastLiveMs = Date.now();
+    this.staleness = reason === undefined ? undefined : { sinceMs: this.lastLiveMs, reason };
+    this.client.runListener(() => this.onChange(this.staleness));
+  }
+}

@@ -1,0 +1,123 @@
+// The pages of examples/booking, by the commands of its README, and of `curlew new`.
+
+import type { Page } from "playwright-core";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { doubleClick, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
+import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
+import { Shell } from "./shell.ts";
+
+vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
+
+/** Starts `curlew dev` with one node in the shell's directory, and a browser for its page. */
+async function startPage(shell: Shell) {
+  const dev = new LocalCluster(["dev", "--nodes=1"], { cwd: shell.directory, env: shell.environment });
+  onTestFinished(() => dev.stop());
+  await dev.firstLine;
+  const pageUrl = /open the page at (\S+)/.exec(dev.notices.join("\n"))?.[1];
+  const browser = await launchBrowser();
+  const openPage = async (user: string) => {
+    const page = await browser.newPage();
+    page.setDefaultTimeout(WAIT_OPTIONS.timeout);
+    await page.goto(`${pageUrl}?user=${user}`);
+    return page;
+  };
+  return { dev, openPage };
+}
+
+async function startBookingExample() {
+  const shell = new Shell();
+  await shell.runSuccessful("cp -r $CURLEW_SOURCE/examples/booking/* .");
+  await shell.runSuccessful("curlew vendor && curlew codegen --output web/api.ts");
+  const started = await startPage(shell);
+  expect(await shell.runSuccessful("curlew import meetingRooms meeting-rooms.csv")).toBe("imported 4 rows");
+  return { shell, ...started };
+}
+
+function waitUntilLive(page: Page) {
+  return pollTexts(page, "#staleness").toEqual([""]);
+}
+
+test("the example has no type error, and two users share its schedule", async () => {
+  const { shell, openPage } = await startBookingExample();
+  await shell.runSuccessful("tsc && tsc -p web");
+  const bookRoomAs = async (user: string) => {
+    const page = await openPage(user);
+    await page.getByLabel("Meeting room").selectOption("B1");
+    await page.getByLabel("Title").fill("Salaries");
+    await page.getByLabel("Start").fill("2099-01-01T09:00");
+    await page.getByLabel("private").check();
+    await page.getByRole("button", { name: "Book" }).click();
+    await page.getByText("Private (ann)").waitFor(WAIT_OPTIONS);
+    return page;
+  };
+  const [annPage, bobPage] = [await bookRoomAs("ann"), await bookRoomAs("bob")];
+  await bobPage.getByText("ann has booked B1 in that interval").waitFor(WAIT_OPTIONS);
+  await annPage.getByRole("button", { name: "Cancel" }).click();
+  await bobPage.getByText("Private (ann)").waitFor({ ...WAIT_OPTIONS, state: "detached" });
+});
+
+test("a double click changes one booking, and no schedule is shown under another room's name", async () => {
+  const { dev, openPage } = await startBookingExample();
+  const page = await openPage("ann");
+  await page.getByLabel("Meeting room").selectOption("B1");
+  // Check-in is open for the first, which has begun.
+  const now = await page.evaluate(() =>
+    new Date(Date.now() - new Date().getTimezoneOffset() * 60_000).toISOString(),
+  );
+  for (const [index, start] of [now.slice(0, 16), "2099-01-01T09:00", "2099-01-02T09:00"].entries()) {
+    await page.getByLabel("Title").fill(`Meeting ${index}`);
+    await page.getByLabel("Start").fill(start);
+    await doubleClick(page.getByRole("button", { name: "Book" }), () =>
+      pollTexts(page, "li").toHaveLength(index + 1),
+    );
+  }
+  await doubleClick(page.getByRole("button", { name: "Check in" }).first(), () =>
+    page.getByText("You checked in").waitFor(),
+  );
+  await doubleClick(page.getByRole("button", { name: "Cancel" }).nth(1), () =>
+    pollTexts(page, "li").toHaveLength(2),
+  );
+  await page.reload();
+  await page.getByLabel("Meeting room").selectOption("B1");
+  const expectedRows = ["Meeting 0", "Meeting 2"].map((title) => expect.stringContaining(title));
+  await pollTexts(page, "li").toEqual(expectedRows);
+  await waitUntilLive(page);
+
+  await dev.runWithFrozenNodes(["n1"], async () => {
+    await page.getByText("Not live since").waitFor();
+    await saveScreenshot(page, "booking-frozen-node");
+    await page.getByLabel("Meeting room").selectOption("A1");
+    expect(await page.locator("li").count()).toBe(0);
+  });
+  await waitUntilLive(page);
+  await page.getByLabel("Meeting room").selectOption("B1");
+  await pollTexts(page, "li").toEqual(expectedRows);
+});
+
+test("the to-do page shows only committed changes during an outage, and saves each once", async () => {
+  const shell = new Shell();
+  await shell.runSuccessful("curlew new .");
+  const { dev, openPage } = await startPage(shell);
+  const page = await openPage("ann");
+  await waitUntilLive(page);
+  const [longTitle, addButton] = ["x".repeat(300), page.getByRole("button", { name: "Add" })];
+  await page.getByLabel("Title").fill(longTitle);
+  await addButton.dblclick();
+  await pollTexts(page, "li").toHaveLength(1);
+  expect(await page.evaluate("document.documentElement.scrollWidth <= innerWidth")).toBe(true);
+
+  await dev.runWithFrozenNodes(["n1"], async () => {
+    await page.getByRole("checkbox").click();
+    await page.getByLabel("Title").fill("Cook");
+    await addButton.dblclick();
+    await page.getByText("Not live since").waitFor();
+    await saveScreenshot(page, "todo-frozen-node");
+    expect(await page.getByRole("checkbox").isChecked()).toBe(false);
+    expect(await page.getByText("not confirmed yet").filter({ visible: true }).count()).toBe(2);
+  });
+  await waitUntilLive(page);
+  await page.locator("fieldset:enabled").waitFor();
+  await page.reload();
+  await pollTexts(page, "li").toEqual([longTitle, "Cook"].map((title) => expect.stringContaining(title)));
+  expect(await page.getByRole("checkbox").first().isChecked()).toBe(true);
+});
