@@ -101,6 +101,10 @@ impl Serialize for NextValue<'_, '_> {
             Token::Bool(value) => serializer.serialize_bool(value),
             Token::Int(value) => serializer.serialize_i64(value),
             Token::BigInt(value) => serializer.collect_str(&value),
+            // The integer 0 would lose the sign.
+            Token::Float(value) if value == 0.0 && value.is_sign_negative() => {
+                serializer.serialize_f64(value)
+            }
             // As in JavaScript, a float without a fraction is printed as an integer.
             Token::Float(value) if let Some(integer) = to_safe_integer(value) => {
                 serializer.serialize_i64(integer)

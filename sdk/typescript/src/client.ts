@@ -20,7 +20,7 @@ import {
 import { type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
 import type { SavedState } from "./store.ts";
-import type { TokenProvider } from "./token.ts";
+import { readSubject, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
 import { checkIdentifier, copyValue } from "./values.ts";
@@ -33,6 +33,8 @@ export interface ClientOptions {
   urls: readonly string[];
   /** A token, or a function that is called at the start, before each expiry and upon `token_expired`. */
   token?: string | TokenProvider | undefined;
+  /** The user to whom the client's calls belong. The default is the `sub` claim of its first token. */
+  subject?: string | undefined;
   /** How long a call or join is retried before it fails. The default is 30,000. */
   timeoutMs?: number;
   /** With `false`, a request that a node refuses as `overloaded` fails at once, so the rest keep their latency. */
@@ -85,8 +87,10 @@ export class CurlewClient {
   private currentState: ConnectionState = { status: "connecting" };
   private readonly stateListeners = new Set<(state: ConnectionState) => void>();
   private node = "";
-  /** The subject of every `welcome`, once there has been one. */
+  /** The subject to which every request belongs, once it is known. It is `null` for an anonymous client. */
   private subject: string | null | undefined;
+  /** Whether this client's own options or token have named `subject`, and not only the saved state. */
+  private isSubjectConfirmed = false;
   /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
   private epoch = "";
   private session = createSessionId();
@@ -120,6 +124,7 @@ export class CurlewClient {
     this.transport = new Transport(
       { urls: [...urls], token, codec, WebSocket },
       {
+        acceptSubject: (subject) => this.acceptSubject(subject),
         onWelcome: (welcome) => this.handleWelcome(welcome),
         onFrame: (frame) => this.handleFrame(frame),
         onLost: (reason) => this.handleLoss(reason),
@@ -132,6 +137,10 @@ export class CurlewClient {
       this.persistence = this.createPersistence(options.persistence);
       this.restoreState(savedState, options.persistence);
     }
+    this.acceptSubject(options.subject);
+    if (typeof token !== "function") this.acceptSubject(token == null ? null : readSubject(token));
+    // A state listener can be added only after the constructor returns.
+    if (this.state.status === "closed") Promise.resolve().then(() => this.setState(this.state));
   }
 
   get state(): ConnectionState {
@@ -301,14 +310,28 @@ export class CurlewClient {
     }
   }
 
-  private handleWelcome({ name, epoch, subject = null }: WelcomeFrame): void {
-    // Call ids are scoped to the subject, so a mutation resent under another could run twice.
-    if (this.subject !== undefined && subject !== this.subject) {
-      const message = "the new token must have the subject of the client's first token";
-      this.closeWith(createSystemError("invalid_token", message));
-      return;
+  /** Closes the client and returns `false` if its requests belong to another subject than `subject`. */
+  private acceptSubject(subject: string | null | undefined): boolean {
+    if (subject === undefined) return true;
+    if (this.subject === undefined) {
+      this.subject = subject;
+      this.persistence?.scheduleSave();
     }
-    this.subject = subject;
+    if (subject === this.subject) {
+      this.isSubjectConfirmed = true;
+      return true;
+    }
+    const error = createSystemError("invalid_token", "the token must have the subject of the client");
+    // The saved state is another user's, so this client's own mutations must not stay in it.
+    for (const request of this.isSubjectConfirmed ? [] : this.requests.listRequests()) {
+      if (request.unrefusedAttemptCount === 0) this.requests.abandonRequest(request, error);
+    }
+    this.closeWith(error);
+    return false;
+  }
+
+  private handleWelcome({ name, epoch, subject = null }: WelcomeFrame): void {
+    if (!this.acceptSubject(subject)) return;
     this.node = name;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.startResume(0);

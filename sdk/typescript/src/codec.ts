@@ -1,5 +1,6 @@
 // The encoding of frames, and its JSON implementation.
 
+import { encodeBase64 } from "./base64.ts";
 import { countUtf8Bytes } from "./values.ts";
 
 /** Converts between frames and WebSocket messages. */
@@ -9,27 +10,27 @@ export interface Codec {
   decode(message: unknown): unknown;
 }
 
-const BASE64_DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+/**
+ * Stands for -0, which `JSON.stringify` would print as 0. No string of a frame equals it, because
+ * `copyValue` refuses an unpaired surrogate.
+ */
+const NEGATIVE_ZERO_PLACEHOLDER = "\ud800";
+const NEGATIVE_ZERO_PLACEHOLDER_JSON = JSON.stringify(NEGATIVE_ZERO_PLACEHOLDER);
 
-/** Neither `btoa` nor `Buffer` exists on every host. */
-function encodeBase64(bytes: Uint8Array): string {
-  let text = "";
-  for (let offset = 0; offset < bytes.length; offset += 3) {
-    const bits = ((bytes[offset] ?? 0) << 16) | ((bytes[offset + 1] ?? 0) << 8) | (bytes[offset + 2] ?? 0);
-    for (let index = 0; index < 4; index++) {
-      text += index <= bytes.length - offset ? BASE64_DIGITS.charAt((bits >> (18 - 6 * index)) & 63) : "=";
-    }
-  }
-  return text;
-}
-
-function replaceNonJsonValue(_key: string, value: unknown): unknown {
-  if (typeof value === "bigint") return value.toString();
-  return value instanceof Uint8Array ? encodeBase64(value) : value;
+function encodeJson(frame: unknown): string {
+  let hasNegativeZero = false;
+  const text = JSON.stringify(frame, (_key, value: unknown) => {
+    if (typeof value === "bigint") return value.toString();
+    if (value instanceof Uint8Array) return encodeBase64(value);
+    if (!Object.is(value, -0)) return value;
+    hasNegativeZero = true;
+    return NEGATIVE_ZERO_PLACEHOLDER;
+  });
+  return hasNegativeZero ? text.split(NEGATIVE_ZERO_PLACEHOLDER_JSON).join("-0.0") : text;
 }
 
 export const jsonCodec: Codec = {
-  encode: (frame) => JSON.stringify(frame, replaceNonJsonValue),
+  encode: encodeJson,
   decode: (message) => JSON.parse(message as string),
 };
 

@@ -3,6 +3,7 @@
 import type { ErrorBody } from "./errors.ts";
 
 export const PROTOCOL_VERSION = 2;
+export const BIGINT_EXTENSION_TYPE = 1;
 export const MAX_REQUEST_BYTES = 4 * 1024 * 1024;
 export const MAX_NESTING_DEPTH = 64;
 export const MAX_NAME_BYTES = 128;

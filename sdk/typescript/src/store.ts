@@ -11,7 +11,7 @@ export interface KeyValueStorage {
 }
 
 export interface SavedState {
-  /** Absent until a node has named it. */
+  /** Absent until a token has named it. */
   subject?: string | null | undefined;
   cursor?: string | undefined;
   /** The rooms whose events up to `cursor` were delivered. */
@@ -21,15 +21,17 @@ export interface SavedState {
   appState?: unknown;
 }
 
-/** Gives every string a prefix, so that a `bigint` and a `Uint8Array` can have their own. */
+/** Gives every string a prefix, so that a `bigint`, a `Uint8Array` and -0 can have their own. */
 function tagValue(_key: string, value: unknown): unknown {
   if (typeof value === "string") return `s${value}`;
   if (typeof value === "bigint") return `n${value}`;
+  if (Object.is(value, -0)) return "z";
   return value instanceof Uint8Array ? `b${value.join()}` : value;
 }
 
 function untagValue(_key: string, value: unknown): unknown {
   if (typeof value !== "string") return value;
+  if (value === "z") return -0;
   const text = value.slice(1);
   if (value.startsWith("n")) return BigInt(text);
   return value.startsWith("b") ? Uint8Array.from(text === "" ? [] : text.split(","), Number) : text;

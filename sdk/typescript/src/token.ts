@@ -1,5 +1,6 @@
 // Holds the client's token, and fetches another before it expires.
 
+import { decodeBase64 } from "./base64.ts";
 import { describeError } from "./errors.ts";
 import { drawBackoffMs, Timer } from "./platform.ts";
 
@@ -13,8 +14,21 @@ const MAX_REFRESH_LEAD_MS = 120_000;
 /** Bounds the rate of refreshes when the provider keeps returning a token that is about to expire. */
 const MIN_REFRESH_DELAY_MS = 250;
 
+/** Returns the `sub` claim of `token` unverified, or `undefined` if it has none, in which case nodes refuse it. */
+export function readSubject(token: string): string | undefined {
+  try {
+    const bytes = decodeBase64(token.split(".")[1] ?? "");
+    // `decodeURIComponent` is the only UTF-8 decoder that every host has.
+    const escapes = Array.from(bytes, (byte) => `%${byte.toString(16).padStart(2, "0")}`);
+    const { sub } = JSON.parse(decodeURIComponent(escapes.join("")));
+    return typeof sub === "string" ? sub : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
 interface TokenListener {
-  onFetched(): void;
+  onFetched(token: string): void;
   onFetchFailed(reason: string): void;
 }
 
@@ -32,7 +46,8 @@ export class Token {
   ) {
     if (typeof source === "function") {
       this.provider = source;
-      this.scheduleFetch(0);
+      // The first token decides the client's subject, so it is requested before the user can change.
+      this.fetchToken();
     } else {
       this.value = source ?? null;
     }
@@ -79,7 +94,8 @@ export class Token {
     this.scheduleFetch(FETCH_TIMEOUT_MS);
     let token: unknown;
     try {
-      token = await this.provider?.();
+      // The wrapper defers a synchronous exception, so that the constructor calls no listener.
+      token = await (async () => this.provider?.())();
       if (typeof token !== "string") throw new TypeError(`it returned ${typeof token}, expected a string`);
     } catch (error) {
       if (!this.hasProvider) return;
@@ -90,6 +106,6 @@ export class Token {
     this.fetchTimer.cancel();
     this.value = token;
     this.isUnsent = true;
-    this.listener.onFetched();
+    this.listener.onFetched(token);
   }
 }

@@ -11,7 +11,7 @@ import {
   type WebSocketLike,
 } from "./platform.ts";
 import { type ClientFrame, PROTOCOL_VERSION, type ServerFrame, type WelcomeFrame } from "./protocol.ts";
-import { Token, type TokenProvider } from "./token.ts";
+import { readSubject, Token, type TokenProvider } from "./token.ts";
 
 /** How long a connection may take to reach `welcome`. Each failure in a row adds a second. */
 const CONNECT_TIMEOUT_MS = 3_000;
@@ -28,6 +28,8 @@ interface TransportOptions {
 }
 
 interface TransportListener {
+  /** Gets the subject of each of the provider's tokens, and returns whether the token may be used. */
+  acceptSubject(subject: string | undefined): boolean;
   onWelcome(welcome: WelcomeFrame): void;
   /** Gets the frames about requests and rooms. */
   onFrame(frame: ServerFrame): void;
@@ -74,7 +76,8 @@ export class Transport {
     this.socketUrls = options.urls.map(toWebSocketUrl);
     this.urlIndex = Math.floor(Math.random() * options.urls.length);
     this.token = new Token(options.token, {
-      onFetched: () => {
+      onFetched: (token) => {
+        if (!listener.acceptSubject(readSubject(token))) return;
         if (this.socket !== undefined) this.sendNewToken();
         else if (!this.connectTimer.isRunning) this.openSocket();
       },

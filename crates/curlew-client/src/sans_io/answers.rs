@@ -39,10 +39,8 @@ impl ClientCore {
                 &mut Phase::Connecting { started_at, .. },
                 ServerFrame::Welcome { name, epoch, subject, time_ms, heartbeat_ms, token_expires_ms },
             ) => {
-                // Call ids are scoped to the subject, so a mutation resent under another could run twice.
-                if *self.first_subject.get_or_insert_with(|| subject.clone()) != subject {
-                    let message = "the new token must have the subject of the client's first token";
-                    return self.close_with(CallError::system(SystemCode::InvalidToken, message));
+                if !self.accept_subject(subject) {
+                    return;
                 }
                 let handshake_time = (self.endpoint_count > 1).then(|| now.saturating_sub(started_at));
                 self.phase = Phase::Open(Connection {

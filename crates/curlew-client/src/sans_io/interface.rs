@@ -14,6 +14,8 @@ pub type RequestId = u64;
 pub struct CoreConfig {
     /// The index of the endpoint to try first, or `None` for a random one.
     pub first_endpoint_index: Option<usize>,
+    /// The user to whom the client's calls belong, or `None` for the `sub` claim of its first token.
+    pub subject: Option<Arc<str>>,
     /// How long a call or join is retried before it fails.
     pub call_timeout: Duration,
     /// Whether a request that a node refuses as `overloaded` is retried. Retries queue the excess in the
@@ -29,6 +31,7 @@ impl Default for CoreConfig {
     fn default() -> Self {
         Self {
             first_endpoint_index: None,
+            subject: None,
             call_timeout: Duration::from_secs(30),
             retries_overloaded: true,
             max_pending_requests: 16_384,

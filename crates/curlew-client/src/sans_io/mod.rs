@@ -23,7 +23,7 @@ pub use self::interface::{
 use self::liveness::{Liveness, Verdict};
 use self::requests::{Body, Requests, SendContext};
 use self::rooms::Rooms;
-use self::token::Token;
+use self::token::{Token, read_subject};
 use crate::failure::{draw_backoff, report_unstored};
 
 /// How long a connection may take to reach `welcome`. Each failure in a row adds a second.
@@ -87,8 +87,8 @@ pub struct ClientCore {
     /// The connections since the last answer that were dropped for an unanswered ping.
     failed_probe_count: u32,
     token: Token,
-    /// The subject of the first `welcome`, once there has been one.
-    first_subject: Option<Option<Arc<str>>>,
+    /// The subject to which every request belongs, once it is known. An anonymous client has `Some(None)`.
+    subject: Option<Option<Arc<str>>>,
     /// The epoch of the last `welcome`, and of every pending mutation that was sent.
     epoch: Epoch,
     session: SessionId,
@@ -118,6 +118,7 @@ impl ClientCore {
         let mut rng = ChaCha8Rng::from_seed(seed_bytes);
         let first_index = config.first_endpoint_index.unwrap_or_else(|| rng.random_range(0..endpoint_count));
         Self {
+            subject: config.subject.clone().map(Some),
             config,
             session: SessionId(rng.random()),
             rng,
@@ -127,7 +128,6 @@ impl ClientCore {
             failure_count: 0,
             failed_probe_count: 0,
             token: Token::from_value(token),
-            first_subject: None,
             epoch: Epoch::default(),
             requests: Requests::default(),
             rooms: Rooms::default(),
@@ -230,6 +230,9 @@ impl ClientCore {
     pub fn handle_token(&mut self, now: Duration, token: Result<String, String>) {
         match token {
             Ok(token) => {
+                if read_subject(&token).is_some_and(|subject| !self.accept_subject(Some(subject))) {
+                    return;
+                }
                 self.token.set_value(token);
                 self.flush_requests(now);
             }
@@ -317,6 +320,16 @@ impl ClientCore {
     /// a room was left, or a join abandoned, are legitimate.
     pub fn ignored_event_count(&self) -> u64 {
         self.ignored_event_count
+    }
+
+    /// Closes the client and returns `false` if its requests belong to another subject than `subject`.
+    fn accept_subject(&mut self, subject: Option<Arc<str>>) -> bool {
+        let is_same = *self.subject.get_or_insert_with(|| subject.clone()) == subject;
+        if !is_same {
+            let message = "the token must have the subject of the client";
+            self.close_with(CallError::system(SystemCode::InvalidToken, message));
+        }
+        is_same
     }
 
     fn submit_request(&mut self, now: Duration, body: Body) -> Result<RequestId, CallError> {

@@ -1,7 +1,10 @@
 //! Holds the client's token and decides when to fetch another.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rand::Rng;
 
 use crate::failure::draw_backoff;
@@ -12,6 +15,13 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REFRESH_LEAD: Duration = Duration::from_secs(120);
 /// Bounds the rate of refreshes when the provider keeps returning a token that is about to expire.
 const MIN_REFRESH_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns the `sub` claim of `token` unverified, or `None` if it has none, in which case nodes refuse it.
+pub(super) fn read_subject(token: &str) -> Option<Arc<str>> {
+    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
+    let claims: serde_json::Value = serde_json::from_slice(&claims).ok()?;
+    claims.get("sub")?.as_str().map(Arc::from)
+}
 
 pub(super) struct Token {
     value: Option<String>,

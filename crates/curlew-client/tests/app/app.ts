@@ -34,3 +34,47 @@ export const echo = query({
   access: ["writer"],
   handler: (_ctx, args) => args,
 });
+
+const sampleFields = {
+  text: t.string(),
+  int: t.int(),
+  floats: t.array(t.float()),
+  big: t.bigint(),
+  bytes: t.bytes(),
+  json: t.json(),
+};
+
+export const samples = table(
+  { id: t.serial(), key: t.string(), sample: t.object(sampleFields) },
+  { primaryKey: "id", indexes: { byKey: { fields: ["key"] } } },
+);
+
+export const sampleFeed = room({
+  key: t.string(),
+  events: { saved: t.object(sampleFields) },
+  access: ["writer"],
+});
+
+export const saveSample = mutation({
+  args: { key: ledgerKey, ...sampleFields },
+  access: ["writer"],
+  handler(ctx, { key, ...sample }) {
+    ctx.db.insert(samples, { key, sample });
+    ctx.emit(sampleFeed, key, "saved", sample);
+    return sample;
+  },
+});
+
+export const rejectSample = query({
+  args: { key: ledgerKey, ...sampleFields },
+  access: ["writer"],
+  handler(_ctx, { key, ...sample }) {
+    throw new AppError("rejected_sample", `key is ${key}`, sample);
+  },
+});
+
+export const listSamples = query({
+  args: { key: ledgerKey },
+  access: ["writer"],
+  handler: (ctx, { key }) => ctx.db.scan(samples, { index: "byKey", prefix: [key] }).map((row) => row.sample),
+});

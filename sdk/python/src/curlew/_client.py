@@ -37,6 +37,7 @@ class Client:
     Args:
         urls: The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`.
         token: A token, or an `async` function that is called at the start and before each expiry.
+        subject: The user to whom the client's calls belong. The default is the `sub` claim of its first token.
         timeout_s: How long a call or join is retried before it fails.
         retries_overloaded: With `False`, a request that a node refuses as `overloaded` fails at once.
         max_pending_requests: The number of pending requests past which new ones fail with `overloaded`.
@@ -50,6 +51,7 @@ class Client:
         urls: Sequence[str],
         *,
         token: str | TokenProvider | None = None,
+        subject: str | None = None,
         timeout_s: float = 30.0,
         retries_overloaded: bool = True,
         max_pending_requests: int = 16_384,
@@ -61,6 +63,7 @@ class Client:
             raise ValueError("urls must be a list of at least one URL")
         self._timeout_s = check_positive("timeout_s", timeout_s)
         options = SessionOptions(
+            subject,
             retries_overloaded,
             check_positive("max_pending_requests", max_pending_requests),
             check_positive("max_pending_bytes", max_pending_bytes),

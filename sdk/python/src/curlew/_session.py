@@ -20,6 +20,7 @@ MAX_MUTATION_DOUBLINGS = 4
 
 @dataclass(frozen=True)
 class SessionOptions:
+    subject: str | None
     retries_overloaded: bool
     max_pending_requests: int
     max_pending_bytes: int
@@ -44,7 +45,9 @@ class Session:
         self._loop = asyncio.get_running_loop()
         self._is_flush_scheduled = False
         self._node = ""
-        self._subject: str | None = None
+        # The subject to which every request belongs. It is None for an anonymous client.
+        self._subject = options.subject
+        self._is_subject_known = options.subject is not None
         # The epoch of the last `welcome`, and of every pending mutation that was sent.
         self._epoch: str | None = None
         self._session_id = ""
@@ -71,12 +74,17 @@ class Session:
         self.rooms.evict_rooms(self.rooms.list_addresses(), error)
         self._set_state(Closed(error))
 
+    def accept_subject(self, subject: str | None) -> bool:
+        """Closes the client and returns False if its requests belong to another subject than `subject`."""
+        if self._is_subject_known and subject != self._subject:
+            self.close(CurlewError("invalid_token", "the token must have the subject of the client"))
+            return False
+        self._subject, self._is_subject_known = subject, True
+        return True
+
     def handle_welcome(self, welcome: Fields) -> None:
-        # Call ids are scoped to the subject, so a mutation resent under another could run twice.
-        if self._epoch is not None and welcome.get("subject") != self._subject:
-            self.close(CurlewError("invalid_token", "the new token must have the subject of the client's first token"))
+        if not self.accept_subject(welcome.get("subject")):
             return
-        self._subject = welcome.get("subject")
         self._node = welcome["name"]
         if welcome["epoch"] != self._epoch:
             self._enter_epoch(welcome["epoch"])

@@ -1,6 +1,8 @@
 """Holds the client's token, and fetches another before it expires."""
 
 import asyncio
+import base64
+import json
 from collections.abc import Awaitable, Callable
 
 from ._timing import draw_backoff_s, jitter
@@ -14,11 +16,20 @@ MAX_REFRESH_LEAD_S = 120.0
 MIN_REFRESH_DELAY_S = 0.25
 
 
+def read_subject(token: str) -> str | None:
+    """Returns the `sub` claim of `token` unverified, or None if it has none, in which case nodes refuse it."""
+    try:
+        subject = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))["sub"]
+    except (LookupError, TypeError, ValueError):
+        return None
+    return subject if isinstance(subject, str) else None
+
+
 class Token:
     def __init__(
         self,
         source: str | TokenProvider | None,
-        on_fetched: Callable[[], None],
+        on_fetched: Callable[[str], None],
         on_fetch_failed: Callable[[str], None],
     ) -> None:
         self._provider = source if callable(source) else None
@@ -83,4 +94,4 @@ class Token:
                 self._on_fetch_failed(f"the token provider failed: {error!r}")
         self._value = token
         self.is_unsent = True
-        self._on_fetched()
+        self._on_fetched(token)

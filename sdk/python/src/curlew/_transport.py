@@ -12,7 +12,7 @@ from ._liveness import PROBE_REASON, Liveness
 from ._protocol import PROTOCOL_VERSION, Fields, decode_frame, encode_value
 from ._socket import Socket
 from ._timing import Timer, draw_backoff_s, get_monotonic_s, jitter
-from ._token import Token, TokenProvider
+from ._token import Token, TokenProvider, read_subject
 
 # How long a connection may take to reach `welcome`. Each failure in a row adds a second.
 CONNECT_TIMEOUT_S = 3.0
@@ -24,6 +24,9 @@ MAX_REFUSALS_PER_NODE = 3
 
 
 class TransportListener(Protocol):
+    def accept_subject(self, subject: str) -> bool:
+        """Gets the subject of each of the provider's tokens, and returns whether the token may be used."""
+
     def handle_welcome(self, welcome: Fields) -> None: ...
 
     def handle_frame(self, name: str, fields: Fields) -> None:
@@ -127,7 +130,10 @@ class Transport:
     def _can_refresh_token(self, error: CurlewError) -> bool:
         return self._token.has_provider and has_system_code(error, "token_expired")
 
-    def _handle_new_token(self) -> None:
+    def _handle_new_token(self, token: str) -> None:
+        subject = read_subject(token)
+        if subject is not None and not self._listener.accept_subject(subject):
+            return
         if self._socket is not None:
             self._send_new_token()
         elif not self._connect_timer.is_running:

@@ -69,6 +69,8 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
       const result = await client.sendRequest({ op: "echo", big, bytes: [0, 255], count });
       expect(result).toEqual({ big, bytes: "AP8=", count });
     }
+    const zero = await client.sendRequest({ op: "echo", big: "0", bytes: [], count: -0 });
+    expect(zero).toEqual({ big: "0", bytes: "", count: 0 });
     await expect(client.appendValue(2 ** 53)).rejects.toMatchObject({ code: "invalid_arguments" });
   });
 
@@ -184,4 +186,31 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     expect(await client.waitForStatus("closed")).toBe("invalid_token");
     await expect(client.appendValue(1)).rejects.toMatchObject({ outcome: "not_executed" });
   });
+
+  test("requests that were queued before any connection are not sent for another subject", async (context) => {
+    const expiredToken = await cluster.mintToken("1s", "writer", "änn>?");
+    const observer = await TestedClient.start(name, cluster, context, { token: expiredToken });
+    expect(await observer.waitForStatus("closed")).toBe("token_expired");
+    const fetchToken = async () => expiredToken;
+    const client = await TestedClient.start(name, cluster, context, { fetchToken, isReachable: false });
+    await vi.waitUntil(() => client.tokenRequestCount > 0, WAIT_OPTIONS);
+    const outcomes = Promise.allSettled([client.appendValue(1), client.listValues(), client.joinLedger()]);
+    client.fetchToken = () => cluster.mintToken("1h", "writer", "bob");
+    client.setReachable(true);
+    const refusal = { reason: { code: "invalid_token", outcome: "not_executed" } };
+    expect(await outcomes).toMatchObject([refusal, refusal, refusal]);
+    expect(await client.callDirectly("listValues")).toEqual([]);
+  });
+
+  test.for(["änn>?", "bob"])(
+    "the option subject binds calls before a token of %s",
+    async (subject, context) => {
+      const options = { subject: "änn>?", fetchToken: async () => null };
+      const client = await TestedClient.start(name, cluster, context, options);
+      const outcome = client.appendValue(1).catch((error) => error.code);
+      await client.waitForStatus("reconnecting");
+      client.fetchToken = () => cluster.mintToken("1h", "writer", subject);
+      expect(await outcome).toBe(subject === "bob" ? "invalid_token" : 1);
+    },
+  );
 });

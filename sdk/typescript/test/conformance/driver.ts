@@ -16,6 +16,9 @@ export interface DriverConfig {
   timeoutMs: number;
   /** Without it, the client has a provider that prints `tokenRequest` and waits for `token`. */
   token?: string;
+  subject?: string;
+  /** Whether arguments, results, event data and error data have the form of tagged-value.ts. */
+  hasTaggedValues?: boolean;
 }
 
 export type Command =

@@ -41,9 +41,13 @@ export class TestedClient {
     name: DriverName,
     cluster: DevCluster,
     { onTestFinished }: TestContext,
-    options: Partial<DriverConfig> & { fetchToken?: () => Promise<string | null> } = {},
+    options: Partial<DriverConfig> & {
+      fetchToken?: () => Promise<string | null>;
+      isReachable?: boolean;
+    } = {},
   ): Promise<TestedClient> {
     const proxies = (options.urls ?? cluster.urls).map((url) => new NodeProxy(url));
+    for (const proxy of proxies) proxy.isRefusing = options.isReachable === false;
     const urls = await Promise.all(proxies.map((proxy) => proxy.listen()));
     const config = { timeoutMs: WAIT_OPTIONS.timeout, ...options, urls };
     const client = new TestedClient(name, config, proxies, cluster, options.fetchToken ?? cluster.mintToken);
@@ -134,12 +138,14 @@ export class TestedClient {
     if (!isReachable) for (const link of this.listLinks()) link.destroy();
   }
 
-  private async handleOutput(output: Output): Promise<void> {
+  private handleOutput(output: Output): void {
     if (output.type === "state") {
       this.states.push(output);
     } else if (output.type === "tokenRequest") {
       this.tokenRequestCount++;
-      this.driver.sendCommand({ op: "token", token: await this.fetchToken().catch(() => null) });
+      this.fetchToken()
+        .catch(() => null)
+        .then((token) => this.driver.sendCommand({ op: "token", token }));
     } else {
       this.receivers.get(output.id)?.(output);
     }

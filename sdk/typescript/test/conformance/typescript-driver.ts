@@ -2,19 +2,22 @@
 
 import { type Codec, CurlewClient, type CurlewError, type Subscription } from "../../src/node.ts";
 import type { Command, Driver, DriverConfig, Output } from "./driver.ts";
+import { tagValue, untagValue } from "./tagged-value.ts";
 
 export function startTypeScriptDriver(
   codec: Codec,
-  { urls, timeoutMs, token }: DriverConfig,
+  { urls, timeoutMs, token, subject, hasTaggedValues }: DriverConfig,
   emit: (output: Output) => void,
 ): Driver {
+  const readArguments = (args: object) => (hasTaggedValues ? (untagValue(args) as object) : args);
+  const writeValue = (value: unknown) => (hasTaggedValues ? tagValue(value ?? null) : value);
   const tokenReceivers: ((token: string | null) => void)[] = [];
   const fetchToken = () =>
     new Promise<string>((resolve, reject) => {
       tokenReceivers.push((token) => (token === null ? reject(new Error("offline")) : resolve(token)));
       emit({ type: "tokenRequest" });
     });
-  const client = new CurlewClient({ urls, timeoutMs, codec, token: token ?? fetchToken });
+  const client = new CurlewClient({ urls, timeoutMs, codec, subject, token: token ?? fetchToken });
   const subscriptions = new Map<number, Subscription>();
   client.onStateChange((state) => {
     const { status } = state;
@@ -29,9 +32,9 @@ export function startTypeScriptDriver(
       subscriptions.get(id)?.leave();
     } else if (command.op === "join") {
       const subscription = await client.join(command.rooms, {
-        query: { name: command.name, args: command.args },
-        onJoined: (result) => emit({ type: "result", id, result }),
-        onEvent: ({ data }) => emit({ type: "item", id, item: { event: data } }),
+        query: { name: command.name, args: readArguments(command.args) },
+        onJoined: (result) => emit({ type: "result", id, result: writeValue(result) }),
+        onEvent: ({ data }) => emit({ type: "item", id, item: { event: writeValue(data) } }),
         onGap: ({ reason }) => emit({ type: "item", id, item: { gap: reason } }),
         onRemoved: ({ error }) => emit({ type: "item", id, item: { removed: error.code } }),
       });
@@ -42,7 +45,8 @@ export function startTypeScriptDriver(
       const text = typeof bytes === "string" ? bytes : Buffer.from(bytes).toString("base64");
       emit({ type: "result", id, result: { big: String(big), bytes: text, count } });
     } else {
-      emit({ type: "result", id, result: await client[command.op](command.name, command.args) });
+      const result = await client[command.op](command.name, readArguments(command.args));
+      emit({ type: "result", id, result: writeValue(result) });
     }
   }
 
@@ -50,7 +54,7 @@ export function startTypeScriptDriver(
     sendCommand(command) {
       if (command.op === "token") return tokenReceivers.shift()?.(command.token);
       runRequest(command).catch(({ source, code, outcome, data }: CurlewError) =>
-        emit({ type: "error", id: command.id, error: { source, code, outcome, data } }),
+        emit({ type: "error", id: command.id, error: { source, code, outcome, data: writeValue(data) } }),
       );
     },
     stop: () => client.close(),

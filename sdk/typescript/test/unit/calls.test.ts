@@ -177,7 +177,7 @@ test("close fails pending and later calls, and leaves no timer", async () => {
 });
 
 test("another subject closes the client before anything is resent", async () => {
-  const harness = new Harness();
+  const harness = new Harness({ token: "opaque" });
   await harness.acceptConnection({ subject: "ann" });
   const call = settleCall(harness.client.mutate("add"));
   const socket = await harness.acceptConnection({ subject: "bob" });

@@ -1,7 +1,7 @@
 // The order between writes to the storage, sends and reported outcomes.
 
 import { expect, test, vi } from "vitest";
-import { ClientStore, type PersistenceOptions } from "../../src/index.ts";
+import { type ClientOptions, ClientStore, type PersistenceOptions } from "../../src/index.ts";
 import { createPosition, Harness, settleCall } from "./harness.ts";
 
 class TestStorage {
@@ -22,9 +22,10 @@ class TestStorage {
 async function startClient(
   storage: TestStorage,
   options: Partial<PersistenceOptions> = {},
+  token: ClientOptions["token"] = "opaque",
 ): Promise<Harness> {
   const store = await ClientStore.open(storage, "key");
-  return new Harness({ persistence: { store, ...options }, onListenerError: () => {} });
+  return new Harness({ token, persistence: { store, ...options }, onListenerError: () => {} });
 }
 
 test("a mutation is sent only after it is saved, and a restart resends it before new ones", async () => {
@@ -89,6 +90,35 @@ test("saved mutations are not sent for another subject or in another epoch", asy
   }
   expect(onRestoredMutation.mock.calls).toMatchObject([[{ error: { outcome: "unknown" } }]]);
 });
+
+function createToken(subject: string): string {
+  return `header.${Buffer.from(JSON.stringify({ sub: subject })).toString("base64url")}.signature`;
+}
+
+test.for(["fixed", "provider"])(
+  "mutations that were saved before any connection keep their subject (%s token)",
+  async (kind) => {
+    const storage = new TestStorage();
+    const startUser = (subject: string) =>
+      startClient(storage, {}, kind === "fixed" ? createToken(subject) : () => createToken(subject));
+    const ann = await startUser("ann");
+    settleCall(ann.client.mutate("callOfAnn"));
+    await vi.advanceTimersByTimeAsync(10);
+
+    const store = await ClientStore.open(storage, "key");
+    const token = kind === "fixed" ? createToken("bob") : () => createToken("bob");
+    const bob = new Harness({ token, persistence: { store } });
+    const outcome = settleCall(bob.client.mutate("callOfBob"));
+    await vi.advanceTimersByTimeAsync(100);
+    expect(await outcome).toMatchObject({ code: "invalid_token", outcome: "not_executed" });
+    expect(bob.sockets).toEqual([]);
+    expect(storage.text).not.toContain("callOfBob");
+
+    const socket = await (await startUser("ann")).acceptConnection({ subject: "ann" });
+    await vi.advanceTimersByTimeAsync(100);
+    expect(socket.takeFrames("mutate")).toMatchObject([{ name: "callOfAnn" }]);
+  },
+);
 
 test("a value of another format is refused", async () => {
   await expect(ClientStore.open(new TestStorage('{"version":2}'), "key")).rejects.toThrow("version 2");

@@ -1,5 +1,6 @@
 // Arguments and the two encodings.
 
+import { decode, encode } from "@msgpack/msgpack";
 import { expect, test } from "vitest";
 import { jsonCodec } from "../../src/codec.ts";
 import { msgpackCodec } from "../../src/msgpack.ts";
@@ -55,6 +56,32 @@ test("MessagePack keeps keys that name prototypes as plain data", () => {
   expect(JSON.stringify(decoded)).toBe(text);
   expect(Object.getPrototypeOf(decoded)).toBe(Object.prototype);
 });
+
+test("MessagePack agrees with the reference library at every width of header", { timeout: 60_000 }, () => {
+  const lengths = [0, 15, 16, 31, 32, 255, 256, 65_535, 65_536];
+  const values = lengths.flatMap((length) => [
+    "é".repeat(length / 2),
+    new Uint8Array(length).fill(7),
+    Array.from({ length }, (_, index) => index - 200),
+    Object.fromEntries(Array.from({ length }, (_, index) => [`key${index}`, null])),
+  ]);
+  const integers = [5, 7, 8, 15, 16, 31, 32].flatMap((bits) => [
+    2 ** bits - 1,
+    2 ** bits,
+    -(2 ** bits),
+    -(2 ** bits) - 1,
+  ]);
+  for (const value of [...values, ...integers, 0.1, true, false]) {
+    const hex = Buffer.from(encode(value)).toString("hex");
+    expect(encodeHex(value)).toBe(hex);
+    expect(JSON.stringify(decodeHex(hex))).toBe(JSON.stringify(decode(encode(value))));
+  }
+});
+
+test.each(["", "c1", "a261", "ddffffffff", "810101", "0101", "d7020000000000000000"])(
+  "MessagePack refuses the malformed message %s",
+  (hex) => expect(() => decodeHex(hex)).toThrow(),
+);
 
 test("countUtf8Bytes agrees with Buffer", () => {
   const text = "a\u007f\u0080\u07ff\u0800\uffff🐦";

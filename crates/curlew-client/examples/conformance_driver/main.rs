@@ -1,8 +1,11 @@
 //! The Rust client's driver for the conformance suite. `sdk/typescript/test/conformance/driver.ts`
 //! specifies its input and output.
 
+mod tagged_value;
+
 use std::collections::HashMap;
 use std::error::Error;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,11 +14,17 @@ use curlew_client::{
     TokenSource,
 };
 use curlew_protocol::frame::JoinQuery;
-use curlew_types::{CallError, Payload};
+use curlew_types::{CallError, Payload, ValueError};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{mpsc, oneshot};
+
+use crate::tagged_value::{TaggedInput, TaggedOutput};
+
+static CONFIG: LazyLock<Config> = LazyLock::new(|| {
+    serde_json::from_str(&std::env::args().nth(1).expect("CONFIG is given")).expect("CONFIG is valid")
+});
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -23,6 +32,9 @@ struct Config {
     urls: Vec<String>,
     timeout_ms: u64,
     token: Option<String>,
+    subject: Option<String>,
+    #[serde(default)]
+    has_tagged_values: bool,
 }
 
 #[derive(Deserialize)]
@@ -43,7 +55,14 @@ struct EchoArguments {
     count: i64,
 }
 
+fn read_arguments(args: &Value) -> Result<Payload, ValueError> {
+    if CONFIG.has_tagged_values { Payload::from_value(&TaggedInput(args)) } else { Payload::from_value(args) }
+}
+
 fn convert_payload(payload: &Payload) -> Value {
+    if CONFIG.has_tagged_values {
+        return payload.to_value::<TaggedOutput>().expect("a node sends valid values").0;
+    }
     serde_json::from_str(&payload.to_json().expect("a node sends valid values")).expect("it is JSON")
 }
 
@@ -92,7 +111,6 @@ async fn print_states(client: Client) {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let config: Config = serde_json::from_str(&std::env::args().nth(1).ok_or("CONFIG is missing")?)?;
     let (token_request_sender, mut token_requests) = mpsc::unbounded_channel();
     let provider = TokenSource::from_provider(move || {
         let (sender, receiver) = oneshot::channel::<Option<String>>();
@@ -101,29 +119,31 @@ async fn main() -> Result<(), Box<dyn Error>> {
         async { receiver.await.ok().flatten().ok_or("offline") }
     });
     let options = ClientOptions {
-        token: config.token.map_or(provider, TokenSource::Fixed),
-        core: CoreConfig { call_timeout: Duration::from_millis(config.timeout_ms), ..CoreConfig::default() },
+        token: CONFIG.token.clone().map_or(provider, TokenSource::Fixed),
+        core: CoreConfig {
+            subject: CONFIG.subject.as_deref().map(Into::into),
+            call_timeout: Duration::from_millis(CONFIG.timeout_ms),
+            ..CoreConfig::default()
+        },
         ..ClientOptions::default()
     };
-    let client = Client::new(Endpoints::parse(&config.urls)?, options);
+    let client = Client::new(Endpoints::parse(&CONFIG.urls)?, options);
     tokio::spawn(print_states(client.clone()));
 
     let mut subscriptions = HashMap::new();
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         match serde_json::from_str(&line)? {
-            Command::Query { id, name, args } => {
-                spawn_call(id, client.query(&name, Payload::from_value(&args)?))
-            }
+            Command::Query { id, name, args } => spawn_call(id, client.query(&name, read_arguments(&args)?)),
             Command::Mutate { id, name, args } => {
-                spawn_call(id, client.mutate(&name, Payload::from_value(&args)?))
+                spawn_call(id, client.mutate(&name, read_arguments(&args)?))
             }
             Command::Echo { id, big, bytes, count } => {
                 let args = EchoArguments { big: big.parse()?, bytes: bytes.into(), count };
                 spawn_call(id, client.query("echo", Payload::from_value(&args)?));
             }
             Command::Join { id, rooms, name, args } => {
-                let query = JoinQuery { name: name.into(), args: Payload::from_value(&args)? };
+                let query = JoinQuery { name: name.into(), args: read_arguments(&args)? };
                 let join = client.join(rooms.iter().map(|room| room.as_str().into()).collect(), Some(query));
                 subscriptions.insert(id, tokio::spawn(print_subscription(id, join)));
             }
