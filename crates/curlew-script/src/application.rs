@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_state::{Bundle, TaskOccurrence, Transaction};
+use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::{
     Access, CallError, CallResult, Catalog, Dialect, Manifest, Payload, SystemCode, Type, check_payload, json,
 };
@@ -23,6 +24,8 @@ use crate::{CallContext, Host};
 
 /// The version of the object that `sdk/server/src/link.ts` registers.
 const BUNDLE_FORMAT_VERSION: f64 = 1.0;
+/// A top level is deterministic and met the time limit of a call at its deploy. A slow node must not fail it later.
+const LOAD_TIMEOUT: Duration = Duration::from_millis(10 * MAX_CALL_DURATION_MS);
 /// The source of what the top level logs.
 const TOP_LEVEL_NAME: &str = "(top level)";
 /// The capacity of the encoding buffer that is kept between calls.
@@ -71,13 +74,14 @@ impl Application {
         catalog: &Arc<Catalog>,
         evaluated: Option<EvaluatedBundle>,
     ) -> Result<Self, CallError> {
-        // The top level is deterministic and met the time limit at the deploy. A slow node must not fail it now.
-        let evaluate = || EvaluatedBundle::evaluate(host, &bundle.code, &bundle.source_map, Duration::MAX);
+        let deadline = host.read_clock() + LOAD_TIMEOUT;
+        let evaluate = || EvaluatedBundle::evaluate(host, &bundle.code, &bundle.source_map, deadline);
         let mut evaluated = evaluated.map_or_else(evaluate, Ok)?;
-        let bindings =
-            evaluated.inspect(&**host, &bundle.source_map, Duration::MAX, |scope, application| {
-                Ok(Bindings::new(scope, &application.get_property("declarations")?, catalog)?)
-            })?;
+        let bindings = evaluated.inspect(&**host, &bundle.source_map, deadline, |scope, application| {
+            let bindings = Bindings::new(scope, &application.get_property("declarations")?, catalog)?;
+            scope.collect_garbage()?;
+            Ok(bindings)
+        })?;
         let EvaluatedBundle { mut runtime, prelude, .. } = evaluated;
         runtime.take_snapshot().map_err(convert_memory_error)?;
         let (bundle, catalog) = (bundle.clone(), catalog.clone());
@@ -102,6 +106,11 @@ impl Application {
             self.catalog = catalog.clone();
         }
         is_match
+    }
+
+    /// Returns whether a call had to be abandoned, after which this runs no other.
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.runtime.is_abandoned()
     }
 
     pub(crate) fn run_entry(
@@ -198,9 +207,11 @@ pub(crate) fn describe_bundle(
     deadline: Duration,
 ) -> Result<(Manifest, EvaluatedBundle), CallError> {
     let result = EvaluatedBundle::evaluate(host, code, source_map, deadline).and_then(|mut evaluated| {
-        let manifest = evaluated.inspect(&**host, source_map, deadline, |_, application| {
+        let manifest = evaluated.inspect(&**host, source_map, deadline, |scope, application| {
             let mut bytes = Vec::new();
             encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
+            // Loading collects garbage too, and a bundle that crashes the collector must be refused now.
+            scope.collect_garbage()?;
             // A manifest's defaults are in the JSON dialect.
             Payload(bytes.into())
                 .to_json()

@@ -58,7 +58,6 @@ define_natives! {
     GetRandomUuid = c"getRandomUuid",
     ToLocalTime = c"toLocalTime",
     WriteLog = c"writeLog",
-    GuardBuiltin = c"guardBuiltin",
 }
 
 /// One run of a handler, an access function or a bundle's top level.
@@ -186,9 +185,6 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             }
             Native::ToLocalTime => convert_to_local_time(scope, arguments)?,
             Native::WriteLog => self.write_log(arguments).map(|()| scope.create_undefined())?,
-            Native::GuardBuiltin => {
-                scope.guard_builtin(&arguments.get(0), arguments.get(1).get_kind() == Kind::Bool(true))?
-            }
         })
     }
 

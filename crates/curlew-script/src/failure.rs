@@ -49,6 +49,7 @@ impl Failure {
             Limit::Stack => {
                 (SystemCode::StackLimitExceeded, format!("{MAX_CALL_STACK_BYTES} bytes of stack"))
             }
+            Limit::Fault => return Some(Self::from_bug("the JavaScript engine crashed")),
             Limit::Output => return None,
         };
         Some(Self::from_limit(code, format!("the call passed its limit of {amount}")))

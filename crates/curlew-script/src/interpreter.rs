@@ -144,12 +144,18 @@ impl Interpreter {
         let result = entries.iter().try_fold(Payload::NULL, |_, &entry| {
             application.run_entry(&*self.host, transaction, entry, invocation, deadline)
         });
+        let mut publish_result = Ok(());
         if result.is_ok() && transaction.has_tracked_rows() {
-            transaction.publish_changes(|transaction, arguments| {
+            publish_result = transaction.publish_changes(|transaction, arguments| {
                 let invocation = Invocation { name: PUBLISH_EXPORT, arguments, ..invocation };
                 application.run_entry(&*self.host, transaction, Entry::Publish, invocation, deadline)
-            })?;
+            });
         }
+        if application.is_abandoned() {
+            // A fault may have damaged more than a restore repairs, so the next call loads the bundle again.
+            self.applications.remove(index);
+        }
+        publish_result?;
         transaction.check_result(result)
     }
 

@@ -3,9 +3,12 @@
 //! An [`Interpreter`] loads a bundle once, snapshots the engine's memory, and restores that snapshot after every
 //! call. Each call therefore starts from the state that the bundle's top level left, on every node.
 //!
-//! The first interpreter installs handlers for `SIGSEGV` and `SIGBUS`, which track writes to the snapshot and
-//! pass other faults to the previous handlers. A handler installed later must do the same. In a debugger, pass
-//! these signals on (`handle SIGSEGV nostop noprint pass`).
+//! A call always returns on the thread that made it, at most 100 ms after its time limit, even if the engine crashes or
+//! cannot be interrupted. It runs on a stack of its own, so any thread that Rust started can run an interpreter.
+//!
+//! The first interpreter starts a timer thread, and installs handlers for `SIGURG` and the signals of faults. They track
+//! writes to the snapshot, abandon the engine, and pass other faults to the previous handlers. A handler installed later
+//! must do the same. In a debugger, pass the faults on (`handle SIGSEGV nostop noprint pass`).
 
 mod application;
 mod bindings;
@@ -21,6 +24,7 @@ mod options;
 mod source_map;
 mod test_file;
 
+pub use engine::{read_running_time, set_crash_handler};
 pub use host::{Host, LogLevel};
 pub use interpreter::{CallContext, Interpreter, THREAD_STACK_BYTES};
 pub use test_file::{TestBackend, TestFile};

@@ -61,11 +61,6 @@ pub const MAX_CALL_STACK_BYTES: usize = MIB;
 pub const MAX_NESTED_CONTEXT_CALLS: usize = 8;
 /// The lines that one call logs. Each is truncated like an error's message.
 pub const MAX_LOG_LINES_PER_CALL: usize = 100;
-/// The length of an array that a builtin takes: the longest that fits in a call's memory, at 16 bytes
-/// for each item. Builtins would loop over a longer, sparse one for minutes.
-pub const MAX_ARRAY_LENGTH: usize = MAX_CALL_MEMORY_BYTES / 16;
-/// The character comparisons that one substring search may need in the worst case.
-pub const MAX_SEARCH_COMPARISONS: usize = 1 << 33;
 
 /// How long a node holds a call before it answers `outcome_unknown` or `unavailable`.
 pub const CALL_TIMEOUT_MS: u64 = 10_000;

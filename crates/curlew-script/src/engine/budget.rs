@@ -11,12 +11,13 @@ use crate::Host;
 /// The work between two readings of the clock. A unit is one element, character or byte.
 const WORK_PER_CHECK: usize = 64 * 1024;
 /// What stopped code may still allocate while it unwinds. The engine's out-of-memory paths are its least
-/// tested, so small requests keep succeeding until the next interrupt.
+/// tested, so small requests keep succeeding.
 const UNWIND_BYTES: usize = 8 << 20;
-/// What each interrupt adds to that. An interrupt whose error cannot be allocated would be catchable.
-const INTERRUPT_BYTES: usize = 16 << 10;
+/// The timer's ticks after which code that has passed a limit is abandoned. Until then it can stop by an exception,
+/// which gives its error a stack trace.
+const UNWIND_TICK_COUNT: u32 = 3;
 /// The most that loading or one call uses, unwinding included.
-pub(super) const MAX_USED_BYTES: usize = MAX_CALL_MEMORY_BYTES + 4 * UNWIND_BYTES;
+pub(super) const MAX_USED_BYTES: usize = MAX_CALL_MEMORY_BYTES + UNWIND_BYTES;
 
 /// A limit that stops a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,8 @@ pub(crate) enum Limit {
     Time,
     Memory,
     Stack,
+    /// The engine's code crashed.
+    Fault,
     /// A limit on rows, events, tasks or output, whose error the caller of the engine holds.
     Output,
 }
@@ -35,6 +38,8 @@ pub(super) struct Budget {
     unchecked_work: Cell<usize>,
     allowed_bytes: Cell<usize>,
     exceeded_limit: Cell<Option<Limit>>,
+    /// The timer's ticks since a limit was passed.
+    late_tick_count: Cell<u32>,
 }
 
 impl Budget {
@@ -45,6 +50,7 @@ impl Budget {
             unchecked_work: Cell::new(0),
             allowed_bytes: Cell::new(MAX_CALL_MEMORY_BYTES),
             exceeded_limit: Cell::new(None),
+            late_tick_count: Cell::new(0),
         }
     }
 
@@ -53,6 +59,7 @@ impl Budget {
         self.unchecked_work.set(0);
         self.allowed_bytes.set(MAX_CALL_MEMORY_BYTES);
         self.exceeded_limit.set(None);
+        self.late_tick_count.set(0);
     }
 
     pub(super) fn get_exceeded_limit(&self) -> Option<Limit> {
@@ -71,8 +78,16 @@ impl Budget {
         }
     }
 
-    pub(super) fn allow_interrupt_error(&self) {
-        self.allowed_bytes.set(MAX_USED_BYTES.min(self.allowed_bytes.get() + INTERRUPT_BYTES));
+    /// Counts a tick of the timer, and returns whether the code must be abandoned.
+    #[cold]
+    pub(super) fn count_tick(&self) -> bool {
+        let is_late = self.exceeded_limit.get().is_some() || self.is_overdue();
+        self.late_tick_count.set(self.late_tick_count.get() + u32::from(is_late));
+        self.late_tick_count.get() >= UNWIND_TICK_COUNT
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.host.read_clock() > self.deadline.get()
     }
 
     /// Adds `work`, and returns whether the time is up. It asks the host only after enough work.
@@ -82,6 +97,6 @@ impl Budget {
             return false;
         }
         self.unchecked_work.set(0);
-        self.host.is_interrupted() || self.host.read_clock() > self.deadline.get()
+        self.host.is_interrupted() || self.is_overdue()
     }
 }

@@ -1,16 +1,14 @@
-//! The functions that QuickJS calls: allocation, interrupts, native functions and the guards of builtins.
+//! The functions that QuickJS calls: allocation, interrupts and native functions.
 
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
-use curlew_types::limits::{MAX_ARRAY_LENGTH, MAX_CALL_STACK_BYTES, MAX_SEARCH_COMPARISONS};
+use curlew_types::limits::MAX_CALL_STACK_BYTES;
 
 use super::allocator::Allocator;
-use super::runtime::{Engine, get_stack_address};
-use super::{Kind, Limit, Scope, Thrown, Value};
+use super::runtime::Engine;
+use super::{Limit, Scope, Thrown, Value};
 
-/// The size of the blocks from which QuickJS carves small objects.
-const ARENA_BYTES: usize = 4096;
 /// The frames in an error's `stack`.
 const STACK_TRACE_FRAMES: i32 = 16;
 
@@ -85,28 +83,28 @@ unsafe extern "C" fn allocate_zeroed(
 }
 
 unsafe extern "C" fn reallocate(engine: *mut c_void, block: *mut c_void, length: qjs::size_t) -> *mut c_void {
-    // SAFETY: the opaque pointer is the engine, `block` is null or live, and `may_use` stays inside the memory.
+    // SAFETY: the engine calls this with its opaque pointer, `block` is null or live, and `may_use` stays inside the
+    // memory.
     unsafe {
         let engine = &*engine.cast::<Engine>();
-        // Most slow builtins allocate in proportion to their work, so this is where their time is checked.
-        engine.charge_work(length as usize);
-        // Stopped code would otherwise repeat slow operations in recycled blocks until the next interrupt.
-        if length as usize > ARENA_BYTES && engine.budget.get_exceeded_limit().is_some() {
-            return ptr::null_mut();
-        }
         let may_use = |used_bytes| engine.may_use(used_bytes);
-        if block.is_null() {
-            engine.allocator.allocate(length as usize, may_use).cast()
-        } else {
-            engine.allocator.reallocate(block.cast(), length as usize, may_use).cast()
-        }
+        engine.call_host(|| {
+            if block.is_null() {
+                engine.allocator.allocate(length as usize, may_use).cast()
+            } else {
+                engine.allocator.reallocate(block.cast(), length as usize, may_use).cast()
+            }
+        })
     }
 }
 
 unsafe extern "C" fn free(engine: *mut c_void, block: *mut c_void) {
     if !block.is_null() {
-        // SAFETY: the opaque pointer is the engine, and QuickJS frees only its live blocks.
-        unsafe { (*engine.cast::<Engine>()).allocator.free(block.cast()) };
+        // SAFETY: the engine calls this with its opaque pointer, and frees only its live blocks.
+        unsafe {
+            let engine = &*engine.cast::<Engine>();
+            engine.call_host(|| engine.allocator.free(block.cast()));
+        }
     }
 }
 
@@ -128,14 +126,12 @@ pub(super) unsafe extern "C" fn fill_hash_seed(_: *mut c_void, bytes: *mut u8, l
 }
 
 pub(super) unsafe extern "C" fn handle_interrupt(_: *mut qjs::JSContext, engine: *mut c_void) -> c_int {
-    // SAFETY: the opaque pointer is the engine.
-    let engine = unsafe { &*engine.cast::<Engine>() };
-    engine.charge_work(usize::MAX);
-    let is_stopped = engine.budget.get_exceeded_limit().is_some();
-    if is_stopped {
-        engine.budget.allow_interrupt_error();
+    // SAFETY: the engine calls this with its opaque pointer.
+    unsafe {
+        let engine = &*engine.cast::<Engine>();
+        engine.call_host(|| engine.charge_work(usize::MAX));
+        engine.budget.get_exceeded_limit().is_some().into()
     }
-    is_stopped.into()
 }
 
 pub(super) unsafe extern "C" fn record_rejection(
@@ -163,8 +159,9 @@ pub(super) unsafe extern "C" fn check_stack_of_error(
 ) -> qjs::JSValue {
     // SAFETY: the context's opaque pointer is its engine.
     let engine = unsafe { &*qjs::JS_GetContextOpaque(context).cast::<Engine>() };
-    if engine.stack_start.get().saturating_sub(get_stack_address()) > MAX_CALL_STACK_BYTES {
-        engine.stop(Limit::Stack);
+    if engine.containment.is_in_engine() && engine.containment.get_stack_depth() > MAX_CALL_STACK_BYTES {
+        // SAFETY: the engine calls this function.
+        unsafe { engine.call_host(|| engine.stop(Limit::Stack)) };
     }
     qjs::JS_MKVAL(qjs::JS_TAG_INT, STACK_TRACE_FRAMES)
 }
@@ -181,51 +178,11 @@ pub(super) unsafe extern "C" fn dispatch_native(
     let arguments = unsafe { Arguments::from_call(context, count, values) };
     let scope = arguments.scope;
     let natives = scope.engine.natives.get().expect("code runs only inside `Runtime::enter`");
-    // SAFETY: `Runtime::enter` borrows the natives for as long as they are set.
-    let result = unsafe { natives.as_ref() }.call_native(scope, id as usize, arguments);
-    result.map_or(qjs::JS_EXCEPTION, Value::into_raw)
-}
-
-/// Calls the builtin in `data`, which the engine cannot interrupt, after charging for the size of its input.
-pub(super) unsafe extern "C" fn call_guarded_builtin(
-    context: *mut qjs::JSContext,
-    this: qjs::JSValue,
-    count: c_int,
-    values: *mut qjs::JSValue,
-    is_search: c_int,
-    data: *mut qjs::JSValue,
-) -> qjs::JSValue {
-    // SAFETY: these are the parameters of this call, and `Scope::guard_builtin` stored one value in `data`.
+    // SAFETY: the engine calls this function, and `Runtime::enter` borrows the natives for as long as they are set.
     unsafe {
-        let arguments = Arguments::from_call(context, count, values);
-        match charge_builtin(&Value::from_borrowed(arguments.scope, this), arguments, is_search != 0) {
-            Ok(()) => qjs::JS_Call(context, *data, this, count, values),
-            Err(Thrown) => qjs::JS_EXCEPTION,
-        }
+        scope.engine.call_host(|| {
+            let result = natives.as_ref().call_native(scope, id as usize, arguments);
+            result.map_or(qjs::JS_EXCEPTION, Value::into_raw)
+        })
     }
-}
-
-fn charge_builtin<'s>(this: &Value<'s>, arguments: Arguments<'s>, is_search: bool) -> Result<(), Thrown> {
-    let scope = arguments.scope;
-    // The receiver may be any object with a `length`. Arguments are looped over only if they are arrays.
-    let measure = |value: &Value<'s>, is_receiver| match value.get_kind() {
-        Kind::String => value.get_length(),
-        Kind::Object if value.is_typed_array() => value.get_length(),
-        Kind::Object if is_receiver || value.is_array() => match value.get_length()? {
-            length if length > MAX_ARRAY_LENGTH => Err(scope.stop(Limit::Memory)),
-            length => Ok(length),
-        },
-        _ => Ok(0),
-    };
-    let this_length = measure(this, true)?;
-    scope.charge_work(this_length)?;
-    for index in 0..arguments.values.len() {
-        let length = measure(&arguments.get(index), false)?;
-        let comparison_count = this_length.saturating_sub(length).saturating_mul(length);
-        if is_search && index == 0 && comparison_count > MAX_SEARCH_COMPARISONS {
-            return Err(scope.stop(Limit::Time));
-        }
-        scope.charge_work(if is_search && index == 0 { comparison_count } else { length })?;
-    }
-    Ok(())
 }

@@ -5,11 +5,9 @@
 //! takes no faults and makes no system calls.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::io;
-use std::mem::MaybeUninit;
 use std::ptr;
-use std::sync::OnceLock;
 
 /// The writable pages at which the whole snapshot becomes writable. Each page may split the mapping, and the
 /// kernel limits a process's mappings.
@@ -20,10 +18,6 @@ const COPIES_PER_PROTECTION: usize = 500_000;
 /// A copy counts this many times less if the previous period ended with as many writable pages. A steady workload
 /// would only fault the same pages in again, and each fault also interrupts the process's other threads.
 const STEADY_COPY_DISCOUNT: usize = 16;
-/// The signals that a write to a read-only page raises: Linux uses the first and macOS the second.
-const FAULT_SIGNALS: [c_int; 2] = [libc::SIGSEGV, libc::SIGBUS];
-
-static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
 
 thread_local! {
     /// The memory that this thread may be writing. It has no destructor, so a signal handler can read it.
@@ -49,7 +43,6 @@ pub(super) struct Memory {
 impl Memory {
     /// Reserves `capacity` bytes, a multiple of the page size. Pages use physical memory once written.
     pub(super) fn new(capacity: usize) -> io::Result<Self> {
-        PREVIOUS_ACTIONS.get_or_init(|| FAULT_SIGNALS.map(install_fault_handler));
         // SAFETY: a new anonymous mapping aliases nothing.
         let base = unsafe { map_anonymous(ptr::null_mut(), 2 * capacity, 0) }?;
         Ok(Self {
@@ -195,38 +188,12 @@ unsafe fn map_anonymous(address: *mut u8, length: usize, flags: c_int) -> io::Re
     if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(start.cast()) }
 }
 
-/// Installs [`handle_signal`] for `signal`, and returns the action that it replaces.
-fn install_fault_handler(signal: c_int) -> libc::sigaction {
-    // SAFETY: all zeros are a valid `sigaction`, and the handler has the signature that `SA_SIGINFO` requires.
-    unsafe {
-        let mut action: libc::sigaction = MaybeUninit::zeroed().assume_init();
-        let mut previous_action = action;
-        action.sa_sigaction = handle_signal as *const () as usize;
-        // Rust's stack overflow handler, to which other faults are passed, needs the alternate stack.
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-        assert_eq!(
-            libc::sigaction(signal, &action, &mut previous_action),
-            0,
-            "signal {signal} accepts a handler"
-        );
-        previous_action
-    }
-}
-
-unsafe extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_void) {
-    // SAFETY: the kernel passes a valid `info`. `ACTIVE_MEMORY` is set only while `track_writes` borrows it,
-    // and this signal is synchronous: it interrupts a write by the engine, never a method of `Memory`.
-    let (memory, address) = unsafe { (ACTIVE_MEMORY.get().as_ref(), (*info).si_addr().addr()) };
-    if memory.is_some_and(|memory| memory.handle_fault(address)) {
-        return;
-    }
-    // Any other fault is fatal. The instruction faults again on return, into the previous handler.
-    if let Some(actions) = PREVIOUS_ACTIONS.get() {
-        // SAFETY: the action is one that `sigaction` returned for this signal.
-        unsafe {
-            libc::sigaction(signal, &actions[usize::from(signal == FAULT_SIGNALS[1])], ptr::null_mut())
-        };
-    }
+/// Makes `address` writable if it is in a read-only page of the snapshot that this thread may write. The handler of
+/// the fault calls it.
+pub(super) fn handle_write_fault(address: usize) -> bool {
+    // SAFETY: `ACTIVE_MEMORY` is set only while `track_writes` borrows it, and the signal is synchronous: it
+    // interrupts a write by the engine, never a method of `Memory`.
+    unsafe { ACTIVE_MEMORY.get().as_ref() }.is_some_and(|memory| memory.handle_fault(address))
 }
 
 #[cfg(test)]
@@ -240,6 +207,7 @@ mod tests {
     const STRIDE: usize = 4096;
 
     fn create_memory() -> Memory {
+        crate::engine::signals::install_handlers();
         let mut memory = Memory::new(2 * SNAPSHOT_BYTES).unwrap();
         // SAFETY: the range is inside the mapping.
         unsafe { memory.base.write_bytes(7, SNAPSHOT_BYTES) };

@@ -1,11 +1,11 @@
 //! Creates and reads plain objects through their shapes, without a lookup for each property.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 
 use smallvec::SmallVec;
 
 use super::layout::{BlockHeader, FlatString, Object, Shape};
-use super::value::check_status;
 use super::{Atom, Kind, Pinned, Scope, Thrown, Value};
 
 /// The properties that [`Value::copy_declared_properties`] holds without allocating.
@@ -40,7 +40,9 @@ impl<'s> Scope<'s> {
         unsafe {
             let shape = (*self.get_pinned(template.0).get_object().expect("a template is an object")).shape;
             let slot_bytes = (*shape).slot_capacity as usize * size_of::<qjs::JSValue>();
-            let slots = qjs::js_realloc(self.get_context(), (*object).slots.cast(), slot_bytes as _);
+            let slots = self.engine.call_engine(|| {
+                qjs::js_realloc(self.get_context(), (*object).slots.cast(), slot_bytes as _)
+            })?;
             let slots = std::ptr::NonNull::new(slots.cast::<qjs::JSValue>()).ok_or(Thrown)?.as_ptr();
             let property_count = (*shape).property_count as usize;
             (0..property_count).for_each(|index| slots.add(index).write(qjs::JS_UNDEFINED));
@@ -72,7 +74,7 @@ impl<'s> Scope<'s> {
         let (class, prototype) = unsafe {
             (
                 qjs::JS_GetClassID(object.raw),
-                Value::from_result(self, qjs::JS_GetPrototype(self.get_context(), object.raw))?,
+                Value::from_call(self, || qjs::JS_GetPrototype(self.get_context(), object.raw))?,
             )
         };
         assert_eq!(
@@ -161,12 +163,13 @@ impl<'s> Value<'s> {
         atom_texts: &[Option<Box<str>>],
         visit: &mut impl FnMut(Option<&str>, &Self) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (mut table, mut count) = (std::ptr::null_mut(), 0);
+        let (table, count) = (Cell::new(std::ptr::null_mut()), Cell::new(0));
         let flags = (qjs::JS_GPN_STRING_MASK | qjs::JS_GPN_ENUM_ONLY) as c_int;
         // SAFETY: the value is live.
-        check_status(unsafe {
-            qjs::JS_GetOwnPropertyNames(self.get_context(), &mut table, &mut count, self.raw, flags)
+        self.check_status(|| unsafe {
+            qjs::JS_GetOwnPropertyNames(self.get_context(), table.as_ptr(), count.as_ptr(), self.raw, flags)
         })?;
+        let (table, count) = (table.get(), count.get());
         let mut visit_index = |index: usize| {
             // SAFETY: the table has `count` entries, and holds a reference to each atom.
             let atom = unsafe { (*table.add(index)).atom };
@@ -179,12 +182,12 @@ impl<'s> Value<'s> {
             }
             // SAFETY: the atom is live, and the result is owned.
             let name =
-                unsafe { Self::from_result(self.scope, qjs::JS_AtomToString(self.get_context(), atom)) }?;
+                unsafe { Self::from_call(self.scope, || qjs::JS_AtomToString(self.get_context(), atom)) }?;
             name.read_string(|name| visit(name, &value))?
         };
         let result = (0..count as usize).try_for_each(&mut visit_index);
         // SAFETY: the table is not used again.
-        unsafe { qjs::JS_FreePropertyEnum(self.get_context(), table, count) };
+        self.release_reference(|| unsafe { qjs::JS_FreePropertyEnum(self.get_context(), table, count) });
         result?;
         Ok(self.scope.charge_work(count as usize)?)
     }

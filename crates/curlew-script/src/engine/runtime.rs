@@ -9,13 +9,16 @@ use std::ptr::{self, NonNull};
 use std::rc::Rc;
 use std::time::Duration;
 
+use corosensei::stack::DefaultStack;
 use curlew_types::limits::MAX_CALL_STACK_BYTES;
 
 use super::allocator::Allocator;
 use super::arenas::CallArena;
 use super::budget::{Budget, MAX_USED_BYTES};
+use super::containment::Containment;
 use super::memory::Memory;
-use super::{Limit, Natives, Thrown, Value, callbacks};
+use super::timer::Timer;
+use super::{Limit, Natives, Thrown, Value, callbacks, signals};
 use crate::Host;
 
 /// How far past the stack limit the engine's own check is. Its error is then created past the limit too.
@@ -34,7 +37,8 @@ pub(super) struct Engine {
     pub(super) allocator: Allocator,
     pub(super) budget: Budget,
     pub(super) natives: Cell<Option<NonNull<dyn Natives>>>,
-    pub(super) stack_start: Cell<usize>,
+    pub(super) containment: Containment,
+    timer: Timer,
     pub(super) plain_class: Cell<qjs::JSClassID>,
     /// The addresses of `Object.prototype` and `Array.prototype`.
     pub(super) plain_prototypes: Cell<[usize; 2]>,
@@ -70,6 +74,12 @@ impl Engine {
         }
     }
 
+    /// Handles the timer's tick if one is pending, and returns whether the running code must be abandoned.
+    #[inline(always)]
+    pub(super) fn handle_timer_tick(&self) -> bool {
+        self.timer.take_tick() && self.budget.count_tick()
+    }
+
     /// Returns whether the allocator may grow to `used_bytes`. It never accepts more than `MAX_USED_BYTES`.
     pub(super) fn may_use(&self, used_bytes: usize) -> bool {
         if used_bytes > self.budget.get_allowed_bytes() {
@@ -79,17 +89,11 @@ impl Engine {
     }
 }
 
-/// Returns an address in the caller's stack frame.
-#[inline(always)]
-pub(super) fn get_stack_address() -> usize {
-    let marker = 0_u8;
-    std::hint::black_box(&raw const marker).addr()
-}
-
 /// A QuickJS runtime with one context. Dropping it unmaps its memory, so nothing in it is finalized.
 pub(crate) struct Runtime {
     engine: Rc<Engine>,
     memory: Memory,
+    stack: DefaultStack,
     /// They follow the snapshot in `memory`.
     call_arenas: Vec<CallArena>,
     /// The offset after the arenas, from which each call allocates.
@@ -98,6 +102,8 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub(crate) fn new(host: Rc<dyn Host>) -> io::Result<Self> {
+        signals::install_handlers();
+        let (containment, stack) = Containment::new()?;
         // One half is for loading, and the other for a call.
         let memory = Memory::new(2 * MAX_USED_BYTES)?;
         let engine = Rc::new(Engine {
@@ -106,7 +112,8 @@ impl Runtime {
             allocator: Allocator::new(memory.get_base()),
             budget: Budget::new(host),
             natives: Cell::new(None),
-            stack_start: Cell::new(0),
+            containment,
+            timer: Timer::new()?,
             plain_class: Cell::new(0),
             plain_prototypes: Cell::new([0; 2]),
             has_rejected_promise: Cell::new(false),
@@ -136,12 +143,30 @@ impl Runtime {
             engine.runtime.set(runtime);
             engine.context.set(context);
         }
-        let scope = Scope::new(&engine);
-        scope
-            .verify_layout()
-            .and_then(|()| scope.record_plain_classes())
+        let mut runtime = Self { engine, memory, stack, call_arenas: Vec::new(), call_start: 0 };
+        runtime
+            .run_on_stack(|scope| scope.verify_layout().and_then(|()| scope.record_plain_classes()))
             .expect("a few objects fit in the memory limit");
-        Ok(Self { engine, memory, call_arenas: Vec::new(), call_start: 0 })
+        Ok(runtime)
+    }
+
+    /// Returns whether the engine's code was abandoned. The runtime then runs nothing more, and must be replaced.
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.engine.containment.is_abandoned()
+    }
+
+    #[inline(always)]
+    fn run_on_stack<T>(&mut self, run: impl for<'s> FnOnce(Scope<'s>) -> T) -> T {
+        let engine = &*self.engine;
+        let run_scope = || {
+            // SAFETY: the runtime is live and belongs to this thread.
+            unsafe { qjs::JS_UpdateStackTop(engine.runtime.get()) };
+            engine.allow_calls();
+            run(Scope::new(engine))
+        };
+        let run_with_ticks =
+            || engine.timer.run_with_ticks(|| corosensei::on_stack(&mut self.stack, run_scope));
+        self.memory.track_writes(|| signals::run_with_active_engine(engine, run_with_ticks))
     }
 
     /// Runs `run` until the host's clock passes `deadline`.
@@ -155,22 +180,18 @@ impl Runtime {
     ) -> T {
         let engine = &*self.engine;
         assert!(engine.natives.get().is_none(), "a runtime is not used after a panic inside it");
+        assert!(!self.is_abandoned(), "an abandoned runtime is not used again");
         engine.budget.reset(deadline);
         engine.has_rejected_promise.set(false);
-        engine.stack_start.set(get_stack_address());
         // SAFETY: only the lifetime changes. The pointer is cleared below, or else never read again.
         let natives =
             unsafe { std::mem::transmute::<NonNull<dyn Natives + '_>, NonNull<dyn Natives>>(natives.into()) };
         engine.natives.set(Some(natives));
-        let result = self.memory.track_writes(|| {
-            // SAFETY: the runtime is live and belongs to this thread.
-            unsafe { qjs::JS_UpdateStackTop(engine.runtime.get()) };
-            engine.allow_calls();
-            run(Scope::new(engine))
-        });
+        let result = self.run_on_stack(run);
+        let engine = &*self.engine;
         engine.natives.set(None);
 
-        if engine.has_snapshot.get() {
+        if engine.has_snapshot.get() && !self.is_abandoned() {
             // SAFETY: `T` cannot hold a value of the scope, and pinned values and atoms are in the snapshot.
             unsafe {
                 self.memory.restore_snapshot();
@@ -184,7 +205,8 @@ impl Runtime {
         result
     }
 
-    /// Makes the runtime's present state the one in which every later [`Self::enter`] starts.
+    /// Makes the runtime's present state the one in which every later [`Self::enter`] starts. It includes any
+    /// garbage that [`Scope::collect_garbage`] has not freed.
     pub(crate) fn take_snapshot(&mut self) -> io::Result<()> {
         let engine = &*self.engine;
         assert!(!engine.has_snapshot.replace(true));
@@ -192,7 +214,6 @@ impl Runtime {
         engine.budget.reset(Duration::MAX);
         // SAFETY: the runtime is live and idle.
         unsafe {
-            qjs::JS_RunGC(runtime);
             let threshold = engine.allocator.get_used_bytes() + COLLECTION_THRESHOLD_BYTES;
             qjs::JS_SetGCThreshold(runtime, threshold as _);
         }
@@ -243,9 +264,8 @@ impl<'s> Scope<'s> {
     /// Ends the running code because it passed `limit`.
     pub(crate) fn stop(self, limit: Limit) -> Thrown {
         self.engine.stop(limit);
-        self.engine.budget.allow_interrupt_error();
         // SAFETY: the context is live, and the new error is given to it.
-        let error = unsafe { Value::from_result(self, qjs::JS_NewError(self.get_context())) };
+        let error = unsafe { Value::from_call(self, || qjs::JS_NewError(self.get_context())) };
         error.map_or(Thrown, |error| {
             // SAFETY: the error is live.
             unsafe { qjs::JS_SetUncatchableError(self.get_context(), error.raw) };
@@ -269,7 +289,14 @@ impl<'s> Scope<'s> {
         // Reading an error's `stack` is a call.
         self.engine.allow_calls();
         // SAFETY: the context is live and returns an owned value.
-        unsafe { Value::from_owned(self, qjs::JS_GetException(self.get_context())) }
+        let exception = unsafe { Value::from_call(self, || qjs::JS_GetException(self.get_context())) };
+        exception.unwrap_or_else(|Thrown| self.create_undefined())
+    }
+
+    /// Frees the objects that only cycles refer to.
+    pub(crate) fn collect_garbage(self) -> Result<(), Thrown> {
+        // SAFETY: the runtime is live.
+        self.engine.call_engine(|| unsafe { qjs::JS_RunGC(self.engine.runtime.get()) })
     }
 
     /// Returns whether a promise callback waits to run, or a promise was rejected.
@@ -281,8 +308,10 @@ impl<'s> Scope<'s> {
     /// Runs promise callbacks until none waits.
     pub(crate) fn run_promise_callbacks(self) -> Result<(), Thrown> {
         loop {
+            let runtime = self.engine.runtime.get();
             // SAFETY: the runtime is live, and stores the job's context through the pointer.
-            match unsafe { qjs::JS_ExecutePendingJob(self.engine.runtime.get(), &mut ptr::null_mut()) } {
+            let run_job = || unsafe { qjs::JS_ExecutePendingJob(runtime, &mut ptr::null_mut()) };
+            match self.engine.call_engine(run_job)? {
                 0 => return Ok(()),
                 ..0 => return Err(Thrown),
                 1.. => self.charge_work(WORK_PER_PROMISE_CALLBACK)?,
@@ -296,14 +325,15 @@ impl<'s> Scope<'s> {
         let flags = (qjs::JS_EVAL_TYPE_GLOBAL | qjs::JS_EVAL_FLAG_STRICT) as c_int;
         // SAFETY: `text` has the terminator that the parser requires after `code.len()` bytes.
         unsafe {
-            let result = qjs::JS_Eval(
-                self.get_context(),
-                text.as_ptr().cast(),
-                code.len() as _,
-                file_name.as_ptr(),
-                flags,
-            );
-            Value::from_result(self, result)
+            Value::from_call(self, || {
+                qjs::JS_Eval(
+                    self.get_context(),
+                    text.as_ptr().cast(),
+                    code.len() as _,
+                    file_name.as_ptr(),
+                    flags,
+                )
+            })
         }
     }
 
@@ -350,11 +380,13 @@ impl<'s> Scope<'s> {
         // `JS_NewAtomLen` first looks its bytes up as Latin-1, which would turn "é" into an existing "Ã©".
         let atom = if name.is_ascii() {
             // SAFETY: the context is live, and `name` has that length.
-            unsafe { qjs::JS_NewAtomLen(self.get_context(), name.as_ptr().cast(), name.len() as _) }
+            self.engine.call_engine(|| unsafe {
+                qjs::JS_NewAtomLen(self.get_context(), name.as_ptr().cast(), name.len() as _)
+            })?
         } else {
             let text = self.create_string(name)?;
             // SAFETY: the context and the string are live.
-            unsafe { qjs::JS_ValueToAtom(self.get_context(), text.raw) }
+            self.engine.call_engine(|| unsafe { qjs::JS_ValueToAtom(self.get_context(), text.raw) })?
         };
         if atom == qjs::JS_ATOM_NULL { Err(Thrown) } else { Ok(atom) }
     }
@@ -365,31 +397,9 @@ impl<'s> Scope<'s> {
         let function: qjs::JSCClosure = Some(callbacks::dispatch_native);
         // SAFETY: the context is live, and the function uses no opaque pointer.
         unsafe {
-            Value::from_result(
-                self,
-                qjs::JS_NewCClosure(
-                    self.get_context(),
-                    function,
-                    name.as_ptr(),
-                    None,
-                    0,
-                    id,
-                    ptr::null_mut(),
-                ),
-            )
-        }
-    }
-
-    /// Wraps `builtin` so that it counts against the time limit, and refuses inputs that would take far longer.
-    pub(crate) fn guard_builtin(self, builtin: &Value<'s>, is_search: bool) -> Result<Value<'s>, Thrown> {
-        let mut data = builtin.raw;
-        let function: qjs::JSCFunctionData = Some(callbacks::call_guarded_builtin);
-        // SAFETY: the engine takes its own reference to the one value in `data`.
-        unsafe {
-            Value::from_result(
-                self,
-                qjs::JS_NewCFunctionData(self.get_context(), function, 0, is_search.into(), 1, &mut data),
-            )
+            Value::from_call(self, || {
+                qjs::JS_NewCClosure(self.get_context(), function, name.as_ptr(), None, 0, id, ptr::null_mut())
+            })
         }
     }
 
@@ -406,10 +416,12 @@ impl<'s> Scope<'s> {
         // SAFETY: the runtime is live and copies the definition.
         unsafe {
             qjs::JS_NewClassID(self.engine.runtime.get(), &mut class);
-            if qjs::JS_NewClass(self.engine.runtime.get(), class, &definition) < 0 {
+            if self.engine.call_engine(|| qjs::JS_NewClass(self.engine.runtime.get(), class, &definition))?
+                < 0
+            {
                 return Err(self.stop(Limit::Memory));
             }
-            Value::from_result(self, qjs::JS_NewObjectClass(self.get_context(), class))
+            Value::from_call(self, || qjs::JS_NewObjectClass(self.get_context(), class))
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Owned JavaScript values: creating them, inspecting them and calling them.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::ManuallyDrop;
 
@@ -28,10 +29,6 @@ pub(crate) struct Value<'s> {
     /// Live for as long as this reference is held. The `SAFETY` comments of this file rely on that.
     pub(super) raw: qjs::JSValue,
     pub(super) scope: Scope<'s>,
-}
-
-pub(super) fn check_status(status: c_int) -> Result<(), Thrown> {
-    if status < 0 { Err(Thrown) } else { Ok(()) }
 }
 
 impl<'s> Scope<'s> {
@@ -64,7 +61,7 @@ impl<'s> Scope<'s> {
 
     pub(crate) fn create_bigint(self, value: i64) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live.
-        unsafe { Value::from_result(self, qjs::JS_NewBigInt64(self.get_context(), value)) }
+        unsafe { Value::from_call(self, || qjs::JS_NewBigInt64(self.get_context(), value)) }
     }
 
     pub(crate) fn create_string(self, text: &str) -> Result<Value<'s>, Thrown> {
@@ -76,34 +73,32 @@ impl<'s> Scope<'s> {
     pub(crate) fn create_string_from_utf8(self, text: &[u8]) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live and copies `text`.
         unsafe {
-            Value::from_result(
-                self,
-                qjs::JS_NewStringLen(self.get_context(), text.as_ptr().cast(), text.len() as _),
-            )
+            Value::from_call(self, || {
+                qjs::JS_NewStringLen(self.get_context(), text.as_ptr().cast(), text.len() as _)
+            })
         }
     }
 
     pub(crate) fn create_bytes(self, bytes: &[u8]) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live and copies `bytes`.
         unsafe {
-            Value::from_result(
-                self,
-                qjs::JS_NewUint8ArrayCopy(self.get_context(), bytes.as_ptr(), bytes.len() as _),
-            )
+            Value::from_call(self, || {
+                qjs::JS_NewUint8ArrayCopy(self.get_context(), bytes.as_ptr(), bytes.len() as _)
+            })
         }
     }
 
     #[inline]
     pub(crate) fn create_object(self) -> Result<Value<'s>, Thrown> {
         // SAFETY: the context is live.
-        unsafe { Value::from_result(self, qjs::JS_NewObject(self.get_context())) }
+        unsafe { Value::from_call(self, || qjs::JS_NewObject(self.get_context())) }
     }
 
     pub(crate) fn create_array(self, items: Vec<Value<'s>>) -> Result<Value<'s>, Thrown> {
         let items: Vec<_> = items.into_iter().map(Value::into_raw).collect();
         let length = c_int::try_from(items.len()).expect("inputs are far smaller than 2 GiB");
         // SAFETY: the context is live and takes over the references in `items`.
-        unsafe { Value::from_result(self, qjs::JS_NewArrayFrom(self.get_context(), length, items.as_ptr())) }
+        unsafe { Value::from_call(self, || qjs::JS_NewArrayFrom(self.get_context(), length, items.as_ptr())) }
     }
 }
 
@@ -127,11 +122,30 @@ impl<'s> Value<'s> {
         Self { raw, scope }
     }
 
+    /// Returns the result of `call`, which only calls the engine.
+    ///
     /// # Safety
-    /// As for [`Self::from_owned`], except that `raw` may be the exception marker.
-    pub(super) unsafe fn from_result(scope: Scope<'s>, raw: qjs::JSValue) -> Result<Self, Thrown> {
+    /// `call` must return the exception marker, or a value as for [`Self::from_owned`].
+    #[inline(always)]
+    pub(super) unsafe fn from_call(
+        scope: Scope<'s>,
+        call: impl FnOnce() -> qjs::JSValue + Copy,
+    ) -> Result<Self, Thrown> {
+        let raw = scope.engine.call_engine(call)?;
         // SAFETY: this reads only the tag.
         if unsafe { qjs::JS_IsException(raw) } { Err(Thrown) } else { Ok(Self { raw, scope }) }
+    }
+
+    /// Runs `call`, which only calls the engine, and returns a negative number if it throws.
+    #[inline(always)]
+    pub(super) fn check_status(&self, call: impl FnOnce() -> c_int + Copy) -> Result<(), Thrown> {
+        if self.scope.engine.call_engine(call)? < 0 { Err(Thrown) } else { Ok(()) }
+    }
+
+    /// Runs `call`, which only gives a reference back to the engine. If that is abandoned, its next call fails.
+    #[inline(always)]
+    pub(super) fn release_reference(&self, call: impl FnOnce() + Copy) {
+        let _ = self.scope.engine.call_engine(call);
     }
 
     pub(super) fn into_raw(self) -> qjs::JSValue {
@@ -172,14 +186,9 @@ impl<'s> Value<'s> {
         self.is_array() && self.get_prototype_address() == self.scope.engine.plain_prototypes.get()[1]
     }
 
-    pub(super) fn is_array(&self) -> bool {
+    fn is_array(&self) -> bool {
         // SAFETY: the value is live.
         unsafe { qjs::JS_IsArray(self.raw) }
-    }
-
-    pub(super) fn is_typed_array(&self) -> bool {
-        // SAFETY: the value is live.
-        unsafe { qjs::JS_GetTypedArrayType(self.raw) >= 0 }
     }
 
     pub(crate) fn is_promise(&self) -> bool {
@@ -189,9 +198,12 @@ impl<'s> Value<'s> {
 
     /// Returns the value of a `bigint`, or `None` if it needs more than 64 bits.
     pub(crate) fn get_bigint(&self) -> Result<Option<i64>, Thrown> {
-        let mut truncated = 0;
+        let truncated = Cell::new(0);
         // SAFETY: the value is live.
-        check_status(unsafe { qjs::JS_ToBigInt64(self.get_context(), &mut truncated, self.raw) })?;
+        self.check_status(|| unsafe {
+            qjs::JS_ToBigInt64(self.get_context(), truncated.as_ptr(), self.raw)
+        })?;
+        let truncated = truncated.get();
         let copy = self.scope.create_bigint(truncated)?;
         // SAFETY: both values are live.
         Ok(unsafe { qjs::JS_IsStrictEqual(self.get_context(), self.raw, copy.raw) }.then_some(truncated))
@@ -210,16 +222,19 @@ impl<'s> Value<'s> {
                 return Ok(read(Some(str::from_utf8_unchecked(text))));
             }
         }
-        let mut length = 0;
+        let length = Cell::new(0);
         // SAFETY: the engine returns null or `length` immutable bytes, which stay valid until they are freed.
         unsafe {
-            let start = qjs::JS_ToCStringLen2(self.get_context(), &mut length, self.raw, false);
+            let start = self.scope.engine.call_engine(|| {
+                qjs::JS_ToCStringLen2(self.get_context(), length.as_ptr(), self.raw, false)
+            })?;
             if start.is_null() {
                 return Err(Thrown);
             }
             // A lone surrogate is encoded like a code point, which UTF-8 does not allow.
-            let result = read(str::from_utf8(std::slice::from_raw_parts(start.cast(), length as usize)).ok());
-            qjs::JS_FreeCString(self.get_context(), start);
+            let result =
+                read(str::from_utf8(std::slice::from_raw_parts(start.cast(), length.get() as usize)).ok());
+            self.release_reference(|| qjs::JS_FreeCString(self.get_context(), start));
             Ok(result)
         }
     }
@@ -230,45 +245,49 @@ impl<'s> Value<'s> {
         output: &mut Vec<u8>,
         write: fn(&mut Vec<u8>, &[u8]),
     ) -> Result<bool, Thrown> {
-        let mut length = 0;
+        let length = Cell::new(0);
         // SAFETY: the engine returns null or `length` bytes. `write` cannot reach the runtime to change them.
         unsafe {
             if qjs::JS_GetTypedArrayType(self.raw) != qjs::JSTypedArrayEnum_JS_TYPED_ARRAY_UINT8 as c_int {
                 return Ok(false);
             }
-            let start = qjs::JS_GetUint8Array(self.get_context(), &mut length, self.raw);
+            let start = self
+                .scope
+                .engine
+                .call_engine(|| qjs::JS_GetUint8Array(self.get_context(), length.as_ptr(), self.raw))?;
             if start.is_null() {
                 return Err(Thrown);
             }
-            write(output, std::slice::from_raw_parts(start, length as usize));
+            write(output, std::slice::from_raw_parts(start, length.get() as usize));
         }
         Ok(true)
     }
 
     pub(crate) fn get_length(&self) -> Result<usize, Thrown> {
-        let mut length = 0;
+        let length = Cell::new(0);
         // SAFETY: the value is live.
-        check_status(unsafe { qjs::JS_GetLength(self.get_context(), self.raw, &mut length) })?;
-        Ok(length as usize)
+        self.check_status(|| unsafe { qjs::JS_GetLength(self.get_context(), self.raw, length.as_ptr()) })?;
+        Ok(length.get() as usize)
     }
 
     pub(crate) fn get_item(&self, index: u32) -> Result<Self, Thrown> {
         // SAFETY: the value is live, and the result is owned.
         unsafe {
-            Self::from_result(self.scope, qjs::JS_GetPropertyUint32(self.get_context(), self.raw, index))
+            Self::from_call(self.scope, || qjs::JS_GetPropertyUint32(self.get_context(), self.raw, index))
         }
     }
 
     pub(super) fn get_by_raw_atom(&self, atom: qjs::JSAtom) -> Result<Self, Thrown> {
         // SAFETY: the value is live, callers pass a live atom, and the result is owned.
-        unsafe { Self::from_result(self.scope, qjs::JS_GetProperty(self.get_context(), self.raw, atom)) }
+        unsafe { Self::from_call(self.scope, || qjs::JS_GetProperty(self.get_context(), self.raw, atom)) }
     }
 
     fn define_by_raw_atom(&self, atom: qjs::JSAtom, value: Self) -> Result<(), Thrown> {
         let flags = (qjs::JS_PROP_C_W_E | qjs::JS_PROP_THROW) as c_int;
+        let value = value.into_raw();
         // SAFETY: the object is live, callers pass a live atom, and the engine takes over `value`.
-        check_status(unsafe {
-            qjs::JS_DefinePropertyValue(self.get_context(), self.raw, atom, value.into_raw(), flags)
+        self.check_status(|| unsafe {
+            qjs::JS_DefinePropertyValue(self.get_context(), self.raw, atom, value, flags)
         })
     }
 
@@ -280,7 +299,7 @@ impl<'s> Value<'s> {
         let atom = self.scope.create_atom(name)?;
         let result = run(atom);
         // SAFETY: this releases the reference that `create_atom` returned.
-        unsafe { qjs::JS_FreeAtom(self.get_context(), atom) };
+        self.release_reference(|| unsafe { qjs::JS_FreeAtom(self.get_context(), atom) });
         result
     }
 
@@ -301,25 +320,32 @@ impl<'s> Value<'s> {
     /// Calls this function with an `undefined` receiver.
     pub(crate) fn call<const COUNT: usize>(&self, arguments: [&Self; COUNT]) -> Result<Self, Thrown> {
         let mut arguments = arguments.map(|argument| argument.raw);
+        let arguments = arguments.as_mut_ptr();
         // SAFETY: the values are live and only borrowed by the call, and the result is owned.
         unsafe {
-            let result = qjs::JS_Call(
-                self.get_context(),
-                self.raw,
-                qjs::JS_UNDEFINED,
-                COUNT as c_int,
-                arguments.as_mut_ptr(),
-            );
-            Self::from_result(self.scope, result)
+            Self::from_call(self.scope, || {
+                qjs::JS_Call(self.get_context(), self.raw, qjs::JS_UNDEFINED, COUNT as c_int, arguments)
+            })
         }
     }
 
     /// Makes this value the pending exception.
     pub(crate) fn throw(self) -> Thrown {
-        // SAFETY: the context takes over the reference.
-        unsafe { qjs::JS_Throw(self.get_context(), self.into_raw()) };
+        let this = ManuallyDrop::new(self);
+        // SAFETY: the context takes over the reference, and releases that of any earlier exception.
+        this.release_reference(|| unsafe { _ = qjs::JS_Throw(this.get_context(), this.raw) });
         Thrown
     }
+}
+
+/// It is not inlined, so that the many places that drop a value do not each save registers for a jump point.
+///
+/// # Safety
+/// As for [`Value::from_owned`].
+#[inline(never)]
+unsafe fn free_value(scope: Scope<'_>, raw: qjs::JSValue) {
+    // SAFETY: guaranteed by the caller.
+    let _ = scope.engine.call_engine(move || unsafe { qjs::JS_FreeValue(scope.get_context(), raw) });
 }
 
 impl Drop for Value<'_> {
@@ -330,7 +356,7 @@ impl Drop for Value<'_> {
             if qjs::JS_VALUE_HAS_REF_COUNT(self.raw) {
                 match &mut (*BlockHeader::locate(qjs::JS_VALUE_GET_PTR(self.raw))).reference_count {
                     count @ 2.. => *count -= 1,
-                    _ => qjs::JS_FreeValue(self.get_context(), self.raw),
+                    _ => free_value(self.scope, self.raw),
                 }
             }
         }

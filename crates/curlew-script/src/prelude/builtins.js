@@ -1,7 +1,7 @@
-// Replaces the builtins that the engine cannot interrupt, or that would give a wrong answer.
+// Replaces the builtins that would give a wrong answer.
 
 (function installBuiltins(natives) {
-  const { getNow, getRandomNumber, getRandomUuid, guardBuiltin, checkStack, writeLog } = natives;
+  const { getNow, getRandomNumber, getRandomUuid, checkStack, writeLog } = natives;
 
   function defineBuiltins(target, properties) {
     for (const [name, value] of Object.entries(properties)) {
@@ -9,51 +9,9 @@
     }
   }
 
-  function guardMethods(target, names, isSearch = false) {
-    for (const name of names.split(" ")) {
-      const guarded = guardBuiltin(target[name], isSearch);
-      Object.defineProperty(guarded, "name", { value: name });
-      Object.defineProperty(guarded, "length", { value: target[name].length });
-      defineBuiltins(target, { [name]: guarded });
-    }
-  }
-
   // The engine keeps the hook, and applications get plain properties that it does not read.
   Error.stackTraceLimit = Object.create(null, { valueOf: { value: checkStack } });
   defineBuiltins(Error, { stackTraceLimit: 10, prepareStackTrace: undefined });
-
-  const typedArrayPrototype = Object.getPrototypeOf(Uint8Array.prototype);
-  const listMethods =
-    "copyWithin fill includes indexOf join lastIndexOf reverse slice sort toReversed toSorted with";
-  guardMethods(Array.prototype, `${listMethods} concat shift splice toSpliced unshift`);
-  guardMethods(typedArrayPrototype, `${listMethods} set`);
-  guardMethods(String.prototype, "includes indexOf lastIndexOf replace replaceAll split", true);
-  guardMethods(String.prototype, "endsWith isWellFormed startsWith trim trimEnd trimStart");
-  guardMethods(JSON, "parse");
-  // The engine calls its own iterators' methods without checking the stack, so a long chain of them would overflow
-  // the thread's. A guard is called like any other function.
-  for (const iterator of [[].values().drop(0), Iterator.from({ next() {} })]) {
-    guardMethods(Object.getPrototypeOf(iterator), "next return");
-  }
-
-  // A guard cannot see the lengths of nested arrays, but the engine can interrupt this loop.
-  function flattenInto(output, source, depth, transform) {
-    for (let index = 0, length = source.length; index < length; index++) {
-      if (!(index in source)) continue;
-      const item = transform ? transform(source[index], index, source) : source[index];
-      if (depth >= 1 && Array.isArray(item)) flattenInto(output, item, depth - 1);
-      else output.push(item);
-    }
-    return output;
-  }
-  defineBuiltins(Array.prototype, {
-    flat(depth = 1) {
-      return flattenInto([], Object(this), depth);
-    },
-    flatMap(transform, receiver = undefined) {
-      return flattenInto([], Object(this), 1, Function.prototype.bind.call(transform, receiver));
-    },
-  });
 
   // The engine has no locale data, and would silently ignore locales and options.
   function createLocaleError(name) {
@@ -71,7 +29,7 @@
   refuseMethods(Date.prototype, "toLocaleString toLocaleDateString toLocaleTimeString");
   refuseMethods(String.prototype, "localeCompare");
   for (const { prototype } of [Number, BigInt, Array]) refuseMethods(prototype, "toLocaleString");
-  refuseMethods(typedArrayPrototype, "toLocaleString");
+  refuseMethods(Object.getPrototypeOf(Uint8Array.prototype), "toLocaleString");
   for (const suffix of ["LowerCase", "UpperCase"]) {
     defineBuiltins(String.prototype, {
       [`toLocale${suffix}`](locale) {

@@ -10,6 +10,19 @@ let callCount = 0;
 export const countCalls = query({ handler: () => ++callCount });
 function recurse() { return recurse() + 1 }
 function ignoreErrors(run) { try { run() } catch {} }
+function expire() { console.log('expire') }
+function hang() { expire(); Array.prototype.reverse.call({ length: 1e15 }) }
+function createPrototypeChain() {
+  let object = {};
+  for (let index = 0; index < 3e5; index++) object = Object.create(object);
+  return object;
+}
+function createWeakChain() {
+  const map = new WeakMap();
+  let head = Symbol();
+  for (let index = 0; index < 3e5; index++) { const key = Symbol(); map.set(key, head); head = key }
+  return { map, head };
+}
 "#;
 
 /// Checks that each of `bodies` fails with `expected`, and that the interpreter works after each.
@@ -40,8 +53,6 @@ fn time_limit_stops_loops_and_slow_builtins() {
             "{ const list = Array(2e5); for (;;) list.reverse() }",
             "{ const list = new Float64Array(2e5); for (;;) list.sort() }",
             "{ const text = 'a'.repeat(2e7); for (;;) text.indexOf('b') }",
-            "'a'.repeat(2e6).indexOf('a'.repeat(1e6) + 'b')",
-            "[Array(1e9)].flat()",
             "{ let number = 3n; for (;;) number = (number * number) % (1n << 200000n) }",
             "({ get slow() { for (;;); } })",
             "{ throw { toJSON() { for (;;); } } }",
@@ -49,20 +60,100 @@ fn time_limit_stops_loops_and_slow_builtins() {
     );
 }
 
+/// Each of these would run for minutes or more between two of the engine's polls for an interrupt.
 #[test]
-fn memory_limit_stops_allocation_and_huge_sparse_arrays() {
-    let methods =
-        ["sort()", "join('')", "reverse()", "copyWithin(0, 1)", "concat()", "slice()", "shift()", "fill(0)"];
-    let sparse_bodies = methods.map(|method| format!("ignoreErrors(() => Array(1e9).{method})"));
+fn time_limit_stops_code_that_the_engine_cannot_interrupt() {
+    let methods = ["sort()", "join('')", "reverse()", "copyWithin(0, 1)", "concat()", "slice()", "shift()"];
+    let sparse_bodies =
+        methods.map(|method| format!("{{ expire(); for (;;) ignoreErrors(() => Array(4e9).{method}) }}"));
     let mut bodies = vec![
+        "{ const object = createPrototypeChain(); expire(); for (;;) object.missing }",
+        "{ const object = createPrototypeChain(); object.length = 1e9; expire(); [].indexOf.call(object, 1) }",
+        "{ const texts = ['a', 'b'].map((last) => last.padStart(1e7));
+           const list = Array.from({ length: 1e5 }, (_, index) => texts[index % 2]); expire(); list.sort() }",
+        "{ const text = 'a' + '\\u0301'.repeat(1e6) + '\\u0316'.repeat(1e6); expire(); text.normalize() }",
+        "{ const [left, right] = ['a', 'b'].map((last) => last.padStart(3e7)); expire(); while (left < right); }",
+        "{ const text = 'a'.repeat(2e6), sought = 'a'.repeat(1e6) + 'b'; expire(); text.indexOf(sought) }",
+        "{ const list = [Array(4e9)]; expire(); list.flat() }",
+        "hang()",
+        // These are inside a function of `ctx`, the conversion of the result, and that of an error.
+        "ctx.db.insert(items, { get id() { return ignoreErrors(() => ctx.db.get(items, { get id() { hang() } })) } })",
+        "({ get slow() { hang() } })",
+        "{ throw { get stack() { hang() } } }",
+    ];
+    bodies.extend(sparse_bodies.iter().map(String::as_str));
+    check_limit(Duration::ZERO, "!time_limit_exceeded", &bodies);
+}
+
+#[test]
+fn stack_limit_stops_recursion_that_the_engine_does_not_check() {
+    check_limit(
+        Duration::ZERO,
+        "!stack_limit_exceeded",
+        &[
+            "{ const chain = createWeakChain(); chain.head = null }",
+            "ignoreErrors(() => { const chain = createWeakChain(); chain.head = null })",
+            // The cycle collector, a function of `ctx` and the release of the result free the chain.
+            "{ let chain = createWeakChain(); const { map } = chain; chain.self = chain; chain = null;
+               for (const list = [map]; ; ) list.push({}) }",
+            "{ const chain = createWeakChain(); ctx.db.insert(items, { get id() { chain.head = null; return 1 } }) }",
+            "{ const { map, head } = createWeakChain(); globalThis.map = map;
+               return Object.defineProperty({}, 'head', { value: head }) }",
+        ],
+    );
+}
+
+#[test]
+fn an_abandoned_call_keeps_none_of_its_writes() {
+    let cases = [
+        (
+            "{ ctx.db.insert(items, { id: 1 }); const chain = createWeakChain(); chain.head = null }",
+            "!stack_limit",
+        ),
+        ("ctx.db.scan(items)", "[]"),
+    ];
+    crate::check_cases(DECLARATIONS, &cases);
+}
+
+#[test]
+fn a_top_level_that_crashes_or_hangs_is_refused() {
+    let cases = [
+        ("const chain = createWeakChain(); chain.head = null;", "bytes of stack"),
+        (
+            "{ const chain = createWeakChain(); globalThis.map = chain.map; chain.self = chain }",
+            "bytes of stack",
+        ),
+        ("hang();", "limit of 1000 ms"),
+    ];
+    let mut fixture = deploy_cases(DECLARATIONS, &[]);
+    for (statements, expected) in cases {
+        let error = fixture.deploy_source(&format!("{DECLARATIONS}{statements}")).unwrap_err();
+        assert!(
+            &*error.code == "invalid_deploy" && error.message.contains(expected),
+            "{statements}: {error}"
+        );
+        check_result(fixture.call("countCalls", "{}"), "1", statements);
+    }
+}
+
+#[test]
+fn the_limits_do_not_depend_on_the_stack_of_the_thread() {
+    let cases =
+        [("recurse()", "!stack_limit_exceeded"), ("(function f(n) { return n && f(n - 1) })(500)", "0")];
+    let run_cases = move || crate::check_cases(DECLARATIONS, &cases);
+    std::thread::Builder::new().stack_size(512 << 10).spawn(run_cases).unwrap().join().unwrap();
+}
+
+#[test]
+fn memory_limit_stops_allocation() {
+    let bodies = [
         "ignoreErrors(() => new Uint8Array(1e9))",
         "ignoreErrors(() => 'a'.repeat(5e8))",
         "{ let list; for (;;) try { for (;;) list = [list, new Uint8Array(3000)] } catch {} }",
         "{ let list; for (;;) try { for (;;) list = { list } } catch {} }",
-        "[].concat(1, Array(1e9))",
-        "Array.prototype.reverse.call({ length: 1e15 })",
+        "ignoreErrors(() => Array(1e9).fill(0))",
+        "{ ignoreErrors(() => new Uint8Array(1e9)); hang() }",
     ];
-    bodies.extend(sparse_bodies.iter().map(String::as_str));
     check_limit(Duration::ZERO, "!memory_limit_exceeded", &bodies);
 }
 

@@ -2,8 +2,6 @@
 
 use crate::support::*;
 
-const ABANDON_MESSAGE: &str = "replacing a thread that is stuck in application code";
-
 #[test]
 fn endless_procedures_and_poisonous_tasks_cause_no_election() {
     Setup { has_slow_elections: true, ..Setup::default() }.run_under_load(async |cluster, _| {
@@ -27,7 +25,6 @@ fn endless_procedures_and_poisonous_tasks_cause_no_election() {
             .await;
         }
         assert_eq!(call_query(&client, "getClaimOwner", json!({})).await, json!(null));
-        assert!(cluster.count_log_messages(leader, ABANDON_MESSAGE) > 0, "the builtin was interrupted");
         let terms: Vec<_> = cluster.get_statuses()?.into_iter().flatten().map(|status| status.term).collect();
         assert_eq!(terms, [term; CLUSTER_SIZE]);
         Ok(())
