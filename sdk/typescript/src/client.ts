@@ -2,7 +2,12 @@
 
 import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
 import { CurlewError, createSystemError, isTransient } from "./errors.ts";
-import { Persistence, type PersistenceOptions, type PersistentSubscription } from "./persistence.ts";
+import {
+  Persistence,
+  type PersistenceOptions,
+  type PersistentSubscription,
+  type RestoredMutation,
+} from "./persistence.ts";
 import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
 import {
   type Call,
@@ -19,7 +24,7 @@ import {
 } from "./protocol.ts";
 import { type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
-import type { SavedState } from "./store.ts";
+import type { SavedState } from "./stored-value.ts";
 import { readSubject, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
@@ -217,22 +222,36 @@ export class CurlewClient {
       onSaved: ({ mutations }) => {
         this.requests.markSaved(mutations);
         this.flushRequests();
+        if (options.store.isAuxiliary && mutations.length === 0) this.close();
       },
       onFailure: (error) => this.runListener(() => Promise.reject(error)),
+      onTakeover: (takeover) => {
+        const message = "another client of the same persistence key has taken over the call";
+        this.session = takeover.session;
+        this.requests.surrenderMutations(takeover, createSystemError("outcome_unknown", message, "unknown"));
+      },
+      getSubject: () => (this.isSubjectConfirmed ? this.subject : undefined),
+      startAuxiliaryClient: (store) => {
+        const onRestoredMutation = (mutation: RestoredMutation) => {
+          this.persistence?.scheduleSave();
+          return options.onRestoredMutation?.(mutation);
+        };
+        return new CurlewClient({ ...this.options, persistence: { store, onRestoredMutation } });
+      },
     });
   }
 
   /** New mutations get a new session, so that their ids are unused even if `state` is an old copy. */
   private restoreState(
     state: SavedState,
-    { subscriptions = [], onRestoredMutation }: PersistenceOptions,
+    { store, subscriptions = [], onRestoredMutation }: PersistenceOptions,
   ): void {
     this.subject = state.subject;
     this.streamCursor = state.cursor;
     for (const { id, timeoutMs, body } of state.mutations) {
       const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
-        // The saved state still has the mutations that `close` fails.
-        if (this.currentState.status !== "closed")
+        // Another client reports the mutations that it took over, and those that `close` fails.
+        if (this.currentState.status !== "closed" && !store.isTaken(id))
           this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
       };
       const byteCount = measureEncodedBytes(this.codec, body.call);
@@ -289,8 +308,8 @@ export class CurlewClient {
       if (this.currentState.status === "closed") throw this.currentState.error;
       const persistence = body.kind === "mutation" ? this.persistence : undefined;
       const reject = (error: CurlewError) =>
-        persistence ? persistence.reportFailure(error, rejectPromise) : rejectPromise(error);
-      this.requests.insertRequest({ body, byteCount, timeoutMs, resolve, reject });
+        persistence ? persistence.reportFailure(id, error, rejectPromise) : rejectPromise(error);
+      const { id } = this.requests.insertRequest({ body, byteCount, timeoutMs, resolve, reject });
       this.transport.checkForSuspension();
       this.flushRequests();
     });

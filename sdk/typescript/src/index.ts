@@ -7,7 +7,8 @@ export { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-li
 export type { PersistenceOptions, PersistentSubscription, RestoredMutation } from "./persistence.ts";
 export type { WebSocketConstructor } from "./platform.ts";
 export type { Gap, JoinOptions, Removal, RoomEvent, Subscription } from "./rooms.ts";
+export type { KeyValueStorage } from "./shared-key.ts";
 export { type MonitoredList, type Staleness, StalenessMonitor } from "./staleness.ts";
-export { ClientStore, type KeyValueStorage } from "./store.ts";
+export { ClientStore } from "./store.ts";
 export type { TokenProvider } from "./token.ts";
 export type { MutationCall, QueryCall, RoomAddress, RowChange } from "./typed.ts";

@@ -16,10 +16,18 @@ export interface WebSocketLike {
 /** A WebSocket class. It is typed loosely because each host declares its own event types. */
 export type WebSocketConstructor = new (url: string) => { close(): void };
 
+/** The part of the Web Locks API that is used. */
+export interface LockManager {
+  request(name: string, options: { mode: string }, callback: () => Promise<void>): Promise<void>;
+  query(): Promise<{ held?: { name?: string }[] }>;
+}
+
 interface Host {
   setTimeout(callback: () => void, delayMs: number): unknown;
   clearTimeout(handle: unknown): void;
   WebSocket?: WebSocketConstructor;
+  isSecureContext?: boolean;
+  navigator?: { locks?: LockManager };
   performance?: { now(): number };
   crypto?: { getRandomValues?(array: Uint32Array): unknown };
   console?: { error(...values: unknown[]): void };

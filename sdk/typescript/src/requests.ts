@@ -4,7 +4,7 @@ import { type CurlewError, createSystemError, describeError } from "./errors.ts"
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
-import type { SavedState } from "./store.ts";
+import type { SavedState, Takeover } from "./stored-value.ts";
 
 /** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
 const FRAME_OVERHEAD_BYTES = 256;
@@ -103,7 +103,7 @@ export class Requests {
     return [...this.pending.values()];
   }
 
-  insertRequest(submission: Submission): void {
+  insertRequest(submission: Submission): Request {
     const { byteCount } = submission;
     const { maxPendingRequests, maxPendingBytes } = this.limits;
     const frameBytes = byteCount + FRAME_OVERHEAD_BYTES;
@@ -117,14 +117,15 @@ export class Requests {
       const limits = `maxPendingRequests is ${maxPendingRequests}, maxPendingBytes is ${maxPendingBytes}`;
       throw createSystemError("overloaded", `the client's queue is full (${limits})`);
     }
-    this.addRequest(submission, this.allocateId(), 0);
+    return this.addRequest(submission, this.allocateId(), 0);
   }
 
   /** Adds a saved mutation before any new request. The saved state may be old, so the mutation may have run. */
   restoreMutation(submission: Submission, id: number): void {
     this.lastId = id;
     this.lowestSavedId = Math.min(this.lowestSavedId, id);
-    this.addRequest(submission, id, 1);
+    // The next write finds out whether another client has taken it over meanwhile.
+    this.addRequest(submission, id, 1).isUnsaved = true;
   }
 
   /** Returns copies of the pending mutations. */
@@ -144,7 +145,16 @@ export class Requests {
     }
   }
 
-  private addRequest(submission: Submission, id: number, unrefusedAttemptCount: number): void {
+  /** Ends the mutations that another client has taken over, and moves the unsent rest to a new session. */
+  surrenderMutations({ lastTakenId, lastSendableId, session }: Takeover, error: CurlewError): void {
+    for (const request of this.listRequests()) {
+      if (request.body.kind !== "mutation") continue;
+      if (request.id <= lastTakenId) this.abandonRequest(request, error);
+      else if (request.id > lastSendableId) request.body.session = session;
+    }
+  }
+
+  private addRequest(submission: Submission, id: number, unrefusedAttemptCount: number): Request {
     const { byteCount, timeoutMs } = submission;
     const request: Request = {
       ...submission,
@@ -165,6 +175,7 @@ export class Requests {
     this.pendingBytes += byteCount;
     if (request.body.kind === "mutation") this.scheduleSave?.();
     this.setReady(request, true);
+    return request;
   }
 
   removeRequest(request: Request): void {

@@ -103,7 +103,8 @@ test.for(["fixed", "provider"])(
       startClient(storage, {}, kind === "fixed" ? createToken(subject) : () => createToken(subject));
     const ann = await startUser("ann");
     settleCall(ann.client.mutate("callOfAnn"));
-    await vi.advanceTimersByTimeAsync(10);
+    ann.client.close();
+    await vi.advanceTimersByTimeAsync(100);
 
     const store = await ClientStore.open(storage, "key");
     const token = kind === "fixed" ? createToken("bob") : () => createToken("bob");
