@@ -104,6 +104,7 @@ impl<'a> Editor<'a> {
         value: Option<&[u8]>,
     ) {
         check_key_length(key);
+        self.root.entry_bytes += value.map_or(0, |value| key.len() + value.len());
         let mut pointer_buffer = [0; POINTER_BYTES];
         let value = value.map(|value| self.memory.store_value(value, &mut pointer_buffer));
         let replaced = position.map_or_else(|index| index..index, |index| index..index + 1);
@@ -179,6 +180,7 @@ impl<'a> Editor<'a> {
             check_key_length(key);
             let last_key = buffer.len().checked_sub(1).map(|index| buffer.get_key(index));
             assert!(last_key < Some(key), "an appended key must be greater than every key of its tree");
+            self.root.entry_bytes += key.len() + value.len();
             buffer.push_entry(&[], key, self.memory.store_value(value, &mut [0; POINTER_BYTES]));
         }
         self.root.entry_count += buffer.len() - old_count;
@@ -232,6 +234,10 @@ impl<'a> Editor<'a> {
     /// Uncounts the entries at `indexes` of `leaf`, which the caller removes, and retires their blobs.
     fn discard_entries(&mut self, leaf: Node<'_>, indexes: Range<usize>) {
         self.root.entry_count -= indexes.len();
+        for index in indexes.clone() {
+            self.root.entry_bytes -=
+                leaf.prefix().len() + leaf.get_suffix(index).len() + leaf.get_value(index).len();
+        }
         for blob in indexes.filter_map(|index| leaf.get_blob(index)) {
             // SAFETY: Only the entry that is being removed refers to the blob.
             unsafe { self.memory.retire_node(blob) };

@@ -79,7 +79,7 @@ impl Forest {
     #[inline]
     fn edit_tree(&mut self, id: TreeId) -> Editor<'_> {
         let index = find_root(&self.roots, id).unwrap_or_else(|index| {
-            self.roots.insert(index, Root { id, node: None, entry_count: 0 });
+            self.roots.insert(index, Root { id, node: None, entry_count: 0, entry_bytes: 0 });
             index
         });
         // SAFETY: It is the invariant of `roots`.

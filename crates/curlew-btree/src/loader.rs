@@ -27,6 +27,7 @@ pub enum LoadError {
 struct Run {
     tree: TreeId,
     entry_count: usize,
+    entry_bytes: usize,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
     /// Each with its lower bound.
@@ -104,10 +105,16 @@ impl ForestLoader {
                 run.leaves.set_child_key(0, &[], find_separator(&whole.last_key, &run.first_key));
                 whole.leaves.push_buffer(&run.leaves);
                 whole.entry_count += run.entry_count;
+                whole.entry_bytes += run.entry_bytes;
                 whole.last_key = run.last_key;
             }
             let node = Some(build_inner_nodes(&mut forest.memory, whole.leaves));
-            forest.roots.push(Root { id: whole.tree, node, entry_count: whole.entry_count });
+            forest.roots.push(Root {
+                id: whole.tree,
+                node,
+                entry_count: whole.entry_count,
+                entry_bytes: whole.entry_bytes,
+            });
         }
         Ok(forest)
     }
@@ -170,6 +177,7 @@ impl RunBuilder<'_> {
         } else if self.entries.get_key(count - 1) >= key {
             return Err(LoadError::UnsortedKey(self.run.tree));
         }
+        self.run.entry_bytes += key.len() + value.len();
         let mut pointer_buffer = [0; POINTER_BYTES];
         let value = self.memory.store_value(value, &mut pointer_buffer);
         let added_bytes = key.len() + value.bytes.len();

@@ -13,6 +13,8 @@ pub(crate) struct Root {
     /// `None` if the tree is empty.
     pub(crate) node: Option<NodePointer>,
     pub(crate) entry_count: usize,
+    /// The total length of the keys and values.
+    pub(crate) entry_bytes: usize,
 }
 
 /// Returns the index of tree `id` in `roots`, which ascend by id, or the index at which it belongs.
@@ -26,6 +28,7 @@ pub(crate) fn find_root(roots: &[Root], id: TreeId) -> Result<usize, usize> {
 pub struct TreeView<'a> {
     pub(crate) root: Option<Node<'a>>,
     entry_count: usize,
+    entry_bytes: usize,
 }
 
 impl<'a> TreeView<'a> {
@@ -36,9 +39,9 @@ impl<'a> TreeView<'a> {
     #[inline]
     pub(crate) unsafe fn find(roots: &'a [Root], id: TreeId) -> Self {
         let Ok(index) = find_root(roots, id) else { return Self::default() };
-        let Root { node, entry_count, .. } = roots[index];
+        let Root { node, entry_count, entry_bytes, .. } = roots[index];
         // SAFETY: The caller guarantees it for `'a`.
-        Self { root: node.map(|node| unsafe { node.as_node() }), entry_count }
+        Self { root: node.map(|node| unsafe { node.as_node() }), entry_count, entry_bytes }
     }
 
     /// Returns the value of `key`.
@@ -55,6 +58,11 @@ impl<'a> TreeView<'a> {
     #[inline]
     pub fn range(self, range: KeyRange<'_>, direction: Direction) -> Cursor<'a> {
         Cursor::new(self.root, range, direction)
+    }
+
+    /// Returns the total length of the keys and values. It does not depend on how the nodes divide them.
+    pub fn entry_bytes(self) -> usize {
+        self.entry_bytes
     }
 
     /// Returns the number of entries.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_consensus::Timeouts;
-use curlew_state::StateConfig;
+use curlew_state::{SizeLimit, StateConfig};
 use curlew_storage::{CheckpointConfig, WalConfig};
 use curlew_types::NodeName;
 use curlew_types::limits::MAX_PENDING_MUTATIONS;
@@ -35,6 +35,8 @@ pub struct ReplicaConfig {
     pub checkpoint: CheckpointConfig,
     /// The limits that a new epoch starts with. They must be the same on every node.
     pub state: StateConfig,
+    /// The size limit that this node can hold. The cluster takes the least of its voters'.
+    pub size_limit: SizeLimit,
     /// The number of query workers that the host runs.
     pub query_worker_count: usize,
     /// The limits on the mutations that the node accepts.
@@ -76,6 +78,7 @@ impl ReplicaConfig {
             wal: WalConfig::default(),
             checkpoint: CheckpointConfig::default(),
             state: StateConfig::default(),
+            size_limit: SizeLimit::NONE,
             query_worker_count: 2,
             admission: AdmissionConfig::default(),
         }

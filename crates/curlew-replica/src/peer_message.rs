@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use curlew_consensus::MESSAGE_VERSION;
 use curlew_protocol::link::Role;
+use curlew_state::SizeLimit;
 use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{Cursor, NodeName, Seq};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// The largest forwarded call that shares a connection with Raft.
 const MAX_CONTROL_CALL_BYTES: usize = 64 << 10;
 
@@ -57,6 +58,7 @@ pub struct MemberReport {
     pub(crate) role: Role,
     pub(crate) applied_seq: Seq,
     pub(crate) is_ready: bool,
+    pub(crate) size_limit: SizeLimit,
 }
 
 /// A node's hash of its state at a marker.

@@ -15,9 +15,9 @@ pub struct StateConfig {
     pub idempotency_window_ms: u64,
     /// How long after its first send a session's call may run.
     pub session_retention_ms: u64,
-    /// The size of the outcome table at which nodes refuse new mutations.
+    /// The size of the stored outcomes that are not large, with their sessions.
     pub max_outcome_table_bytes: u64,
-    /// The size of one subject's outcomes at which nodes refuse its new mutations.
+    /// The part of `max_outcome_table_bytes` that one subject may hold.
     pub max_outcome_bytes_per_subject: u64,
     /// How long events stay in the history.
     pub history_retention_ms: u64,
@@ -25,6 +25,8 @@ pub struct StateConfig {
     pub max_history_bytes: u64,
     /// The stored rows that one record of a deploy in progress reads while calls are running.
     pub backfill_rows_per_record: u32,
+    /// The size of the stored outcomes with large results. One subject may hold half.
+    pub max_large_outcome_bytes: u64,
 }
 
 impl Default for StateConfig {
@@ -39,6 +41,7 @@ impl Default for StateConfig {
             history_retention_ms: limits::HISTORY_RETENTION_MS,
             max_history_bytes: limits::MAX_HISTORY_BYTES,
             backfill_rows_per_record: limits::BACKFILL_ROWS_PER_RECORD,
+            max_large_outcome_bytes: limits::MAX_LARGE_OUTCOME_BYTES,
         }
     }
 }

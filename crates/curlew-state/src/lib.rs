@@ -7,6 +7,7 @@
 //! All of the state is in the trees that `store` lists. Anything else is a cache of them.
 
 mod batch;
+mod blocked_tasks;
 mod config;
 mod deploy;
 mod encoding;
@@ -14,12 +15,14 @@ mod history;
 mod loader;
 mod log_formatter;
 mod metadata;
+mod outcome_budget;
 mod outcomes;
 mod overlay;
 mod record;
 mod references;
 mod revocations;
 mod rows;
+mod size_limit;
 mod speculation;
 mod state;
 mod store;
@@ -36,6 +39,7 @@ pub use log_formatter::LogFormatter;
 pub use outcomes::{Admission, Outcome};
 pub use overlay::{EncodedBatch, Overlay, TaskPosition};
 pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence};
+pub use size_limit::SizeLimit;
 pub use speculation::{Speculation, Speculator};
 pub use state::{Applied, AppliedCall, AppliedRecord, AppliedTask, State};
 pub use store::TreeId;

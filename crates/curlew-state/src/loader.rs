@@ -4,7 +4,8 @@ use curlew_btree::ForestLoader;
 
 use crate::State;
 use crate::deploy::Deployment;
-use crate::metadata::{Metadata, STATE_FORMAT_VERSION};
+use crate::metadata::{MetadataV2, STATE_FORMAT_VERSION};
+use crate::outcomes::OutcomeAccounting;
 use crate::store::{METADATA_TREE, ReadStore, TreeId};
 
 /// Why pieces are not a state.
@@ -14,7 +15,9 @@ pub enum LoadError {
     #[error(transparent)]
     InvalidTree(#[from] curlew_btree::LoadError),
     /// Another release wrote the state.
-    #[error("the state has format version {0}, and this release reads only version {STATE_FORMAT_VERSION}")]
+    #[error(
+        "the state has format version {0}, and this release reads only versions 2 to {STATE_FORMAT_VERSION}"
+    )]
     UnknownVersion(u32),
     /// The named part is missing or cannot be decoded.
     #[error("the state's {0} is missing or malformed")]
@@ -44,14 +47,21 @@ impl StateLoader {
 
     /// Builds the state. The caller must have added every run, and verified its checksum.
     pub fn finish(self) -> Result<State, LoadError> {
-        let trees = self.trees.finish()?;
+        let mut trees = self.trees.finish()?;
         let bytes = trees.get(METADATA_TREE, &[]).unwrap_or_default();
         let report_malformed = |_| LoadError::Malformed("metadata");
         let format_version: u32 = postcard::from_bytes(bytes).map_err(report_malformed)?;
-        if format_version != STATE_FORMAT_VERSION {
-            return Err(LoadError::UnknownVersion(format_version));
-        }
-        let metadata: Metadata = postcard::from_bytes(bytes).map_err(report_malformed)?;
+        let metadata = match format_version {
+            STATE_FORMAT_VERSION => postcard::from_bytes(bytes).map_err(report_malformed)?,
+            2 => {
+                let mut metadata =
+                    postcard::from_bytes(bytes).and_then(MetadataV2::upgrade).map_err(report_malformed)?;
+                OutcomeAccounting { trees: &mut trees, total_bytes: &mut metadata.outcome_bytes }
+                    .count_entries();
+                metadata
+            }
+            _ => return Err(LoadError::UnknownVersion(format_version)),
+        };
         let deployment = Deployment::load(&trees)?;
         Ok(State::from_parts(trees, metadata, deployment))
     }

@@ -82,6 +82,7 @@ impl<'a> LogFormatter<'a> {
                 Effect::AdvanceSerial { .. }
                 | Effect::Revoke { .. }
                 | Effect::WriteTask { .. }
+                | Effect::SetSizeLimit(_)
                 | Effect::Deploy { .. }
                 | Effect::DeployStep(_) => {}
             }

@@ -1,13 +1,16 @@
 //! The counters of the replicated state.
 
+use curlew_types::limits::MAX_LARGE_OUTCOME_BYTES;
 use curlew_types::{Epoch, Seq};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::encode_value;
 use crate::history::HistorySummary;
-use crate::{BatchId, StateConfig};
+use crate::outcome_budget::OutcomeBytes;
+use crate::{BatchId, SizeLimit, StateConfig};
 
 /// The version of the layout of all trees. It is the first field of [`Metadata`].
-pub(crate) const STATE_FORMAT_VERSION: u32 = 2;
+pub(crate) const STATE_FORMAT_VERSION: u32 = 3;
 
 /// The value of `METADATA_TREE`. It changes with every record, so the applier keeps it decoded and
 /// stores it once for each published version.
@@ -15,11 +18,15 @@ pub(crate) const STATE_FORMAT_VERSION: u32 = 2;
 pub(crate) struct Metadata {
     pub(crate) format_version: u32,
     pub(crate) epoch: Epoch,
+    /// The limits that were set with the epoch.
+    pub(crate) epoch_config: StateConfig,
+    pub(crate) size_limit: SizeLimit,
+    /// `epoch_config`, with its sizes lowered to fit `size_limit`.
     pub(crate) config: StateConfig,
     pub(crate) seq: Seq,
     pub(crate) time_ms: u64,
     pub(crate) last_batch_id: BatchId,
-    pub(crate) outcome_bytes: u64,
+    pub(crate) outcome_bytes: OutcomeBytes,
     pub(crate) history: HistorySummary,
 }
 
@@ -28,12 +35,53 @@ impl Default for Metadata {
         Self {
             format_version: STATE_FORMAT_VERSION,
             epoch: Epoch::default(),
+            epoch_config: StateConfig::default(),
+            size_limit: SizeLimit::NONE,
             config: StateConfig::default(),
             seq: Seq(0),
             time_ms: 0,
             last_batch_id: BatchId::default(),
-            outcome_bytes: 0,
+            outcome_bytes: OutcomeBytes::default(),
             history: HistorySummary::default(),
         }
+    }
+}
+
+impl Metadata {
+    pub(crate) fn set_limits(&mut self, epoch_config: StateConfig, size_limit: SizeLimit) {
+        (self.epoch_config, self.size_limit) = (epoch_config, size_limit);
+        self.config = size_limit.fit_config(epoch_config);
+    }
+}
+
+/// [`Metadata`] as format version 2 stores it.
+#[derive(Deserialize)]
+pub(crate) struct MetadataV2 {
+    _format_version: u32,
+    epoch: Epoch,
+    /// The fields of [`StateConfig`] through `backfill_rows_per_record`, each of which is a varint.
+    config: [u64; 9],
+    seq: Seq,
+    time_ms: u64,
+    last_batch_id: BatchId,
+    _outcome_bytes: u64,
+    history: HistorySummary,
+}
+
+impl MetadataV2 {
+    /// Returns the current form. The caller must count the outcomes again.
+    pub(crate) fn upgrade(self) -> postcard::Result<Metadata> {
+        let Self { epoch, config, seq, time_ms, last_batch_id, history, .. } = self;
+        let config = postcard::from_bytes(&encode_value(&(config, MAX_LARGE_OUTCOME_BYTES)))?;
+        Ok(Metadata {
+            epoch,
+            epoch_config: config,
+            config,
+            seq,
+            time_ms,
+            last_batch_id,
+            history,
+            ..Metadata::default()
+        })
     }
 }

@@ -10,7 +10,7 @@
 //! removed affects no decision, and the executor's overlay never has to remove any.
 
 use curlew_btree::{Change, Direction, Forest, KeyRange, MAX_KEY_BYTES};
-use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
+use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_SMALL_RESULT_BYTES};
 use curlew_types::{CallId, CallResult, Seq, SessionCall};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ use crate::StateConfig;
 use crate::encoding::{
     Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
+use crate::outcome_budget::OutcomeBytes;
 use crate::record::CallOrigin;
 use crate::store::{KeyList, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
 
@@ -27,8 +28,10 @@ const GENERATED_KIND: u8 = 2;
 
 /// What an entry counts for beyond its key and value: its share of tree nodes and of the expiry index.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
+/// An entry with a longer value is large. The fields around a result take less than the margin.
+const MAX_SMALL_VALUE_BYTES: usize = MAX_SMALL_RESULT_BYTES + 128;
 /// What a session's entry counts for at least, so that most calls leave their subject's total unchanged.
-const MIN_SESSION_BYTES: i64 = 512;
+const MIN_SESSION_BYTES: usize = 192;
 /// A session that always has calls in flight frees its spilled outcomes once in this many spills.
 const SPILLS_PER_CLEANUP: u64 = 8;
 
@@ -154,8 +157,14 @@ pub(crate) fn get_outcome(
     Some(Outcome { seq, fingerprint: u128::from_le_bytes(fingerprint), result })
 }
 
-pub(crate) fn get_subject_bytes(store: &impl ReadStore, subject: Option<&str>) -> u64 {
-    store.get(SUBJECT_BYTES_TREE, &encode_value(&subject)).map_or(0, decode_value)
+pub(crate) fn get_subject_bytes(store: &impl ReadStore, subject: Option<&str>) -> OutcomeBytes {
+    store.get(SUBJECT_BYTES_TREE, &encode_value(&subject)).map(decode_value).unwrap_or_default()
+}
+
+/// Returns whether `call` belongs to a session that has an entry.
+pub(crate) fn has_session(store: &impl ReadStore, call: &CallOrigin) -> bool {
+    let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
+    root_key[0] == SESSION_KIND && store.get(OUTCOMES_TREE, &root_key).is_some()
 }
 
 pub(crate) fn admit_call(
@@ -200,17 +209,26 @@ pub(crate) struct OutcomeWrite {
     root_key: Key,
     is_root_new: bool,
     expires_ms: u64,
-    added_bytes: i64,
+    added_bytes: OutcomeBytes,
     /// The session's low mark, if the spilled outcomes below it are to be freed now.
     low_mark: Option<u64>,
 }
 
-fn compute_entry_bytes(key: &[u8], value: &[u8]) -> i64 {
-    (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as i64
+fn compute_entry_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {
+    let size_bytes = (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as i64;
+    if value.len() > MAX_SMALL_VALUE_BYTES {
+        OutcomeBytes { small: 0, large: size_bytes }
+    } else {
+        OutcomeBytes { small: size_bytes, large: 0 }
+    }
 }
 
-fn compute_root_bytes(key: &[u8], value: &[u8]) -> i64 {
-    compute_entry_bytes(key, value).max(if key[0] == SESSION_KIND { MIN_SESSION_BYTES } else { 0 })
+fn compute_root_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {
+    let mut bytes = compute_entry_bytes(key, value);
+    if key[0] == SESSION_KIND && bytes.large == 0 {
+        bytes.small = bytes.small.max(MIN_SESSION_BYTES as i64);
+    }
+    bytes
 }
 
 /// Stores the outcome of an admitted call, and advances its session.
@@ -223,7 +241,8 @@ pub(crate) fn store_outcome(
 ) -> OutcomeWrite {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
     let expires_ms = compute_expiry_ms(config, &call.call_id, time_ms);
-    let (mut is_root_new, mut added_bytes, mut low_mark, mut spilled) = (false, 0, None, None);
+    let (mut is_root_new, mut added_bytes, mut low_mark, mut spilled) =
+        (false, OutcomeBytes::ZERO, None, None);
     let mut value = Value::new();
     append_encoded(&mut value, &expires_ms);
     store.update(OUTCOMES_TREE, &root_key, |old_root| {
@@ -250,15 +269,15 @@ pub(crate) fn store_outcome(
         append_encoded(&mut value, &outcome);
         is_root_new = old_root.is_none();
         added_bytes = compute_root_bytes(&root_key, &value)
-            - old_root.map_or(0, |old| compute_root_bytes(&root_key, old));
+            - old_root.map_or(OutcomeBytes::ZERO, |old| compute_root_bytes(&root_key, old));
         Change::Put(&value)
     });
     if let Some((number, value)) = spilled {
         let key = build_spilled_key(&root_key, number);
         // A session that once expired may still hold an outcome with this number.
         store.update(OUTCOMES_TREE, &key, |old_value| {
-            added_bytes +=
-                compute_entry_bytes(&key, &value) - old_value.map_or(0, |old| compute_entry_bytes(&key, old));
+            added_bytes += compute_entry_bytes(&key, &value)
+                - old_value.map_or(OutcomeBytes::ZERO, |old| compute_entry_bytes(&key, old));
             Change::Put(&value)
         });
     }
@@ -268,7 +287,7 @@ pub(crate) fn store_outcome(
 /// Tracks the table's size and removes entries. Only the committed trees need it.
 pub(crate) struct OutcomeAccounting<'a> {
     pub(crate) trees: &'a mut Forest,
-    pub(crate) total_bytes: &'a mut u64,
+    pub(crate) total_bytes: &'a mut OutcomeBytes,
 }
 
 impl OutcomeAccounting<'_> {
@@ -308,6 +327,22 @@ impl OutcomeAccounting<'_> {
         }
     }
 
+    /// Replaces the counts by those of the stored entries.
+    pub(crate) fn count_entries(&mut self) {
+        *self.total_bytes = OutcomeBytes::ZERO;
+        self.trees.remove_tree(SUBJECT_BYTES_TREE);
+        let (snapshot, mut root_key) = (self.trees.take_snapshot(), Key::new());
+        snapshot.get_tree(OUTCOMES_TREE).range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
+            let is_spilled = !root_key.is_empty() && key.starts_with(&root_key);
+            if is_spilled {
+                self.add_subject_bytes(key, compute_entry_bytes(key, value));
+            } else {
+                root_key = Key::from_slice(key);
+                self.add_subject_bytes(key, compute_root_bytes(key, value));
+            }
+        });
+    }
+
     /// Removes every session with its outcomes.
     pub(crate) fn remove_all_sessions(&mut self) {
         let mut index_keys = Vec::new();
@@ -327,17 +362,19 @@ impl OutcomeAccounting<'_> {
 
     /// Removes a root, after its session's outcomes. Returns false if `budget` ran out first.
     fn remove_root(&mut self, root_key: &[u8], budget: &mut usize) -> bool {
-        let mut removed_bytes = 0;
+        let mut removed_bytes = OutcomeBytes::ZERO;
         if root_key[0] == SESSION_KIND {
             removed_bytes += self.remove_session_outcomes(root_key, budget, |_, _| true);
         }
         let is_complete = *budget > 0;
         if is_complete {
-            removed_bytes +=
-                self.trees.get(OUTCOMES_TREE, root_key).map_or(0, |root| compute_root_bytes(root_key, root));
+            removed_bytes += self
+                .trees
+                .get(OUTCOMES_TREE, root_key)
+                .map_or(OutcomeBytes::ZERO, |root| compute_root_bytes(root_key, root));
             self.trees.delete(OUTCOMES_TREE, root_key);
         }
-        self.add_subject_bytes(root_key, -removed_bytes);
+        self.add_subject_bytes(root_key, OutcomeBytes::ZERO - removed_bytes);
         is_complete
     }
 
@@ -347,11 +384,11 @@ impl OutcomeAccounting<'_> {
         session_key: &[u8],
         budget: &mut usize,
         should_remove: impl Fn(u64, u64) -> bool,
-    ) -> i64 {
+    ) -> OutcomeBytes {
         let mut start = Key::from_slice(session_key);
         start.push(0);
         let mut last_number = None;
-        let mut removed_bytes = 0;
+        let mut removed_bytes = OutcomeBytes::ZERO;
         let mut cursor = self.trees.range(OUTCOMES_TREE, KeyRange::starting_at(&start), Direction::Ascending);
         while *budget > 0
             && let Some((key, value)) = cursor.get_entry()
@@ -371,16 +408,20 @@ impl OutcomeAccounting<'_> {
         removed_bytes
     }
 
-    fn add_subject_bytes(&mut self, root_key: &[u8], added_bytes: i64) {
-        if added_bytes == 0 {
+    fn add_subject_bytes(&mut self, root_key: &[u8], added_bytes: OutcomeBytes) {
+        if added_bytes == OutcomeBytes::ZERO {
             return;
         }
-        let add = |bytes: u64| bytes.checked_add_signed(added_bytes).expect("only counted bytes are removed");
+        let add = |mut bytes: OutcomeBytes| {
+            bytes += added_bytes;
+            assert!(bytes.small >= 0 && bytes.large >= 0, "only counted bytes are removed");
+            bytes
+        };
         *self.total_bytes = add(*self.total_bytes);
         let (_kind, subject): (u8, Option<&str>) = decode_value(root_key);
         self.trees.update(SUBJECT_BYTES_TREE, &encode_value(&subject), |value| {
-            let bytes = add(value.map_or(0, decode_value));
-            (bytes > 0).then(|| encode_value(&bytes)).into()
+            let bytes = add(value.map_or(OutcomeBytes::ZERO, decode_value));
+            (bytes != OutcomeBytes::ZERO).then(|| encode_value(&bytes)).into()
         });
     }
 }

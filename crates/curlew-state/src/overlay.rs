@@ -6,13 +6,14 @@ use curlew_btree::KeyRange;
 use curlew_types::{CallResult, Payload, Seq};
 
 use crate::batch::{BatchBuilder, EffectBuffer};
+use crate::blocked_tasks::BlockedTasks;
 use crate::deploy::BackfillPace;
 use crate::encoding::{Key, decode_value, split_numbered_key};
 use crate::store::{PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
-    Admission, BatchId, CallOrigin, DueTask, Origin, Speculation, Transaction, Version, history, outcomes,
-    tasks,
+    Admission, BatchId, CallOrigin, DueTask, Origin, SizeLimit, Speculation, Transaction, Version, history,
+    outcomes, tasks,
 };
 
 /// A batch takes no further record once it has this size, so that one Raft entry stays small.
@@ -43,6 +44,7 @@ struct UnsentBatch {
     builder: BatchBuilder,
     last_seq: Seq,
     is_open: bool,
+    growth_bytes: i64,
 }
 
 /// The state on which the leader executes. Nothing read from it may leave the leader uncommitted.
@@ -55,8 +57,15 @@ pub struct Overlay {
     /// The time of the last record, pending or applied.
     time_ms: u64,
     unsent_batches: VecDeque<UnsentBatch>,
-    /// The batches that are taken and not yet applied, oldest first.
-    taken_batch_ids: VecDeque<BatchId>,
+    /// The batches that are taken and not yet applied, oldest first, each with its growth in bytes.
+    taken_batches: VecDeque<(BatchId, i64)>,
+    /// By how much the open record grows the data.
+    pub(crate) growth_bytes: i64,
+    /// By how much the pending records grow the data, apart from deploys and their backfills.
+    pub(crate) pending_growth_bytes: i64,
+    /// The size limit after the last record.
+    pub(crate) size_limit: SizeLimit,
+    pub(crate) blocked_tasks: BlockedTasks,
     /// Whether the last pending record is a deploy, whose effects the overlay does not show.
     is_deploy_pending: bool,
     pub(crate) backfill_pace: BackfillPace,
@@ -71,11 +80,15 @@ impl Overlay {
     pub fn new(base: Version) -> Self {
         Self {
             time_ms: base.time_ms(),
+            size_limit: base.size_limit(),
             store: PendingStore::new(base),
             effects: EffectBuffer::default(),
             buffers: Buffers::default(),
             unsent_batches: VecDeque::new(),
-            taken_batch_ids: VecDeque::new(),
+            taken_batches: VecDeque::new(),
+            growth_bytes: 0,
+            pending_growth_bytes: 0,
+            blocked_tasks: BlockedTasks::None,
             is_deploy_pending: false,
             backfill_pace: BackfillPace::default(),
             oldest_speculation_seq: None,
@@ -126,13 +139,18 @@ impl Overlay {
         let applied_batch_count = if version.last_batch_id() == base.last_batch_id() {
             Some(0)
         } else {
-            self.taken_batch_ids.iter().position(|id| *id == version.last_batch_id()).map(|index| index + 1)
+            self.taken_batches
+                .iter()
+                .position(|(id, _)| *id == version.last_batch_id())
+                .map(|index| index + 1)
         };
         let Some(applied_batch_count) = applied_batch_count.filter(|_| version.epoch() == base.epoch())
         else {
             return std::mem::replace(self, Self::new(version)).is_drained();
         };
-        self.taken_batch_ids.drain(..applied_batch_count);
+        for (_, growth_bytes) in self.taken_batches.drain(..applied_batch_count) {
+            self.pending_growth_bytes -= growth_bytes;
+        }
         self.store.rebase(version, self.oldest_speculation_seq.unwrap_or(Seq(u64::MAX)));
         if self.is_deploy_pending && self.is_drained() {
             *self = Self::new(self.base().clone());
@@ -175,8 +193,12 @@ impl Overlay {
 
     /// Returns the earliest time at which a task is to run, or `None` while a deploy is pending.
     pub fn get_next_task_time_ms(&mut self) -> Option<u64> {
-        let key = self.store.find_first_task_key().filter(|_| !self.is_deploy_pending)?;
-        Some(split_numbered_key(&key).0)
+        let run_at_ms = self.store.find_first_task_key().map(|key| split_numbered_key(&key).0);
+        run_at_ms
+            .into_iter()
+            .chain(self.blocked_tasks.get_retry_time_ms())
+            .min()
+            .filter(|_| !self.is_deploy_pending)
     }
 
     /// Returns the earliest task that is to run by `time_ms`, or `None` while a deploy is pending.
@@ -187,7 +209,19 @@ impl Overlay {
 
     /// Like [`Overlay::get_due_task`], but skips the attempts through `after`, and does not read the task.
     pub fn find_due_task(&mut self, after: Option<&TaskPosition>, time_ms: u64) -> Option<TaskPosition> {
-        let end = time_ms.max(self.time_ms).saturating_add(1).to_be_bytes();
+        let time_ms = time_ms.max(self.time_ms);
+        if after.is_none() && self.blocked_tasks.start_retry(time_ms) {
+            self.store.restore_skipped_tasks();
+        }
+        let position = self.search_due_task(after, time_ms);
+        if after.is_none() && position.is_none() {
+            self.blocked_tasks.finish_pass(time_ms);
+        }
+        position
+    }
+
+    fn search_due_task(&mut self, after: Option<&TaskPosition>, time_ms: u64) -> Option<TaskPosition> {
+        let end = time_ms.saturating_add(1).to_be_bytes();
         if self.is_deploy_pending || self.store.get_task_search_start() >= end.as_slice() {
             return None;
         }
@@ -260,16 +294,17 @@ impl Overlay {
     /// Returns the oldest batch that is not yet taken, and names it `id`, which no other batch may
     /// ever have. Several can be waiting. Each must be proposed, in order, or the overlay dropped.
     pub fn take_batch(&mut self, id: BatchId) -> Option<EncodedBatch> {
-        let UnsentBatch { builder, last_seq, .. } = self.unsent_batches.pop_front()?;
-        let predecessor = self.taken_batch_ids.back().copied().unwrap_or(self.base().last_batch_id());
+        let UnsentBatch { builder, last_seq, growth_bytes, .. } = self.unsent_batches.pop_front()?;
+        let predecessor = self.taken_batches.back().map_or(self.base().last_batch_id(), |(id, _)| *id);
         assert_ne!(id, predecessor, "a batch id must not be reused");
-        self.taken_batch_ids.push_back(id);
+        self.taken_batches.push_back((id, growth_bytes));
         Some(EncodedBatch { id, last_seq, bytes: builder.finish(id, predecessor) })
     }
 
     /// Discards the open record's writes and effects.
     pub(crate) fn roll_back(&mut self) {
         self.store.roll_back();
+        self.growth_bytes = 0;
         self.effects.clear();
     }
 
@@ -290,11 +325,18 @@ impl Overlay {
 
         if !self.unsent_batches.back().is_some_and(|batch| batch.is_open) {
             let builder = BatchBuilder::with_capacity(INITIAL_BATCH_CAPACITY_BYTES);
-            self.unsent_batches.push_back(UnsentBatch { builder, last_seq: seq, is_open: true });
+            self.unsent_batches.push_back(UnsentBatch {
+                builder,
+                last_seq: seq,
+                is_open: true,
+                growth_bytes: 0,
+            });
         }
         let batch = self.unsent_batches.back_mut().expect("an open batch was just ensured");
         batch.builder.push_record(seq, self.time_ms, origin, result, &self.effects);
         batch.last_seq = seq;
+        batch.growth_bytes += self.growth_bytes;
+        self.pending_growth_bytes += std::mem::take(&mut self.growth_bytes);
         batch.is_open = batch.builder.size_bytes() < TARGET_BATCH_BYTES;
         self.effects.clear();
         seq

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use curlew_types::{CallId, CallResult, Seq, SessionCall, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::DeployStep;
 use crate::tasks::{Task, TaskKey};
+use crate::{DeployStep, SizeLimit};
 
 /// One entry of the global order. Applying it runs no user code, reads no clock and cannot fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub enum Origin {
     Call(CallOrigin),
     /// An attempt at a task occurrence.
     Task(TaskOccurrence),
-    /// Only time has passed, so that outcomes and events expire.
+    /// The leader itself: time has passed, so that outcomes and events expire, or the size limit changes.
     Time,
     /// Every node is to hash the state that ends with this record, which is alone in its batch.
     VerifyMarker {
@@ -127,4 +127,6 @@ pub enum Effect<'a> {
         /// The subject.
         subject: &'a str,
     },
+    /// Replaces the size limit.
+    SetSizeLimit(SizeLimit),
 }

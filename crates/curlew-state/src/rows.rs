@@ -6,6 +6,7 @@ use curlew_btree::KeyRange;
 use curlew_types::{IndexId, IndexSchema, TableError, TableId, TableSchema};
 
 use crate::encoding::{decode_value, encode_value};
+use crate::size_limit::count_entry_bytes;
 use crate::store::{FIRST_APPLICATION_TREE, ReadStore, SERIALS_TREE, TreeId, WriteStore};
 
 /// Returns the tree that maps the table's primary keys to its rows.
@@ -32,6 +33,8 @@ struct IndexChange {
 pub(crate) struct IndexChanges {
     keys: Vec<u8>,
     changes: Vec<IndexChange>,
+    /// The lengths of the old row and of the new row.
+    row_lengths: [Option<usize>; 2],
 }
 
 impl IndexChanges {
@@ -44,6 +47,7 @@ impl IndexChanges {
     ) -> Result<(), TableError> {
         self.keys.clear();
         self.changes.clear();
+        self.row_lengths = [old_row, new_row].map(|row| row.map(<[u8]>::len));
         for index in &schema.indexes {
             let mut append_key = |row| {
                 let start = self.keys.len();
@@ -79,6 +83,16 @@ impl IndexChanges {
             let primary_key = key.strip_prefix(prefix)?.to_vec();
             Some((schema.get_index_by_id(change.index)?, primary_key))
         })
+    }
+
+    /// Returns by how much the changes grow the data, with the row at `primary_key`.
+    pub(crate) fn compute_growth_bytes(&self, primary_key: &[u8]) -> i64 {
+        let [old_bytes, new_bytes] =
+            self.row_lengths.map(|length| count_entry_bytes(length.map(|length| primary_key.len() + length)));
+        let count_bytes = |key: &Option<Range<usize>>| count_entry_bytes(key.as_ref().map(Range::len));
+        let count_growth =
+            |change: &IndexChange| count_bytes(&change.added_key) - count_bytes(&change.removed_key);
+        new_bytes - old_bytes + self.changes.iter().map(count_growth).sum::<i64>()
     }
 
     fn get_key(&self, range: &Option<Range<usize>>) -> Option<&[u8]> {

@@ -18,6 +18,7 @@ pub struct Speculation {
     time_ms: u64,
     footprint: Footprint,
     effects: EffectBuffer,
+    growth_bytes: i64,
     origin: Origin,
     result: CallResult,
 }
@@ -54,6 +55,7 @@ impl Overlay {
             time_ms,
             footprint,
             effects: self.effects.clone(),
+            growth_bytes: self.growth_bytes,
             origin: origin.clone(),
             result: result.clone(),
         });
@@ -67,12 +69,16 @@ impl Overlay {
     /// # Panics
     /// If a deploy is pending.
     pub fn commit_speculation(&mut self, speculation: Speculation) -> bool {
-        let Speculation { base_seq, required_seq, time_ms, footprint, effects, origin, result } = speculation;
+        let Speculation { base_seq, required_seq, time_ms, footprint, effects, growth_bytes, origin, result } =
+            speculation;
         let is_valid = time_ms >= self.time_ms()
             && required_seq.is_none_or(|seq| seq == self.last_seq().next())
+            && self.has_capacity_for_growth(growth_bytes)
+            && self.base().check_result_budget(&origin, &result, false).is_ok()
             && self.store.is_unchanged_since(base_seq, &footprint);
         if is_valid {
             self.store.install_writes(&footprint);
+            self.growth_bytes = growth_bytes;
             let own_buffer = std::mem::replace(&mut self.effects, effects);
             self.append_record(time_ms, &origin, &result);
             self.effects = own_buffer;

@@ -107,7 +107,8 @@ impl State {
         if epoch == self.metadata.epoch {
             return;
         }
-        (self.metadata.epoch, self.metadata.config) = (epoch, config);
+        self.metadata.epoch = epoch;
+        self.metadata.set_limits(config, self.metadata.size_limit);
         let seq = self.metadata.seq;
         self.get_outcome_accounting().remove_all_sessions();
         self.get_history_writer().clear(seq);
@@ -177,6 +178,7 @@ impl State {
                 Effect::WriteTask { key, .. } => keys.push_key(TASKS_TREE, &encode_value(key), ()),
                 Effect::Revoke { .. }
                 | Effect::AdvanceSerial { .. }
+                | Effect::SetSizeLimit(_)
                 | Effect::Deploy { .. }
                 | Effect::DeployStep(_) => {}
             }
@@ -245,11 +247,12 @@ impl State {
                 applied.events.push(event);
             }
             Effect::WriteTask { key, task } => {
-                write_task(&mut self.get_deferring_store(), &key, task.as_ref())
+                write_task(&mut self.get_deferring_store(), &key, task.as_ref());
             }
             Effect::Revoke { subject } => {
                 apply_revocation(&mut self.trees, subject, applied.seq, self.metadata.time_ms)
             }
+            Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
             Effect::DeployStep(step) => self.deployment.apply_step(&mut self.trees, applied.seq, &step),
             Effect::Deploy { catalog, code, source_map } => {
                 self.get_deferring_store().flush_index_writes();
@@ -271,7 +274,8 @@ impl State {
             trees: &mut self.trees,
             summary: &mut self.metadata.history,
             unwritten: &mut self.unwritten_events,
-            config: &self.metadata.config,
+            config: &self.metadata.epoch_config,
+            max_bytes: self.metadata.config.max_history_bytes,
         }
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::TaskOccurrence;
 use crate::encoding::{build_numbered_key, decode_value, encode_value};
+use crate::size_limit::count_entry_bytes;
 use crate::store::{FAILED_TASKS_TREE, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
 
 /// Names a scheduled task.
@@ -190,13 +191,20 @@ pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_k
     }
 }
 
-/// Replaces or removes a task and its time index entry.
-pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) {
+/// Replaces or removes a task and its time index entry. Returns by how much that grows the data, at most.
+pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) -> i64 {
     let (is_unkeyed, key) = (key.as_str().is_none(), encode_value(key));
     let mut old_run_at_ms: Option<u64> = None;
+    let count_bytes = |value: Option<&[u8]>, run_at_ms: Option<u64>| {
+        count_entry_bytes(value.map(|value| key.len() + value.len()))
+            + count_entry_bytes(run_at_ms.map(|_| size_of::<u64>() + key.len()))
+    };
+    let value = task.map(encode_value);
+    let mut growth_bytes = count_bytes(value.as_deref(), task.and_then(|task| task.run_at_ms));
     store.update(TASKS_TREE, &key, |old_task| {
         old_run_at_ms = old_task.and_then(decode_value);
-        task.map(encode_value).into()
+        growth_bytes -= count_bytes(old_task, old_run_at_ms);
+        value.as_deref().into()
     });
     if let Some(run_at_ms) = old_run_at_ms {
         store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), false);
@@ -206,6 +214,7 @@ pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Optio
     } else if is_unkeyed && task.is_some() && old_run_at_ms.is_some() {
         replace_oldest_failure(store, &key);
     }
+    growth_bytes
 }
 
 /// Gives the unkeyed task that has just failed the ring's next slot, and removes the task that had it.

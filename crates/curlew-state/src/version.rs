@@ -12,6 +12,7 @@ use crate::deploy::{Bundle, Deployment, StagedDeploy};
 use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
 use crate::rows::get_table_tree;
+use crate::size_limit::{SizeLimit, count_data_bytes};
 use crate::store::TreeId;
 use crate::{BatchId, CallOrigin, StateConfig, Transaction};
 
@@ -26,11 +27,13 @@ struct Contents {
     trees: Snapshot,
     metadata: Metadata,
     deployment: Deployment,
+    data_bytes: u64,
 }
 
 impl Version {
     pub(crate) fn new(trees: Snapshot, metadata: Metadata, deployment: Deployment) -> Self {
-        Self(Arc::new(Contents { trees, metadata, deployment }))
+        let data_bytes = count_data_bytes(&trees);
+        Self(Arc::new(Contents { trees, metadata, deployment, data_bytes }))
     }
 
     pub(crate) fn metadata(&self) -> &Metadata {
@@ -62,7 +65,7 @@ impl Version {
         self.metadata().last_batch_id
     }
 
-    /// Returns the limits that were set with the epoch.
+    /// Returns the limits that were set with the epoch, as far as the size limit leaves memory for them.
     pub fn config(&self) -> &StateConfig {
         &self.metadata().config
     }
@@ -144,22 +147,14 @@ impl Version {
         outcomes::admit_call(self.store(), self.config(), call, time_ms.max(self.time_ms()))
     }
 
-    /// Returns the size of the outcome table.
-    pub fn outcome_bytes(&self) -> u64 {
-        self.metadata().outcome_bytes
+    /// Returns the size of the rows, indexes and tasks, which [`Self::size_limit`] bounds.
+    pub fn data_bytes(&self) -> u64 {
+        self.0.data_bytes
     }
 
-    /// Returns the size of `subject`'s part of the outcome table. All anonymous callers share one part.
-    pub fn get_subject_outcome_bytes(&self, subject: Option<&str>) -> u64 {
-        outcomes::get_subject_bytes(self.store(), subject)
-    }
-
-    /// Returns whether the outcome table, or `subject`'s part of it, has reached its size limit.
-    pub fn is_outcome_table_full(&self, subject: Option<&str>) -> bool {
-        let (config, total_bytes) = (self.config(), self.outcome_bytes());
-        let limit_bytes = config.max_outcome_bytes_per_subject;
-        total_bytes >= config.max_outcome_table_bytes
-            || (total_bytes >= limit_bytes && self.get_subject_outcome_bytes(subject) >= limit_bytes)
+    /// Returns the size limit.
+    pub fn size_limit(&self) -> SizeLimit {
+        self.metadata().size_limit
     }
 
     /// Returns the size of the event history.

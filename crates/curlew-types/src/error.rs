@@ -109,6 +109,10 @@ define_system_codes! {
     StackLimitExceeded = "stack_limit_exceeded", Rejected, 422;
     /// The procedure read, wrote, scheduled, emitted or returned more than its limit.
     LimitExceeded = "limit_exceeded", Rejected, 422;
+    /// The procedure would have grown the rows, indexes and tasks past the cluster's size limit.
+    StorageFull = "storage_full", Rejected, 507;
+    /// The procedure's result is large, and the budget for stored large results is used up.
+    ResultStorageFull = "result_storage_full", Rejected, 507;
     /// The bundle cannot be loaded, or its schema cannot replace the current one.
     InvalidDeploy = "invalid_deploy", Rejected, 422;
     /// No outcome arrived in time. Retry with the same call id to learn it.

@@ -68,11 +68,15 @@ pub const CALL_TIMEOUT_MS: u64 = 10_000;
 pub const MAX_FORWARDED_CALL_AGE_MS: u64 = 30_000;
 /// How long after its commit a retry with the same idempotency key gets the stored outcome.
 pub const IDEMPOTENCY_WINDOW_MS: u64 = 10 * 60_000;
-/// How long after its first send a session's call may run, and its outcome is kept.
+/// How long after its first send a session's call may run. Its outcome is kept for twice as long.
 pub const SESSION_RETENTION_MS: u64 = 60 * 60_000;
-/// The size of the outcome table at which nodes refuse new mutations.
+/// A result or an error with more bytes is large. Clients acknowledge it, and it has a separate budget.
+pub const MAX_SMALL_RESULT_BYTES: usize = KIB;
+/// The size of the stored outcomes with large results. One subject may hold half.
+pub const MAX_LARGE_OUTCOME_BYTES: u64 = 1 << 30;
+/// The size of all other stored outcomes, with their sessions.
 pub const MAX_OUTCOME_TABLE_BYTES: u64 = 2 << 30;
-/// The size of one subject's outcomes at which nodes refuse its new mutations.
+/// The part of that size which one subject may hold.
 pub const MAX_OUTCOME_BYTES_PER_SUBJECT: u64 = 1 << 30;
 
 /// The calls that one subject, or one anonymous address, makes through one gateway in a second, by default.

@@ -70,6 +70,10 @@ pub(crate) fn check_invariants(forest: &Forest) {
     for root in &forest.roots {
         let tree = forest.get_tree(root.id);
         assert_eq!(tree.root.map_or(0, |node| census.check_subtree(node, &[], None)), tree.len());
+        let mut entry_bytes = 0;
+        tree.range(crate::KeyRange::ALL, crate::Direction::Ascending)
+            .for_each(|key, value| entry_bytes += key.len() + value.len());
+        assert_eq!(entry_bytes, tree.entry_bytes());
     }
     for pointer in &forest.memory.removed_subtrees {
         // SAFETY: A removed subtree is not retired yet, and `forest` is borrowed.

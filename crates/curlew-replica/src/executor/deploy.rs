@@ -23,6 +23,7 @@ pub(super) fn commit_deploy(
     overlay: &mut Overlay,
     time_ms: u64,
     origin: CallOrigin,
+    is_admin: bool,
     bundle: Result<(DeployArguments, Manifest), CallError>,
 ) {
     let prepared = bundle.and_then(|(arguments, manifest)| {
@@ -38,7 +39,11 @@ pub(super) fn commit_deploy(
         Ok((arguments, deploy, report)) if !arguments.dry_run => {
             overlay.commit_deploy(time_ms, origin, &deploy, &arguments.code, &arguments.source_map, report)
         }
-        unchanged => overlay.begin(time_ms).commit_call(origin, unchanged.map(|(_, _, report)| report)),
+        unchanged => {
+            let mut transaction = overlay.begin(time_ms);
+            transaction.set_admin(is_admin);
+            transaction.commit_call(origin, unchanged.map(|(_, _, report)| report))
+        }
     };
 }
 

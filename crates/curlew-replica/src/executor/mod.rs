@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_state::{DeployAdvance, Version};
+use curlew_state::{DeployAdvance, SizeLimit, Version};
 use curlew_types::{LogIndex, Term};
 
 pub(crate) use self::deploy::check_deploy_call;
@@ -49,6 +49,8 @@ pub enum ExecutorInput {
     Published(Version, LogIndex),
     /// The router's newest estimate of cluster time. It arrives periodically.
     SetClock(ClockOffset),
+    /// The size limit to commit. The router repeats it until it is applied.
+    SetSizeLimit(SizeLimit),
     /// Forwarded mutations.
     Calls(Vec<Arc<ForwardedCall>>),
     /// A request for a verify marker with this id.
@@ -83,6 +85,7 @@ pub struct Executor {
     scheduler: Scheduler,
     clock: Option<ClockOffset>,
     marker_ids: VecDeque<u128>,
+    size_limit: Option<SizeLimit>,
     version_to_load: Option<Version>,
 }
 
@@ -101,6 +104,7 @@ impl Executor {
             scheduler: Scheduler::new(Runner::new(interpreter, activity), seed),
             clock: None,
             marker_ids: VecDeque::new(),
+            size_limit: None,
             version_to_load: None,
         }
     }
@@ -169,6 +173,8 @@ impl Executor {
         }
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
+        } else if let Some(limit) = self.size_limit.take() {
+            overlay.commit_size_limit(time_ms, limit);
         } else if next_item.is_some() {
             self.scheduler.execute_item(now, overlay, outbox);
         } else if overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
@@ -188,6 +194,7 @@ impl StateMachine for Executor {
             ExecutorInput::SetPermit(permit) => {
                 // A speculation is valid only on the overlay that it was offered from.
                 self.scheduler.clear_window();
+                self.size_limit = None;
                 self.phase = permit.map_or(Phase::Stopped, Phase::Starting)
             }
             ExecutorInput::Published(version, index) => self.handle_version(version, index, outbox),
@@ -207,6 +214,7 @@ impl StateMachine for Executor {
                     self.marker_ids.push_back(marker_id);
                 }
             }
+            ExecutorInput::SetSizeLimit(limit) => self.size_limit = Some(limit),
             ExecutorInput::LoadBundle(version) => self.version_to_load = Some(version),
         }
     }

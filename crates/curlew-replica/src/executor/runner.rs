@@ -73,12 +73,13 @@ impl Runner {
                 Ok((arguments, manifest))
             };
             if let Some(bundle) = self.activity.run(work, describe_bundle) {
-                deploy::commit_deploy(overlay, time_ms, origin, bundle);
+                deploy::commit_deploy(overlay, time_ms, origin, call.auth.is_admin(), bundle);
             }
             return None;
         }
         let catalog = Arc::clone(overlay.base().catalog());
         let mut transaction = overlay.begin(time_ms);
+        transaction.set_admin(call.auth.is_admin());
         let run_procedure = || {
             let context = CallContext { auth: &call.auth, random_seed };
             if &*call.name == IMPORT_PROCEDURE {

@@ -1,9 +1,10 @@
-//! What the other members report about themselves, and the cluster time that follows from it.
+//! What the other members report about themselves, and the cluster time and the size limit that follow from it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::link::{MemberStatus, Role};
+use curlew_state::SizeLimit;
 use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
@@ -55,6 +56,16 @@ impl Members {
         self.clock
     }
 
+    /// Returns the least size limit of the voters if that is not `current`. While a voter is silent, the limit
+    /// only falls, because that voter may be the smallest.
+    pub fn choose_size_limit(&self, members: &[MemberStatus], current: SizeLimit) -> Option<SizeLimit> {
+        let get_limit = |voter: &MemberStatus| {
+            self.reports.get(&voter.name).map_or(current, |received| received.report.size_limit)
+        };
+        let limits = members.iter().filter(|member| member.voter).map(get_limit);
+        limits.reduce(SizeLimit::intersect).filter(|limit| *limit != current)
+    }
+
     pub fn has_clock(&self) -> bool {
         self.clock.is_some()
     }
@@ -93,7 +104,13 @@ mod tests {
     /// Returns the state after one report of the leader `n1`, and that member.
     fn report_one_leader() -> (Members, MemberStatus) {
         let (mut members, name) = (Members::default(), NodeName::from("n1"));
-        let report = MemberReport { wall_ms: 0, role: Role::Leader, applied_seq: Seq(1), is_ready: true };
+        let report = MemberReport {
+            wall_ms: 0,
+            role: Role::Leader,
+            applied_seq: Seq(1),
+            is_ready: true,
+            size_limit: SizeLimit::NONE,
+        };
         members.insert(Duration::ZERO, name.clone(), report);
         let member = MemberStatus {
             name,
@@ -118,8 +135,13 @@ mod tests {
     fn a_slow_clock_does_not_set_a_restarted_node_back_behind_its_records() {
         let (mut members, slow) = report_one_leader();
         let correct = MemberStatus { name: "n2".into(), ..slow.clone() };
-        let report =
-            MemberReport { wall_ms: 9000, role: Role::Follower, applied_seq: Seq(1), is_ready: true };
+        let report = MemberReport {
+            wall_ms: 9000,
+            role: Role::Follower,
+            applied_seq: Seq(1),
+            is_ready: true,
+            size_limit: SizeLimit::NONE,
+        };
         members.insert(Duration::ZERO, correct.name.clone(), report);
         let clock = members.update_clock(Duration::ZERO, &[slow, correct], true, 8000);
         assert_eq!(clock, Some(ClockOffset::new(8000, Duration::ZERO)));

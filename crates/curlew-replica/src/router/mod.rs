@@ -21,7 +21,7 @@ use curlew_protocol::link::{
     LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role, STATUS_INTERVAL_MS,
     UnavailableReason,
 };
-use curlew_state::{AppliedRecord, State, Version};
+use curlew_state::{AppliedRecord, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Term};
 use rand::SeedableRng;
@@ -109,6 +109,8 @@ pub struct Router {
     next_tick_at: Duration,
     lag: LagMonitor,
     members: Members,
+    /// The size limit that this node can hold.
+    size_limit: SizeLimit,
     barriers: Barriers<Request>,
     mutations: PendingMutations,
     queries: QueryQueue,
@@ -154,6 +156,7 @@ impl Router {
             next_tick_at: Duration::ZERO,
             lag: LagMonitor::default(),
             members: Members::default(),
+            size_limit: config.size_limit,
             barriers: Barriers::new(),
             mutations: PendingMutations::new(config.admission),
             queries: QueryQueue::new(config.query_worker_count),
@@ -288,6 +291,7 @@ impl Router {
             role: self.consensus.role,
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
+            size_limit: self.size_limit,
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::Report(report.clone()));
@@ -298,6 +302,12 @@ impl Router {
             self.members.update_clock(now.monotonic, members, *is_settled_voter, self.version.time_ms())
         {
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
+        }
+        if self.consensus.role == Role::Leader
+            && self.is_ready()
+            && let Some(limit) = self.members.choose_size_limit(members, self.version.size_limit())
+        {
+            outbox.push(Output::Executor(ExecutorInput::SetSizeLimit(limit)));
         }
         let status = self.create_status(now);
         for link in self.streams.links().collect::<Vec<_>>() {

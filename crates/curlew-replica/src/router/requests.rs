@@ -328,7 +328,7 @@ impl Router {
             resolution.send(address, fingerprint, outbox);
         } else if let Err(message) = self.mutations.check_admission(now.monotonic, &call, is_blocked) {
             outbox.refuse(address, create_overloaded_error(message));
-        } else if self.version.is_outcome_table_full(call.auth.subject.as_deref()) {
+        } else if self.version.is_outcome_table_full(&call.to_origin(), call.auth.is_admin()) {
             outbox.refuse(address, create_overloaded_error("the table of call outcomes is full"));
         } else {
             self.mutations.insert(now.monotonic, address, call, is_blocked);

@@ -91,8 +91,11 @@ impl Overlay {
             return DeployAdvance::Idle;
         }
         match read_progress(self.base().store()).expect("a staged deploy has its progress").state {
-            BackfillState::Running { .. } => self.commit_backfill(time_ms),
+            BackfillState::Running { job_index, .. } if self.has_capacity_for_job(job_index) => {
+                self.commit_backfill(time_ms)
+            }
             _ if !self.is_drained() => return DeployAdvance::Draining,
+            BackfillState::Running { .. } => self.finish_deploy(time_ms, Err(self.size_limit.create_error())),
             BackfillState::Complete => self.finish_deploy(time_ms, Ok(())),
             BackfillState::Failed { reason } => self.finish_deploy(time_ms, Err(refuse_deploy(reason))),
         }
@@ -109,6 +112,12 @@ impl Overlay {
         let deploy = &encode_value(deploy);
         self.effects.push(&Effect::DeployStep(DeployStep::Stage { deploy, code, source_map }));
         self.append_deploy_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL))
+    }
+
+    /// Returns whether the staged deploy's job at `job_index` may continue within the size limit.
+    fn has_capacity_for_job(&self, job_index: usize) -> bool {
+        let job = self.base().get_staged_deploy().expect("a deploy is staged").jobs[job_index];
+        !matches!(job, BackfillJob::BuildIndex(..)) || self.has_capacity_for_growth(1)
     }
 
     fn commit_backfill(&mut self, time_ms: u64) {

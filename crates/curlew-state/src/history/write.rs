@@ -38,7 +38,10 @@ pub(crate) struct HistoryWriter<'a> {
     pub(crate) trees: &'a mut Forest,
     pub(crate) summary: &'a mut HistorySummary,
     pub(crate) unwritten: &'a mut UnwrittenEvents,
+    /// The epoch's. The rooms' size classes depend on it, so it must not change while there is a history.
     pub(crate) config: &'a StateConfig,
+    /// The size that the size limit leaves for the history.
+    pub(crate) max_bytes: u64,
 }
 
 /// Adds the keys that appending an event to `room` searches for.
@@ -95,7 +98,7 @@ impl HistoryWriter<'_> {
             values.clear();
             entries.clear();
         }
-        let StateConfig { history_retention_ms, max_history_bytes, .. } = *self.config;
+        let (history_retention_ms, max_history_bytes) = (self.config.history_retention_ms, self.max_bytes);
         if get_oldest_entry(self.trees, self.config).is_some_and(|(_, due_ms)| due_ms <= time_ms) {
             self.expire_events(|entry, _| {
                 let is_due = budget > 0 && entry.time_ms.saturating_add(history_retention_ms) <= time_ms;
@@ -162,7 +165,8 @@ impl HistoryWriter<'_> {
         }
         let (summary, unwritten, config) = (&mut *self.summary, &mut *self.unwritten, self.config);
         chunk_keys.drain_prefetched(self.trees, |trees, _, key, ()| {
-            HistoryWriter { trees, summary, unwritten, config }.remove_chunk(key, None);
+            HistoryWriter { max_bytes: self.max_bytes, trees, summary, unwritten, config }
+                .remove_chunk(key, None);
         });
         self.sweep_rooms(floor, 2 * expired_count);
     }

@@ -19,7 +19,7 @@ pub(crate) struct PendingStore {
     pruned_seq: Seq,
     /// The last finished record. The open record follows it.
     last_seq: Seq,
-    /// No visible key of `TASKS_BY_TIME_TREE` is less. Without it, each search for a due task would
+    /// No visible key of `TASKS_BY_TIME_TREE` is less, unless it is skipped. Without it, each search for a due task would
     /// step over the deletions of all pending occurrences, which is quadratic in a burst.
     task_search_start: Key,
     /// Only a speculative store tracks them.
@@ -73,7 +73,23 @@ impl PendingStore {
         key
     }
 
-    /// Returns a lower bound on the keys of `TASKS_BY_TIME_TREE`.
+    /// Makes [`Self::find_first_task_key`] skip the key that it now returns, until a lower key is written.
+    pub(crate) fn skip_first_task(&mut self) {
+        self.find_first_task_key();
+        self.task_search_start.push(0);
+    }
+
+    /// Undoes every [`Self::skip_first_task`].
+    pub(crate) fn restore_skipped_tasks(&mut self) {
+        self.task_search_start.clear();
+    }
+
+    /// Returns whether the store runs a speculation.
+    pub(crate) fn is_speculative(&self) -> bool {
+        self.reads.is_some()
+    }
+
+    /// Returns a lower bound on the keys of `TASKS_BY_TIME_TREE` that are not skipped.
     pub(crate) fn get_task_search_start(&self) -> &[u8] {
         &self.task_search_start
     }

@@ -3,10 +3,10 @@
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MAX_TASKS_PER_PAGE};
 use curlew_types::{
-    CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult, DESCRIBE_PROCEDURE, Dialect,
-    GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments, Payload, READ_ROWS_PROCEDURE,
-    RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode, TaskArguments, TaskPage,
-    TaskState, TaskSummary, check_payload,
+    ACKNOWLEDGE_PROCEDURE, CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult,
+    DESCRIBE_PROCEDURE, Dialect, GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments,
+    Payload, READ_ROWS_PROCEDURE, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode,
+    TaskArguments, TaskPage, TaskState, TaskSummary, check_payload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,7 @@ impl Transaction<'_> {
     /// Runs the built-in procedure `name` with `arguments`, which match its declaration.
     pub fn run_builtin(&mut self, name: &str, arguments: &Payload) -> CallResult {
         match name {
+            ACKNOWLEDGE_PROCEDURE => Ok(Payload::NULL),
             DESCRIBE_PROCEDURE => self.describe_application(),
             READ_ROWS_PROCEDURE => self.read_row_page(&decode_arguments(arguments)?),
             LIST_TASKS_PROCEDURE => encode_result(&self.list_tasks(&decode_arguments(arguments)?)?),

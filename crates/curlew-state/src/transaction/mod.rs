@@ -23,6 +23,7 @@ use tracking::TrackedRows;
 use usage::{Resource, Usage};
 
 use crate::rows::IndexChanges;
+use crate::size_limit::is_exempt_command;
 use crate::store::{ReadStore, StoreCursor, TreeId};
 use crate::{Bundle, CallOrigin, Origin, Overlay, TaskOccurrence, Version};
 
@@ -38,6 +39,7 @@ pub struct Transaction<'a> {
     buffers: Buffers,
     /// The attempt that the transaction runs, if it is a task's.
     occurrence: Option<TaskOccurrence>,
+    is_admin: bool,
 }
 
 enum Source<'a> {
@@ -101,7 +103,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn new(catalog: Arc<Catalog>, buffers: Buffers, source: Source<'a>, time_ms: u64) -> Self {
-        Self { source, catalog, time_ms, usage: Usage::default(), buffers, occurrence: None }
+        Self { source, catalog, time_ms, usage: Usage::default(), buffers, occurrence: None, is_admin: false }
     }
 
     /// Returns the schema that the transaction's rows are encoded with.
@@ -125,6 +127,11 @@ impl<'a> Transaction<'a> {
     /// Returns whether the transaction may write.
     pub fn is_writable(&self) -> bool {
         matches!(self.source, Source::Overlay(_))
+    }
+
+    /// Sets whether the caller is an admin, whom other callers' stored results never stop.
+    pub fn set_admin(&mut self, is_admin: bool) {
+        self.is_admin = is_admin;
     }
 
     /// Returns the error of the first limit that was passed. Every later counted operation fails
@@ -154,7 +161,8 @@ impl<'a> Transaction<'a> {
     }
 
     /// Adds the record of the task's attempt. If the result is an error, the record holds only the
-    /// task's retry or failure.
+    /// task's retry or failure. If the attempt would grow the data past the size limit, it adds no record
+    /// and returns the last one: the attempt stays due, and the overlay skips it for a while.
     ///
     /// # Panics
     /// If the transaction is not from [`Overlay::begin_task`].
@@ -169,6 +177,20 @@ impl<'a> Transaction<'a> {
             result = result.and_then(|value| self.take_checked_rows().map(|_| value));
         }
         let overlay = self.source.get_overlay().expect("only a writable transaction commits");
+        // `Overlay::commit_speculation` makes these checks in order.
+        if !overlay.store.is_speculative() {
+            if result.is_ok() && !overlay.has_capacity_for_growth(overlay.growth_bytes) {
+                match &origin {
+                    Origin::Call(call) if self.is_admin && is_exempt_command(call) => {}
+                    Origin::Task(_) => {
+                        overlay.block_first_task(self.time_ms);
+                        return overlay.last_seq();
+                    }
+                    _ => result = Err(overlay.size_limit.create_error()),
+                }
+            }
+            result = overlay.base().check_result_budget(&origin, &result, self.is_admin).and(result);
+        }
         if let Err(error) = &result {
             overlay.roll_back();
             if let Origin::Task(occurrence) = &origin {

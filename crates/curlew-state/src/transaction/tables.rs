@@ -58,6 +58,7 @@ impl Buffers {
             self.tracked_rows.track_write(&overlay.store, schema, &self.key, usage)?;
         }
         write_row(&mut overlay.store, schema.id, &self.key, row, &self.index_changes);
+        overlay.growth_bytes += self.index_changes.compute_growth_bytes(&self.key);
         overlay.effects.push(&Effect::WriteRow { table: schema.id, key: &self.key, row });
         Ok(())
     }

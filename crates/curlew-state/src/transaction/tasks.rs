@@ -67,7 +67,7 @@ fn check_key(key: &str) -> Result<TaskKey, CallError> {
 }
 
 pub(super) fn record_task_write(overlay: &mut Overlay, key: TaskKey, task: Option<Task>) {
-    write_task(&mut overlay.store, &key, task.as_ref());
+    overlay.growth_bytes += write_task(&mut overlay.store, &key, task.as_ref());
     overlay.effects.push(&Effect::WriteTask { key, task });
 }
 

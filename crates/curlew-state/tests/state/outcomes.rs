@@ -90,7 +90,7 @@ fn pipelined_session_keeps_awaited_outcomes_in_bounded_memory() {
         assert!(version.outcome_bytes() < initial_bytes + 2 * IN_FLIGHT_COUNT * 200);
     }
     fixture.submit_call(&create_session_call(2_001, 0, 2_001));
-    assert_eq!(fixture.drain().outcome_bytes(), initial_bytes + 512);
+    assert_eq!(fixture.drain().outcome_bytes(), initial_bytes + 192);
 }
 
 #[test]
@@ -165,7 +165,10 @@ fn one_subject_fills_only_its_own_part() {
     let version = fixture.drain();
     assert_eq!(version.get_subject_outcome_bytes(Some("ann")), version.outcome_bytes());
     assert_eq!(
-        [Some("ann"), Some("bob")].map(|subject| version.is_outcome_table_full(subject)),
+        [Some("ann"), Some("bob")].map(|subject| {
+            let call = CallOrigin { subject: subject.map(Into::into), ..fixture.create_next_call() };
+            version.is_outcome_table_full(&call, false)
+        }),
         [true, false]
     );
 }

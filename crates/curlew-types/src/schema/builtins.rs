@@ -1,4 +1,4 @@
-//! The admin-only procedures that every cluster has, with their arguments and results.
+//! The procedures that every cluster has, with their arguments and results. All but one are for admins.
 //!
 //! They are called, retried and logged like an application's procedures, but run no JavaScript.
 
@@ -14,6 +14,9 @@ pub const RESERVED_PREFIX: char = '$';
 /// The event that carries a change of a published row.
 pub const CHANGE_EVENT: &str = "$change";
 
+/// A mutation that anybody may call, and that does nothing. Like any call of a session, it carries `lowest`,
+/// which frees the session's earlier outcomes.
+pub const ACKNOWLEDGE_PROCEDURE: &str = "$acknowledge";
 /// A query that takes [`ListTasksArguments`] and returns a [`TaskPage`].
 pub const LIST_TASKS_PROCEDURE: &str = "$listTasks";
 /// A mutation that takes [`TaskArguments`], and runs a task whose last attempt failed again.
@@ -170,6 +173,10 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
     ];
     let run_fields = vec![Field::new("name", Type::String), create_optional("args", Type::Json)];
     vec![
+        Procedure {
+            access: Access::Public,
+            ..declare(ACKNOWLEDGE_PROCEDURE, ProcedureKind::Mutation, Vec::new())
+        },
         declare(DESCRIBE_PROCEDURE, ProcedureKind::Query, Vec::new()),
         declare(READ_ROWS_PROCEDURE, ProcedureKind::Query, read_fields),
         declare(LIST_TASKS_PROCEDURE, ProcedureKind::Query, list_fields),

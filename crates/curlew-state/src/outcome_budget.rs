@@ -1,0 +1,160 @@
+//! Shares the outcome table between subjects, so that none can use it up for the others.
+//!
+//! Outcomes with large results have one budget, and all other outcomes another. No stored outcome is ever
+//! evicted, since a retry must find it. Instead, the more of a budget a subject holds, the earlier it is refused.
+
+use std::ops::{AddAssign, Sub, SubAssign};
+
+use curlew_types::limits::MAX_SMALL_RESULT_BYTES;
+use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallError, CallId, CallResult, RESERVED_PREFIX, SystemCode};
+use serde::{Deserialize, Serialize};
+
+use crate::outcomes::{get_subject_bytes, has_session};
+use crate::{CallOrigin, Origin, Version};
+
+/// What a subject may still hold just before a budget is full.
+const MIN_SHARE_BYTES: u64 = 1 << 10;
+
+/// The sizes of some outcomes by budget, or a change of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OutcomeBytes {
+    pub(crate) small: i64,
+    pub(crate) large: i64,
+}
+
+impl OutcomeBytes {
+    pub(crate) const ZERO: Self = Self { small: 0, large: 0 };
+
+    fn compute_total(self) -> u64 {
+        (self.small + self.large) as u64
+    }
+}
+
+impl Sub for OutcomeBytes {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { small: self.small - other.small, large: self.large - other.large }
+    }
+}
+
+impl AddAssign for OutcomeBytes {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { small: self.small + other.small, large: self.large + other.large };
+    }
+}
+
+impl SubAssign for OutcomeBytes {
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}
+
+struct Budget {
+    used_bytes: u64,
+    max_bytes: u64,
+    max_share_bytes: u64,
+}
+
+impl Budget {
+    /// Returns what one subject may hold now. Over the second half of the budget, that halves in equal steps
+    /// from `max_share_bytes` to [`MIN_SHARE_BYTES`], so each step takes twice as many subjects to fill.
+    fn compute_share_bytes(&self, is_admin: bool) -> u64 {
+        let half_bytes = self.max_bytes / 2;
+        if is_admin || self.used_bytes < half_bytes {
+            return self.max_share_bytes;
+        }
+        if self.used_bytes >= self.max_bytes {
+            return 0;
+        }
+        let step_count = (self.max_share_bytes / MIN_SHARE_BYTES).max(1).ilog2();
+        let step_index =
+            (self.used_bytes - half_bytes) * u64::from(step_count) / (self.max_bytes - half_bytes);
+        self.max_share_bytes >> (step_index + 1)
+    }
+}
+
+fn is_admin_command(call: &CallOrigin, is_admin: bool) -> bool {
+    is_admin && call.procedure.starts_with(RESERVED_PREFIX)
+}
+
+/// Returns whether `call` is an acknowledgement that leaves its session with no other outcome.
+fn is_final_acknowledgement(call: &CallOrigin) -> bool {
+    let (CallId::Session { number, .. }, Some(order)) = (&call.call_id, call.order) else { return false };
+    &*call.procedure == ACKNOWLEDGE_PROCEDURE && order.lowest >= *number
+}
+
+fn count_result_bytes(result: &CallResult) -> usize {
+    match result {
+        Ok(value) => value.0.len(),
+        Err(CallError { code, message, data, admin_message, .. }) => {
+            let data_bytes = data.as_ref().map_or(0, |data| data.0.len());
+            code.len() + message.len() + data_bytes + admin_message.as_deref().map_or(0, str::len)
+        }
+    }
+}
+
+impl Version {
+    /// Returns the size of the outcome table.
+    pub fn outcome_bytes(&self) -> u64 {
+        self.metadata().outcome_bytes.compute_total()
+    }
+
+    /// Returns the part of [`Self::outcome_bytes`] that outcomes with large results take.
+    pub fn large_outcome_bytes(&self) -> u64 {
+        self.metadata().outcome_bytes.large as u64
+    }
+
+    /// Returns the size of `subject`'s part of the outcome table. All anonymous callers share one part.
+    pub fn get_subject_outcome_bytes(&self, subject: Option<&str>) -> u64 {
+        get_subject_bytes(self.store(), subject).compute_total()
+    }
+
+    /// Returns whether `call`, which has no outcome yet, must be refused because its subject holds its share
+    /// of the small outcomes. Only an admin's own outcomes count against an admin.
+    pub fn is_outcome_table_full(&self, call: &CallOrigin, is_admin: bool) -> bool {
+        let used_bytes = self.metadata().outcome_bytes.small as u64;
+        let budget = Budget {
+            used_bytes,
+            max_bytes: self.config().max_outcome_table_bytes,
+            max_share_bytes: self.config().max_outcome_bytes_per_subject,
+        };
+        let share_bytes = budget.compute_share_bytes(is_admin);
+        if used_bytes < share_bytes || is_admin_command(call, is_admin) {
+            return false;
+        }
+        let held_bytes = get_subject_bytes(self.store(), call.subject.as_deref()).small as u64;
+        if held_bytes < share_bytes {
+            return false;
+        }
+        // A session's next outcome usually replaces its last, so new sessions and keys are refused first.
+        !(has_session(self.store(), call) && (held_bytes / 2 < share_bytes || is_final_acknowledgement(call)))
+    }
+
+    /// Fails if `result` is a call's large result, and its subject's share of those has no capacity for it.
+    #[inline]
+    pub(crate) fn check_result_budget(
+        &self,
+        origin: &Origin,
+        result: &CallResult,
+        is_admin: bool,
+    ) -> Result<(), CallError> {
+        let result_bytes = count_result_bytes(result);
+        let Origin::Call(call) = origin else { return Ok(()) };
+        if result_bytes <= MAX_SMALL_RESULT_BYTES || is_admin_command(call, is_admin) {
+            return Ok(());
+        }
+        let max_bytes = self.config().max_large_outcome_bytes;
+        let budget =
+            Budget { used_bytes: self.large_outcome_bytes(), max_bytes, max_share_bytes: max_bytes / 2 };
+        let held_bytes = get_subject_bytes(self.store(), call.subject.as_deref()).large as u64;
+        if held_bytes + result_bytes as u64 <= budget.compute_share_bytes(is_admin) {
+            return Ok(());
+        }
+        let message = format!(
+            "the call changed nothing, because its result has {result_bytes} bytes and the caller's budget for \
+             stored results of over {MAX_SMALL_RESULT_BYTES} bytes is full"
+        );
+        Err(CallError::system(SystemCode::ResultStorageFull, message))
+    }
+}

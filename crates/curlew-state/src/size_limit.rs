@@ -1,0 +1,113 @@
+//! The replicated limit that keeps the state within the nodes' memory.
+//!
+//! The *data* is the rows, indexes and tasks. Its size follows from their entries alone, so it is the same on
+//! every node. The leader checks it before it orders a record. Applying a record never does.
+
+use curlew_btree::Snapshot;
+use curlew_types::{CallError, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, SystemCode};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{FIRST_APPLICATION_TREE, TASKS_BY_TIME_TREE, TASKS_TREE};
+use crate::{CallOrigin, Effect, Origin, Overlay, StateConfig};
+
+/// What an entry counts for beyond its key and value: its offsets, and its share of node headers.
+const ENTRY_OVERHEAD_BYTES: usize = 8;
+/// The memory of a process apart from the state and the log: interpreters, queues and connections.
+const PROCESS_RESERVE_BYTES: u64 = 256 << 20;
+/// Old versions may pin half the size of the state, and at least this much.
+const MIN_PINNED_BYTES: u64 = 512 << 20;
+
+/// How large the state may grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeLimit {
+    /// The size of the rows, indexes and tasks.
+    pub max_data_bytes: u64,
+    /// A node's memory, of which the history and the outcomes together take at most a quarter.
+    pub memory_bytes: u64,
+}
+
+impl SizeLimit {
+    /// No limit, as before the first record that sets one.
+    pub const NONE: Self = Self { max_data_bytes: u64::MAX, memory_bytes: u64::MAX };
+
+    /// Returns the limit for a node with `memory_bytes`, whose log takes up to `log_bytes` of them.
+    pub fn from_memory(memory_bytes: u64, log_bytes: u64, config: StateConfig) -> Self {
+        let limit = Self { memory_bytes, ..Self::NONE };
+        let config = limit.fit_config(config);
+        let reserved_bytes = PROCESS_RESERVE_BYTES
+            + config.max_history_bytes
+            + config.max_outcome_table_bytes
+            + config.max_large_outcome_bytes;
+        let free_bytes = memory_bytes.saturating_sub(reserved_bytes).saturating_sub(log_bytes);
+        let max_data_bytes = (free_bytes / 3 * 2).min(free_bytes.saturating_sub(MIN_PINNED_BYTES));
+        // A node that is too small for every reserve at once still holds some data.
+        Self { max_data_bytes: max_data_bytes.max(memory_bytes / 8), ..limit }
+    }
+
+    /// Returns the greatest limit that is within both `self` and `other`.
+    #[must_use]
+    pub fn intersect(self, other: Self) -> Self {
+        Self {
+            max_data_bytes: self.max_data_bytes.min(other.max_data_bytes),
+            memory_bytes: self.memory_bytes.min(other.memory_bytes),
+        }
+    }
+
+    /// Lowers the sizes in `config` to their fractions of the memory. From 16 GiB on, the defaults fit.
+    pub(crate) fn fit_config(self, config: StateConfig) -> StateConfig {
+        let sixteenth_bytes = self.memory_bytes / 16;
+        StateConfig {
+            max_history_bytes: config.max_history_bytes.min(sixteenth_bytes),
+            max_large_outcome_bytes: config.max_large_outcome_bytes.min(sixteenth_bytes),
+            max_outcome_table_bytes: config.max_outcome_table_bytes.min(2 * sixteenth_bytes),
+            max_outcome_bytes_per_subject: config.max_outcome_bytes_per_subject.min(sixteenth_bytes),
+            ..config
+        }
+    }
+
+    pub(crate) fn create_error(self) -> CallError {
+        let message = format!(
+            "the rows, indexes and tasks would pass the cluster's size limit of {} bytes; delete data, or give the nodes more memory",
+            self.max_data_bytes
+        );
+        CallError::system(SystemCode::StorageFull, message)
+    }
+}
+
+/// Returns what an entry counts for, if there is one, given the `length` of its key and value together.
+pub(crate) fn count_entry_bytes(length: Option<usize>) -> i64 {
+    length.map_or(0, |length| (length + ENTRY_OVERHEAD_BYTES) as i64)
+}
+
+pub(crate) fn count_data_bytes(trees: &Snapshot) -> u64 {
+    (trees.list_trees())
+        .filter(|(id, _)| *id >= FIRST_APPLICATION_TREE || [TASKS_TREE, TASKS_BY_TIME_TREE].contains(id))
+        .map(|(_, tree)| (tree.entry_bytes() + tree.len() * ENTRY_OVERHEAD_BYTES) as u64)
+        .sum()
+}
+
+/// Returns whether `call` is a command that may grow the data past the limit. An import is not one.
+pub(crate) fn is_exempt_command(call: &CallOrigin) -> bool {
+    [RUN_TASK_PROCEDURE, RETRY_TASK_PROCEDURE].contains(&&*call.procedure)
+}
+
+impl Overlay {
+    /// Returns whether a record that grows the data by `growth_bytes` may follow the pending records.
+    #[inline]
+    pub(crate) fn has_capacity_for_growth(&self, growth_bytes: i64) -> bool {
+        growth_bytes <= 0
+            || self.base().data_bytes().saturating_add_signed(self.pending_growth_bytes + growth_bytes)
+                <= self.size_limit.max_data_bytes
+    }
+
+    /// Adds a record that sets the size limit to `limit`, unless it is that already.
+    ///
+    /// # Panics
+    /// If a deploy is pending.
+    pub fn commit_size_limit(&mut self, time_ms: u64, limit: SizeLimit) {
+        if std::mem::replace(&mut self.size_limit, limit) != limit {
+            self.effects.push(&Effect::SetSizeLimit(limit));
+            self.append_record(time_ms, &Origin::Time, &Ok(Payload::NULL));
+        }
+    }
+}
