@@ -28,3 +28,16 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: More than 1% of the calls are shed or time out.
+  - name: the data grows towards its limit
+    interval: 1m
+    input_series:
+      - { series: 'curlew_state_bytes{kind="data"}', values: "0+50x19" }
+      - { series: 'curlew_state_bytes{kind="data_limit"}', values: "1000x19" }
+    alert_rule_test:
+      - { eval_time: 16m, alertname: CurlewDataNearLimit, exp_alerts: [] }
+      - eval_time: 19m
+        alertname: CurlewDataNearLimit
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The data has passed 80% of its size limit. Delete data, or give the nodes more memory.

@@ -37,6 +37,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write its log. Free disk space."
+      - alert: CurlewDataNearLimit
+        expr: max(curlew_state_bytes{kind="data"}) > 0.8 * min(curlew_state_bytes{kind="data_limit"})
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The data has passed 80% of its size limit. Delete data, or give the nodes more memory.
+      - alert: CurlewStorageFull
+        expr: sum by (code) (increase(curlew_calls_total{code=~"storage_full|result_storage_full"}[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Calls are rejected with {{ $labels.code }}. See docs/limits.md."
       - alert: CurlewSlowDisk
         expr: histogram_quantile(0.99, rate(curlew_stage_duration_seconds_bucket{stage="sync"}[5m])) > 0.05
         for: 5m

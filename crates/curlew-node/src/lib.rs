@@ -7,6 +7,7 @@ mod jwks;
 mod logging;
 mod machine_thread;
 mod mailbox;
+mod memory_limit;
 mod metrics;
 mod options;
 mod process;

@@ -253,9 +253,13 @@ impl MetricsObserver {
         metrics.tasks.with_label_values(&["failed"]).set(backlog.failed_count as i64);
         let overdue_ms = backlog.next_run_at_ms.map_or(0, |run_at_ms| time_ms.saturating_sub(run_at_ms));
         metrics.task_overdue.set(overdue_ms as f64 / 1e3);
-        for (kind, size_bytes) in
-            [("outcomes", version.outcome_bytes()), ("history", version.history_bytes())]
-        {
+        for (kind, size_bytes) in [
+            ("data", version.data_bytes()),
+            ("data_limit", version.size_limit().max_data_bytes.min(i64::MAX as u64)),
+            ("outcomes", version.outcome_bytes()),
+            ("large_outcomes", version.large_outcome_bytes()),
+            ("history", version.history_bytes()),
+        ] {
             metrics.state_bytes.with_label_values(&[kind]).set(size_bytes as i64);
         }
         if !Arc::ptr_eq(&self.catalog, version.catalog()) {

@@ -8,11 +8,16 @@ use bytesize::ByteSize;
 use curlew_consensus::Timeouts;
 use curlew_gateway::OriginPattern;
 use curlew_replica::ReplicaConfig;
+use curlew_state::{SizeLimit, StateConfig};
 use curlew_types::NodeName;
 use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX_NAME_BYTES};
 
 use crate::NodeError;
 use crate::logging::LogFormat;
+use crate::memory_limit::read_memory_limit_bytes;
+
+/// The log that no checkpoint covers yet, which a node holds in memory besides `--log-retention`.
+const UNCOVERED_LOG_BYTES: u64 = 256 << 20;
 
 /// The flags of `curlew node`.
 #[derive(Clone, Debug, clap::Args)]
@@ -32,6 +37,9 @@ pub struct NodeOptions {
     /// How much log is kept for `curlew log`, and for nodes that catch up without a checkpoint.
     #[arg(long, env = "CURLEW_LOG_RETENTION", value_name = "SIZE", default_value = "256MiB")]
     pub log_retention: ByteSize,
+    /// The size of the rows, indexes and tasks that this node can hold. The cluster refuses growth past the least of its voters' [default: derived from the memory].
+    #[arg(long, env = "CURLEW_MAX_DATA_SIZE", value_name = "SIZE")]
+    pub max_data_size: Option<ByteSize>,
     /// The silence of the leader after which an election starts. Use the same value on every node.
     #[arg(long, env = "CURLEW_ELECTION_TIMEOUT_MS", value_name = "MS", default_value_t = 100)]
     #[arg(value_parser = clap::value_parser!(u64).range(30..=400))]
@@ -149,9 +157,18 @@ impl NodeOptions {
         Ok(ReplicaConfig {
             timeouts: Timeouts::with_election_timeout(Duration::from_millis(self.election_timeout_ms)),
             log_retention_bytes: self.log_retention.as_u64(),
+            size_limit: self.compute_size_limit(),
             query_worker_count: self.get_query_thread_count(),
             ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
         })
+    }
+
+    fn compute_size_limit(&self) -> SizeLimit {
+        let log_bytes = self.log_retention.as_u64().saturating_add(UNCOVERED_LOG_BYTES);
+        let derived = read_memory_limit_bytes().map_or(SizeLimit::NONE, |memory_bytes| {
+            SizeLimit::from_memory(memory_bytes, log_bytes, StateConfig::default())
+        });
+        self.max_data_size.map_or(derived, |size| SizeLimit { max_data_bytes: size.as_u64(), ..derived })
     }
 
     pub(crate) fn get_query_thread_count(&self) -> usize {

@@ -1,12 +1,14 @@
 //! Rebuilds the state from the pieces of a checkpoint.
 
-use curlew_btree::ForestLoader;
+use curlew_btree::{Forest, ForestLoader, KeyRange};
 
 use crate::State;
 use crate::deploy::Deployment;
-use crate::metadata::{MetadataV2, STATE_FORMAT_VERSION};
+use crate::encoding::encode_value;
+use crate::metadata::{Metadata, MetadataV2, STATE_FORMAT_VERSION};
 use crate::outcomes::OutcomeAccounting;
-use crate::store::{METADATA_TREE, ReadStore, TreeId};
+use crate::store::{METADATA_TREE, ReadStore, SUBJECT_BYTES_TREE, TreeId};
+use crate::version::sum_entry_hashes;
 
 /// Why pieces are not a state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,18 +53,29 @@ impl StateLoader {
         let bytes = trees.get(METADATA_TREE, &[]).unwrap_or_default();
         let report_malformed = |_| LoadError::Malformed("metadata");
         let format_version: u32 = postcard::from_bytes(bytes).map_err(report_malformed)?;
-        let metadata = match format_version {
-            STATE_FORMAT_VERSION => postcard::from_bytes(bytes).map_err(report_malformed)?,
+        let (metadata, stored_hash_offset) = match format_version {
+            STATE_FORMAT_VERSION => (postcard::from_bytes(bytes).map_err(report_malformed)?, 0),
             2 => {
-                let mut metadata =
-                    postcard::from_bytes(bytes).and_then(MetadataV2::upgrade).map_err(report_malformed)?;
-                OutcomeAccounting { trees: &mut trees, total_bytes: &mut metadata.outcome_bytes }
-                    .count_entries();
-                metadata
+                let metadata = postcard::from_bytes(bytes).and_then(MetadataV2::upgrade);
+                upgrade_counts(&mut trees, metadata.map_err(report_malformed)?)
             }
             _ => return Err(LoadError::UnknownVersion(format_version)),
         };
         let deployment = Deployment::load(&trees)?;
-        Ok(State::from_parts(trees, metadata, deployment))
+        Ok(State::from_parts(trees, metadata, deployment, stored_hash_offset))
     }
+}
+
+/// Counts the outcomes of a state of format version 2 by budget. Returns the new metadata, and the stored
+/// state's hash less the upgraded one's.
+fn upgrade_counts(trees: &mut Forest, mut metadata: Metadata) -> (Metadata, u128) {
+    let hash_counts = |trees: &Forest| {
+        let [first, second] = [METADATA_TREE, SUBJECT_BYTES_TREE]
+            .map(|id| sum_entry_hashes(id, trees.get_tree(id), KeyRange::ALL));
+        first.wrapping_add(second)
+    };
+    let stored_hash = hash_counts(trees);
+    OutcomeAccounting { trees, total_bytes: &mut metadata.outcome_bytes }.count_entries();
+    trees.insert(METADATA_TREE, &[], &encode_value(&metadata));
+    (metadata, stored_hash.wrapping_sub(hash_counts(trees)))
 }

@@ -78,6 +78,8 @@ pub struct State {
     trees: Forest,
     metadata: Metadata,
     deployment: Deployment,
+    /// See [`Self::compute_stored_hash`].
+    stored_hash_offset: u128,
     index_changes: IndexChanges,
     prefetched_keys: KeyList,
     /// Empty between batches.
@@ -97,8 +99,19 @@ impl State {
         Self { trees: Forest::new(config), ..Self::default() }
     }
 
-    pub(crate) fn from_parts(trees: Forest, metadata: Metadata, deployment: Deployment) -> Self {
-        Self { trees, metadata, deployment, ..Self::default() }
+    pub(crate) fn from_parts(
+        trees: Forest,
+        metadata: Metadata,
+        deployment: Deployment,
+        stored_hash_offset: u128,
+    ) -> Self {
+        Self { trees, metadata, deployment, stored_hash_offset, ..Self::default() }
+    }
+
+    /// Returns the hash that a state which was just loaded had when it was stored, given its `hash` now.
+    /// The two differ if loading upgraded its format.
+    pub fn compute_stored_hash(&self, hash: u128) -> u128 {
+        hash.wrapping_add(self.stored_hash_offset)
     }
 
     /// Starts `epoch` with `config`, and drops every session and the history. It does nothing if

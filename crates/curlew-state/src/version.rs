@@ -122,16 +122,7 @@ impl Version {
             parts.push((id, start, None));
         }
         let sums = map_in_parallel(run_parallel, &parts, |(id, start, end)| {
-            let (mut sum, mut entry) = (0u128, Vec::new());
-            let range = KeyRange { start, end: end.as_deref() };
-            self.store().get_tree(*id).range(range, Direction::Ascending).for_each(|key, value| {
-                entry.clear();
-                entry.extend_from_slice(&(u64::from(*id) << 32 | key.len() as u64).to_le_bytes());
-                entry.extend_from_slice(key);
-                entry.extend_from_slice(value);
-                sum = sum.wrapping_add(xxh3_128(&entry));
-            });
-            sum
+            sum_entry_hashes(*id, self.store().get_tree(*id), KeyRange { start, end: end.as_deref() })
         });
         sums.into_iter().fold(0, u128::wrapping_add)
     }
@@ -166,6 +157,19 @@ impl Version {
     pub fn begin(&self, time_ms: u64) -> Transaction<'_> {
         Transaction::new_read_only(self, time_ms.max(self.time_ms()))
     }
+}
+
+/// Returns what the entries in `range` of `tree`, whose id is `id`, add to the state's hash.
+pub(crate) fn sum_entry_hashes(id: TreeId, tree: TreeView<'_>, range: KeyRange<'_>) -> u128 {
+    let (mut sum, mut entry) = (0u128, Vec::new());
+    tree.range(range, Direction::Ascending).for_each(|key, value| {
+        entry.clear();
+        entry.extend_from_slice(&(u64::from(id) << 32 | key.len() as u64).to_le_bytes());
+        entry.extend_from_slice(key);
+        entry.extend_from_slice(value);
+        sum = sum.wrapping_add(xxh3_128(&entry));
+    });
+    sum
 }
 
 impl fmt::Debug for Version {

@@ -84,7 +84,11 @@ impl Restore {
     ) -> Result<VerifiedBackup, CallError> {
         let mut state = load_state(&self.backup, run_parallel).map_err(create_backup_error)?;
         let actual = summarize_version(&state.publish(), run_parallel);
-        if actual != *expected {
+        let hash = u128::from_str_radix(&actual.state_hash, 16).expect("a summary's hash is hexadecimal");
+        // The release that wrote the backup may have hashed its files' format, or the upgraded one.
+        let stored =
+            BackupSummary { state_hash: format!("{:032x}", state.compute_stored_hash(hash)), ..actual };
+        if actual != *expected && stored != *expected {
             return Err(create_backup_error(format!("its files hold {actual:?}, expected {expected:?}")));
         }
         Ok(VerifiedBackup { backup: self.backup.clone(), state: Box::new(state), term: self.backup_term })

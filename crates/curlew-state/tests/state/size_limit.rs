@@ -1,0 +1,166 @@
+//! The leader refuses growth past the size limit, and nothing else.
+
+use curlew_state::{ScheduleOptions, SizeLimit, Speculator, StateConfig, Transaction};
+use curlew_types::{Payload, RUN_TASK_PROCEDURE, SystemCode};
+use serde_json::json;
+
+use crate::fixture::*;
+use crate::tasks::{KEYED, schedule_task};
+
+fn put_job(transaction: &mut Transaction<'_>, id: u32, driver: &str) {
+    let row = encode(json!({ "id": id, "zone": 1, "driver": format!("{id}{driver}") }));
+    transaction.upsert(transaction.get_table_id("jobs"), &row).unwrap();
+}
+
+fn delete_job(transaction: &mut Transaction<'_>, id: u32) {
+    assert!(transaction.delete(transaction.get_table_id("jobs"), &encode(json!(id))).unwrap());
+}
+
+impl Fixture {
+    fn set_free_bytes(&mut self, free_bytes: u64) {
+        let max_data_bytes = self.drain().data_bytes() + free_bytes;
+        self.overlay.commit_size_limit(self.time_ms, SizeLimit { max_data_bytes, ..SizeLimit::NONE });
+    }
+
+    /// Returns the code with which the call was rejected, if it was.
+    fn try_call(&mut self, body: impl FnOnce(&mut Transaction<'_>)) -> Option<SystemCode> {
+        self.execute(body);
+        self.apply_all().pop().unwrap().call.unwrap().outcome.result.err()?.system_code()
+    }
+}
+
+fn create_full_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| (0..20).for_each(|id| put_job(transaction, id, "ann")));
+    fixture.set_free_bytes(0);
+    fixture
+}
+
+#[test]
+fn only_net_growth_is_rejected_at_the_limit() {
+    let (mut fixture, full) = (create_full_fixture(), Some(SystemCode::StorageFull));
+    assert_eq!(fixture.try_call(|transaction| put_job(transaction, 20, "ann")), full);
+    assert_eq!(fixture.try_call(|transaction| put_job(transaction, 1, "anne")), full);
+    assert_eq!(fixture.try_call(|transaction| schedule_task(transaction, KEYED).unwrap()), full);
+    assert_eq!(fixture.try_call(|transaction| put_job(transaction, 1, "bob")), None);
+    assert_eq!(fixture.try_call(|transaction| transaction.emit_text(1, "text").unwrap()), None);
+    let replace_job = |transaction: &mut Transaction<'_>| {
+        put_job(transaction, 20, "ann");
+        delete_job(transaction, 19);
+    };
+    assert_eq!(fixture.try_call(replace_job), None);
+    assert_eq!(fixture.try_call(|transaction| put_job(transaction, 1, "al")), None);
+    assert_eq!(fixture.try_call(|transaction| delete_job(transaction, 18)), None);
+    assert_eq!(fixture.try_call(|transaction| put_job(transaction, 21, "ann")), None);
+
+    let call =
+        curlew_state::CallOrigin { procedure: RUN_TASK_PROCEDURE.into(), ..fixture.create_next_call() };
+    let mut transaction = fixture.overlay.begin(START_MS);
+    transaction.set_admin(true);
+    schedule_task(&mut transaction, KEYED).unwrap();
+    transaction.commit_call(call, Ok(Payload::NULL));
+    assert!(fixture.get_committed_task().is_some());
+    assert_eq!(fixture.try_call(|transaction| put_job(transaction, 2, "al")), None, "past the limit");
+}
+
+#[test]
+fn pending_records_and_speculations_never_pass_the_limit() {
+    let mut fixture = Fixture::new();
+    fixture.set_free_bytes(2_000);
+    let (mut speculator, call) = (Speculator::new(fixture.drain()), fixture.create_next_call());
+    let speculation = speculator.run(fixture.overlay.last_seq().next(), |overlay| {
+        let mut transaction = overlay.begin(START_MS);
+        transaction.insert_json("notes", json!({ "text": "x".repeat(200) })).unwrap();
+        transaction.commit_call(call, Ok(Payload::NULL));
+    });
+    for id in 0..60 {
+        fixture.execute(|transaction| {
+            put_job(transaction, id, "ann");
+            schedule_task(transaction, ScheduleOptions::default()).unwrap();
+        });
+    }
+    assert!(!fixture.overlay.commit_speculation(speculation.unwrap()));
+    let version = fixture.drain();
+    assert!((1_850..=2_000).contains(&version.data_bytes()), "{}", version.data_bytes());
+    let copy = load_copy(&version).publish();
+    assert_eq!((copy.data_bytes(), copy.size_limit()), (version.data_bytes(), version.size_limit()));
+}
+
+#[test]
+fn blocked_task_stays_due_and_lets_later_tasks_run() {
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| {
+        put_job(transaction, 0, &"x".repeat(400));
+        schedule_task(transaction, KEYED).unwrap();
+        schedule_task(transaction, ScheduleOptions { key: Some("later"), delay_ms: Some(5), ..KEYED })
+            .unwrap();
+    });
+    fixture.set_free_bytes(0);
+    // Returns the keys of the tasks that ran. Only the first task grows the data.
+    let run_due_tasks = |fixture: &mut Fixture, offset_ms: u64| {
+        let mut keys = Vec::new();
+        while let Some(task) = fixture.overlay.get_due_task(START_MS + offset_ms) {
+            let mut transaction = fixture.overlay.begin_task(START_MS + offset_ms, &task);
+            keys.push(task.occurrence.key.as_str().unwrap().to_owned());
+            if task.occurrence.key.as_str() == KEYED.key {
+                put_job(&mut transaction, 1, &"x".repeat(300));
+            }
+            transaction.commit_task(Ok(Payload::NULL));
+        }
+        keys
+    };
+    let stored_task = fixture.get_committed_task();
+    assert_eq!(run_due_tasks(&mut fixture, 10), ["key", "later"]);
+    assert_eq!(fixture.overlay.get_next_task_time_ms(), Some(START_MS + 1_010));
+    assert!(run_due_tasks(&mut fixture, 1_009).is_empty());
+    assert_eq!(run_due_tasks(&mut fixture, 1_010), ["key"]);
+    assert_eq!(fixture.apply_all().len(), 1, "a blocked attempt has no record");
+    assert_eq!(fixture.get_committed_task(), stored_task);
+
+    fixture.execute(|transaction| delete_job(transaction, 0));
+    assert_eq!(run_due_tasks(&mut fixture, 2_010), ["key"]);
+    assert_eq!(fixture.get_committed_task(), None);
+    assert_eq!(fixture.overlay.get_next_task_time_ms(), None);
+}
+
+#[test]
+fn index_backfill_fails_at_the_limit_and_other_deploys_go_on() {
+    let mut fixture =
+        Fixture::with_config(StateConfig { backfill_rows_per_record: 1, ..StateConfig::default() });
+    fixture.execute(|transaction| (0..100).for_each(|id| put_job(transaction, id, "ann")));
+    fixture.set_free_bytes(500);
+    let (initial_bytes, mut manifest) = (fixture.drain().data_bytes(), create_manifest());
+    manifest["tables"][0]["indexes"]
+        .as_array_mut()
+        .unwrap()
+        .push(json!({ "name": "both", "fields": ["zone", "driver"] }));
+    assert_eq!(get_error_code(fixture.deploy(manifest.clone(), &[])), SystemCode::StorageFull);
+    assert_eq!(fixture.drain().data_bytes(), initial_bytes);
+
+    fixture.set_free_bytes(0);
+    manifest["tables"].as_array_mut().unwrap().remove(0);
+    fixture.deploy(manifest, &["jobs"]).unwrap();
+    assert_eq!(fixture.drain().data_bytes(), 0);
+}
+
+#[test]
+fn little_memory_shrinks_the_history() {
+    let mut fixture = Fixture::new();
+    for zone in 0..200 {
+        fixture.execute(|transaction| transaction.emit_text(zone % 3, &"x".repeat(1_000))).unwrap();
+    }
+    fixture.overlay.commit_size_limit(START_MS, SizeLimit { memory_bytes: 16 * 50_000, ..SizeLimit::NONE });
+    assert!((1..=50_000).contains(&fixture.drain().history_bytes()));
+}
+
+#[test]
+fn derived_limit_leaves_memory_for_everything_else() {
+    let get_limit =
+        |memory_bytes| SizeLimit::from_memory(memory_bytes, 512 << 20, StateConfig::default()).max_data_bytes;
+    // A machine with 32 GiB has about this much for processes. 120 million rows took 18.9 GB with all else.
+    assert!(get_limit(32_100 << 20) > 18_900_000_000);
+    for memory_bytes in [2 << 30, 4 << 30, 16 << 30, 256 << 30] {
+        let other_bytes = (memory_bytes / 4).min(4 << 30) + (512 << 20);
+        assert!(get_limit(memory_bytes) * 3 / 2 + other_bytes < memory_bytes);
+    }
+}
