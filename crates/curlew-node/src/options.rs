@@ -37,6 +37,9 @@ pub struct NodeOptions {
     /// How much log is kept for `curlew log`, and for nodes that catch up without a checkpoint.
     #[arg(long, env = "CURLEW_LOG_RETENTION", value_name = "SIZE", default_value = "256MiB")]
     pub log_retention: ByteSize,
+    /// The memory that this node may use, which bounds the data, outcomes and history [default: the machine's, or its cgroup's if that is less].
+    #[arg(long, env = "CURLEW_MEMORY_LIMIT", value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
     /// The size of the rows, indexes and tasks that this node can hold. The cluster refuses growth past the least of its voters' [default: derived from the memory].
     #[arg(long, env = "CURLEW_MAX_DATA_SIZE", value_name = "SIZE")]
     pub max_data_size: Option<ByteSize>,
@@ -165,7 +168,8 @@ impl NodeOptions {
 
     fn compute_size_limit(&self) -> SizeLimit {
         let log_bytes = self.log_retention.as_u64().saturating_add(UNCOVERED_LOG_BYTES);
-        let derived = read_memory_limit_bytes().map_or(SizeLimit::NONE, |memory_bytes| {
+        let memory_bytes = self.memory_limit.map(|size| size.as_u64()).or_else(read_memory_limit_bytes);
+        let derived = memory_bytes.map_or(SizeLimit::NONE, |memory_bytes| {
             SizeLimit::from_memory(memory_bytes, log_bytes, StateConfig::default())
         });
         self.max_data_size.map_or(derived, |size| SizeLimit { max_data_bytes: size.as_u64(), ..derived })

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::outcomes::{get_subject_bytes, has_session};
 use crate::{CallOrigin, Origin, Version};
 
-/// What a subject may still hold just before a budget is full.
+/// What a subject may still hold in the last eighth of a budget.
 const MIN_SHARE_BYTES: u64 = 1 << 10;
 
 /// The sizes of some outcomes by budget, or a change of them.
@@ -57,8 +57,8 @@ struct Budget {
 }
 
 impl Budget {
-    /// Returns what one subject may hold now. Over the second half of the budget, that halves in equal steps
-    /// from `max_share_bytes` to [`MIN_SHARE_BYTES`], so each step takes twice as many subjects to fill.
+    /// Returns what one subject may hold now. From half of the budget to seven eighths, that halves in equal
+    /// steps from `max_share_bytes` to [`MIN_SHARE_BYTES`], so each step takes twice as many subjects to fill.
     fn compute_share_bytes(&self, is_admin: bool) -> u64 {
         let half_bytes = self.max_bytes / 2;
         if is_admin || self.used_bytes < half_bytes {
@@ -67,10 +67,9 @@ impl Budget {
         if self.used_bytes >= self.max_bytes {
             return 0;
         }
-        let step_count = (self.max_share_bytes / MIN_SHARE_BYTES).max(1).ilog2();
-        let step_index =
-            (self.used_bytes - half_bytes) * u64::from(step_count) / (self.max_bytes - half_bytes);
-        self.max_share_bytes >> (step_index + 1)
+        let step_count = u64::from((self.max_share_bytes / MIN_SHARE_BYTES).max(1).ilog2());
+        let step_index = (self.used_bytes - half_bytes) * step_count / (self.max_bytes / 8 * 3).max(1);
+        self.max_share_bytes >> (step_index + 1).min(step_count)
     }
 }
 

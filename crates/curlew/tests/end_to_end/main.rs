@@ -13,6 +13,7 @@ mod monitoring;
 mod rooms;
 mod schema;
 mod security;
+mod size_limits;
 mod stored_formats;
 mod support;
 mod tasks;

@@ -1,0 +1,95 @@
+//! The size limit, and the budgets of stored outcomes.
+
+use curlew_launcher::{ClusterConfig, LocalCluster};
+use serde_json::json;
+
+use crate::deploys::deploy_source;
+use crate::support::*;
+
+const SOURCE: &str = r#"
+export const notes = table({ id: t.int(), text: t.string() }, { primaryKey: "id", indexes: {} });
+const [access, args] = ["public" as const, { id: t.int(), length: t.int() }];
+export const put = mutation({ args, access, handler(ctx, { id, length }) { ctx.db.upsert(notes, { id, text: "x".repeat(length) }); } });
+export const remove = mutation({ args: { id: t.int() }, access, handler: (ctx, { id }) => ctx.db.delete(notes, id) });
+export const getLength = query({ args: { id: t.int() }, access, handler: (ctx, { id }) => ctx.db.get(notes, id)?.text.length ?? null });
+export const putLater = task({ args, retry: { maxAttempts: 1 }, handler(ctx, { id, length }) { ctx.db.upsert(notes, { id, text: "x".repeat(length) }); } });
+export const repeat = mutation({ args: { length: t.int() }, access, handler: (_, { length }) => "x".repeat(length) });
+"#;
+
+fn start_cluster_with_arguments(node_count: usize, arguments: &[&str]) -> (LocalCluster, Caller) {
+    let node_arguments = arguments.iter().map(Into::into).collect();
+    let config = ClusterConfig { timeout: TIMEOUT, node_arguments, ..ClusterConfig::new(BINARY, node_count) };
+    let cluster = LocalCluster::start(config).unwrap();
+    deploy_source(&cluster, SOURCE, &[]).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    (cluster, admin)
+}
+
+fn read_state_bytes(cluster: &LocalCluster, kind: &str) -> f64 {
+    let response = create_http_client().get(format!("{}/metrics", cluster.urls()[0])).send().unwrap();
+    let (text, prefix) = (response.text().unwrap(), format!("curlew_state_bytes{{kind=\"{kind}\"}} "));
+    text.lines().find_map(|line| line.strip_prefix(&prefix)).map_or(0.0, |value| value.parse().unwrap())
+}
+
+#[test]
+fn a_full_cluster_refuses_only_growth_also_after_a_restart() {
+    let (mut cluster, admin) = start_cluster_with_arguments(3, &["--max-data-size=100KB"]);
+    wait_until("the limit is set", || read_state_bytes(&cluster, "data_limit") == 100e3);
+    let user = create_caller(&cluster, "ann", "user");
+    let put_note = |id: u32, length: u32| user.send("put", json!({ "id": id, "length": length }));
+    (0..9).for_each(|id| assert_eq!(put_note(id, 11_000).status, 200));
+    put_note(9, 11_000).expect_error(507, "storage_full", "rejected");
+    wait_until("the metric shows the data", || read_state_bytes(&cluster, "data") > 99e3);
+
+    let file = cluster.directory().join("notes.jsonl");
+    std::fs::write(&file, json!({ "id": 50, "text": "x".repeat(5_000) }).to_string()).unwrap();
+    assert_contains(
+        cluster.run_admin_command(["import".into(), "notes".into(), file]).unwrap_err(),
+        "storage_full",
+    );
+    for (id, length) in [(100, 15_000), (0, 10_999)] {
+        admin.call("$runTask", json!({ "name": "putLater", "args": { "id": id, "length": length } }));
+    }
+    wait_until("the later task has run", || user.call("getLength", json!({ "id": 0 })) == 10_999);
+
+    cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().unwrap();
+    put_note(9, 11_000).expect_error(507, "storage_full", "rejected");
+    deploy_source(
+        &cluster,
+        &format!("{SOURCE} export const added = query({{ access, handler: () => 1 }});"),
+        &[],
+    )
+    .unwrap();
+    let tasks = admin.call("$listTasks", json!({ "state": "pending" }))["tasks"].take();
+    assert_eq!((&tasks[0]["attempt"], &tasks[0]["runAtMs"]), (&json!(1), &tasks[0]["dueMs"]));
+
+    assert_eq!(put_note(1, 5_000).status, 200);
+    user.call("remove", json!({ "id": 2 }));
+    wait_until("the blocked task has run", || user.call("getLength", json!({ "id": 100 })) == 15_000);
+    cluster.run_admin_command(["verify"]).unwrap();
+}
+
+#[test]
+fn large_results_use_up_only_their_subjects_share_of_a_small_node() {
+    let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=64MB"]);
+    wait_until("the limit follows the memory", || read_state_bytes(&cluster, "data_limit") == 8e6);
+
+    let [ann, bob] = ["ann", "bob"].map(|subject| create_caller(&cluster, subject, "user"));
+    let send_call = |caller: &Caller, key: u32| {
+        caller.send_with_headers(
+            "repeat",
+            json!({ "length": 100_000 }),
+            &[("idempotency-key", &key.to_string())],
+        )
+    };
+    let stored_count = (0..100).take_while(|key| send_call(&ann, *key).status == 200).count() as u32;
+    assert_eq!(stored_count, 19);
+    send_call(&ann, stored_count).expect_error(507, "result_storage_full", "rejected");
+    for (caller, key) in [(&ann, 0), (&bob, 0), (&admin, 0)] {
+        assert_eq!(send_call(caller, key).body["result"].as_str().map(str::len), Some(100_000));
+    }
+    assert_eq!(ann.call("repeat", json!({ "length": 3 })), "xxx");
+    deploy_source(&cluster, SOURCE, &[]).unwrap();
+}
