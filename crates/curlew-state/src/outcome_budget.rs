@@ -69,7 +69,7 @@ impl Budget {
         }
         let step_count = u64::from((self.max_share_bytes / MIN_SHARE_BYTES).max(1).ilog2());
         let step_index = (self.used_bytes - half_bytes) * step_count / (self.max_bytes / 8 * 3).max(1);
-        self.max_share_bytes >> (step_index + 1).min(step_count)
+        self.max_share_bytes >> step_index.min(step_count)
     }
 }
 

@@ -45,7 +45,7 @@ fn a_full_cluster_refuses_only_growth_also_after_a_restart() {
     std::fs::write(&file, json!({ "id": 50, "text": "x".repeat(5_000) }).to_string()).unwrap();
     assert_contains(
         cluster.run_admin_command(["import".into(), "notes".into(), file]).unwrap_err(),
-        "storage_full",
+        "size limit of 100000 bytes",
     );
     for (id, length) in [(100, 15_000), (0, 10_999)] {
         admin.call("$runTask", json!({ "name": "putLater", "args": { "id": id, "length": length } }));
