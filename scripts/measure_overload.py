@@ -40,7 +40,7 @@ class Connection:
         self.socket.sendall(HANDSHAKE)
         self.socket.recv(4096)
         self.buffer = b""
-        self.send_frame({"hello": {"version": 1, "token": token}})
+        self.send_frame({"hello": {"version": 2, "token": token}})
         self.welcome = next(self.read_frames())["welcome"]
 
     def send_frame(self, frame: dict[str, Any]) -> None:

@@ -106,7 +106,7 @@ class WebSocketListener(Listener):
 
     async def read_connection(self, frame_count: int) -> None:
         is_binary = self.client.generator.random() < 0.5
-        async with self.client.open_websocket(self.endpoint, is_binary) as (websocket, _):
+        async with self.client.open_websocket(self.endpoint, is_binary) as (websocket, welcome):
             is_resuming = bool(self.joined_rooms)
             if is_resuming:
                 resume = {"id": next(self.call_ids), "rooms": self.joined_rooms, "cursor": self.cursor}
@@ -124,7 +124,12 @@ class WebSocketListener(Listener):
                 if name in ("reply", "left"):
                     raise ConnectionError(f"{name}: {fields}")
                 self.cursor = fields.get("cursor", self.cursor)
-                if name in ("event", "gap"):
+                if name == "events":
+                    for seq, index, event_name, data in fields["items"]:
+                        self.cursor = f"{welcome['epoch']}-{seq}-{index}"
+                        event = {"room": fields["room"], "name": event_name, "data": data}
+                        self.record_frame("event", {**event, "seq": seq, "cursor": self.cursor})
+                elif name == "gap":
                     self.record_frame(name, fields)
                 elif name == "joined":
                     is_resuming = False

@@ -67,7 +67,7 @@ class BurstCaller(SessionCaller):
 
 
 class MarketListener(Listener):
-    """Speaks version 2 of the protocol, and reloads one aisle with a join on each connection."""
+    """Reloads one aisle with a join on each connection."""
 
     def __init__(self, client: Client, cursor: str) -> None:
         super().__init__(client, ROOMS)
@@ -80,7 +80,7 @@ class MarketListener(Listener):
 
     async def read_connection(self, frame_count: int) -> None:
         generator = self.client.generator
-        async with self.client.open_websocket(self.endpoint, generator.random() < 0.5, 2) as (websocket, welcome):
+        async with self.client.open_websocket(self.endpoint, generator.random() < 0.5) as (websocket, welcome):
             await websocket.send_frame("resume", {"id": next(self.call_ids), "rooms": ROOMS, "cursor": self.cursor})
             join: Attempt | None = None
             for _ in range(frame_count):
@@ -101,7 +101,7 @@ class MarketListener(Listener):
                     request = {"rooms": [f"aisle:{args['id']}"], "query": {"name": "readAisle", "args": args}}
                     await websocket.send_frame("join", {"id": next(self.call_ids), **request})
                 elif join is not None and "cursor" in fields:
-                    # After a resume inside a record, a heartbeat may repeat that cursor.
+                    # An idle stream's heartbeats repeat its cursor.
                     if fields["cursor"] != self.cursor:
                         self.record_frame("cursor", {"seq": fields["seq"], "cursor": fields["cursor"]})
                     self.cursor, self.seq = fields["cursor"], fields["seq"]

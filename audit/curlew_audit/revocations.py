@@ -39,8 +39,8 @@ async def listen_with_token(client: Client, token: RevokedToken) -> None:
         async with client.open_websocket(use.endpoint, is_binary=True) as (websocket, _):
             await websocket.send_frame("join", {"id": 1, "rooms": ["branch:0"]})
             while (frame := await websocket.receive_frame())[0] != "reply":
-                if frame[0] == "event":
-                    use.seq, use.received_s = frame[1]["seq"], time.monotonic()
+                if frame[0] == "events":
+                    use.seq, use.received_s = frame[1]["items"][-1][0], time.monotonic()
 
 
 async def run_revocations(revoker: Client) -> None:

@@ -4,12 +4,13 @@ use std::borrow::Cow;
 
 use curlew_types::RoomAddress;
 
-/// The known parameters. Of a repeated `after` or `access_token`, the last counts.
+/// The known parameters. Of a repeated one other than `room`, the last counts.
 #[derive(Default)]
 pub(crate) struct EventStreamQuery<'a> {
     pub rooms: Vec<RoomAddress>,
     pub after: Option<Cow<'a, str>>,
     pub access_token: Option<Cow<'a, str>>,
+    pub marks_record_ends: bool,
 }
 
 impl<'a> EventStreamQuery<'a> {
@@ -21,6 +22,7 @@ impl<'a> EventStreamQuery<'a> {
                 "room" => query.rooms.push(value.into()),
                 "after" => query.after = Some(value),
                 "access_token" => query.access_token = Some(value),
+                "record_ends" => query.marks_record_ends = value == "true",
                 _ => {}
             }
         }

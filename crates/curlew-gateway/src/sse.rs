@@ -11,7 +11,7 @@ use bytes::Bytes;
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::{CodecError, Encoding};
 use curlew_types::inline::Inline;
-use curlew_types::{CallError, Cursor, Seq};
+use curlew_types::{CallError, Cursor, Epoch, Event, Seq};
 use hyper::header::{self, HeaderValue};
 use hyper::{Response, StatusCode};
 use serde::Serialize;
@@ -46,15 +46,21 @@ pub(crate) fn write_preamble(needs_head: bool, retry_ms: u32, output: &mut Vec<u
     writeln!(output, "retry: {retry_ms}").expect("a Vec accepts every write");
 }
 
+/// Appends the `message` event that carries `event`.
+pub(crate) fn write_message(event: &Event, epoch: Epoch, output: &mut Vec<u8>) -> Result<(), CodecError> {
+    let Event { position, room, name, data } = event;
+    let message = MessageData { room, name, data: Inline(&data.0), seq: position.seq };
+    write_event("message", Some(&Cursor { epoch, position: *position }), &message, output)
+}
+
+/// Appends the `end` event, which says that no more events of record `seq` follow.
+pub(crate) fn write_record_end(seq: Seq, output: &mut Vec<u8>) {
+    write!(output, "event: end\ndata: {{\"seq\":{seq}}}\n\n").expect("a Vec accepts every write");
+}
+
 /// Appends the event that stands for `frame`. Frames that only WebSockets get have none.
 pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(), CodecError> {
     match frame {
-        ServerFrame::Event { room, name, data, seq, cursor } => write_event(
-            "message",
-            Some(cursor),
-            &MessageData { room, name, data: Inline(&data.0), seq: *seq },
-            output,
-        ),
         ServerFrame::Joined { seq, cursor, .. } => {
             write_event("joined", Some(cursor), &json!({ "seq": seq }), output)
         }

@@ -5,7 +5,7 @@ use std::io::Cursor as ByteCursor;
 use curlew_protocol::event_run::{append_event_item, append_event_run};
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
 use curlew_protocol::{CodecError, Encoding};
-use curlew_types::{CallError, Cursor, Epoch, Event, GapReason, SystemCode};
+use curlew_types::{CallError, Epoch, Event, GapReason, Position, SystemCode};
 use tungstenite::protocol::frame::FrameHeader;
 
 use crate::{sse, websocket};
@@ -14,21 +14,51 @@ use crate::{sse, websocket};
 /// holds the rest of one run.
 pub(crate) const MAX_RUN_BYTES: usize = 8 << 10;
 
-/// A connection's transport, encoding and protocol version.
+/// A connection's transport and encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
-    /// A WebSocket with `events` frames.
     WebSocket(Encoding),
-    /// A WebSocket with an `event` frame for each event.
-    SingleEventWebSocket(Encoding),
     EventStream,
+}
+
+/// What the frames of a run of events say about the record of its last event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RunEnd {
+    /// Nothing, because the client has not asked.
+    Unmarked,
+    /// The listener's rooms may have more events of that record.
+    InsideRecord,
+    /// They have none.
+    RecordEnd,
+}
+
+impl RunEnd {
+    /// Classifies a run that ends with the event at `last`. `next` is the position of the listener's next
+    /// event, or if none is known, the position through which there is none.
+    pub fn classify(marks_record_ends: bool, last: Position, next: Position) -> Self {
+        match marks_record_ends {
+            false => Self::Unmarked,
+            true if next < Position::end_of(last.seq) => Self::InsideRecord,
+            true => Self::RecordEnd,
+        }
+    }
+}
+
+/// The output of [`Format::encode_item`] for consecutive events of one room.
+#[derive(Clone, Copy)]
+pub(crate) struct EncodedRun<'a> {
+    pub last_event: &'a Event,
+    pub item_count: usize,
+    /// Empty for one invalid event, whose loss the client hears of.
+    pub items: &'a [u8],
+    pub end: RunEnd,
 }
 
 impl Format {
     /// Returns the encoding of a WebSocket.
     pub fn get_encoding(self) -> Option<Encoding> {
         match self {
-            Self::WebSocket(encoding) | Self::SingleEventWebSocket(encoding) => Some(encoding),
+            Self::WebSocket(encoding) => Some(encoding),
             Self::EventStream => None,
         }
     }
@@ -39,50 +69,55 @@ impl Format {
         let result = if let Self::WebSocket(encoding) = self {
             append_event_item(encoding, &event.into(), output)
         } else {
-            let Event { position, room, name, data } = event.clone();
-            let cursor = Cursor { epoch, position };
-            self.try_encode_frame(&ServerFrame::Event { room, name, data, seq: position.seq, cursor }, output)
+            let start = output.len();
+            sse::write_message(event, epoch, output).inspect_err(|_| output.truncate(start))
         };
         result.inspect_err(|error| tracing::error!(%error, "a node sent an invalid event")).is_ok()
     }
 
-    /// Appends the frames of `item_count` events of one room, which end with `last_event`. `items` is their
-    /// output of [`Self::encode_item`]. It is empty for one invalid event, whose loss the client hears of.
-    pub fn append_items(self, last_event: &Event, item_count: usize, items: &[u8], output: &mut Vec<u8>) {
-        let Event { room, position, .. } = last_event;
+    /// Appends the frames of `run`.
+    pub fn append_run(self, run: EncodedRun<'_>, output: &mut Vec<u8>) {
+        let EncodedRun { last_event: Event { room, position, .. }, item_count, items, end } = run;
         if items.is_empty() {
             let (rooms, reason) = (vec![room.clone()], GapReason::HistoryExpired);
             self.encode_frame(&ServerFrame::Gap { rooms, reason, seq: position.seq }, output);
         } else if let Self::WebSocket(encoding) = self {
-            append_event_run(encoding, room, item_count, items, output, |length, output| {
+            let is_partial = end == RunEnd::InsideRecord;
+            append_event_run(encoding, room, item_count, items, is_partial, output, |length, output| {
                 websocket::write_message_header(encoding, length, output);
             });
         } else {
             output.extend_from_slice(items);
+            if end == RunEnd::RecordEnd {
+                sse::write_record_end(position.seq, output);
+            }
         }
     }
 
     /// Appends the frames of a prefix of `events` that ends at the first event past `max_bytes`, and returns
-    /// the number of its events.
+    /// the number of its events. `classify_end` gets the index of each run's last event.
     pub fn encode_events(
         self,
         events: &[Event],
         epoch: Epoch,
         max_bytes: usize,
+        classify_end: impl Fn(usize) -> RunEnd,
         output: &mut Vec<u8>,
     ) -> usize {
         let (max_length, mut items, mut item_count) = (output.len() + max_bytes, Vec::new(), 0);
-        for (index, event) in events.iter().enumerate() {
-            let is_valid = self.encode_item(event, epoch, &mut items);
+        for (index, last_event) in events.iter().enumerate() {
+            let is_valid = self.encode_item(last_event, epoch, &mut items);
             item_count += usize::from(is_valid);
             let is_full = output.len() + items.len() >= max_length;
-            let ends_run = events.get(index + 1).is_none_or(|next| next.room != event.room);
+            let ends_run = events.get(index + 1).is_none_or(|next| next.room != last_event.room);
+            let end = classify_end(index);
             if item_count > 0 && (!is_valid || is_full || ends_run || items.len() >= MAX_RUN_BYTES) {
-                self.append_items(event, std::mem::take(&mut item_count), &items, output);
+                self.append_run(EncodedRun { last_event, item_count, items: &items, end }, output);
                 items.clear();
+                item_count = 0;
             }
             if !is_valid {
-                self.append_items(event, 1, &[], output);
+                self.append_run(EncodedRun { last_event, item_count: 1, items: &[], end }, output);
             }
             if is_full {
                 return index + 1;
@@ -143,7 +178,7 @@ impl FrameDecoder {
 
 #[cfg(test)]
 mod tests {
-    use curlew_types::{Payload, Position, Seq};
+    use curlew_types::{Payload, Seq};
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
@@ -154,7 +189,14 @@ mod tests {
         let event =
             Event { position: Position::end_of(Seq(5)), room: "a".into(), name: "changed".into(), data };
         let mut bytes = Vec::new();
-        Format::WebSocket(encoding).encode_events(&[event], Epoch(1), MAX_RUN_BYTES, &mut bytes);
+        let classify_end = |_| RunEnd::Unmarked;
+        Format::WebSocket(encoding).encode_events(
+            &[event],
+            Epoch(1),
+            MAX_RUN_BYTES,
+            classify_end,
+            &mut bytes,
+        );
         bytes
     }
 

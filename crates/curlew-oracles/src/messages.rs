@@ -65,7 +65,7 @@ pub(crate) fn check_client_frame(bytes: &[u8]) -> bool {
 
 pub(crate) fn create_client_frame_seeds() -> Vec<Vec<u8>> {
     encode_both_ways(&[
-        r#"{"hello":{"version":1,"token":"t"}}"#,
+        r#"{"hello":{"version":2,"token":"t"}}"#,
         r#"{"authenticate":{"token":"t"}}"#,
         r#"{"query":{"id":1,"name":"f","args":{"a":[null,-2.5]},"after":"a-3"}}"#,
         r#"{"mutate":{"id":2,"name":"f","session":"f","epoch":"a","firstSentMs":1800000000000,"previous":0,"lowest":2}}"#,
@@ -89,7 +89,7 @@ pub(crate) fn create_server_frame_seeds() -> Vec<Vec<u8>> {
         r#"{"reply":{"id":1,"error":{"source":"app","code":"c","message":"m","outcome":"rejected","data":[1]}}}"#,
         r#"{"joined":{"id":1,"result":null,"seq":3,"cursor":"a-3"}}"#,
         r#"{"events":{"room":"a","items":[[3,0,"b",{"c":0.5}],[4,1,"b",null]]}}"#,
-        r#"{"event":{"room":"a","name":"b","data":{"c":0.5},"seq":3,"cursor":"a-3-0"}}"#,
+        r#"{"events":{"room":"a","items":[[3,0,"b",0.5]],"partial":true}}"#,
         r#"{"gap":{"rooms":["a"],"reason":"history_expired","seq":3}}"#,
         r#"{"heartbeat":{"timeMs":1}}"#,
         r#"{"result":{"id":7},"seq":3,"cursor":"a-3"}"#,

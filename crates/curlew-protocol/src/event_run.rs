@@ -46,6 +46,7 @@ pub fn append_event_run(
     room: &str,
     item_count: usize,
     items: &[u8],
+    is_partial: bool,
     output: &mut Vec<u8>,
     append_prefix: impl FnOnce(usize, &mut Vec<u8>),
 ) {
@@ -55,14 +56,19 @@ pub fn append_event_run(
             output.extend_from_slice(br#"{"events":{"room":"#);
             encoding.encode(&room, output).expect("a string is always encodable");
             output.extend_from_slice(br#","items":["#);
-            (items.strip_suffix(b",").expect("a run has an item"), b"]}}")
+            let tail: &[u8] = if is_partial { br#"],"partial":true}}"# } else { b"]}}" };
+            (items.strip_suffix(b",").expect("a run has an item"), tail)
         }
         Encoding::MessagePack => {
-            output.extend_from_slice(b"\x81\xa6events\x82\xa4room");
+            let (head, tail): (_, &[u8]) = match is_partial {
+                true => (b"\x81\xa6events\x83\xa4room", b"\xa7partial\xc3"),
+                false => (b"\x81\xa6events\x82\xa4room", b""),
+            };
+            output.extend_from_slice(head);
             msgpack::write_str(output, room);
             output.extend_from_slice(b"\xa5items");
             msgpack::write_array_len(output, item_count as u32);
-            (items, b"")
+            (items, tail)
         }
     };
     // The prefix moves ahead of the head before the items follow, so that they are copied only once.
@@ -88,15 +94,16 @@ mod tests {
         #[test]
         fn a_run_of_encoded_items_equals_the_encoded_frame(
             room in "(?s).{0,40}", fields in vec((0..1u64 << 53, any::<u32>(), "(?s).{0,9}", "(?s).{0,9}"), 1..40),
+            partial in any::<bool>(),
         ) {
             let items: Vec<_> = fields.into_iter().map(|(seq, index, name, text)| {
                 EventItem(Seq(seq), index, name.into(), Payload::from_value(&text).unwrap())
             }).collect();
-            let frame = ServerFrame::Events { room: room.as_str().into(), items: items.clone() };
+            let frame = ServerFrame::Events { room: room.as_str().into(), items: items.clone(), partial };
             for encoding in [Encoding::Json, Encoding::MessagePack] {
                 let (mut item_bytes, mut output, mut expected) = (Vec::new(), b"earlier".to_vec(), Vec::new());
                 items.iter().for_each(|item| append_event_item(encoding, item, &mut item_bytes).unwrap());
-                append_event_run(encoding, &room, items.len(), &item_bytes, &mut output, |length, output| {
+                append_event_run(encoding, &room, items.len(), &item_bytes, partial, &mut output, |length, output| {
                     output.extend(length.to_le_bytes());
                 });
                 encoding.encode(&frame, &mut expected).unwrap();

@@ -3,6 +3,7 @@
 //! One WebSocket message holds one frame: an object whose only key is the frame's name. A text
 //! message is JSON and a binary message is MessagePack; `hello` chooses the connection's encoding.
 
+use std::ops::Not;
 use std::sync::Arc;
 
 use curlew_types::{
@@ -12,15 +13,26 @@ use curlew_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::event_run::EventItem;
+use crate::field_types::FieldTypes;
 use crate::room_list::deserialize_rooms;
 
 /// The version that `hello` carries.
 pub const PROTOCOL_VERSION: u32 = 2;
-/// The other version that gateways serve. It has an `event` frame for each event, and no `events` frame.
-pub const SINGLE_EVENT_PROTOCOL_VERSION: u32 = 1;
 
 fn get_empty_arguments() -> Payload {
     Payload::EMPTY_OBJECT
+}
+
+/// The additions to the protocol that a client chooses in `hello`. A gateway ignores those that it lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Features {
+    /// An `events` frame is `partial` if more events of its last record may follow.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub record_ends: bool,
+    /// In JSON, a `joined` with a result has `fieldTypes`.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub field_types: bool,
 }
 
 /// A frame from a client. Queries, mutations, joins and resumes take their `id` from one counter.
@@ -34,6 +46,9 @@ pub enum ClientFrame {
         /// The caller's token, if it has one.
         #[serde(skip_serializing_if = "Option::is_none")]
         token: Option<String>,
+        /// The additions that the client understands.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        features: Option<Features>,
     },
     /// Replaces the token with one for the same subject, and checks each room's access again.
     Authenticate {
@@ -170,6 +185,9 @@ pub enum ServerFrame {
         /// The result of the join's query, read at `seq`.
         #[serde(default, skip_serializing_if = "Option::is_none", with = "inline::optional")]
         result: Option<Payload>,
+        /// The fields of the rows in `result` that JSON carries as text. See [`Features::field_types`].
+        #[serde(skip_serializing_if = "Option::is_none")]
+        field_types: Option<FieldTypes>,
         /// The record that `cursor` points into.
         seq: Seq,
         /// The stream's cursor.
@@ -181,20 +199,9 @@ pub enum ServerFrame {
         room: RoomAddress,
         /// The events, in commit order. Each one's position in the connection's epoch is the stream's cursor.
         items: Vec<EventItem>,
-    },
-    /// A committed event, in [`SINGLE_EVENT_PROTOCOL_VERSION`].
-    Event {
-        /// Its room.
-        room: RoomAddress,
-        /// Its declared name.
-        name: Arc<str>,
-        /// Its data.
-        #[serde(with = "inline")]
-        data: Payload,
-        /// Its record.
-        seq: Seq,
-        /// The stream's cursor.
-        cursor: Cursor,
+        /// Whether more events of the last item's record may follow. See [`Features::record_ends`].
+        #[serde(default, skip_serializing_if = "Not::not")]
+        partial: bool,
     },
     /// Events of `rooms` up to `seq` may be missing. It does not advance the cursor.
     Gap {
@@ -214,10 +221,10 @@ pub enum ServerFrame {
     },
     /// Proves that the gateway is alive, and advances the stream's cursor.
     Heartbeat {
-        /// The record that `cursor` points into.
+        /// The record that `cursor` is the end of.
         #[serde(skip_serializing_if = "Option::is_none")]
         seq: Option<Seq>,
-        /// The stream's cursor. Absent while the connection is in no room.
+        /// The stream's cursor. Absent while the connection is in no room, or its stream is inside a record.
         #[serde(skip_serializing_if = "Option::is_none")]
         cursor: Option<Cursor>,
         /// Cluster time.

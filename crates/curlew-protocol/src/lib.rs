@@ -4,6 +4,7 @@
 pub mod admin;
 pub mod codec;
 pub mod event_run;
+pub mod field_types;
 pub mod frame;
 pub mod http;
 pub mod link;

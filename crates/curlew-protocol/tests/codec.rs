@@ -14,7 +14,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const CLIENT_FRAMES: &[&str] = &[
-    r#"{"hello":{"version":1}}"#,
+    r#"{"hello":{"version":2}}"#,
+    r#"{"hello":{"version":2,"features":{"recordEnds":true,"fieldTypes":true}}}"#,
     r#"{"query":{"id":1,"name":"getJob","args":{"id":7,"tags":["a",null,1.5]},"after":"a-3"}}"#,
     r#"{"mutate":{"id":2,"name":"f","args":{},"session":"0000000000000000000000000000000f","epoch":"a","firstSentMs":1800000000000,"previous":0,"lowest":2}}"#,
     r#"{"join":{"id":3,"rooms":["zone:1"],"query":{"name":"list","args":{"zone":1}}}}"#,
@@ -24,9 +25,10 @@ const CLIENT_FRAMES: &[&str] = &[
 const SERVER_FRAMES: &[&str] = &[
     r#"{"reply":{"id":1,"result":null,"seq":3,"cursor":"a-3"}}"#,
     r#"{"reply":{"id":1,"error":{"source":"app","code":"c","message":"m","outcome":"rejected","data":[1]}}}"#,
+    r#"{"joined":{"id":1,"result":[],"fieldTypes":{"a":"bigint","b":"bytes"},"seq":3,"cursor":"a-3"}}"#,
     r#"{"joined":{"id":1,"seq":3,"cursor":"a-3"}}"#,
     r#"{"events":{"room":"zone:1","items":[[3,0,"assigned",{"id":7}],[4,1,"closed",null]]}}"#,
-    r#"{"event":{"room":"zone:1","name":"assigned","data":{"id":7},"seq":3,"cursor":"a-3-0"}}"#,
+    r#"{"events":{"room":"a","items":[[3,0,"b",0.5]],"partial":true}}"#,
     r#"{"gap":{"rooms":["zone:1"],"reason":"history_expired","seq":3}}"#,
 ];
 

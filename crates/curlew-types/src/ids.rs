@@ -120,6 +120,11 @@ impl Position {
     pub const fn end_of(seq: Seq) -> Self {
         Self { seq, index: u32::MAX }
     }
+
+    /// Returns whether it follows every event of its record.
+    pub const fn is_record_end(self) -> bool {
+        self.index == u32::MAX
+    }
 }
 
 /// A position together with its epoch. Clients treat its text as opaque.

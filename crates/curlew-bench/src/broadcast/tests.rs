@@ -44,7 +44,7 @@ fn create_item(schedule: &Schedule, index: usize) -> EventItem {
 
 fn encode_events(schedule: &Schedule, indexes: &[usize]) -> Vec<u8> {
     let items = indexes.iter().map(|&index| create_item(schedule, index)).collect();
-    encode_frame(&ServerFrame::Events { room: "channel:0".into(), items })
+    encode_frame(&ServerFrame::Events { room: "channel:0".into(), items, partial: false })
 }
 
 fn encode_event(schedule: &Schedule, index: usize) -> Vec<u8> {

@@ -69,15 +69,12 @@ impl ClientCore {
             (_, ServerFrame::Joined { id, result, cursor, .. }) => {
                 self.handle_joined(id, Joined { result, cursor })
             }
-            (_, ServerFrame::Events { room, items }) => {
+            (_, ServerFrame::Events { room, items, .. }) => {
                 for item in items {
                     let curlew_types::Event { position, room, name, data } = item.into_event(room.clone());
                     let cursor = Cursor { epoch: self.epoch, position };
                     self.handle_event(RoomEvent { room, name, data, cursor });
                 }
-            }
-            (_, ServerFrame::Event { room, name, data, cursor, .. }) => {
-                self.handle_event(RoomEvent { room, name, data, cursor });
             }
             (_, ServerFrame::Gap { rooms, reason, seq }) => self.handle_gap(rooms, reason, seq),
             (_, ServerFrame::Left { room, error }) => self.evict_room(&room, &convert_error_body(error)),

@@ -199,7 +199,11 @@ impl ClientCore {
     pub fn handle_connected(&mut self) {
         if let Phase::Connecting { .. } = self.phase {
             let token = self.token.take_for_hello();
-            self.commands.push_back(Command::Send(ClientFrame::Hello { version: PROTOCOL_VERSION, token }));
+            self.commands.push_back(Command::Send(ClientFrame::Hello {
+                version: PROTOCOL_VERSION,
+                token,
+                features: None,
+            }));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_client::{ClientCore, Command, CoreConfig, Notification, RequestId, SubscriptionItem};
+use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, ErrorBody, ServerFrame};
 use curlew_types::{CallError, Cursor, Epoch, Payload, RoomAddress, Seq, SystemCode};
 
@@ -34,12 +35,12 @@ pub fn create_reply(id: RequestId, code: Option<SystemCode>, seq: Option<u64>) -
 }
 
 pub fn create_joined(id: RequestId, seq: u64) -> ServerFrame {
-    ServerFrame::Joined { id, result: None, seq: Seq(seq), cursor: create_cursor(seq) }
+    ServerFrame::Joined { id, result: None, field_types: None, seq: Seq(seq), cursor: create_cursor(seq) }
 }
 
 pub fn create_event(room: &str, seq: u64) -> ServerFrame {
-    let (room, name, cursor) = (room.into(), "changed".into(), create_cursor(seq));
-    ServerFrame::Event { room, name, data: Payload::NULL, seq: Seq(seq), cursor }
+    let items = vec![EventItem(Seq(seq), 0, "changed".into(), Payload::NULL)];
+    ServerFrame::Events { room: room.into(), items, partial: false }
 }
 
 pub fn create_heartbeat(seq: Option<u64>) -> ServerFrame {

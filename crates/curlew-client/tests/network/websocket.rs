@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem};
 use curlew_protocol::Encoding;
+use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_types::{Cursor, Epoch, Payload, Seq, SystemCode};
 use futures_util::{SinkExt, StreamExt};
@@ -100,11 +101,11 @@ async fn unread_subscription_ends_with_overloaded_and_blocks_no_reply() {
     let (subscription, reply) = (client.join(vec!["a".into()], None), client.mutate("echo", Payload::NULL));
     let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
     let Some(ClientFrame::Join { id, rooms, .. }) = peer.receive_frame().await else { panic!("no join") };
-    peer.send_frame(ServerFrame::Joined { id, result: None, seq: SEQ, cursor: CURSOR }).await;
-    for _ in 0..3 {
-        let (room, name) = ("a".into(), "changed".into());
-        peer.send_frame(ServerFrame::Event { room, name, data: Payload::NULL, seq: SEQ, cursor: CURSOR })
-            .await;
+    peer.send_frame(ServerFrame::Joined { id, result: None, field_types: None, seq: SEQ, cursor: CURSOR })
+        .await;
+    for index in 0..3 {
+        let items = vec![EventItem(SEQ.next(), index, "changed".into(), Payload::NULL)];
+        peer.send_frame(ServerFrame::Events { room: "a".into(), items, partial: false }).await;
     }
     peer.echo_mutation().await;
     assert_eq!(reply.await.result, Ok(Payload::NULL));

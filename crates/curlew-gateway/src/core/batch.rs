@@ -7,7 +7,7 @@ use std::ops::Range;
 use curlew_types::Position;
 
 use super::rooms::{Listener, RoomKey, RoomTable};
-use crate::wire::Format;
+use crate::wire::{Format, RunEnd};
 
 /// A batch ends at the first run that takes it past this size.
 pub(super) const BATCH_BYTES: usize = 64 << 10;
@@ -18,6 +18,7 @@ struct Run {
     position: Position,
     /// Its part of the batch.
     offsets: Range<usize>,
+    end: RunEnd,
 }
 
 /// The scratch space that all of a shard's connections share.
@@ -42,6 +43,7 @@ impl Batch {
         rooms: &RoomTable,
         listener: &Listener,
         format: Format,
+        marks_record_ends: bool,
         limit: Position,
     ) {
         self.bytes.clear();
@@ -60,14 +62,23 @@ impl Batch {
         {
             let buffer = rooms.get_buffer(room);
             let run_limit = self.heads.peek().map_or(limit, |Reverse((position, ..))| *position);
-            let start = self.bytes.len();
-            let end_index =
-                buffer.append_run(format, index..buffer.count_through(run_limit), &mut self.bytes);
+            let (start, indexes, mut end) =
+                (self.bytes.len(), index..buffer.count_through(run_limit), RunEnd::Unmarked);
+            let max_end_index = indexes.end;
+            let classify_end = |end_index| {
+                let next = if end_index < max_end_index { buffer.get_position(end_index) } else { run_limit };
+                end = RunEnd::classify(marks_record_ends, buffer.get_position(end_index - 1), next);
+                end
+            };
+            let end_index = buffer.append_run(format, indexes, classify_end, &mut self.bytes);
             if end_index < buffer.count_through(limit) {
                 self.heads.push(Reverse((buffer.get_position(end_index), room, end_index)));
             }
-            self.runs
-                .push(Run { position: buffer.get_position(end_index - 1), offsets: start..self.bytes.len() });
+            self.runs.push(Run {
+                position: buffer.get_position(end_index - 1),
+                offsets: start..self.bytes.len(),
+                end,
+            });
         }
     }
 
@@ -77,9 +88,9 @@ impl Batch {
     }
 
     /// Finds the last run that starts within the first `written_bytes`. Returns the position of its last
-    /// event and the rest of its bytes, which must be written before anything else.
-    pub fn find_last_started(&self, written_bytes: usize) -> Option<(Position, &[u8])> {
+    /// event, its end, and the rest of its bytes, which must be written before anything else.
+    pub fn find_last_started(&self, written_bytes: usize) -> Option<(Position, RunEnd, &[u8])> {
         let run = self.runs.iter().rfind(|run| run.offsets.start < written_bytes)?;
-        Some((run.position, &self.bytes[written_bytes..run.offsets.end]))
+        Some((run.position, run.end, &self.bytes[written_bytes..run.offsets.end]))
     }
 }

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
-use curlew_protocol::frame::{ErrorBody, ServerFrame};
+use curlew_protocol::frame::{ErrorBody, Features, ServerFrame};
 use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
 use curlew_types::{CallError, Cursor, RoomAddress, SystemCode};
 use rand::Rng;
@@ -38,11 +38,14 @@ pub(super) enum Phase {
 
 pub(super) struct Connection {
     pub format: Format,
+    pub features: Features,
     pub phase: Phase,
     pub identity: Identity,
     /// A WebSocket's remote address, by which the rate of an anonymous caller is limited.
     pub address: IpAddr,
     pub listener: Listener,
+    /// Whether the client has chosen [`Features::record_ends`], and awaits the end of a record.
+    pub has_open_record: bool,
     pub reader: MessageReader,
     /// The share of the input pool that `reader` holds.
     pub input_reservation: Reservation,
@@ -84,6 +87,8 @@ pub struct EventStreamRequest {
     pub rooms: Vec<RoomAddress>,
     /// The cursor to resume from.
     pub after: Option<Cursor>,
+    /// Whether the stream has `end` events.
+    pub marks_record_ends: bool,
 }
 
 impl Core {
@@ -104,6 +109,7 @@ impl Core {
     /// Adds a Server-Sent Events connection. The core writes its whole HTTP response.
     pub fn open_event_stream(&mut self, now: Duration, request: EventStreamRequest) -> ConnectionId {
         let id = self.open_connection(now, Format::EventStream, request.identity);
+        self.connections[id].features.record_ends = request.marks_record_ends;
         let kind = match request.after {
             Some(cursor) => OperationKind::Resume { id: 0, cursor },
             None => OperationKind::Join { id: 0, query: None, after: None },
@@ -117,10 +123,12 @@ impl Core {
         self.now = now;
         let id = self.connections.insert(Connection {
             format,
+            features: Features::default(),
             phase: Phase::AwaitingHello,
             identity,
             address: Ipv4Addr::UNSPECIFIED.into(),
             listener: Listener::new(),
+            has_open_record: false,
             reader: MessageReader::default(),
             input_reservation: Reservation::default(),
             outbox: ByteQueue::default(),
@@ -208,8 +216,10 @@ impl Core {
         };
         let listener = &mut connection.listener;
         listener.skip_to(limit.position);
-        let cursor =
-            (listener.get_room_count() > 0).then_some(Cursor { position: listener.position, ..limit });
+        // Clients compare cursors by `seq`, so a heartbeat has none inside a record.
+        let has_cursor = listener.get_room_count() > 0 && listener.position.is_record_end();
+        let cursor = has_cursor.then_some(Cursor { position: listener.position, ..limit });
+        connection.has_open_record &= !has_cursor;
         let time_ms = self.upstream.get_cluster_time_ms(self.now);
         self.send_frame(
             id,

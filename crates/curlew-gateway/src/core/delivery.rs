@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use curlew_protocol::Encoding;
+use curlew_protocol::field_types::read_field_types;
 use curlew_protocol::frame::ServerFrame;
-use curlew_types::{Cursor, Position};
+use curlew_types::{Cursor, Payload, Position};
 use rand::Rng;
 
 use super::batch::BATCH_BYTES;
@@ -12,7 +14,7 @@ use super::history::HistoryState;
 use super::schedule::{Entry, FlushState, Priority};
 use super::{ConnectionId, Core};
 use crate::sse;
-use crate::wire::Format;
+use crate::wire::{Format, RunEnd};
 
 /// The paced writes that one [`Core::flush`] makes at least, if they are due. Input is read between
 /// flushes, so this bounds how long a sweep delays a reply.
@@ -101,7 +103,15 @@ impl Core {
         let bytes = match event_limit {
             Some(limit) => {
                 self.rooms.encode_unread_rooms(listener, format, limit.epoch);
-                self.batch.fill(outbox.as_slice(), &self.rooms, listener, format, limit.position);
+                let marks_record_ends = connection.features.record_ends;
+                self.batch.fill(
+                    outbox.as_slice(),
+                    &self.rooms,
+                    listener,
+                    format,
+                    marks_record_ends,
+                    limit.position,
+                );
                 self.batch.as_slice()
             }
             None => outbox.as_slice(),
@@ -117,11 +127,15 @@ impl Core {
         outbox.consume(consumed_bytes);
         self.outbox_bytes -= consumed_bytes;
         if let Some(limit) = event_limit {
+            if let Some((position, end, rest)) = self.batch.find_last_started(written_bytes) {
+                listener.position = position;
+                connection.has_open_record = end == RunEnd::InsideRecord;
+                if !rest.is_empty() {
+                    self.outbox_bytes += outbox.append(|bytes| bytes.extend_from_slice(rest));
+                }
+            }
             if is_written && self.batch.is_complete() {
                 listener.position = limit.position;
-            } else if let Some((position, rest)) = self.batch.find_last_started(written_bytes) {
-                listener.position = position;
-                self.outbox_bytes += outbox.append(|bytes| bytes.extend_from_slice(rest));
             }
         }
         self.rooms.park_memberships(listener);
@@ -140,7 +154,11 @@ impl Core {
 
     /// Arranges for connection `id` to get its next events, from the buffers or from the history.
     pub(super) fn continue_stream(&mut self, id: ConnectionId, priority: Priority) {
-        if self.connections.get(id).is_none_or(|connection| !connection.listener.has_unread()) {
+        let Some(connection) = self.connections.get(id) else { return };
+        if !connection.listener.has_unread() {
+            if connection.has_open_record {
+                self.end_open_record(id);
+            }
             return;
         }
         let limit = self.get_stream_limit(id);
@@ -155,6 +173,41 @@ impl Core {
             connection.history_state = HistoryState::Queued;
             self.history.push(id);
         }
+    }
+
+    /// Tells connection `id`, which has no event to read, that its open record has ended, or waits for an end.
+    /// This is rare: the record's last event usually says so, but a page or a resume may stop just short of
+    /// the end, and a room with more of its events may be left.
+    fn end_open_record(&mut self, id: ConnectionId) {
+        let Some(limit) = self.get_stream_limit(id) else { return };
+        let connection = &mut self.connections[id];
+        let position = connection.listener.position.max(limit.position);
+        if connection.listener.get_room_count() == 0 {
+            connection.has_open_record = false;
+        } else if position.is_record_end() {
+            self.send_heartbeat(id);
+        } else {
+            self.waiting_joins.insert((Position::end_of(position.seq), id));
+        }
+    }
+
+    /// Queues the `joined` frame from whose `cursor` the stream of connection `id` continues.
+    pub(super) fn send_joined(
+        &mut self,
+        id: ConnectionId,
+        frame_id: u64,
+        cursor: Cursor,
+        result: Option<Payload>,
+    ) {
+        let connection = &mut self.connections[id];
+        connection.has_open_record = connection.features.record_ends && !cursor.position.is_record_end();
+        let needs_types =
+            connection.features.field_types && connection.format == Format::WebSocket(Encoding::Json);
+        // An invalid result fails when the frame is encoded.
+        let field_types =
+            result.as_ref().filter(|_| needs_types).and_then(|rows| read_field_types(rows).ok());
+        let seq = cursor.position.seq;
+        self.send_frame(id, &ServerFrame::Joined { id: frame_id, result, field_types, seq, cursor });
     }
 
     /// Queues `frame` behind the events that connection `id` has been given so far.

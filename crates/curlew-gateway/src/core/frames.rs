@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
-use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, SINGLE_EVENT_PROTOCOL_VERSION};
+use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION};
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
@@ -128,7 +128,10 @@ impl Core {
         }
         let to_arguments = |payload| Arguments { payload, dialect: encoding.dialect() };
         match frame {
-            ClientFrame::Hello { version, token } => self.handle_hello(id, encoding, version, token)?,
+            ClientFrame::Hello { version, token, features } => {
+                self.connections[id].features = features.unwrap_or_default();
+                self.handle_hello(id, version, token)?;
+            }
             ClientFrame::Authenticate { token } => self.authenticate_connection(id, token)?,
             ClientFrame::Query { id: frame_id, name, args, after } => {
                 self.forward_call(id, frame_id, name, to_arguments(args), CallMode::Query { after });
@@ -178,13 +181,10 @@ impl Core {
     fn handle_hello(
         &mut self,
         id: ConnectionId,
-        encoding: Encoding,
         version: u32,
         token: Option<String>,
     ) -> Result<(), CallError> {
-        if version == SINGLE_EVENT_PROTOCOL_VERSION {
-            self.connections[id].format = Format::SingleEventWebSocket(encoding);
-        } else if version != PROTOCOL_VERSION {
+        if version != PROTOCOL_VERSION {
             let message =
                 format!("protocol version {version} is not supported; use version {PROTOCOL_VERSION}");
             return Err(create_malformed_error(message));

@@ -9,6 +9,7 @@ use curlew_types::{Event, Gap, Position};
 use super::requests::{Requester, measure_rooms};
 use super::schedule::{Priority, RateLimiter};
 use super::{ConnectionId, Core};
+use crate::wire::RunEnd;
 
 /// The event data that one page holds.
 const PAGE_BYTES: u32 = 128 << 10;
@@ -123,17 +124,27 @@ impl Core {
         }
         let connection = &self.connections[connection_id];
         let (format, start) = (connection.format, connection.listener.position);
-        let mut end = through.min(limit.position).max(start);
+        let end = through.min(limit.position).max(start);
         let count_through = |position| events.partition_point(|event| event.position <= position);
         let events = &events[count_through(start)..count_through(end)];
+        let marks_record_ends = connection.features.record_ends;
+        let classify_end = |index: usize| {
+            let next = events.get(index + 1).map_or(end, |event| event.position);
+            RunEnd::classify(marks_record_ends, events[index].position, next)
+        };
+        let mut event_count = 0;
         self.append_output(connection_id, Priority::Backlog, |bytes| {
-            let event_count = format.encode_events(events, limit.epoch, MAX_PAGE_FRAME_BYTES, bytes);
-            if event_count < events.len() {
-                end = events[event_count - 1].position;
-            }
+            event_count =
+                format.encode_events(events, limit.epoch, MAX_PAGE_FRAME_BYTES, classify_end, bytes);
         });
-        let listener = &mut self.connections[connection_id].listener;
-        listener.position = end;
-        self.rooms.park_memberships(listener);
+        let connection = &mut self.connections[connection_id];
+        connection.listener.position = end;
+        if let Some(last_index) = event_count.checked_sub(1) {
+            connection.has_open_record = classify_end(last_index) == RunEnd::InsideRecord;
+            if event_count < events.len() {
+                connection.listener.position = events[last_index].position;
+            }
+        }
+        self.rooms.park_memberships(&mut connection.listener);
     }
 }

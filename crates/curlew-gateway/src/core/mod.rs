@@ -109,7 +109,7 @@ pub struct Core {
     connections: SlotMap<ConnectionId, Connection>,
     timers: BTreeSet<(Duration, ConnectionId)>,
     awaiting_stream: BTreeSet<ConnectionId>,
-    /// Connections whose operation may finish once the frontier is at the position.
+    /// Connections whose operation or open record may finish once the frontier is at the position.
     waiting_joins: BTreeSet<(Position, ConnectionId)>,
     flush_queue: FlushQueue,
     history: HistoryQueue,

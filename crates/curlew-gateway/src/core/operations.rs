@@ -300,10 +300,7 @@ impl Core {
         start: Cursor,
         result: Option<Payload>,
     ) {
-        self.send_frame(
-            id,
-            &ServerFrame::Joined { id: frame_id, result, seq: start.position.seq, cursor: start },
-        );
+        self.send_joined(id, frame_id, start, result);
         // No history page is awaited here: the listener has reached its hold, or is in no room.
         let listener = &mut self.connections[id].listener;
         listener.position = start.position;

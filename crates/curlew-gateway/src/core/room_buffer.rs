@@ -6,7 +6,7 @@ use std::ops::Range;
 use curlew_types::{Epoch, Event, Position};
 
 use super::byte_queue::ByteQueue;
-use crate::wire::{Format, MAX_RUN_BYTES};
+use crate::wire::{EncodedRun, Format, MAX_RUN_BYTES, RunEnd};
 
 /// The output of [`Format::encode_item`] for the buffer's first `ends.len()` events.
 struct EncodedItems {
@@ -114,11 +114,23 @@ impl RoomBuffer {
     }
 
     /// Appends the frames of one run of the encoded events in `indexes`, and returns the end of that run.
-    pub fn append_run(&self, format: Format, indexes: Range<usize>, output: &mut Vec<u8>) -> usize {
+    /// `classify_end` gets that end.
+    pub fn append_run(
+        &self,
+        format: Format,
+        indexes: Range<usize>,
+        classify_end: impl FnOnce(usize) -> RunEnd,
+        output: &mut Vec<u8>,
+    ) -> usize {
         let items = &self.encodings[self.find_encoding(format).expect("the events are encoded")];
         let (start, end) = (indexes.start, items.find_run_end(indexes));
-        let bytes = &items.bytes.as_slice()[items.get_start(start)..items.get_start(end)];
-        format.append_items(&self.events[end - 1], end - start, bytes, output);
+        let run = EncodedRun {
+            last_event: &self.events[end - 1],
+            item_count: end - start,
+            items: &items.bytes.as_slice()[items.get_start(start)..items.get_start(end)],
+            end: classify_end(end),
+        };
+        format.append_run(run, output);
         end
     }
 }

@@ -7,7 +7,7 @@ use curlew_types::{Cursor, Event, Gap, GapReason, Position, Seq};
 
 use super::output::DisconnectReason;
 use super::rooms::RoomKey;
-use super::schedule::FlushState;
+use super::schedule::{FlushState, Priority};
 use super::{ConnectionId, Core};
 
 /// An acknowledgement costs a write here and a wake-up on the node, so each covers this much of the window.
@@ -141,6 +141,7 @@ impl Core {
         }
         for id in ids {
             self.advance_operations(id);
+            self.continue_stream(id, Priority::Urgent);
         }
     }
 }

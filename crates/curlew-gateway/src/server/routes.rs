@@ -307,7 +307,7 @@ impl Router {
         request: &Request<&mut IncomingBody>,
         client: Client,
     ) -> Result<Routed, CallError> {
-        let EventStreamQuery { rooms, after, access_token } =
+        let EventStreamQuery { rooms, after, access_token, marks_record_ends } =
             EventStreamQuery::parse(request.uri().query().unwrap_or_default());
         let identity = self.authenticate(client, request.headers(), access_token.as_deref()).await?;
         if rooms.is_empty() {
@@ -331,7 +331,12 @@ impl Router {
                 sse::RETRY_RANGE_MS,
             ))));
         }
-        Ok(Routed::Handover(Handover::EventStream(EventStreamRequest { identity, rooms, after })))
+        Ok(Routed::Handover(Handover::EventStream(EventStreamRequest {
+            identity,
+            rooms,
+            after,
+            marks_record_ends,
+        })))
     }
 }
 

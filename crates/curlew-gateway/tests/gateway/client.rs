@@ -5,13 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_gateway::FrameDecoder;
 use curlew_gateway::core::ConnectionId;
 use curlew_protocol::Encoding;
-use curlew_protocol::frame::ServerFrame;
-use curlew_types::{Cursor, Epoch, Event, GapReason, RoomAddress, Seq};
+use curlew_protocol::event_run::EventItem;
+use curlew_protocol::frame::{Features, ServerFrame};
+use curlew_types::{Cursor, Epoch, Event, GapReason, Position, RoomAddress, Seq};
 
 use crate::model::{Cluster, to_payload};
 
 pub struct Client {
     pub encoding: Encoding,
+    pub features: Features,
+    /// Whether its last `events` frame was partial, and no frame has ended that record since.
+    pub has_open_record: bool,
     pub connection: Option<ConnectionId>,
     /// How many more bytes its socket accepts.
     pub capacity_bytes: usize,
@@ -36,9 +40,11 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(encoding: Encoding) -> Self {
+    pub fn new(encoding: Encoding, features: Features) -> Self {
         Self {
             encoding,
+            features,
+            has_open_record: false,
             connection: None,
             capacity_bytes: usize::MAX,
             write_count: 0,
@@ -87,28 +93,28 @@ impl Client {
         byte_count
     }
 
-    /// Turns an `events` frame into one `event` frame for each item.
+    /// Turns an `events` frame into one frame for each item.
     fn split_events(&mut self, frame: ServerFrame) -> Vec<ServerFrame> {
         if let ServerFrame::Welcome { epoch, .. } = frame {
             self.epoch = epoch;
         }
-        let ServerFrame::Events { room, items } = frame else { return vec![frame] };
+        let ServerFrame::Events { room, items, partial } = frame else { return vec![frame] };
         assert!(!items.is_empty(), "an events frame of {room} has no item");
-        let events = items.into_iter().map(|item| item.into_event(room.clone()));
-        let create_frame = |Event { position, room, name, data }| ServerFrame::Event {
-            room,
-            name,
-            data,
-            seq: position.seq,
-            cursor: Cursor { epoch: self.epoch, position },
+        assert!(self.features.record_ends || !partial, "partial was not chosen in hello");
+        let create_frame = |(index, item): (usize, &EventItem)| ServerFrame::Events {
+            room: room.clone(),
+            items: vec![item.clone()],
+            partial: items.get(index + 1).map_or(partial, |next| next.0 == item.0),
         };
-        events.map(create_frame).collect()
+        items.iter().enumerate().map(create_frame).collect()
     }
 
     fn check_frame(&mut self, cluster: &Cluster, frame: &ServerFrame) {
         match frame {
             _ if self.is_resume_refused => {}
-            ServerFrame::Event { room, data, seq, cursor, .. } => {
+            ServerFrame::Events { room, items, partial } => {
+                let Event { position, data, .. } = &items[0].clone().into_event(room.clone());
+                let cursor = &Cursor { epoch: self.epoch, position: *position };
                 assert!(
                     self.rooms.contains(room) || self.left_rooms.contains(room),
                     "not in the room: {frame:?}"
@@ -117,18 +123,24 @@ impl Client {
                 let event = cluster.iterate_events(previous, cursor.position).last();
                 let event = event.unwrap_or_else(|| panic!("{frame:?} does not follow {previous:?}"));
                 assert_eq!((event.position, &event.room, &event.data), (cursor.position, room, data));
-                assert_eq!(*seq, cursor.position.seq);
                 self.advance_cursor(cluster, *cursor, true);
+                self.has_open_record = *partial;
+                if self.features.record_ends && !partial {
+                    self.check_skipped_events(cluster, *position, Position::end_of(position.seq), false);
+                }
             }
-            ServerFrame::Joined { id, result, seq, cursor } => {
+            ServerFrame::Joined { id, result, seq, cursor, .. } => {
                 assert!(
                     result.as_ref().is_none_or(|result| *result == to_payload(seq.0.into())),
                     "{frame:?}"
                 );
                 self.advance_cursor(cluster, *cursor, false);
+                self.has_open_record &= !cursor.position.is_record_end();
                 self.rooms.extend(self.joins.remove(id).unwrap());
             }
             ServerFrame::Heartbeat { cursor: Some(cursor), .. } => {
+                assert!(cursor.position.is_record_end(), "{frame:?}");
+                self.has_open_record = false;
                 self.advance_cursor(cluster, *cursor, false)
             }
             ServerFrame::Gap { rooms, reason: GapReason::HistoryExpired, seq } => {
@@ -159,12 +171,16 @@ impl Client {
             cursor.epoch == previous.epoch && cursor.position >= previous.position,
             "{cursor} after {previous}"
         );
-        for event in cluster.iterate_events(previous.position, cursor.position) {
-            let is_delivered = is_event && event.position == cursor.position;
+        self.check_skipped_events(cluster, previous.position, cursor.position, is_event);
+    }
+
+    fn check_skipped_events(&self, cluster: &Cluster, start: Position, end: Position, is_event: bool) {
+        for event in cluster.iterate_events(start, end) {
+            let is_delivered = is_event && event.position == end;
             let is_in_gap = self.gaps.get(&event.room).is_some_and(|&through| event.position.seq <= through);
             assert!(
                 is_delivered || is_in_gap || !self.rooms.contains(&event.room),
-                "{cursor} skips {event:?}"
+                "{end:?} skips {event:?}"
             );
         }
     }
@@ -177,8 +193,7 @@ impl Client {
             ServerFrame::Reply { error: Some(error), .. } => Some(format!("error {}", error.code)),
             ServerFrame::Reply { seq, .. } => Some(format!("result {}", seq.unwrap())),
             ServerFrame::Joined { seq, .. } => Some(format!("joined {seq}")),
-            ServerFrame::Events { .. } => unreachable!("`receive` splits it"),
-            ServerFrame::Event { room, seq, .. } => Some(format!("{room} {seq}")),
+            ServerFrame::Events { room, items, .. } => Some(format!("{room} {}", items[0].0)),
             ServerFrame::Gap { rooms, reason, seq } => {
                 Some(format!("gap {} {reason:?} {seq}", rooms.join(",")))
             }

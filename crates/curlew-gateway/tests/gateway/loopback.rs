@@ -153,7 +153,7 @@ pub struct TestSocket<S = TcpStream>(pub WebSocket<S>);
 impl<S: Read + Write> TestSocket<S> {
     /// Says `hello` in JSON, and joins `room`.
     pub fn join_room(mut self, room: &str) -> Self {
-        self.send_json(json!({ "hello": { "version": 1 } }));
+        self.send_json(json!({ "hello": { "version": 2 } }));
         self.send_json(json!({ "join": { "id": 1, "rooms": [room] } }));
         self.read_json("welcome");
         self.read_json("joined");
@@ -174,6 +174,17 @@ impl<S: Read + Write> TestSocket<S> {
                 return frame[name].take();
             }
         }
+    }
+
+    /// Reads `events` frames until they have held `count` items, and returns the `seq` of each.
+    #[track_caller]
+    pub fn read_event_seqs(&mut self, count: usize) -> Vec<u64> {
+        let mut seqs = Vec::new();
+        while seqs.len() < count {
+            let frame = self.read_json("events");
+            seqs.extend(frame["items"].as_array().unwrap().iter().map(|item| item[0].as_u64().unwrap()));
+        }
+        seqs
     }
 
     #[track_caller]

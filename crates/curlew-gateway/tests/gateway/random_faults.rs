@@ -116,6 +116,7 @@ fn check_recovery(simulation: &mut Simulation, has_heartbeats: bool) {
     let end = Cursor::end_of(simulation.cluster.epoch, simulation.cluster.get_last_seq());
     for client in &mut simulation.clients {
         assert!(client.joins.is_empty(), "a join is unanswered");
+        assert!(!client.has_open_record || client.rooms.is_empty(), "a record has no end");
         client.advance_cursor(&simulation.cluster, end, false);
         simulation.core.remove_connection(client.connection.take().unwrap());
     }
@@ -140,7 +141,7 @@ fn check_replies(simulation: &Simulation, can_expire_history: bool) {
                     );
                 }
                 ServerFrame::Gap { .. } => assert!(can_expire_history, "needless {frame:?}"),
-                ServerFrame::Event { room, .. } => assert_ne!(&**room, "private"),
+                ServerFrame::Events { room, .. } => assert_ne!(&**room, "private"),
                 ServerFrame::Closed { .. } => panic!("unexpected {frame:?}"),
                 _ => {}
             }

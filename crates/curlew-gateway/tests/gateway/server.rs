@@ -183,9 +183,8 @@ fn json_websocket_calls_listens_and_closes() {
     } }));
     assert_eq!(socket.read_json("reply"), json!({ "id": 2, "result": null, "seq": 1, "cursor": "1-1" }));
     gateway.cluster.lock().commit(&["a"], &json!({ "jobId": 7 }));
-    let expected =
-        json!({ "room": "a", "name": "changed", "data": { "jobId": 7 }, "seq": 2, "cursor": "1-2-0" });
-    assert_eq!(socket.read_json("event"), expected);
+    let expected = json!({ "room": "a", "items": [[2, 0, "changed", { "jobId": 7 }]] });
+    assert_eq!(socket.read_json("events"), expected);
     socket.send_json(json!({ "ping": {} }));
     assert_eq!(socket.read_json("heartbeat")["cursor"], "1-2");
     socket.0.send(Message::Ping("payload".into())).unwrap();
@@ -198,7 +197,9 @@ fn json_websocket_calls_listens_and_closes() {
 fn hello_that_arrives_with_the_handshake_chooses_messagepack() {
     let gateway = TestGateway::start(|_| {});
     let mut hello = Vec::new();
-    Encoding::MessagePack.encode(&ClientFrame::Hello { version: 1, token: None }, &mut hello).unwrap();
+    Encoding::MessagePack
+        .encode(&ClientFrame::Hello { version: 2, token: None, features: None }, &mut hello)
+        .unwrap();
     let handshake = b"GET /v1/ws HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
     let mut stream = gateway.connect();
@@ -224,8 +225,9 @@ fn malformed_frames_get_closed() {
     let cases = [
         ("{".to_owned(), "malformed_request", 1008),
         (json!({ "ping": {} }).to_string(), "malformed_request", 1008),
+        (json!({ "hello": { "version": 1 } }).to_string(), "malformed_request", 1008),
         (json!({ "hello": { "version": 3 } }).to_string(), "malformed_request", 1008),
-        (json!({ "hello": { "version": 1, "token": "x" } }).to_string(), "invalid_token", 1008),
+        (json!({ "hello": { "version": 2, "token": "x" } }).to_string(), "invalid_token", 1008),
         (" ".repeat(MAX_REQUEST_BYTES + 1), "request_too_large", 1009),
     ];
     for (text, expected_code, expected_close_code) in cases {
@@ -268,12 +270,12 @@ fn stalled_listener_delays_nobody_and_later_catches_up() {
     for seq in 1..=2_000 {
         gateway.cluster.lock().commit(&["a"], &json!("x".repeat(5_000)));
         if seq % 20 == 0 {
-            (seq - 19..=seq).for_each(|expected| assert_eq!(healthy.read_json("event")["seq"], expected));
+            assert_eq!(healthy.read_event_seqs(20), Vec::from_iter(seq - 19..=seq));
             stalled.send_json(json!({ "ping": {} }));
             healthy.send_json(json!({ "ping": {} }));
         }
     }
-    (1..=2_000).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
+    assert_eq!(stalled.read_event_seqs(2_000), Vec::from_iter(1..=2_000));
     assert!(gateway.cluster.lock().history_page_count > 0);
 }
 
@@ -285,9 +287,9 @@ pub fn check_small_writes_to_a_full_socket<S: Read + Write>(
     let (mut stalled, mut healthy) = (open_listener(), open_listener());
     for seq in 1..=150 {
         gateway.cluster.lock().commit(&["a"], &json!("x".repeat(10_000)));
-        assert_eq!(healthy.read_json("event")["seq"], seq);
+        assert_eq!(healthy.read_event_seqs(1), [seq]);
     }
-    (1..=150).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
+    assert_eq!(stalled.read_event_seqs(150), Vec::from_iter(1..=150));
 }
 
 #[test]

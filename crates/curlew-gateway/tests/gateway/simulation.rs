@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_gateway::GatewayConfig;
 use curlew_gateway::core::{Core, LinkId, Output};
 use curlew_protocol::Encoding;
-use curlew_protocol::frame::{ClientFrame, JoinQuery, PROTOCOL_VERSION};
+use curlew_protocol::frame::{ClientFrame, Features, JoinQuery, PROTOCOL_VERSION};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_types::{Payload, RoomAddress, SessionId};
 use rand::{Rng, SeedableRng};
@@ -141,7 +141,8 @@ impl Simulation {
     /// Adds a client, connects it, and returns its index.
     pub fn add_client(&mut self, token: Option<String>) -> usize {
         let index = self.clients.len();
-        self.clients.push(Client::new([Encoding::Json, Encoding::MessagePack][index % 2]));
+        let features = Features { record_ends: index % 3 < 2, ..Features::default() };
+        self.clients.push(Client::new([Encoding::Json, Encoding::MessagePack][index % 2], features));
         self.reconnect(index, token);
         index
     }
@@ -154,7 +155,8 @@ impl Simulation {
         }
         client.attach(self.core.open_websocket(self.now, [127, 0, 0, 1].into(), &[]));
         let (rooms, cursor): (Vec<_>, _) = (client.rooms.iter().cloned().collect(), client.cursor);
-        self.send(index, ClientFrame::Hello { version: PROTOCOL_VERSION, token });
+        let features = Some(client.features);
+        self.send(index, ClientFrame::Hello { version: PROTOCOL_VERSION, token, features });
         if let Some(cursor) = cursor.filter(|_| !rooms.is_empty()) {
             let id = self.register_join(index, &rooms);
             self.clients[index].resume_id = Some(id);

@@ -85,7 +85,7 @@ fn every_transport_works_over_tls_and_ends_with_close_notify() {
     socket.send_json(json!({ "query": { "id": 2, "name": "readSeq", "args": { "text": text } } }));
     assert_eq!(socket.read_json("reply")["id"], 2);
     server.gateway.cluster.lock().commit(&["a"], &json!(text));
-    assert_eq!(socket.read_json("event")["data"], text);
+    assert_eq!(socket.read_json("events")["items"][0][3], text);
     assert!(events.read_event().concat().contains(&text));
 
     server.gateway.handle.take().unwrap().drain();
@@ -102,7 +102,7 @@ fn stalled_tls_listener_later_gets_every_event() {
         server.gateway.cluster.lock().commit(&["a"], &json!("x".repeat(5_000)));
     }
     std::thread::sleep(Duration::from_millis(300));
-    (151..=2_150).for_each(|expected| assert_eq!(stalled.read_json("event")["seq"], expected));
+    assert_eq!(stalled.read_event_seqs(2_000), Vec::from_iter(151..=2_150));
 }
 
 #[test]
@@ -129,5 +129,5 @@ fn reload_keeps_the_old_pair_until_the_new_one_is_complete_and_keeps_connections
     server.replace_file("key", &renewed.signing_key.serialize_pem()).unwrap();
     assert!(server.connect(&server.pair).is_err() && server.connect(&renewed).is_ok());
     server.gateway.cluster.lock().commit(&["a"], &json!(1));
-    assert_eq!(socket.read_json("event")["seq"], 1);
+    assert_eq!(socket.read_event_seqs(1), [1]);
 }

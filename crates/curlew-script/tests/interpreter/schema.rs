@@ -165,6 +165,7 @@ fn rooms_get_each_published_row_once_and_a_removal_when_it_leaves() {
     ];
     let cases = steps.each_ref().map(|(body, expected, _)| (*body, *expected));
     let mut fixture = deploy_cases(declarations, &cases);
+    assert_eq!(&*fixture.events.remove(0).room, "$deploys");
     for (index, (body, expected, expected_events)) in steps.iter().enumerate() {
         check_result(fixture.call(&format!("case{index}"), "{}"), expected, body);
         let events = fixture.events.drain(..);

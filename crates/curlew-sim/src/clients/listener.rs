@@ -58,6 +58,7 @@ impl World {
         listener.floor = ReadFloor(self.checker.newest_cursor);
         listener.unparsed.clear();
         let request = EventStreamRequest {
+            marks_record_ends: false,
             identity: Identity { auth, expires_ms },
             rooms: listener.rooms.clone(),
             after: listener.stream.as_ref().map(|stream| stream.cursor),
@@ -126,7 +127,7 @@ impl World {
             ("closed", _, Some(stream)) if data["code"] == "token_revoked" => {
                 listener.revoked_cursors.push(stream.cursor)
             }
-            ("unavailable", ..) => {}
+            ("unavailable", ..) | ("heartbeat", None, _) => {}
             _ => panic!("listener {index} got an unexpected event: {block:?}"),
         }
     }

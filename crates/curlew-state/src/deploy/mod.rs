@@ -9,7 +9,8 @@ use std::sync::Arc;
 use curlew_btree::{Direction, Forest, KeyRange};
 use curlew_types::limits::MAX_CATALOG_BYTES;
 use curlew_types::{
-    CallError, Catalog, DeployPlan, IndexSchema, Manifest, Payload, Seq, SystemCode, TableSchema, plan_deploy,
+    CallError, Catalog, DEPLOY_EVENT, DeployPlan, IndexSchema, Manifest, Payload, Seq, SystemCode,
+    TableSchema, plan_deploy,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -132,6 +133,9 @@ impl Overlay {
 
     fn push_deploy_effects(&mut self, time_ms: u64, catalog: &Catalog, code: &str, source_map: &str) {
         self.effects.push(&Effect::Deploy { catalog: &encode_value(catalog), code, source_map });
+        for room in self.base().catalog().list_deploy_rooms().collect::<Vec<_>>() {
+            self.effects.push(&Effect::Emit { room: &room, name: DEPLOY_EVENT, data: &Payload::NULL.0 });
+        }
         for effect in list_cron_effects(&self.store, catalog, time_ms.max(self.time_ms())) {
             self.effects.push(&effect);
         }

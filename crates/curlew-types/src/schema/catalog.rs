@@ -5,6 +5,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::builtins::find_builtin_procedure;
+use super::deploy_rooms::DEPLOYS_ROOM;
 use super::room::ADDRESS_SEPARATOR;
 use super::{CronSchedule, Name, Procedure, RetryPolicy, Room, Type};
 use crate::limits::MAX_IDENTIFIER_BYTES;
@@ -113,6 +114,9 @@ impl Catalog {
         }
         let (name, key_text) =
             address.split_once(ADDRESS_SEPARATOR).map_or((address, None), |(name, key)| (name, Some(key)));
+        if name == DEPLOYS_ROOM {
+            return Ok((self.get_deploy_room(key_text)?, Payload::NULL));
+        }
         let Some(&index) = self.room_indexes.get(name) else {
             return Err(create_error(format!("the application has no room named {name:?}")));
         };

@@ -7,6 +7,7 @@ pub(crate) mod check;
 mod compatibility;
 mod cron;
 mod deploy;
+mod deploy_rooms;
 mod evolve;
 mod manifest;
 mod references;
@@ -22,6 +23,7 @@ pub use catalog::{Catalog, TaskId, TaskSchema};
 pub use check::{check_payload, check_value};
 pub use cron::{CronSchedule, DEFAULT_TIME_ZONE, ScheduleError, find_time_zone};
 pub use deploy::{DeployError, DeployPlan, IndexChange, TaskChange, plan_deploy};
+pub use deploy_rooms::{DEPLOY_EVENT, DEPLOYS_ROOM};
 pub use manifest::{
     IndexDefinition, Manifest, PrimaryKey, Procedure, ProcedureKind, ReferenceDefinition, RetryPolicy,
     TableDefinition, TaskDefinition,

@@ -6,8 +6,8 @@ use super::check::check_value_at_depth;
 use super::references::validate_references;
 use super::room::ADDRESS_SEPARATOR;
 use super::{
-    CHANGE_EVENT, Field, Manifest, Name, RESERVED_PREFIX, Room, RoomKey, TableDefinition, TaskDefinition,
-    Type,
+    CHANGE_EVENT, DEPLOYS_ROOM, Field, Manifest, Name, RESERVED_PREFIX, Room, RoomKey, TableDefinition,
+    TaskDefinition, Type,
 };
 use crate::limits::{MAX_ENUM_VALUES, MAX_FIELDS_PER_TYPE, MAX_NAME_BYTES, MAX_NESTING_DEPTH};
 use crate::{DeployError, Dialect, Payload};
@@ -164,6 +164,9 @@ fn validate_room(room: &mut Room) -> Validation {
     let name = &room.name;
     require(!room.address_name.contains(ADDRESS_SEPARATOR), name, || {
         format!("the room name {:?} contains {ADDRESS_SEPARATOR:?}", room.address_name)
+    })?;
+    require(*room.address_name != *DEPLOYS_ROOM, name, || {
+        format!("the room name {DEPLOYS_ROOM} is reserved")
     })?;
     require(room.get_event(CHANGE_EVENT).is_none(), name, || {
         format!("the event name {CHANGE_EVENT} is reserved")

@@ -41,7 +41,7 @@ fn a_malformed_frame_closes_only_its_connection() {
     for frame in [r#"{"mutate":{"name":"increment"}}"#, "not json"] {
         let (mut socket, _) =
             tungstenite::connect(format!("ws://{}/v1/ws", cluster.nodes()[0].address())).unwrap();
-        socket.send(Message::text(r#"{"hello":{"version":1}}"#)).unwrap();
+        socket.send(Message::text(r#"{"hello":{"version":2}}"#)).unwrap();
         assert_contains(socket.read().unwrap(), "welcome");
         socket.send(Message::text(frame)).unwrap();
         let mut frames = std::iter::from_fn(|| socket.read().ok()).map(|message| message.to_string());
