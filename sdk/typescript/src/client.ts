@@ -11,7 +11,6 @@ import {
 import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
 import {
   type Call,
-  type EventsFrame,
   getPosition,
   type JoinedFrame,
   MAX_NAME_BYTES,
@@ -22,6 +21,7 @@ import {
   type ServerFrame,
   type WelcomeFrame,
 } from "./protocol.ts";
+import { RecordAssembler, type StreamEvent } from "./records.ts";
 import { type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
 import type { SavedState } from "./stored-value.ts";
@@ -89,6 +89,7 @@ export class CurlewClient {
   private readonly transport: Transport;
   private readonly requests: Requests;
   private readonly rooms = new Rooms((rooms) => this.transport.sendFrame({ leave: { rooms } }));
+  private readonly records = new RecordAssembler((seq, events) => this.deliverRecord(seq, events));
   private currentState: ConnectionState = { status: "connecting" };
   private readonly stateListeners = new Set<(state: ConnectionState) => void>();
   private node = "";
@@ -271,9 +272,9 @@ export class CurlewClient {
     const listener: JoinOptions<unknown> = {
       ...subscription,
       timeoutMs: Infinity,
-      onJoined(result, seq) {
+      onJoined(...values) {
         for (const room of rooms) joinedRooms.add(room);
-        return subscription.onJoined?.(result, seq);
+        return subscription.onJoined?.(...values);
       },
       onRemoved(removal) {
         joinedRooms.delete(removal.room);
@@ -398,18 +399,19 @@ export class CurlewClient {
     this.resumeTimer.cancel();
     this.requests.resetConnection();
     this.rooms.resetConnection();
+    this.records.resetConnection();
     this.setState({ status: "reconnecting", reason });
   }
 
   private handleFrame({ reply, joined, events, gap, left, heartbeat }: ServerFrame): void {
     if (heartbeat) for (const onAnswer of this.probeCallbacks.splice(0)) onAnswer();
     if (events) {
-      this.handleEvents(events);
+      this.records.addFrame(events);
     } else if (reply) {
       this.handleReply(reply);
       this.flushRequests();
     } else if (joined) {
-      this.handleJoined(joined);
+      if (this.records.finishRecord()) this.handleJoined(joined);
       this.flushRequests();
     } else if (gap) {
       this.handleGap(gap);
@@ -417,22 +419,28 @@ export class CurlewClient {
       this.evictRooms([left.room], new CurlewError(left.error));
     } else if (heartbeat && this.resume === undefined) {
       const position = getPosition(heartbeat);
-      if (position) this.advanceStream(position);
+      if (position && this.records.finishRecord()) this.advanceStream(position);
     }
   }
 
-  private handleEvents({ room, items }: EventsFrame): void {
-    for (const [seq, index, name, data] of items) {
-      // A listener may end the connection. The next one resumes after the last delivered event.
-      if (!this.transport.isOpen) return;
+  /** Returns whether the connection is still open, which a listener may have ended. */
+  private deliverRecord(seq: number, events: StreamEvent[]): boolean {
+    const recipients = new Set<Subscriber>();
+    for (const { room, index, name, data } of events) {
+      // The state that `close` saves has the cursor of the last delivered event.
+      if (this.currentState.status === "closed") return false;
       const cursor = `${this.epoch}-${seq}-${index}`;
       this.advanceStream({ seq, cursor });
       for (const subscriber of this.rooms.listSubscribers(room)) {
+        recipients.add(subscriber);
         this.notifySubscriber(subscriber, (listener) =>
           listener.onEvent?.({ room, name, data, seq, cursor }),
         );
       }
     }
+    for (const subscriber of recipients)
+      this.notifySubscriber(subscriber, (listener) => listener.onRecordEnd?.(seq));
+    return this.transport.isOpen;
   }
 
   private handleReply(reply: ReplyFrame): void {
@@ -484,7 +492,7 @@ export class CurlewClient {
   }
 
   private handleJoined(joined: JoinedFrame): void {
-    const { id, result, seq } = joined;
+    const { id, result, seq, fieldTypes } = joined;
     if (id === this.resume?.id) {
       // The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
       this.rooms.unpinRooms(id, true);
@@ -507,7 +515,7 @@ export class CurlewClient {
     this.rooms.addSubscriber(subscriber);
     this.rooms.unpinRooms(id, true);
     request.resolve({ leave: () => this.rooms.removeSubscriber(subscriber) } satisfies Subscription);
-    this.notifySubscriber(subscriber, (listener) => listener.onJoined?.(result, seq));
+    this.notifySubscriber(subscriber, (listener) => listener.onJoined?.(result, seq, fieldTypes));
   }
 
   private handleGap({ rooms, reason, seq }: Gap): void {

@@ -1,22 +1,31 @@
 // A query's rows, kept current and in order by the changes that their rooms get.
 
 import { type CurlewClient, checkPositive } from "./client.ts";
+import { Timer } from "./platform.ts";
+import type { FieldTypes } from "./protocol.ts";
 import type { Gap, RoomEvent, Subscription } from "./rooms.ts";
 import { encodeKey, type RowOrder, SortedRows } from "./sorted-rows.ts";
 import type { AnyEvents, QueryCall, RoomAddresses, RowChange } from "./typed.ts";
 
 const CHANGE_EVENT = "$change";
+/** Each deploy sends an event to this room, and to one that has each published table's name as its key. */
+const DEPLOYS_ROOM = "$deploys";
+/**
+ * After a deploy, every open list reloads. Each waits a random part of a window that grows with its rows, and
+ * so with the cost of its query.
+ */
+const RELOAD_WINDOW = { minMs: 500, perRowMs: 5, maxMs: 5_000 };
 
 type Change<Row> = Pick<RowChange<Row>, "key" | "row">;
 
-/** With generated types, a misspelled table does not compile. Such a list would load, and then never change. */
+/** With generated types, a misspelled table does not compile. */
 type PublishedTable<Events> = Events extends { $change: { table: infer Table } } ? Table : string;
 
 export interface LiveListOptions<Row, Events = AnyEvents> extends RowOrder<Row> {
   rooms: RoomAddresses<Events>;
   /** Returns the rows that are in `rooms`, in the form in which they are published. */
   query: QueryCall<readonly Row[]>;
-  /** The published table whose changes apply. */
+  /** The published table whose changes apply. The list fails if the application does not publish it. */
   table?: PublishedTable<Events>;
   /** For rows that are not published: returns the change that an event stands for, if any. */
   mapEvent?(event: RoomEvent<Events>, getRow: (key: unknown) => Row | undefined): Change<Row> | undefined;
@@ -24,14 +33,15 @@ export interface LiveListOptions<Row, Events = AnyEvents> extends RowOrder<Row> 
   filter?(row: Row): boolean;
   /** The limit of `query`, which must then return the first rows in this list's order. */
   limit?: number;
-  /** Called after an event has changed a row or removed it. */
+  /** Called for each event that changes a row or removes it, after all changes of its record. */
   onChange?(change: Change<Row>, event: RoomEvent<Events>): void;
   /** Called before the list reloads because of a gap. */
   onGap?(gap: Gap): void;
 }
 
+/** `rows` is always what the query returned, or would have returned, at the end of record `seq`. */
 export interface LiveListSnapshot<Row> {
-  /** While it is `reloading` after a gap, and once it has `failed`, `rows` may be out of date. */
+  /** While it is `reloading` after a gap or a deploy, and once it has `failed`, `rows` does not change. */
   readonly status: "loading" | "live" | "reloading" | "failed";
   readonly rows: readonly Row[];
   /** The record of the last load or change. */
@@ -44,6 +54,7 @@ export interface LiveListSnapshot<Row> {
 export class LiveList<Row, Events = AnyEvents> {
   private readonly rows: SortedRows<Row>;
   private readonly limit: number;
+  private readonly deployRoom: string;
   private readonly listeners = new Set<() => void>();
   private state: Omit<LiveListSnapshot<Row>, "rows"> = { status: "loading", seq: 0 };
   private snapshot: LiveListSnapshot<Row> | undefined;
@@ -54,8 +65,13 @@ export class LiveList<Row, Events = AnyEvents> {
   private leavePending: (() => void) | undefined;
   /** Rows that follow this one may exist without the list knowing them, because of `limit`. */
   private boundary: Row | undefined;
-  /** The keys that record `state.seq` has put into a room. */
-  private readonly upsertedKeys = new Set<string>();
+  /** The events of the record that is being delivered. */
+  private recordEvents: RoomEvent<Events>[] = [];
+  /** The changes that `rows` lacks, by encoded key: those of one record, or of all since the list froze. */
+  private readonly stagedRows = new Map<string, Row | null>();
+  /** Whether changes cannot make `rows` equal the query, so that it stays as it is until the next load. */
+  private isFrozen = false;
+  private readonly reloadTimer = new Timer();
 
   constructor(
     private readonly client: CurlewClient,
@@ -64,6 +80,7 @@ export class LiveList<Row, Events = AnyEvents> {
     if (options.table === undefined && options.mapEvent === undefined)
       throw new TypeError("a live list needs the option table or mapEvent");
     this.limit = checkPositive("limit", options.limit ?? Infinity);
+    this.deployRoom = options.table === undefined ? DEPLOYS_ROOM : `${DEPLOYS_ROOM}:${options.table}`;
     this.rows = new SortedRows(options);
   }
 
@@ -89,9 +106,14 @@ export class LiveList<Row, Events = AnyEvents> {
   /** Loads the rows again, which is the way to retry after a failure. */
   readonly reload = (): void => {
     if (this.listeners.size === 0) return;
-    if (this.state.status !== "loading") this.setState({ status: "reloading", seq: this.state.seq });
+    this.markReloading();
     this.joinRooms();
   };
+
+  private markReloading(): void {
+    this.isFrozen = true;
+    if (this.state.status !== "loading") this.setState({ status: "reloading", seq: this.state.seq });
+  }
 
   /** A pending join's result follows every frame so far in the stream, so one at a time is enough. */
   private joinRooms(): void {
@@ -113,13 +135,14 @@ export class LiveList<Row, Events = AnyEvents> {
       };
     this.leavePending = leave;
     const subscription: Promise<Subscription | undefined> = this.client
-      .join(this.options.rooms, {
+      .join([this.options.rooms, this.deployRoom].flat() as RoomAddresses<Events>, {
         query: this.options.query,
         timeoutMs: Infinity,
-        onJoined: guardListener((rows, seq) => this.loadRows(rows, seq)),
-        onEvent: guardListener((event) => this.handleEvent(event)),
+        onJoined: guardListener((rows, seq, fieldTypes) => this.loadRows(rows, seq, fieldTypes)),
+        onEvent: guardListener((event) => this.recordEvents.push(event)),
+        onRecordEnd: guardListener((seq) => this.handleRecord(seq)),
         onGap: guardListener((gap) => {
-          this.options.onGap?.(gap);
+          this.options.onGap?.({ ...gap, rooms: gap.rooms.filter((room) => room !== this.deployRoom) });
           this.reload();
         }),
         onRemoved: guardListener(({ error }) => this.failWith(error)),
@@ -127,39 +150,80 @@ export class LiveList<Row, Events = AnyEvents> {
       .catch(guardListener((error: unknown) => this.failWith(error)));
   }
 
-  private loadRows(rows: readonly Row[], seq: number): void {
+  private loadRows(rows: readonly Row[], seq: number, fieldTypes: FieldTypes | undefined): void {
     this.leaveCurrent?.();
     [this.leaveCurrent, this.leavePending] = [this.leavePending, undefined];
     if (!Array.isArray(rows)) throw new TypeError(`${this.options.query.name} must return an array of rows`);
-    this.rows.replaceRows(rows);
+    this.rows.replaceRows(rows, fieldTypes);
     this.boundary = undefined;
-    this.upsertedKeys.clear();
+    this.isFrozen = false;
+    this.stagedRows.clear();
+    this.reloadTimer.cancel();
     this.enforceLimit();
     this.setState({ status: "live", seq });
   }
 
-  private handleEvent(event: RoomEvent<Events>): void {
-    const { table, mapEvent, onChange } = this.options;
-    const published = event.name === CHANGE_EVENT ? (event.data as RowChange<Row>) : undefined;
-    const change = published && published.table === table ? published : mapEvent?.(event, this.getRow);
-    if (change === undefined) return;
-    const encodedKey = encodeKey(change.key);
-    if (event.seq !== this.state.seq) this.upsertedKeys.clear();
-    if (change === published) {
-      // A row that moves between two of the rooms is removed from one, maybe after it entered the other.
-      if (change.row !== null) this.upsertedKeys.add(encodedKey);
-      else if (this.upsertedKeys.has(encodedKey)) return;
+  private handleRecord(seq: number): void {
+    const changes: [Change<Row>, RoomEvent<Events>][] = [];
+    for (const event of this.recordEvents.splice(0)) {
+      if (event.room === this.deployRoom) {
+        this.scheduleReload();
+        continue;
+      }
+      const change = this.convertEvent(event);
+      if (change === undefined) continue;
+      const { key, row } = change;
+      this.stagedRows.set(encodeKey(key), row !== null && this.isIncluded(row) ? row : null);
+      changes.push([change, event]);
     }
-    if (change.row !== null && this.isIncluded(change.row)) this.rows.upsertRow(change.row);
-    else this.rows.removeRow(encodedKey);
-    if (this.rows.items.length > this.limit) this.enforceLimit();
-    if (this.boundary !== undefined && this.rows.items.length < this.limit) this.joinRooms();
-    this.setState({ ...this.state, seq: event.seq });
-    onChange?.(change, event);
+    if (changes.length > 0 && !this.isFrozen) this.applyStagedRows(seq);
+    for (const [change, event] of changes) this.options.onChange?.(change, event);
+  }
+
+  private convertEvent(event: RoomEvent<Events>): Change<Row> | undefined {
+    const published = event.name === CHANGE_EVENT ? (event.data as RowChange<Row>) : undefined;
+    if (published && published.table === this.options.table) return published;
+    return this.options.mapEvent?.(event, (key) => {
+      const staged = this.stagedRows.get(encodeKey(key));
+      return staged === undefined ? this.getRow(key) : (staged ?? undefined);
+    });
+  }
+
+  /** Applies all of a record's changes, or none if only the query knows their result. */
+  private applyStagedRows(seq: number): void {
+    let rowCount = this.rows.items.length;
+    for (const [encodedKey, row] of this.stagedRows) {
+      rowCount += Number(row !== null) - Number(this.rows.getRow(encodedKey) !== undefined);
+      if (row === null) continue;
+      this.rows.checkRow(row);
+      this.isFrozen ||= !this.rows.canOrderRow(row);
+    }
+    this.isFrozen ||= this.boundary !== undefined && rowCount < this.limit;
+    if (this.isFrozen) {
+      this.joinRooms();
+      return;
+    }
+    for (const [encodedKey, row] of this.stagedRows) {
+      if (row === null) this.rows.removeRow(encodedKey);
+      else this.rows.upsertRow(row);
+    }
+    this.stagedRows.clear();
+    if (rowCount > this.limit) this.enforceLimit();
+    this.setState({ status: "live", seq });
+  }
+
+  private scheduleReload(): void {
+    this.markReloading();
+    if (this.reloadTimer.isRunning) return;
+    const { minMs, perRowMs, maxMs } = RELOAD_WINDOW;
+    const windowMs = Math.min(maxMs, minMs + perRowMs * this.rows.items.length);
+    this.reloadTimer.start(Math.random() * windowMs, () => this.joinRooms());
   }
 
   private isIncluded(row: Row): boolean {
-    const isPastBoundary = this.boundary !== undefined && this.rows.compareRows(row, this.boundary) > 0;
+    const { boundary, rows } = this;
+    const canCompare = boundary !== undefined && !this.isFrozen && rows.canOrderRow(row);
+    const isPastBoundary = canCompare && rows.compareRows(rows.checkRow(row), boundary) > 0;
     return !isPastBoundary && (this.options.filter?.(row) ?? true);
   }
 
@@ -172,6 +236,8 @@ export class LiveList<Row, Events = AnyEvents> {
     this.leaveCurrent?.();
     this.leavePending?.();
     this.leaveCurrent = this.leavePending = undefined;
+    this.recordEvents = [];
+    this.reloadTimer.cancel();
   }
 
   private failWith(error: unknown): void {

@@ -4,6 +4,8 @@ import type { ErrorBody } from "./errors.ts";
 
 export const PROTOCOL_VERSION = 2;
 export const BIGINT_EXTENSION_TYPE = 1;
+/** The additions to the protocol that `hello` chooses. */
+export const FEATURES = { recordEnds: true, fieldTypes: true };
 export const MAX_REQUEST_BYTES = 4 * 1024 * 1024;
 export const MAX_NESTING_DEPTH = 64;
 export const MAX_NAME_BYTES = 128;
@@ -25,7 +27,7 @@ interface SessionFields {
 }
 
 export type ClientFrame =
-  | { hello: { version: number; token: string | null } }
+  | { hello: { version: number; token: string | null; features: typeof FEATURES } }
   | { authenticate: { token: string } }
   | { query: Call & { id: number; after: string | null } }
   | { mutate: Call & SessionFields & { id: number } }
@@ -52,10 +54,14 @@ export interface WelcomeFrame {
 }
 
 export type ReplyFrame = OptionalPosition & { id: number; result?: unknown; error?: ErrorBody | null };
-export type JoinedFrame = Position & { id: number; result?: unknown };
+/** The fields of a result's rows whose values JSON carries as text, although they are not strings. */
+export type FieldTypes = Readonly<Record<string, "bigint" | "bytes">>;
+export type JoinedFrame = Position & { id: number; result?: unknown; fieldTypes?: FieldTypes };
 export type EventsFrame = {
   room: string;
   items: [seq: number, index: number, name: string, data: unknown][];
+  /** More events of the last item's record may follow. */
+  partial?: boolean;
 };
 
 /** Exactly one key is present. */

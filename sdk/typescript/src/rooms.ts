@@ -1,6 +1,7 @@
 // Subscriptions, and the connection's rooms that they share.
 
 import type { CurlewError } from "./errors.ts";
+import type { FieldTypes } from "./protocol.ts";
 import type { AnyEvents, QueryCall } from "./typed.ts";
 
 interface NamedEvent<Name, Data> {
@@ -31,13 +32,18 @@ export interface Removal {
   error: CurlewError;
 }
 
-/** A join's query and listeners. Listeners are called synchronously, in commit order across rooms. */
+/**
+ * A join's query and listeners. Listeners are called synchronously, in commit order across rooms, and all
+ * events of a record are delivered in one task.
+ */
 export interface JoinOptions<Result, Events = AnyEvents> {
   /** A query whose result is taken exactly where the events start. */
   query?: QueryCall<Result>;
-  /** Called once, before any other listener, with the result of `query`. */
-  onJoined?(result: Result, seq: number): void;
+  /** Called once, before any other listener, with the result of `query`. `fieldTypes` is for JSON only. */
+  onJoined?(result: Result, seq: number, fieldTypes?: FieldTypes): void;
   onEvent?(event: RoomEvent<Events>): void;
+  /** Called after the subscription's last event of record `seq`, which is one transaction. */
+  onRecordEnd?(seq: number): void;
   onGap?(gap: Gap): void;
   onRemoved?(removal: Removal): void;
   /** Overrides the client's `timeoutMs` for the join itself. */

@@ -10,7 +10,13 @@ import {
   type WebSocketConstructor,
   type WebSocketLike,
 } from "./platform.ts";
-import { type ClientFrame, PROTOCOL_VERSION, type ServerFrame, type WelcomeFrame } from "./protocol.ts";
+import {
+  type ClientFrame,
+  FEATURES,
+  PROTOCOL_VERSION,
+  type ServerFrame,
+  type WelcomeFrame,
+} from "./protocol.ts";
 import { readSubject, Token, type TokenProvider } from "./token.ts";
 
 /** How long a connection may take to reach `welcome`. Each failure in a row adds a second. */
@@ -155,7 +161,9 @@ export class Transport {
     this.connectStartedAtMs = getMonotonicMs();
     socket.binaryType = "arraybuffer";
     socket.onopen = () =>
-      this.sendFrame({ hello: { version: PROTOCOL_VERSION, token: this.token.takeValue() } });
+      this.sendFrame({
+        hello: { version: PROTOCOL_VERSION, token: this.token.takeValue(), features: FEATURES },
+      });
     socket.onmessage = ({ data }) => this.handleMessage(data);
     socket.onerror = ({ message }) => this.reconnect(message || "the connection failed");
     socket.onclose = () => this.reconnect("the node closed the connection");

@@ -2,7 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { LiveList, type LiveListOptions } from "../../src/node.ts";
-import { TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
+import { createRandom, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 import { listAllOrders, listOrders, type Order, saveOrder, startOrderCluster } from "./orders.ts";
 
 /** The last two are in the opposite order by UTF-16 code units. */
@@ -22,11 +22,7 @@ test("lists equal their queries through inserts, moves, deletes and a failover",
     list.subscribe(() => {});
     return { list, query: definition.query };
   });
-  let randomState = 1;
-  const drawInteger = (bound: number) => {
-    randomState = (randomState * 48_271) % 2_147_483_647;
-    return randomState % bound;
-  };
+  const { drawInteger } = createRandom(1);
   for (let round = 0; round < 60; round++) {
     const calls = Array.from({ length: 1 + drawInteger(8) }, () => {
       const order = {

@@ -66,6 +66,12 @@ export class LocalCluster {
     }, WAIT_OPTIONS);
   }
 
+  /** Waits for the address at which `curlew dev` serves the application's `web` directory. */
+  waitForPageUrl(): Promise<string> {
+    const findUrl = () => /open the page at (\S+)/.exec(this.notices.join("\n"))?.[1] ?? "";
+    return vi.waitUntil(findUrl, WAIT_OPTIONS);
+  }
+
   getNode(name: string): NodeProcess {
     const node = this.nodes.get(name);
     if (node === undefined) throw new Error(`no running node is named ${name}`);
@@ -100,15 +106,31 @@ export function createRange(start: number, count: number): number[] {
   return Array.from({ length: count }, (_, index) => start + index);
 }
 
+/** Returns a generator that gives the same values for the same positive `seed`. */
+export function createRandom(seed: number) {
+  let state = seed;
+  const drawInteger = (bound: number) => {
+    state = (state * 48_271) % 2_147_483_647;
+    return state % bound;
+  };
+  return {
+    drawInteger,
+    drawItem: <Item>(items: readonly Item[]) => items[drawInteger(items.length)] as Item,
+  };
+}
+
 /** Starts `curlew dev` in a temporary directory. Clusters with one `secret` accept the same tokens. */
 export async function startDevCluster(appDirectory: string, nodeCount: number, secret?: string) {
   const directory = await mkdtemp(join(tmpdir(), "curlew-client-"));
   const secretFile = join(directory, "secret");
   if (secret !== undefined) await writeFile(secretFile, secret, { mode: 0o600 });
   const cluster = new LocalCluster(["dev", appDirectory, `--nodes=${nodeCount}`, `--data-dir=${directory}`]);
+  const urlList = await cluster.firstLine;
   return {
     cluster,
-    urls: (await cluster.firstLine).split(","),
+    urls: urlList.split(","),
+    deployApp: (sourceDirectory: string, ...flags: string[]) =>
+      runCurlew("deploy", sourceDirectory, `--url=${urlList}`, `--secret-file=${secretFile}`, ...flags),
     mintToken: (ttl = "1h", role = "writer", subject = "ann") =>
       runCurlew(
         "token",

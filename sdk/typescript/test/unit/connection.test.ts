@@ -2,6 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { CurlewClient } from "../../src/index.ts";
+import { FEATURES } from "../../src/protocol.ts";
 import {
   CLUSTER_TIME_MS,
   createErrorBody,
@@ -72,7 +73,7 @@ test("the token is refreshed before it expires", async () => {
   let tokenCount = 0;
   const harness = new Harness({ token: async () => `token-${++tokenCount}` });
   const socket = await harness.acceptConnection({ tokenExpiresMs: CLUSTER_TIME_MS + 8_000 });
-  expect(socket.takeFrames("hello")).toEqual([{ version: 2, token: "token-1" }]);
+  expect(socket.takeFrames("hello")).toEqual([{ version: 2, token: "token-1", features: FEATURES }]);
   await vi.advanceTimersByTimeAsync(6_001);
   expect(socket.takeFrames("authenticate")).toEqual([{ token: "token-2" }]);
 });

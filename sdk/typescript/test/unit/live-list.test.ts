@@ -1,8 +1,9 @@
 // What a live list does with gaps, failures and its last listener.
 
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { LiveList, type LiveListOptions } from "../../src/index.ts";
-import { createPosition, Harness } from "./harness.ts";
+import type { ServerFrame } from "../../src/protocol.ts";
+import { CLUSTER_TIME_MS, createPosition, Harness } from "./harness.ts";
 
 interface Row {
   id: number;
@@ -28,7 +29,7 @@ async function openList(options: Partial<LiveListOptions<Row>> = {}) {
   };
   const deliverChange = (seq: number, row: Row, table = "jobs") =>
     socket.deliverFrame({ events: { room: "a", items: [[seq, 0, "$change", { table, key: row.id, row }]] } });
-  return { socket, list, listener, unsubscribe, answerJoin, deliverChange };
+  return { harness, socket, list, listener, unsubscribe, answerJoin, deliverChange };
 }
 
 test("gaps cause one reload, after which each change applies once", async () => {
@@ -44,7 +45,7 @@ test("gaps cause one reload, after which each change applies once", async () => 
   expect(socket.takeFrames("leave")).toEqual([]);
   unsubscribe();
   await vi.advanceTimersByTimeAsync(0);
-  expect(socket.takeFrames("leave")).toEqual([{ rooms: ["a"] }]);
+  expect(socket.takeFrames("leave")).toEqual([{ rooms: ["a", "$deploys:jobs"] }]);
 });
 
 test("filter removes rows, other tables are ignored, and changes share a notification", async () => {
@@ -75,4 +76,56 @@ test("a refused join or a row without its key fails the list, and reload retries
   list.reload();
   await answerJoin(2, []);
   expect(list.getSnapshot()).toEqual({ status: "live", seq: 2, rows: [] });
+});
+
+test("a record that spans frames and a reconnect is applied whole", async () => {
+  const snapshots: unknown[] = [];
+  const { harness, socket, list, answerJoin } = await openList({
+    onChange: () => snapshots.push(list.getSnapshot().rows),
+  });
+  await answerJoin(1, [{ id: 1 }]);
+  const createFrame = (index: number, key: number, row: Row | null): ServerFrame => ({
+    events: { room: "a", items: [[2, index, "$change", { table: "jobs", key, row }]], partial: true },
+  });
+  socket.deliverFrame(createFrame(0, 1, null));
+  socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
+  const nextSocket = await harness.acceptConnection();
+  const [resume] = nextSocket.takeFrames("resume");
+  expect(resume?.cursor).toBe("cursor-1");
+  nextSocket.deliverFrame({ joined: { id: resume?.id ?? 0, ...createPosition(1) } });
+  nextSocket.deliverFrame(createFrame(0, 1, null));
+  nextSocket.deliverFrame(createFrame(1, 2, { id: 2 }));
+  expect(list.getSnapshot()).toEqual({ status: "live", seq: 1, rows: [{ id: 1 }] });
+  nextSocket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, ...createPosition(2) } });
+  expect(list.getSnapshot()).toEqual({ status: "live", seq: 2, rows: [{ id: 2 }] });
+  expect(snapshots).toEqual([[{ id: 2 }], [{ id: 2 }]]);
+});
+
+test("rows do not change between a gap and the reload", async () => {
+  const { socket, list, answerJoin, deliverChange } = await openList();
+  await answerJoin(1, [{ id: 1 }]);
+  socket.deliverFrame({ gap: { rooms: ["a"], reason: "history_expired", seq: 5 } });
+  deliverChange(6, { id: 2 });
+  expect(list.getSnapshot()).toEqual({ status: "reloading", seq: 1, rows: [{ id: 1 }] });
+});
+
+test.each([
+  [1, 252],
+  [100, 500],
+  [5_000, 2_500],
+])("after two deploys, a list of %i rows reloads once, on average %i ms later", async (rowCount, delayMs) => {
+  const random = vi.spyOn(Math, "random").mockReturnValue(0.5);
+  onTestFinished(() => random.mockRestore());
+  const { socket, list, answerJoin } = await openList();
+  await answerJoin(
+    1,
+    Array.from({ length: rowCount }, (_, id) => ({ id })),
+  );
+  for (const seq of [2, 3])
+    socket.deliverFrame({ events: { room: "$deploys:jobs", items: [[seq, 1, "$deploy", null]] } });
+  await vi.advanceTimersByTimeAsync(delayMs - 1);
+  expect([list.getSnapshot().status, socket.takeFrames("join")]).toEqual(["reloading", []]);
+  await vi.advanceTimersByTimeAsync(2);
+  await answerJoin(3, []);
+  expect(list.getSnapshot()).toEqual({ status: "live", seq: 3, rows: [] });
 });
