@@ -5,6 +5,9 @@
 
 use std::sync::Arc;
 
+use curlew_protocol::access::{
+    AccessCheck, AccessRequest, AccessResponse, AccessVerdict, MAX_CHECKS_PER_REQUEST,
+};
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{Arguments, Auth, CallError, CallId, Payload, SystemCode};
@@ -65,8 +68,32 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
         LinkRequest::Subscribe { rooms, .. }
         | LinkRequest::Unsubscribe { rooms }
         | LinkRequest::ReadHistory { rooms, .. } => validate_rooms(rooms).map_err(|_| Refusal::CloseLink),
-        LinkRequest::StartStream { .. } | LinkRequest::Acknowledge { .. } => Ok(()),
+        LinkRequest::Access(AccessRequest::Check { checks, .. }) if checks.len() > MAX_CHECKS_PER_REQUEST => {
+            Err(Refusal::CloseLink)
+        }
+        LinkRequest::Access(AccessRequest::Check { id, checks, .. }) => {
+            restore_check_auths(tokens, checks, now_ms).map_err(|verdicts| {
+                respond(LinkResponse::Access(AccessResponse::Checked { id: *id, verdicts }))
+            })
+        }
+        LinkRequest::StartStream { .. }
+        | LinkRequest::Acknowledge { .. }
+        | LinkRequest::Access(AccessRequest::Release(_)) => Ok(()),
     }
+}
+
+/// Fails with a verdict for each of `checks` if any token is refused. The gateway sends the others again.
+fn restore_check_auths(
+    tokens: &TokenVerifier,
+    checks: &mut [AccessCheck],
+    now_ms: u64,
+) -> Result<(), Vec<AccessVerdict>> {
+    let restore_check = |check: &mut AccessCheck| match restore_auth(tokens, &mut check.auth, now_ms) {
+        Ok(()) => AccessVerdict::Postponed,
+        Err(_) => AccessVerdict::Failed,
+    };
+    let verdicts: Vec<_> = checks.iter_mut().map(restore_check).collect();
+    if verdicts.contains(&AccessVerdict::Failed) { Err(verdicts) } else { Ok(()) }
 }
 
 fn create_admin_error() -> CallError {

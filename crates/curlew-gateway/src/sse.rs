@@ -74,11 +74,13 @@ pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(
             write_event("unavailable", None, &json!({ "reason": reason }), output)
         }
         ServerFrame::Closed { error } => write_event("closed", None, &json!({ "code": error.code }), output),
+        ServerFrame::Left { room, error } => {
+            write_event("left", None, &json!({ "room": room, "code": error.code }), output)
+        }
         ServerFrame::Welcome { .. }
         | ServerFrame::Authenticated { .. }
         | ServerFrame::Reply { .. }
-        | ServerFrame::Events { .. }
-        | ServerFrame::Left { .. } => Ok(()),
+        | ServerFrame::Events { .. } => Ok(()),
     }
 }
 

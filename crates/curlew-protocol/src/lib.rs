@@ -1,6 +1,7 @@
 //! The messages that cross process boundaries above the replica: client frames, the link between a
 //! gateway and a node, and the bodies of administrative requests.
 
+pub mod access;
 pub mod admin;
 pub mod codec;
 pub mod event_run;

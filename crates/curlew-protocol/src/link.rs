@@ -12,6 +12,7 @@ use curlew_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::access::{AccessRequest, AccessResponse};
 use crate::admin::AdminRequest;
 
 /// How often a node sends [`LinkResponse::Status`].
@@ -101,6 +102,8 @@ pub enum LinkRequest {
         /// The caller.
         auth: Arc<Auth>,
     },
+    /// Checks listeners' access again. Allowed only after `StreamStarted`.
+    Access(AccessRequest),
 }
 
 /// A procedure call.
@@ -221,6 +224,8 @@ pub enum LinkResponse {
         /// Why the token is refused, if it is.
         result: Result<(), CallError>,
     },
+    /// Part of the event stream: a verdict on listeners' access, or the end of one.
+    Access(AccessResponse),
 }
 
 /// The result of [`LinkRequest::Authorize`].
@@ -230,6 +235,8 @@ pub struct Authorization {
     pub cursor: Cursor,
     /// The rooms that the caller may not join.
     pub refused: Vec<(RoomAddress, CallError)>,
+    /// Whether the access function of an allowed room read the state or the time.
+    pub has_dependencies: bool,
     /// The query's result, if it ran.
     pub query_result: Option<CallResult>,
 }

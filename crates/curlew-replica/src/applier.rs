@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
-use curlew_state::{AppliedRecord, Batch, State, StateConfig, Version};
+use curlew_state::{AppliedRecord, Batch, State, StateConfig, TreeSet, Version};
 
 use crate::checkpointer::Replacement;
 use crate::{DriverInput, ExecutorInput, Measurement, Now, Outbox, Output, RouterInput, Stage, StateMachine};
@@ -27,6 +27,8 @@ pub enum ApplierInput {
     PinVersion,
     /// A checkpoint has advanced at the pin cap, so the version that it holds will be dropped.
     CheckpointAdvanced,
+    /// The trees whose written keys the router needs, until the state is replaced.
+    WatchTrees(TreeSet),
     /// Replaces the state.
     ReplaceState(Replacement),
     /// The router has let go of the state that is to be replaced.
@@ -170,6 +172,7 @@ impl StateMachine for Applier {
                 )));
             }
             ApplierInput::CheckpointAdvanced => self.paused_at = self.paused_at.and(Some(now.monotonic)),
+            ApplierInput::WatchTrees(trees) => self.state.watch_trees(trees),
             ApplierInput::ReplaceState(replacement) => {
                 self.entries.clear();
                 self.replacement = Some(replacement);

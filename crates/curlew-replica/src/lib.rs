@@ -34,6 +34,7 @@ mod observer;
 mod peer_message;
 mod query_queue;
 mod query_worker;
+mod room_access;
 mod router;
 #[cfg(test)]
 mod tests;
@@ -57,4 +58,5 @@ pub use observer::{CallStart, Measurement, Observer, Queue, Stage};
 pub use peer_message::{PeerMessage, PeerMessageError};
 pub use query_queue::QueryJob;
 pub use query_worker::{QueryWork, QueryWorker};
+pub use room_access::{AccessJob, AccessResults};
 pub use router::{Router, RouterInput};

@@ -6,13 +6,14 @@ use std::time::Duration;
 use curlew_protocol::link::{Authorization, LinkResponse};
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
-use curlew_types::{AccessDecision, Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAddress};
+use curlew_types::{Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAddress};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::call::{check_call, create_abandoned_error};
 use crate::failure_log::FailureLog;
 use crate::query_queue::{QueryJob, QueryQueue};
+use crate::room_access::{AccessJob, RuleEvaluator};
 use crate::router::{UncheckedCall, Verdict};
 use crate::{
     Activity, Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine,
@@ -25,6 +26,8 @@ pub enum QueryWork {
     Call(ReplyAddress),
     /// A link's `Authorize`.
     Authorize(ReplyAddress),
+    /// A link's `Access` check, whose results go back to the router.
+    Access(AccessJob),
     /// A link's `Call` of a mutation, which goes back to the router once it is checked.
     Check(Box<UncheckedCall>),
 }
@@ -39,6 +42,7 @@ impl QueryWork {
         match self {
             Self::Call(address) => outbox.refuse(address, error),
             Self::Authorize(address) => outbox.refuse_authorization(address, error),
+            Self::Access(job) => job.refuse(&error, outbox),
             Self::Check(unchecked) => outbox.refuse(unchecked.address, error),
         }
     }
@@ -89,6 +93,15 @@ impl QueryWorker {
     fn run_job(&mut self, now: Duration, request: QueryRequest, outbox: &mut Outbox) {
         let address = match request.work {
             QueryWork::Call(address) | QueryWork::Authorize(address) => address,
+            QueryWork::Access(ref job) => {
+                let (version, time_ms, random) = (&request.version, request.time_ms, &mut self.random);
+                let results = self.activity.run(request.work.clone(), || {
+                    let interpreter = &mut self.interpreter.borrow_mut();
+                    job.run(RuleEvaluator { version, time_ms, interpreter, random }, &mut self.failure_log)
+                });
+                let Some(results) = results else { return };
+                return outbox.push(Output::Router(RouterInput::AccessChecked(results)));
+            }
             QueryWork::Check(unchecked) => {
                 let verdict = Verdict::compute(request.version.catalog(), &unchecked.call);
                 return outbox.push(Output::Router(RouterInput::CallChecked(unchecked, verdict)));
@@ -114,28 +127,13 @@ impl QueryWorker {
 
 impl QueryRequest {
     fn evaluate(&self, interpreter: &mut Interpreter, random: &mut ChaCha8Rng) -> Authorization {
-        let mut check_room =
-            |room: &RoomAddress| Some((room.clone(), self.check_room(room, interpreter, random).err()?));
-        let refused: Vec<_> = self.rooms.iter().filter_map(&mut check_room).collect();
+        let mut evaluator =
+            RuleEvaluator { version: &self.version, time_ms: self.time_ms, interpreter, random };
+        let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms);
         let query = self.call.as_ref().filter(|_| refused.is_empty());
         let query_result =
             query.map(|(name, arguments)| self.run_query(name, arguments, interpreter, random));
-        Authorization { cursor: self.version.cursor(), refused, query_result }
-    }
-
-    fn check_room(
-        &self,
-        address: &str,
-        interpreter: &mut Interpreter,
-        random: &mut ChaCha8Rng,
-    ) -> Result<(), CallError> {
-        let (room, key) = self.version.catalog().parse_room_address(address)?;
-        if room.access.check(&self.auth, address)? == AccessDecision::Allow {
-            return Ok(());
-        }
-        let mut transaction = self.version.begin(self.time_ms);
-        let context = CallContext { auth: &self.auth, random_seed: random.random() };
-        interpreter.check_room_access(&mut transaction, room, &key, &context)
+        Authorization { cursor: self.version.cursor(), refused, has_dependencies, query_result }
     }
 
     fn run_query(

@@ -29,6 +29,7 @@ mod store;
 mod tasks;
 mod transaction;
 mod version;
+mod watch;
 
 pub use batch::{Batch, BatchError, BatchId};
 pub use config::StateConfig;
@@ -46,3 +47,4 @@ pub use store::TreeId;
 pub use tasks::{DueTask, Recurrence, Task, TaskBacklog, TaskKey};
 pub use transaction::{MissingTarget, ScanOptions, ScheduleOptions, Transaction};
 pub use version::Version;
+pub use watch::{Dependencies, ReadTracker, TreeSet, WatchIndex, WrittenKeys};

@@ -95,6 +95,14 @@ impl IndexChanges {
         new_bytes - old_bytes + self.changes.iter().map(count_growth).sum::<i64>()
     }
 
+    /// Returns each removed or added key, with its index's tree.
+    pub(crate) fn list_keys(&self) -> impl Iterator<Item = (TreeId, &[u8])> {
+        self.changes.iter().flat_map(|change| {
+            let keys = [&change.removed_key, &change.added_key].into_iter();
+            keys.filter_map(|range| Some((get_index_tree(change.index), self.get_key(range)?)))
+        })
+    }
+
     fn get_key(&self, range: &Option<Range<usize>>) -> Option<&[u8]> {
         range.clone().map(|range| &self.keys[range])
     }

@@ -14,6 +14,7 @@ use crate::revocations::apply_revocation;
 use crate::rows::IndexChanges;
 use crate::store::{DeferringStore, KeyList, METADATA_TREE, TASKS_TREE, WriteStore};
 use crate::tasks::write_task;
+use crate::watch::{TreeSet, WrittenKeys};
 use crate::{Batch, BatchError, BatchId, Effect, Origin, Outcome, Record, StateConfig, Version, rows};
 
 /// The expired outcomes, and the expired events, that each record and each event may remove. Each
@@ -48,6 +49,10 @@ pub struct AppliedRecord {
     pub verify_marker: Option<u128>,
     /// The attempt at a task that it records.
     pub task: Option<AppliedTask>,
+    /// What it wrote that an access function can read.
+    pub written_keys: WrittenKeys,
+    /// Whether it replaced the application.
+    pub is_deploy: bool,
 }
 
 /// An applied attempt at a task.
@@ -86,6 +91,7 @@ pub struct State {
     index_writes: KeyList<bool>,
     /// Empty between batches.
     unwritten_events: UnwrittenEvents,
+    watched_trees: TreeSet,
 }
 
 impl State {
@@ -125,6 +131,11 @@ impl State {
         let seq = self.metadata.seq;
         self.get_outcome_accounting().remove_all_sessions();
         self.get_history_writer().clear(seq);
+    }
+
+    /// Makes later records list their keys in `trees`, as [`AppliedRecord::written_keys`].
+    pub fn watch_trees(&mut self, trees: TreeSet) {
+        self.watched_trees = trees;
     }
 
     /// Applies an encoded batch, or skips it if it was executed on another state. Bytes that cannot
@@ -210,8 +221,15 @@ impl State {
         );
         (self.metadata.seq, self.metadata.time_ms) = (seq, time_ms);
 
-        let mut applied =
-            AppliedRecord { seq, call: None, events: Vec::new(), verify_marker: None, task: None };
+        let mut applied = AppliedRecord {
+            seq,
+            call: None,
+            events: Vec::new(),
+            verify_marker: None,
+            task: None,
+            written_keys: WrittenKeys::default(),
+            is_deploy: false,
+        };
         for effect in effects {
             self.apply_effect(effect, &mut applied);
         }
@@ -245,6 +263,10 @@ impl State {
                 let mut store =
                     DeferringStore { trees: &mut self.trees, index_writes: &mut self.index_writes };
                 rows::replace_row(&mut store, schema, key, row, &mut self.index_changes);
+                applied.written_keys.add_key(self.watched_trees, rows::get_table_tree(table), || key);
+                for (tree, key) in self.index_changes.list_keys() {
+                    applied.written_keys.add_key(self.watched_trees, tree, || key);
+                }
             }
             Effect::AdvanceSerial { table, serial } => rows::write_serial(&mut self.trees, table, serial),
             Effect::Emit { room, name, data } => {
@@ -260,6 +282,7 @@ impl State {
                 applied.events.push(event);
             }
             Effect::WriteTask { key, task } => {
+                applied.written_keys.add_key(self.watched_trees, TASKS_TREE, || encode_value(&key));
                 write_task(&mut self.get_deferring_store(), &key, task.as_ref());
             }
             Effect::Revoke { subject } => {
@@ -268,6 +291,7 @@ impl State {
             Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
             Effect::DeployStep(step) => self.deployment.apply_step(&mut self.trees, applied.seq, &step),
             Effect::Deploy { catalog, code, source_map } => {
+                applied.is_deploy = true;
                 self.get_deferring_store().flush_index_writes();
                 self.deployment.apply_deploy(&mut self.trees, applied.seq, catalog, code, source_map);
             }

@@ -8,13 +8,13 @@ use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
 use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::deploy::{Bundle, Deployment, StagedDeploy};
+use crate::deploy::{Bundle, Deployment, StagedDeploy, find_catalog};
 use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
 use crate::rows::get_table_tree;
 use crate::size_limit::{SizeLimit, count_data_bytes};
 use crate::store::TreeId;
-use crate::{BatchId, CallOrigin, StateConfig, Transaction};
+use crate::{BatchId, CallOrigin, ReadTracker, StateConfig, Transaction};
 
 /// The entries that one thread hashes at a time, at most and on average.
 const HASH_PART_ENTRY_COUNT: usize = 1 << 18;
@@ -78,6 +78,11 @@ impl Version {
     /// Returns the deployed code, or `None` before the first deploy.
     pub fn bundle(&self) -> Option<&Arc<Bundle>> {
         self.0.deployment.bundle.as_ref()
+    }
+
+    /// Returns the last record that changed the catalog, or 0.
+    pub fn get_deploy_seq(&self) -> Seq {
+        find_catalog(self.store(), self.seq()).map_or(Seq(0), |(seq, _)| seq)
     }
 
     /// Returns whether a deploy is in progress.
@@ -155,7 +160,12 @@ impl Version {
 
     /// Starts a read-only transaction at cluster time `time_ms`, or at the version's if that is later.
     pub fn begin(&self, time_ms: u64) -> Transaction<'_> {
-        Transaction::new_read_only(self, time_ms.max(self.time_ms()))
+        Transaction::new_read_only(self, time_ms.max(self.time_ms()), None)
+    }
+
+    /// Like [`Self::begin`], and adds the transaction's reads to `tracker`.
+    pub fn begin_tracked<'a>(&'a self, time_ms: u64, tracker: &'a ReadTracker) -> Transaction<'a> {
+        Transaction::new_read_only(self, time_ms.max(self.time_ms()), Some(tracker))
     }
 }
 

@@ -145,7 +145,9 @@ impl Core {
     /// Returns how far the stream of connection `id` may advance now, if the shard has a stream.
     pub(super) fn get_stream_limit(&self, id: ConnectionId) -> Option<Cursor> {
         let frontier = self.frontier?;
-        let hold: Option<Position> = self.connections[id].get_hold();
+        let connection = &self.connections[id];
+        let holds = [connection.get_hold(), self.grants.get_hold(connection.listener.get_unread())];
+        let hold: Option<Position> = holds.into_iter().flatten().min();
         Some(Cursor {
             position: hold.map_or(frontier.position, |hold| hold.min(frontier.position)),
             ..frontier

@@ -6,12 +6,14 @@
 //! A caller that simulates clients passes their frames to [`Core::handle_frame`], and decodes what
 //! `flush` writes with a [`FrameDecoder`](crate::FrameDecoder).
 
+mod access;
 mod admin;
 mod batch;
 mod byte_queue;
 mod connection;
 mod delivery;
 mod frames;
+mod grants;
 mod history;
 mod logins;
 mod moderation;
@@ -39,6 +41,7 @@ use self::admin::AdminLink;
 use self::batch::Batch;
 use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
+use self::grants::Grants;
 use self::history::HistoryQueue;
 use self::logins::Logins;
 use self::moderation::Moderation;
@@ -106,6 +109,7 @@ pub struct Core {
     admin_links: BTreeMap<LinkId, AdminLink>,
 
     rooms: RoomTable,
+    grants: Grants,
     connections: SlotMap<ConnectionId, Connection>,
     timers: BTreeSet<(Duration, ConnectionId)>,
     awaiting_stream: BTreeSet<ConnectionId>,
@@ -147,6 +151,7 @@ impl Core {
             subscriptions: BTreeMap::new(),
             admin_links: BTreeMap::new(),
             rooms: RoomTable::default(),
+            grants: Grants::new(shard_count),
             connections: SlotMap::default(),
             timers: BTreeSet::new(),
             awaiting_stream: BTreeSet::new(),
@@ -197,6 +202,7 @@ impl Core {
                 self.acknowledge_events(window_bytes);
             }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
+            LinkResponse::Access(response) => self.handle_access_response(response),
             LinkResponse::RevocationChecked { id, result } => {
                 if let Some(Requester::Hello(connection)) = self.requests.complete(id) {
                     self.handle_hello_check(connection, result);
@@ -250,7 +256,9 @@ impl Core {
     /// Returns when [`Core::handle_timeout`] and [`Core::flush`] next have work. It may be in the past.
     pub fn poll_timeout(&self) -> Duration {
         let first_timer = self.timers.first().map(|&(timer_at, _)| timer_at);
-        let times = [first_timer, self.flush_queue.get_next_time(self.now), self.get_next_history_time()];
+        let check_time = self.grants.get_next_request_time().filter(|_| self.is_streaming);
+        let times =
+            [first_timer, check_time, self.flush_queue.get_next_time(self.now), self.get_next_history_time()];
         times.into_iter().flatten().fold(self.next_tick_at, Duration::min)
     }
 
@@ -263,6 +271,7 @@ impl Core {
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop().or_else(|| {
             self.unsubscribe_released_rooms();
+            self.send_access_requests();
             self.upstream.take_outgoing()
         })
     }
@@ -315,6 +324,7 @@ impl Core {
             self.unacknowledged_bytes = 0;
             self.subscriptions.clear();
             self.recall_requests();
+            self.recall_grants();
             self.start_stream();
         }
 

@@ -114,6 +114,7 @@ impl Core {
 
     /// Finishes and starts the operations of connection `id` until one must wait.
     pub(super) fn advance_operations(&mut self, id: ConnectionId) {
+        self.end_refused_memberships(id);
         while let Some(connection) = self.connections.get_mut(id)
             && connection.phase == Phase::Open
             && let Some(queue) = &mut connection.operations
@@ -197,8 +198,14 @@ impl Core {
         };
         let is_join = matches!(running.kind, OperationKind::Join { .. });
         let result = result.and_then(|authorization| {
-            match (authorization.refused.first(), &authorization.query_result) {
-                (Some((_, error)), _) if is_join || is_event_stream => Err(error.clone()),
+            // `EventSource` resumes with its first URL, which still names the rooms that it has left.
+            let is_all_refused = authorization.refused.len() == running.rooms.len();
+            let fails_operation = |(_, error): &&(RoomAddress, CallError)| {
+                let is_unknown = error.system_code() == Some(SystemCode::UnknownRoom);
+                is_join || (is_event_stream && (is_all_refused || is_unknown))
+            };
+            match (authorization.refused.iter().find(fails_operation), &authorization.query_result) {
+                (Some((_, error)), _) => Err(error.clone()),
                 (_, Some(Err(error))) => Err(error.clone()),
                 _ => Ok(authorization),
             }
@@ -241,16 +248,18 @@ impl Core {
         }
 
         let running = self.connections[id].take_running_operation().expect("the operation was just accessed");
-        let Authorization { cursor: version, refused, query_result } =
+        let Authorization { cursor: version, mut refused, has_dependencies, query_result } =
             running.authorization.expect("the operation is authorized");
         let mut refused_keys: Vec<_> =
             refused.iter().filter_map(|(address, _)| self.rooms.find(address)).collect();
         refused_keys.sort_unstable();
-        self.leave_rooms(id, &refused_keys);
-        for (room, error) in refused {
-            let error = self.connections[id].describe_error(error);
-            self.send_frame(id, &ServerFrame::Left { room, error });
+        if matches!(running.kind, OperationKind::Recheck) {
+            // A room whose access was withdrawn meanwhile has had its notice.
+            let listener = &self.connections[id].listener;
+            refused.retain(|(address, _)| self.rooms.find(address).is_some_and(|key| listener.is_in(key)));
         }
+        self.leave_rooms(id, &refused_keys);
+        self.send_left_frames(id, refused);
         let allowed_keys: Vec<_> =
             running.rooms.iter().copied().filter(|key| refused_keys.binary_search(key).is_err()).collect();
         match running.kind {
@@ -263,6 +272,10 @@ impl Core {
             }
             OperationKind::Recheck => self.confirm_authentication(id),
             OperationKind::Leave => unreachable!("a leave finishes when it starts"),
+        }
+        let listener = &self.connections[id].listener;
+        for membership in allowed_keys.iter().filter_map(|&key| listener.find_membership(key)) {
+            self.grants.record_authorization(id, membership, version.position, has_dependencies);
         }
         running.rooms.into_iter().for_each(|key| self.rooms.release(key));
         true
@@ -322,8 +335,18 @@ impl Core {
         }
     }
 
-    fn leave_rooms(&mut self, id: ConnectionId, keys: &[RoomKey]) {
+    pub(super) fn send_left_frames(&mut self, id: ConnectionId, refusals: Vec<(RoomAddress, CallError)>) {
+        for (room, error) in refusals {
+            let error = self.connections[id].describe_error(error);
+            self.send_frame(id, &ServerFrame::Left { room, error });
+        }
+    }
+
+    pub(super) fn leave_rooms(&mut self, id: ConnectionId, keys: &[RoomKey]) {
         let connection = &mut self.connections[id];
+        for membership in keys.iter().filter_map(|&key| connection.listener.find_membership(key)) {
+            self.grants.remove_membership(id, membership);
+        }
         if !keys.is_empty() {
             connection.history_state = HistoryState::Idle;
             self.rooms.remove_member(&mut connection.listener, keys);

@@ -112,6 +112,14 @@ impl Listener {
         self.memberships.keys().copied()
     }
 
+    pub fn find_membership(&self, room: RoomKey) -> Option<MembershipKey> {
+        self.memberships.get(&room).copied()
+    }
+
+    pub fn get_unread(&self) -> &[MembershipKey] {
+        &self.unread
+    }
+
     pub fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }
@@ -159,6 +167,21 @@ impl RoomTable {
 
     pub fn list_rooms(&self) -> Vec<RoomKey> {
         self.rooms.keys().collect()
+    }
+
+    pub fn get_membership(&self, key: MembershipKey) -> (ConnectionId, RoomKey) {
+        (self.memberships[key].connection, self.memberships[key].room)
+    }
+
+    /// Returns whether the room of membership `key` may have events that its listener has not read.
+    pub fn is_unread(&self, key: MembershipKey) -> bool {
+        self.memberships[key].parked_index.is_none()
+    }
+
+    pub fn iterate_memberships(&self) -> impl Iterator<Item = (MembershipKey, ConnectionId, &str)> {
+        self.memberships
+            .iter()
+            .map(|(key, member)| (key, member.connection, &*self.rooms[member.room].address))
     }
 
     /// Adds a reference to a room. Returns its key, and whether the shard must subscribe to it.

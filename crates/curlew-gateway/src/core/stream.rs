@@ -34,6 +34,7 @@ impl Core {
     fn end_epoch(&mut self) {
         self.disconnect_all(DisconnectReason::EpochChanged);
         self.fail_all_requests(DisconnectReason::EpochChanged);
+        self.grants.end_epoch();
         self.frontier = None;
     }
 
@@ -83,6 +84,7 @@ impl Core {
             self.rooms.append_event(self.now, event, |id, membership, priority| {
                 let connection = &mut self.connections[id];
                 connection.listener.mark_unread(membership);
+                self.grants.prioritize_check(membership);
                 self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
                 last_woken = Some(id);
             });

@@ -228,6 +228,7 @@ impl NodeLink {
             LinkRequest::CheckRevocation { id, .. } => {
                 self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
             }
+            LinkRequest::Access(request) => unreachable!("{request:?}: no rule of the model reads the state"),
             LinkRequest::Acknowledge { window_bytes } => {
                 assert!((1..=self.unacknowledged_bytes).contains(&window_bytes));
                 self.unacknowledged_bytes -= window_bytes;
@@ -322,7 +323,8 @@ impl NodeLink {
                 let refuse = |room: RoomAddress| check_access(&auth, &room).err().map(|error| (room, error));
                 let refused: Vec<_> = rooms.into_iter().filter_map(refuse).collect();
                 let query_result = (query.is_some() && refused.is_empty()).then_some(query_result);
-                let result = Ok(Authorization { cursor: version, refused, query_result });
+                let result =
+                    Ok(Authorization { cursor: version, refused, has_dependencies: false, query_result });
                 self.responses.push(LinkResponse::Authorized { id, result });
             }
             LinkRequest::Call { id, call } => {

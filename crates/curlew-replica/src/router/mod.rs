@@ -13,6 +13,7 @@ mod requests;
 mod streams;
 mod verdict;
 mod verification;
+mod watches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,11 +36,12 @@ use self::requests::Request;
 use self::streams::{HistoryRequest, Streams};
 pub(crate) use self::verdict::{UncheckedCall, Verdict};
 use self::verification::Verifications;
+use self::watches::AccessWatches;
 use crate::peer_message::{MemberReport, StateHash};
 use crate::query_queue::QueryQueue;
 use crate::{
-    ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, Measurement, Now, Outbox, Output,
-    PeerMessage, Queue, ReplicaConfig, StateMachine,
+    AccessResults, ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, Measurement, Now,
+    Outbox, Output, PeerMessage, Queue, ReplicaConfig, StateMachine,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
@@ -54,6 +56,8 @@ pub enum RouterInput {
     LinkClosed(LinkId),
     /// A query worker has checked a large mutation.
     CallChecked(Box<UncheckedCall>, Verdict),
+    /// A query worker has checked listeners' access.
+    AccessChecked(AccessResults),
     /// The process is about to exit, so gateways should move to other nodes.
     BeginShutdown,
     /// The driver's periodic view of consensus.
@@ -116,6 +120,7 @@ pub struct Router {
     queries: QueryQueue,
     max_inline_check_bytes: usize,
     streams: Streams,
+    watches: AccessWatches,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
     verifications: Verifications,
@@ -162,6 +167,7 @@ impl Router {
             queries: QueryQueue::new(config.query_worker_count),
             max_inline_check_bytes: config.admission.max_inline_check_bytes,
             streams: Streams::default(),
+            watches: AccessWatches::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
         }
@@ -320,6 +326,7 @@ impl Router {
         self.next_tick_at = now.monotonic + TICK_INTERVAL;
         self.send_reports(now, outbox);
         self.expire_requests(now, outbox);
+        self.watches.tick(now.monotonic, self.members.get_time_ms(now), &self.version, outbox);
         self.queries.tick(now.monotonic, outbox);
         outbox.record(Measurement::QueueSize(Queue::Mutations, self.mutations.get_size()));
         outbox.record(Measurement::State(&self.version, self.members.get_time_ms(now)));
@@ -358,11 +365,15 @@ impl StateMachine for Router {
             }
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
+                self.watches.close_link(link);
                 self.deferred_history.retain(|request| request.link != link);
             }
             RouterInput::CallChecked(unchecked, verdict) => {
                 self.update_availability(now, outbox);
                 self.handle_verdict(now, *unchecked, verdict, outbox);
+            }
+            RouterInput::AccessChecked(results) => {
+                self.watches.handle_results(results, &self.version, outbox)
             }
             RouterInput::BeginShutdown => {
                 self.is_shutting_down = true;
@@ -373,6 +384,7 @@ impl StateMachine for Router {
             RouterInput::Applied { version, index, records } => {
                 let previous = std::mem::replace(&mut self.version, version).cursor();
                 self.applied_index = index;
+                self.watches.handle_version(previous, &self.version, records.as_deref(), outbox);
                 match records.filter(|_| previous.epoch == self.version.epoch()) {
                     Some(records) => self.handle_records(now, previous, records, outbox),
                     None => self.resolve_mutations_from_state(now, outbox),

@@ -106,7 +106,19 @@ impl Router {
                 let result = self.version.check_revocation(&auth);
                 return outbox.respond(link, LinkResponse::RevocationChecked { id, result });
             }
-            LinkRequest::StartStream { after } => return self.streams.request_start(link, after),
+            LinkRequest::StartStream { after } => {
+                self.watches.open_link(link, after, &self.version, outbox);
+                return self.streams.request_start(link, after);
+            }
+            LinkRequest::Access(request) => {
+                let Some(job) = self.watches.handle_request(link, request, &self.version, outbox) else {
+                    return;
+                };
+                // A refused listener is told only once the frontier has reached its last event.
+                self.streams.send_frontier(link, outbox);
+                let auth = Arc::clone(&job.checks[0].auth);
+                return self.submit_job(now, QueryWork::Access(job), auth, Vec::new(), None, outbox);
+            }
             LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
             LinkRequest::Acknowledge { window_bytes } => return self.streams.acknowledge(link, window_bytes),

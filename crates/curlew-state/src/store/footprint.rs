@@ -8,16 +8,16 @@ use super::TreeId;
 const ABSENT_LENGTH: u32 = u32::MAX;
 
 /// A tree, a key, and a second part: a range's end or a write's value.
-pub(super) type Access<'a> = (TreeId, &'a [u8], Option<&'a [u8]>);
+pub(crate) type Access<'a> = (TreeId, &'a [u8], Option<&'a [u8]>);
 
-fn append_access(bytes: &mut Vec<u8>, (tree, key, second): Access<'_>) {
+pub(crate) fn append_access(bytes: &mut Vec<u8>, (tree, key, second): Access<'_>) {
     let header = [tree, key.len() as u32, second.map_or(ABSENT_LENGTH, |second| second.len() as u32)];
     bytes.extend_from_slice(header.map(u32::to_le_bytes).as_flattened());
     bytes.extend_from_slice(key);
     bytes.extend_from_slice(second.unwrap_or_default());
 }
 
-fn list_accesses(mut bytes: &[u8]) -> impl Iterator<Item = Access<'_>> {
+pub(crate) fn list_accesses(mut bytes: &[u8]) -> impl Iterator<Item = Access<'_>> {
     std::iter::from_fn(move || {
         let mut read_word = || Some(u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?));
         let (tree, key_length, second_length) = (read_word()?, read_word()?, read_word()?);

@@ -9,7 +9,7 @@ mod write_log;
 pub use curlew_btree::TreeId;
 use curlew_btree::{Change, Cursor, Direction, KeyRange};
 
-pub(crate) use footprint::Footprint;
+pub(crate) use footprint::{Footprint, append_access, list_accesses};
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList};
 use write_log::PendingCursor;

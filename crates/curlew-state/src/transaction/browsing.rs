@@ -68,7 +68,7 @@ fn extract_key_fields(
 impl Transaction<'_> {
     pub(super) fn describe_application(&self) -> CallResult {
         let version = match &self.source {
-            Source::Version(version) => version,
+            Source::Version(version, _) => version,
             Source::Overlay(overlay) => overlay.base(),
         };
         let catalog = version.catalog();

@@ -25,7 +25,7 @@ use usage::{Resource, Usage};
 use crate::rows::IndexChanges;
 use crate::size_limit::is_exempt_command;
 use crate::store::{ReadStore, StoreCursor, TreeId};
-use crate::{Bundle, CallOrigin, Origin, Overlay, TaskOccurrence, Version};
+use crate::{Bundle, CallOrigin, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
 ///
@@ -43,7 +43,7 @@ pub struct Transaction<'a> {
 }
 
 enum Source<'a> {
-    Version(&'a Version),
+    Version(&'a Version, Option<&'a ReadTracker>),
     Overlay(&'a mut Overlay),
 }
 
@@ -62,7 +62,7 @@ impl Source<'_> {
     fn get_overlay(&mut self) -> Result<&mut Overlay, CallError> {
         match self {
             Self::Overlay(overlay) => Ok(overlay),
-            Self::Version(_) => {
+            Self::Version(..) => {
                 Err(CallError::system(SystemCode::ProcedureFailed, "a query or an access rule cannot write"))
             }
         }
@@ -72,29 +72,42 @@ impl Source<'_> {
 impl ReadStore for Source<'_> {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
         match self {
-            Self::Version(version) => version.store().get(tree, key),
+            Self::Version(version, tracker) => {
+                tracker.inspect(|tracker| tracker.add_key(tree, key));
+                version.store().get(tree, key)
+            }
             Self::Overlay(overlay) => overlay.store.get(tree, key),
         }
     }
 
     fn get_many(&self, tree: TreeId, keys: &[&[u8]]) -> Vec<Option<&[u8]>> {
         match self {
-            Self::Version(version) => version.store().get_many(tree, keys),
+            Self::Version(version, tracker) => {
+                tracker.inspect(|tracker| keys.iter().for_each(|key| tracker.add_key(tree, key)));
+                version.store().get_many(tree, keys)
+            }
             Self::Overlay(overlay) => overlay.store.get_many(tree, keys),
         }
     }
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
         match self {
-            Self::Version(version) => version.store().range(tree, range, direction),
+            Self::Version(version, tracker) => {
+                tracker.inspect(|tracker| tracker.add_range(tree, range));
+                version.store().range(tree, range, direction)
+            }
             Self::Overlay(overlay) => overlay.store.range(tree, range, direction),
         }
     }
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new_read_only(version: &'a Version, time_ms: u64) -> Self {
-        Self::new(version.catalog().clone(), Buffers::default(), Source::Version(version), time_ms)
+    pub(crate) fn new_read_only(
+        version: &'a Version,
+        time_ms: u64,
+        tracker: Option<&'a ReadTracker>,
+    ) -> Self {
+        Self::new(version.catalog().clone(), Buffers::default(), Source::Version(version, tracker), time_ms)
     }
 
     pub(crate) fn new_writable(overlay: &'a mut Overlay, time_ms: u64) -> Self {
@@ -114,13 +127,16 @@ impl<'a> Transaction<'a> {
     /// Returns the code that was deployed with the catalog, or `None` before the first deploy.
     pub fn bundle(&self) -> Option<&Arc<Bundle>> {
         match &self.source {
-            Source::Version(version) => version.bundle(),
+            Source::Version(version, _) => version.bundle(),
             Source::Overlay(overlay) => overlay.base().bundle(),
         }
     }
 
     /// Returns the cluster time, which is constant during the transaction.
     pub fn time_ms(&self) -> u64 {
+        if let Source::Version(_, Some(tracker)) = self.source {
+            tracker.add_time();
+        }
         self.time_ms
     }
 

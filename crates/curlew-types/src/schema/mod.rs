@@ -28,6 +28,6 @@ pub use manifest::{
     IndexDefinition, Manifest, PrimaryKey, Procedure, ProcedureKind, ReferenceDefinition, RetryPolicy,
     TableDefinition, TaskDefinition,
 };
-pub use room::{Room, RoomKey};
+pub use room::{Room, RoomKey, get_room_name};
 pub use type_error::TypeError;
 pub use types::{Field, Name, Type};

@@ -13,6 +13,11 @@ use crate::{Dialect, Payload};
 /// Separates a room's name from its key in an address.
 pub(super) const ADDRESS_SEPARATOR: char = ':';
 
+/// Returns the `NAME` of the room address `NAME` or `NAME:KEY`.
+pub fn get_room_name(address: &str) -> &str {
+    address.split_once(ADDRESS_SEPARATOR).map_or(address, |(name, _)| name)
+}
+
 /// A `room(...)` declaration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]

@@ -1,5 +1,6 @@
 //! `curlew listen`: prints the events of rooms, and resumes on another node when its own fails.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use curlew_client::{Client, ConnectionState, RoomEvent, SubscriptionItem};
@@ -36,6 +37,7 @@ async fn print_events(
     rooms: Vec<RoomAddress>,
     mut remaining_count: Option<u64>,
 ) -> anyhow::Result<()> {
+    let mut remaining_rooms: BTreeSet<RoomAddress> = rooms.iter().cloned().collect();
     let mut subscription = client.join(rooms, None).await.map_err(describe_call_error)?;
     let start: Seq = subscription.start_cursor().position.seq;
     print_notice(format_args!("joined at seq {start}"));
@@ -52,7 +54,11 @@ async fn print_events(
                 json!({ "gap": { "rooms": rooms, "reason": reason, "seq": seq } })
             }
             SubscriptionItem::Removed { room, error } => {
-                return Err(describe_call_error(error).context(format!("no longer in the room {room:?}")));
+                remaining_rooms.remove(&room);
+                if remaining_rooms.is_empty() {
+                    return Err(describe_call_error(error).context(format!("no longer in the room {room:?}")));
+                }
+                json!({ "left": { "room": room, "code": error.code } })
             }
         })?;
     }

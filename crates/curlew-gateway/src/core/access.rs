@@ -1,0 +1,114 @@
+//! Removes a listener from a room when its access is withdrawn. It connects [`Grants`](super::grants::Grants),
+//! which decides, to the stream link and to the connections.
+
+use std::collections::BTreeMap;
+
+use curlew_protocol::access::{AccessCheck, AccessResponse};
+use curlew_protocol::link::LinkRequest;
+use curlew_types::{Access, AccessDecision, Cursor, Position, get_room_name};
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::grants::Consequence;
+use super::output::DisconnectReason;
+use super::rooms::MembershipKey;
+use super::schedule::Priority;
+use super::{ConnectionId, Core};
+use crate::wire::Format;
+
+impl Core {
+    /// Queues the checks that are due on the stream link.
+    pub(super) fn send_access_requests(&mut self) {
+        let Some(frontier) = self.frontier.filter(|_| self.is_streaming) else { return };
+        let create_check = |membership, grant| {
+            let (id, room) = self.rooms.get_membership(membership);
+            let auth = self.connections[id].identity.auth.clone();
+            AccessCheck { grant, auth, room: self.rooms.get_address(room) }
+        };
+        while let Some(request) = self.grants.take_request(self.now, frontier, create_check) {
+            self.upstream.send(LinkRequest::Access(request));
+        }
+    }
+
+    pub(super) fn handle_access_response(&mut self, response: AccessResponse) {
+        let Some(frontier) = self.frontier else { return };
+        match response {
+            AccessResponse::Checked { id, verdicts } => {
+                let get_member = |key| (self.rooms.get_membership(key).0, self.rooms.is_unread(key));
+                for (id, consequence) in self.grants.handle_verdicts(self.now, id, verdicts, get_member) {
+                    match consequence {
+                        Consequence::Advance => {
+                            self.advance_operations(id);
+                            self.continue_stream(id, Priority::Urgent);
+                        }
+                        Consequence::Disconnect => self.disconnect(id, DisconnectReason::Overloaded),
+                    }
+                }
+            }
+            AccessResponse::Expired(grants) => {
+                for (grant, through) in grants {
+                    if let Some(membership) = self.grants.find_watched(grant) {
+                        self.expire_grant(membership, Position::end_of(through));
+                    }
+                }
+            }
+            AccessResponse::Reset { through, cursor, rules } if cursor.epoch == frontier.epoch => {
+                self.apply_rules(&rules, cursor, Position::end_of(through).max(frontier.position));
+            }
+            // The node resets again when it reaches this epoch, or else the connections end.
+            AccessResponse::Reset { .. } => {}
+        }
+    }
+
+    /// Holds the memberships that `rules` do not allow outright. A rule without a function thus costs no check.
+    fn apply_rules(&mut self, rules: &[(String, Access)], version: Cursor, through: Position) {
+        let rules: BTreeMap<&str, &Access> = rules.iter().map(|(name, rule)| (name.as_str(), rule)).collect();
+        self.grants.take_watched();
+        self.grants.record_reset(version.position);
+        for (membership, id, address) in self.rooms.iterate_memberships() {
+            let auth = &self.connections[id].identity.auth;
+            let decision = rules.get(get_room_name(address)).map(|rule| rule.check(auth, address));
+            if !matches!(decision, Some(Ok(AccessDecision::Allow))) {
+                self.grants.expire_membership(membership, through, self.rooms.is_unread(membership));
+            }
+        }
+    }
+
+    /// Holds the watched memberships at the frontier, because the new link's node does not watch them.
+    pub(super) fn recall_grants(&mut self) {
+        self.grants.recall_checks();
+        let Some(frontier) = self.frontier else { return };
+        for membership in self.grants.take_watched() {
+            self.expire_grant(membership, frontier.position);
+        }
+    }
+
+    fn expire_grant(&mut self, membership: MembershipKey, through: Position) {
+        self.grants.expire_membership(membership, through, self.rooms.is_unread(membership));
+    }
+
+    /// Ends each refused membership of connection `id` whose events through its hold have been written.
+    pub(super) fn end_refused_memberships(&mut self, id: ConnectionId) {
+        let Some(frontier) = self.frontier else { return };
+        let (mut refusals, mut keys) = (Vec::new(), Vec::new());
+        for (membership, through, error) in self.grants.list_refusals(id) {
+            if self.connections[id].listener.position >= through
+                || (frontier.position >= through && !self.rooms.is_unread(membership))
+            {
+                let (_, key) = self.rooms.get_membership(membership);
+                refusals.push((self.rooms.get_address(key), error));
+                keys.push(key);
+            } else if frontier.position < through {
+                self.waiting_joins.insert((through, id));
+            }
+        }
+        let Some((_, last_error)) = refusals.last().cloned() else { return };
+        self.leave_rooms(id, &keys);
+        self.send_left_frames(id, refusals);
+        let connection = &self.connections[id];
+        // An event stream cannot join another room.
+        if connection.format == Format::EventStream && connection.listener.get_room_count() == 0 {
+            self.close_with_error(id, last_error, CloseCode::Policy);
+        }
+        self.continue_stream(id, Priority::Urgent);
+    }
+}

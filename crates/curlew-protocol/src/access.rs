@@ -1,0 +1,93 @@
+//! The link messages by which a listener's access to a room is checked again after its join.
+//!
+//! Access to a room includes its retained history. A listener may therefore get an event of record `s`
+//! if its access held on any version at or after record `s - 1`. The gateway keeps that rule, and the node
+//! tells it when a verdict may have changed. Each such notice precedes every event after its record.
+
+use std::sync::Arc;
+
+use curlew_types::{Access, Auth, CallError, Cursor, RoomAddress, Seq};
+use serde::{Deserialize, Serialize};
+
+use crate::link::RequestId;
+
+/// The most checks in one [`AccessRequest::Check`].
+pub const MAX_CHECKS_PER_REQUEST: usize = 32;
+
+/// Names one check, and the watch that it may start. The gateway never reuses one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GrantId(pub u64);
+
+/// Asks whether a listener may stay in a room.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AccessCheck {
+    /// The id under which the node watches what the rule reads.
+    pub grant: GrantId,
+    /// The listener.
+    pub auth: Arc<Auth>,
+    /// The room.
+    pub room: RoomAddress,
+}
+
+/// A gateway's message about access.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessRequest {
+    /// Runs the rooms' rules on the node's current version. Answered by [`AccessResponse::Checked`].
+    Check {
+        /// Echoed in the response.
+        id: RequestId,
+        /// The checks.
+        checks: Vec<AccessCheck>,
+        /// The checks are postponed unless the version includes this cursor.
+        after: Cursor,
+    },
+    /// Ends the watches of these grants.
+    Release(Vec<GrantId>),
+}
+
+/// A node's message about access.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessResponse {
+    /// Answers [`AccessRequest::Check`].
+    Checked {
+        /// The request's id.
+        id: RequestId,
+        /// A verdict for each check, in order.
+        verdicts: Vec<AccessVerdict>,
+    },
+    /// The watches of these grants have ended. Each grant covers the events through its record.
+    Expired(Vec<(GrantId, Seq)>),
+    /// The rules may have changed, and every watch of the link has ended.
+    Reset {
+        /// The earlier verdicts cover the events through this record, or through the frontier if that is later.
+        through: Seq,
+        /// The node's version.
+        cursor: Cursor,
+        /// The name and the rule of each room of that version.
+        rules: Vec<(String, Access)>,
+    },
+}
+
+/// The result of an [`AccessCheck`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessVerdict {
+    /// Allowed until a `Reset`, because the rule read nothing.
+    Allowed,
+    /// Allowed until a `Reset`, or until `Expired` names the grant.
+    Watched,
+    /// Allowed for the events through this record. What the rule read may have changed already.
+    AllowedThrough(Seq),
+    /// Refused on the version that ends with this record.
+    Refused(Seq, CallError),
+    /// The rule did not run. The gateway asks again later.
+    Postponed,
+    /// The rule gave no verdict. The gateway ends the connection, so that its resume decides.
+    Failed,
+}
+
+impl AccessResponse {
+    /// Answers request `id` with the same `verdict` for each of its `check_count` checks.
+    pub fn repeat_verdict(id: RequestId, verdict: AccessVerdict, check_count: usize) -> Self {
+        Self::Checked { id, verdicts: vec![verdict; check_count] }
+    }
+}

@@ -1,0 +1,115 @@
+//! Runs rooms' access rules on a query worker, and records what they read.
+
+use std::sync::Arc;
+
+use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId};
+use curlew_protocol::link::LinkResponse;
+use curlew_script::{CallContext, Interpreter};
+use curlew_state::{Dependencies, ReadTracker, Version};
+use curlew_types::{AccessDecision, Auth, CallError, Cursor, RoomAddress, SystemCode};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::failure_log::FailureLog;
+use crate::{Outbox, ReplyAddress};
+
+/// Evaluates access rules on one version.
+pub(crate) struct RuleEvaluator<'a> {
+    pub version: &'a Version,
+    pub time_ms: u64,
+    pub interpreter: &'a mut Interpreter,
+    pub random: &'a mut ChaCha8Rng,
+}
+
+impl RuleEvaluator<'_> {
+    /// Returns the `rooms` that refuse `auth`, and whether the verdict of any other has dependencies.
+    pub fn check_rooms(
+        &mut self,
+        auth: &Auth,
+        rooms: &[RoomAddress],
+    ) -> (Vec<(RoomAddress, CallError)>, bool) {
+        let (mut refused, mut has_dependencies) = (Vec::new(), false);
+        for room in rooms {
+            match self.check_room(auth, room) {
+                Ok(dependencies) => has_dependencies |= !dependencies.is_empty(),
+                Err(error) => refused.push((room.clone(), error)),
+            }
+        }
+        (refused, has_dependencies)
+    }
+
+    /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
+    fn check_room(&mut self, auth: &Auth, address: &str) -> Result<Dependencies, CallError> {
+        let (room, key) = self.version.catalog().parse_room_address(address)?;
+        let tracker = ReadTracker::default();
+        if room.access.check(auth, address)? == AccessDecision::RunFunction {
+            let mut transaction = self.version.begin_tracked(self.time_ms, &tracker);
+            let context = CallContext { auth, random_seed: self.random.random() };
+            self.interpreter.check_room_access(&mut transaction, room, &key, &context)?;
+        }
+        Ok(tracker.into_dependencies())
+    }
+}
+
+/// A link's request to check its listeners' access again.
+#[derive(Clone, Debug)]
+pub struct AccessJob {
+    pub(crate) address: ReplyAddress,
+    pub(crate) checks: Arc<[AccessCheck]>,
+}
+
+/// The verdicts of an [`AccessJob`], which the router compares with the records since their version.
+pub struct AccessResults {
+    pub(crate) address: ReplyAddress,
+    pub(crate) cursor: Cursor,
+    pub(crate) time_ms: u64,
+    /// What each allowed check depends on, or else its verdict.
+    pub(crate) results: Vec<(GrantId, Result<Dependencies, AccessVerdict>)>,
+}
+
+impl AccessJob {
+    /// Answers without a verdict, because the job was shed or its worker was abandoned.
+    pub(crate) fn refuse(&self, error: &CallError, outbox: &mut Outbox) {
+        self.answer_all(
+            if is_timeout(error) { AccessVerdict::Failed } else { AccessVerdict::Postponed },
+            outbox,
+        );
+    }
+
+    pub(crate) fn answer_all(&self, verdict: AccessVerdict, outbox: &mut Outbox) {
+        let response = AccessResponse::repeat_verdict(self.address.id, verdict, self.checks.len());
+        outbox.respond(self.address.link, LinkResponse::Access(response));
+    }
+
+    pub(crate) fn run(
+        &self,
+        mut evaluator: RuleEvaluator<'_>,
+        failure_log: &mut FailureLog,
+    ) -> AccessResults {
+        let (cursor, time_ms) =
+            (evaluator.version.cursor(), evaluator.time_ms.max(evaluator.version.time_ms()));
+        let mut has_timed_out = false;
+        let mut run_check = |AccessCheck { auth, room, .. }: &AccessCheck| {
+            // The watchdog allows a job little more than one time limit.
+            if has_timed_out {
+                return Err(AccessVerdict::Postponed);
+            }
+            evaluator.check_room(auth, room).map_err(|error| {
+                failure_log.log_call_failure(time_ms, room, &error);
+                has_timed_out = is_timeout(&error);
+                if has_timed_out {
+                    AccessVerdict::Failed
+                } else {
+                    AccessVerdict::Refused(cursor.position.seq, error)
+                }
+            })
+        };
+        let results = self.checks.iter().map(|check| (check.grant, run_check(check))).collect();
+        AccessResults { address: self.address, cursor, time_ms, results }
+    }
+}
+
+/// A timeout is no verdict: the machine may have been paused.
+fn is_timeout(error: &CallError) -> bool {
+    error.system_code() == Some(SystemCode::TimeLimitExceeded)
+}
