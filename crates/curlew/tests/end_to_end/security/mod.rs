@@ -7,6 +7,7 @@ mod hostile_input;
 mod outside_logins;
 mod revocation;
 mod rotation;
+mod withdrawn_access;
 
 use std::ffi::OsString;
 use std::net::TcpStream;
@@ -58,7 +59,7 @@ fn start_restricted_gateway(cluster: &LocalCluster) -> (BackgroundCommand, Strin
     ]);
     let gateway = BackgroundCommand::spawn(command.arg(cluster.directory().join("credential")));
     let url = format!("http://{}", gateway.wait_for_notice("listening for clients address="));
-    wait_until("the gateway serves", || Caller::new(&url).send("getCount", "{}").status == 200);
+    wait_until("the gateway serves", || Caller::new(&url).send("getCount", "{}").status != 503);
     (gateway, url)
 }
 

@@ -97,13 +97,18 @@ impl Caller {
 
     /// Opens `/v1/events?{query}` and reads through `joined`, or returns the refusal.
     pub fn open_events(&self, query: &str, headers: &[(&str, &str)]) -> Result<EventStream, CallResponse> {
+        let mut stream = self.request_events(query, headers)?;
+        stream.read_event("joined");
+        Ok(stream)
+    }
+
+    /// Like [`Self::open_events`], but reads no event.
+    pub fn request_events(&self, query: &str, headers: &[(&str, &str)]) -> Result<EventStream, CallResponse> {
         let response = self.send_request(self.client.get(format!("{}/v1/events?{query}", self.url)), headers);
         if !response.status().is_success() {
             return Err(CallResponse::read(response));
         }
-        let mut stream = EventStream { lines: BufReader::new(response).lines() };
-        stream.read_event("joined");
-        Ok(stream)
+        Ok(EventStream { lines: BufReader::new(response).lines() })
     }
 }
 

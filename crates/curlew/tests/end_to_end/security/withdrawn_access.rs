@@ -1,0 +1,213 @@
+//! A listener whose access to a room is withdrawn while it listens.
+
+use super::*;
+
+const SOURCE: &str = r#"
+export const bans = table({ subject: t.string() }, { primaryKey: "subject" });
+export const seats = table(
+  { id: t.int(), subject: t.string(), isActive: t.bool() },
+  { primaryKey: "id", indexes: { bySubject: { fields: ["subject"] } } },
+);
+const events = { message: t.string() };
+const reminder = (ctx) => ctx.tasks.get(`ban:${ctx.auth.subject}`);
+export const team = room({ key: null, events, access: (ctx) => ctx.db.get(bans, ctx.auth.subject) === null });
+export const desk = room({
+  key: null,
+  events,
+  access: (ctx) => ctx.db.scan(seats, { index: "bySubject", prefix: [ctx.auth.subject] }).some((row) => row.isActive),
+});
+export const queue = room({ key: null, events, access: (ctx) => reminder(ctx) === null });
+export const shift = room({ key: t.int(), events, access: (ctx, endMs) => ctx.now < endMs });
+export const own = room({ key: t.string(), events, access: (ctx, subject) => ctx.auth.subject === subject });
+export const payroll = room({ key: null, events, access: "public" });
+export const drivers = room({ key: null, events, access: ["driver"] });
+export const lobby = room({ key: null, events, access: "public" });
+export const remind = task({ handler() {} });
+
+const rooms = { team, desk, queue, shift, own, payroll, drivers, lobby };
+const args = { addresses: t.array(t.string()), text: t.string() };
+function emitAll(ctx, { addresses, text }) {
+  for (const [name, key] of addresses.map((address) => address.split(":"))) {
+    ctx.emit(rooms[name], name === "shift" ? Number(key) : (key ?? null), "message", text);
+  }
+}
+export const post = mutation({ args, handler: emitAll });
+export const ban = mutation({
+  args: { subject: t.string() },
+  handler(ctx, row) {
+    ctx.db.insert(bans, row);
+    emitAll(ctx, { addresses: ["team"], text: `banned ${row.subject}` });
+  },
+});
+export const putSeat = mutation({
+  args: { id: t.int(), subject: t.string(), isActive: t.bool() },
+  handler: (ctx, row) => ctx.db.upsert(seats, row),
+});
+export const scheduleBan = mutation({
+  handler: (ctx) => ctx.tasks.schedule(remind, {}, { key: "ban:ann", delayMs: 3600000 }),
+});
+"#;
+
+fn start_application(node_count: usize) -> (LocalCluster, Caller) {
+    let cluster = start_empty_cluster(node_count);
+    cluster.deploy(create_application(SOURCE).path()).unwrap();
+    let admin = create_caller(&cluster, "root", "admin");
+    (cluster, admin)
+}
+
+fn post_message(admin: &Caller, addresses: &[&str], text: &str) {
+    admin.call("post", json!({"addresses": addresses, "text": text}));
+}
+
+fn join_rooms(url: &str, token: Option<&str>, rooms: &[&str]) -> Socket {
+    let mut socket = Socket::open(url, token);
+    socket.read_frame("welcome");
+    socket.send(json!({"join": {"id": 1, "rooms": rooms}}));
+    socket.read_frame("joined");
+    socket
+}
+
+#[track_caller]
+fn expect_message(socket: &mut Socket, room: &str, text: &str) {
+    let frame = socket.read_frame("events");
+    assert_eq!((&frame["room"], &frame["items"][0][3]), (&json!(room), &json!(text)), "{frame}");
+}
+
+#[track_caller]
+fn expect_left(socket: &mut Socket, room: &str, code: &str) {
+    let frame = socket.read_frame("left");
+    assert_eq!((&frame["room"], &frame["error"]["code"]), (&json!(room), &json!(code)), "{frame}");
+}
+
+#[test]
+fn a_banned_listener_gets_the_banning_record_and_then_only_its_other_rooms() {
+    let (cluster, admin) = start_application(3);
+    let (_gateway, gateway_url) = start_restricted_gateway(&cluster);
+    let [ann, bob] = ["ann", "bob"].map(|subject| cluster.mint_token(subject, &[]).unwrap());
+    let urls = [cluster.urls(), vec![gateway_url]].concat();
+    let mut sockets = Vec::from_iter(urls.iter().map(|url| join_rooms(url, Some(&ann), &["team", "lobby"])));
+    let mut other_socket = join_rooms(&urls[3], Some(&bob), &["team"]);
+    // A delivery shows that the room's first check has finished.
+    post_message(&admin, &["team"], "before");
+    sockets.iter_mut().chain([&mut other_socket]).for_each(|socket| expect_message(socket, "team", "before"));
+
+    admin.call("ban", r#"{"subject": "ann"}"#);
+    post_message(&admin, &["team", "lobby"], "after");
+    for socket in &mut sockets {
+        expect_message(socket, "team", "banned ann");
+        expect_left(socket, "team", "access_denied");
+        expect_message(socket, "lobby", "after");
+    }
+    let mut texts = Vec::new();
+    while texts.len() < 2 {
+        let frame = other_socket.read_frame("events");
+        texts.extend(frame["items"].as_array().unwrap().iter().map(|item| item[3].clone()));
+    }
+    assert_eq!(texts, ["banned ann", "after"]);
+}
+
+#[test]
+fn a_change_to_an_index_range_to_its_row_or_to_a_task_withdraws_access() {
+    let (cluster, admin) = start_application(1);
+    let (url, token) = (&cluster.urls()[0], cluster.mint_token("ann", &[]).unwrap());
+    let put_seat = |id: u32, subject: &str, is_active: bool| {
+        admin.call("putSeat", json!({"id": id, "subject": subject, "isActive": is_active}))
+    };
+    for (subject, is_active) in [("bob", true), ("ann", false)] {
+        put_seat(1, "ann", true);
+        let mut socket = join_rooms(url, Some(&token), &["desk"]);
+        // Access now rests on a row that the first check did not read.
+        put_seat(2, "ann", true);
+        put_seat(1, "bob", true);
+        post_message(&admin, &["desk"], "before");
+        expect_message(&mut socket, "desk", "before");
+        put_seat(2, subject, is_active);
+        expect_left(&mut socket, "desk", "access_denied");
+    }
+    let mut socket = join_rooms(url, Some(&token), &["queue"]);
+    admin.call("scheduleBan", "{}");
+    post_message(&admin, &["queue"], "after");
+    expect_left(&mut socket, "queue", "access_denied");
+}
+
+#[test]
+fn a_deploy_removes_those_whom_its_rules_refuse_even_without_a_token() {
+    let (cluster, admin) = start_application(1);
+    let (url, token) = (&cluster.urls()[0], cluster.mint_token("ann", &["driver"]).unwrap());
+    let cases = [
+        (None, "payroll", "unauthenticated"),
+        (Some(&*token), "payroll", "access_denied"),
+        (Some(&*token), "drivers", "access_denied"),
+        (Some(&*token), "own:ann", "access_denied"),
+        (Some(&*token), "queue", "unknown_room"),
+    ];
+    let mut sockets = cases.map(|(token, room, _)| join_rooms(url, token, &[room, "lobby"]));
+    let mut other_socket = join_rooms(url, Some(&token), &["team"]);
+
+    let source = (SOURCE.replacen(r#""public""#, r#"["manager"]"#, 1))
+        .replace(r#"["driver"]"#, r#"["courier"]"#)
+        .replace("ctx.auth.subject === subject", "false")
+        .replace("queue = room({", r#"queue = room({ name: "line","#);
+    cluster.deploy(create_application(&source).path()).unwrap();
+    post_message(&admin, &["payroll", "drivers", "own:ann", "team"], "after");
+    expect_message(&mut other_socket, "team", "after");
+    for (socket, (_, room, code)) in sockets.iter_mut().zip(cases) {
+        expect_left(socket, room, code);
+    }
+    post_message(&admin, &["payroll", "drivers", "own:ann", "lobby"], "last");
+    sockets.iter_mut().for_each(|socket| expect_message(socket, "lobby", "last"));
+}
+
+#[test]
+fn access_that_depends_on_the_time_ends_without_any_record() {
+    let (cluster, _) = start_application(1);
+    let token = cluster.mint_token("ann", &[]).unwrap();
+    let mut socket = Socket::open(&cluster.urls()[0], Some(&token));
+    socket.read_frame("welcome");
+    // A slow machine may miss the deadline, and then tries a later one.
+    let find_shift = |attempt: u32| {
+        let room = format!("shift:{}", read_unix_time_ms() + (1_500 << attempt));
+        socket.send(json!({"join": {"id": attempt, "rooms": [room]}}));
+        let text = socket.0.read().unwrap().into_text().unwrap();
+        text.contains("joined").then_some(room)
+    };
+    let room = (0..5).find_map(find_shift).unwrap();
+    expect_left(&mut socket, &room, "access_denied");
+}
+
+#[test]
+fn an_event_stream_and_the_listen_command_are_told_and_keep_their_other_rooms() {
+    let (cluster, admin) = start_application(1);
+    let (url, token) = (&cluster.urls()[0], cluster.mint_token("ann", &[]).unwrap());
+    let ann = Caller::new(url).with_token(Some(&token));
+    let [mut events, mut team_events] =
+        ["room=team&room=lobby", "room=team"].map(|query| ann.open_events(query, &[]).unwrap());
+    let arguments = ["listen", "team", "lobby", "--url", url, "--token", &token];
+    let listener = BackgroundCommand::spawn(cluster.create_command().args(arguments));
+    listener.wait_for_notice("joined at seq");
+    post_message(&admin, &["team"], "before");
+    assert_eq!([events.read_data(), team_events.read_data()], ["before", "before"]);
+    assert_contains(listener.read_result(), "before");
+
+    admin.call("ban", r#"{"subject": "ann"}"#);
+    post_message(&admin, &["team", "lobby"], "after");
+    let notice = json!({"room": "team", "code": "access_denied"});
+    let last_ids = [&mut events, &mut team_events].map(|events| {
+        let event = events.read_event("message");
+        assert_eq!(event.data["data"], "banned ann");
+        assert_eq!(events.read_event("left").data, notice);
+        event.id
+    });
+    assert_eq!(events.read_event("message").data["room"], "lobby");
+    assert_eq!(team_events.read_event("closed").data["code"], "access_denied");
+    let [_, left, last] = [(); 3].map(|()| listener.read_result().parse::<Value>().unwrap());
+    assert_eq!((&left["left"], &last["room"]), (&notice, &json!("lobby")));
+
+    // `EventSource` reconnects with the same URL.
+    let headers = [("Last-Event-ID", &*last_ids[0])];
+    let mut events = ann.request_events("room=team&room=lobby", &headers).unwrap();
+    assert_eq!(events.read_event("left").data, notice);
+    events.read_event("joined");
+    assert_eq!(events.read_event("message").data["room"], "lobby");
+    ann.open_events("room=team", &headers).unwrap_err().expect_error(403, "access_denied", "not_executed");
+}
