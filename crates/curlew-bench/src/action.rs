@@ -8,20 +8,25 @@ use curlew_launcher::LocalCluster;
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use crate::app::{SourceEdit, edit_sources, write_files};
 use crate::error::require_option;
-use crate::{BenchError, Timeline, app};
+use crate::{BenchError, Timeline, Workload};
 
-/// Each text of `tables.ts` that the deploy extends, and what it puts after it.
-const SCHEMA_ADDITIONS: [(&str, &str); 2] = [
-    ("  deadlineMs: t.int(),\n", "  priority: t.int().default(0),\n"),
-    ("    byDriver: { fields: [\"driverId\"] },\n", "    byFee: { fields: [\"feeCents\"] },\n"),
+const SCHEMA_EDITS: &[SourceEdit] = &[
+    ("tables.ts", "  deadlineMs: t.int(),\n", "  deadlineMs: t.int(),\n  priority: t.int().default(0),\n"),
+    ("tables.ts", "    byDriver: {", "    byFee: { fields: [\"feeCents\"] },\n    byDriver: {"),
 ];
+/// Changes the access function of `driver`, but none of its verdicts.
+const RULE_EDITS: &[SourceEdit] =
+    &[("rooms.ts", "ctx.auth.subject === driverId", "driverId === ctx.auth.subject")];
 
 /// What an administrator does during the load.
 #[derive(Clone, Debug)]
 pub enum Action {
     /// Deploys the application with one more field and one more index of `jobs`.
     Deploy,
+    /// Deploys other code and the same schema, so that every listener's access function runs again at once.
+    DeployRule,
     /// Takes a backup, which is deleted afterwards.
     Backup,
     /// Runs this with `sh -c`. `CURLEW_BIN`, `CURLEW_URL` and `CURLEW_SECRET_FILE` are set.
@@ -37,21 +42,17 @@ pub(crate) struct PreparedAction {
 impl Action {
     pub(crate) fn prepare_command(
         &self,
+        workload: &Workload,
         cluster: &LocalCluster,
         curlew_binary: &Path,
     ) -> Result<PreparedAction, BenchError> {
         let directory = tempfile::tempdir_in(cluster.directory())?;
         let mut command = Command::from(cluster.create_command());
         match self {
-            Self::Deploy => {
-                app::write_sources(directory.path())?;
-                let path = directory.path().join("tables.ts");
-                let mut text = std::fs::read_to_string(&path)?;
-                for (anchor, addition) in SCHEMA_ADDITIONS {
-                    let offset = text.find(anchor).expect("tables.ts has the anchors");
-                    text.insert_str(offset + anchor.len(), addition);
-                }
-                std::fs::write(path, text)?;
+            Self::Deploy | Self::DeployRule => {
+                let edits = if matches!(self, Self::Deploy) { SCHEMA_EDITS } else { RULE_EDITS };
+                let sources = edit_sources(&[workload.get_source_edits(), edits].concat());
+                write_files(directory.path(), &sources)?;
                 command.arg("deploy").arg(directory.path());
             }
             Self::Backup => drop(command.arg("backup").arg(directory.path().join("backup"))),

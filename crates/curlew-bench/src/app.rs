@@ -25,6 +25,34 @@ pub(crate) const SOURCES: &[(&str, &str)] = embed_sources!(
     "tables.ts"
 );
 
+/// A file of [`SOURCES`], a text in it, and what replaces the first occurrence of that text.
+pub(crate) type SourceEdit = (&'static str, &'static str, &'static str);
+
+/// Makes the access function of `zone` read its row of `zones`, and `drivers`, which most writes change.
+pub(crate) const TABLE_ACCESS_EDITS: &[SourceEdit] = &[
+    (
+        "rooms.ts",
+        "\"@curlew/server\";\n",
+        "\"@curlew/server\";\nimport { drivers, zones } from \"./tables\";\n",
+    ),
+    (
+        "rooms.ts",
+        "access: [\"dispatcher\"],\n",
+        "access: (ctx, id) => ctx.db.get(zones, id) !== null && ctx.db.get(drivers, ctx.auth.subject) === null,\n",
+    ),
+];
+
+/// Returns the name and the text of each of [`SOURCES`], after `edits`.
+pub(crate) fn edit_sources(edits: &[SourceEdit]) -> Vec<(&'static str, String)> {
+    let mut files = Vec::from_iter(SOURCES.iter().map(|&(name, text)| (name, text.to_owned())));
+    for &(name, search, replacement) in edits {
+        let file = files.iter_mut().find(|(other, text)| *other == name && text.contains(search));
+        let (_, text) = file.unwrap_or_else(|| panic!("{name} lacks the text {search:?}"));
+        *text = text.replacen(search, replacement, 1);
+    }
+    files
+}
+
 /// The number of rows that `listOpenJobs` returns at most.
 pub const OPEN_JOBS_PAGE_SIZE: usize = 20;
 
@@ -34,7 +62,7 @@ pub fn write_sources(directory: &Path) -> std::io::Result<()> {
 }
 
 /// Writes each `(name, text)` of `files` into `directory`.
-pub(crate) fn write_files(directory: &Path, files: &[(&str, &str)]) -> std::io::Result<()> {
+pub(crate) fn write_files(directory: &Path, files: &[(&str, impl AsRef<[u8]>)]) -> std::io::Result<()> {
     std::fs::create_dir_all(directory)?;
     files.iter().try_for_each(|(name, text)| std::fs::write(directory.join(name), text))
 }

@@ -94,7 +94,7 @@ impl ClusterAccess {
     pub(crate) async fn deploy_sources(
         &self,
         curlew_binary: &Path,
-        sources: &[(&str, &str)],
+        sources: &[(&str, impl AsRef<[u8]>)],
     ) -> Result<(), BenchError> {
         let directory = tempfile::tempdir()?;
         app::write_files(directory.path(), sources)?;

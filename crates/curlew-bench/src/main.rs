@@ -104,7 +104,7 @@ struct Arguments {
     /// One more flag of every node, such as --node-argument=--log-retention=64MiB. May be repeated.
     #[arg(long, value_name = "FLAG", conflicts_with = "url")]
     node_argument: Vec<std::ffi::OsString>,
-    /// Runs during the load: `deploy` (adds a field and an index), `backup`, or any other shell command.
+    /// Runs during the load: `deploy` (adds a field and an index), `deploy-rule` (changes an access function), `backup`, or any other shell command.
     #[arg(long, value_name = "ACTION", conflicts_with = "url", value_parser = parse_action)]
     action: Option<Action>,
     /// How long into the measured time the action starts.
@@ -116,6 +116,12 @@ struct Arguments {
     /// How often the leader is killed and restarted [default: 1 for failover, else 0].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     kills: Option<u32>,
+    /// Makes --kills take a follower instead of the leader.
+    #[arg(long, requires = "kills")]
+    kill_followers: bool,
+    /// Gives the zones' rooms an access function that reads two tables, instead of a role.
+    #[arg(long, conflicts_with = "peer")]
+    table_access: bool,
     /// The standalone gateways to start [default: none up to 72,000 connections].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     gateways: Option<u32>,
@@ -272,6 +278,7 @@ fn parse_positive(text: &str) -> Result<f64, &'static str> {
 fn parse_action(text: &str) -> Result<Action, std::convert::Infallible> {
     Ok(match text {
         "deploy" => Action::Deploy,
+        "deploy-rule" => Action::DeployRule,
         "backup" => Action::Backup,
         script => Action::Shell(script.to_owned()),
     })
@@ -308,6 +315,7 @@ impl Arguments {
                 self.action.is_some() || self.restart || self.seed_cache.is_some(),
                 profile.is_some(),
             ),
+            ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
             ("--worker-processes or --remote-workers", uses_processes, !is_transfer),
@@ -371,6 +379,7 @@ impl Arguments {
             calls_per_s: self.calls_per_s.unwrap_or(scaled.calls_per_s),
             duration: self.duration_s.map_or(scaled.duration, Duration::from_secs_f64),
             shape: self.writes_per_s.map_or(scaled.shape, LoadShape::Writes),
+            has_table_access: self.table_access,
             worker_count: self.workers,
             host_addresses: self.remote_workers.clone(),
             shows_progress: true,
@@ -393,6 +402,7 @@ impl Arguments {
         self.check_flags()?;
         let options = LocalOptions {
             kill_count: self.kills,
+            kills_followers: self.kill_followers,
             node_count: self.nodes.map(usize::from),
             node_arguments: self.node_argument.clone(),
             action: self.action.clone().map(|action| (action, Duration::from_secs_f64(self.action_at_s))),

@@ -62,6 +62,8 @@ pub enum Profile {
 pub struct LocalOptions {
     /// How often the leader is killed and restarted, at even intervals: once in `failover`, else never.
     pub kill_count: Option<u32>,
+    /// Whether those kills take a follower instead, which moves gateways to other nodes without an election.
+    pub kills_followers: bool,
     /// The nodes: five unless given.
     pub node_count: Option<usize>,
     /// The standalone gateways. There are none while the nodes can hold all connections.
@@ -172,7 +174,9 @@ impl Profile {
         options.start_gateways(&mut cluster, workload.count_sockets())?;
         let kill_count = options.kill_count.unwrap_or((self == Self::Failover).into());
         let mut action = match &options.action {
-            Some((action, delay)) => Some((action.prepare_command(&cluster, curlew_binary)?, *delay)),
+            Some((action, delay)) => {
+                Some((action.prepare_command(workload, &cluster, curlew_binary)?, *delay))
+            }
             None => None,
         };
         run_on_cluster(workload, &mut cluster, async |cluster, timeline| {
@@ -184,7 +188,7 @@ impl Profile {
                     }
                     Self::Gps => keep_follower_down(cluster, timeline).await,
                     Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
-                    _ => kill_leaders(cluster, timeline, kill_count).await,
+                    _ => kill_nodes(cluster, timeline, kill_count, options.kills_followers).await,
                 }
             };
             let action = action.as_mut().map(|(action, delay)| action.run_command(timeline, *delay));
@@ -211,6 +215,14 @@ pub async fn kill_and_restart_leader(
     timeline: &Timeline,
 ) -> Result<(), BenchError> {
     let (index, _) = timeline.access.wait_for_leader().await?;
+    kill_and_restart_node(cluster, timeline, index).await
+}
+
+async fn kill_and_restart_node(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    index: usize,
+) -> Result<(), BenchError> {
     cluster.nodes_mut()[index].check_alive()?;
     timeline.record_crash();
     cluster.nodes_mut()[index].kill()?;
@@ -229,17 +241,19 @@ async fn start_and_catch_up(
 }
 
 /// A kill waits for the last killed node to catch up, and is skipped if the load has ended by then.
-async fn kill_leaders(
+async fn kill_nodes(
     cluster: &mut LocalCluster,
     timeline: &Timeline,
     kill_count: u32,
+    kills_followers: bool,
 ) -> Result<(), BenchError> {
     for kill in 1..=kill_count {
         timeline
             .sleep_until_fraction(MASS_DISCONNECT_FRACTION * f64::from(kill) / f64::from(kill_count + 1))
             .await;
         if timeline.is_load_running() {
-            kill_and_restart_leader(cluster, timeline).await?;
+            let index = find_follower(cluster, timeline, kills_followers.into()).await?;
+            kill_and_restart_node(cluster, timeline, index).await?;
         }
     }
     Ok(())

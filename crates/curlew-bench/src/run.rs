@@ -7,7 +7,7 @@ use curlew_types::{ADMIN_ROLE, ClusterSecret};
 use futures_util::future::OptionFuture;
 use serde_json::json;
 
-use crate::app::encode_arguments;
+use crate::app::{edit_sources, encode_arguments};
 use crate::broadcast::Broadcast;
 use crate::broadcast::publisher::Destination;
 use crate::broadcast::wire::Protocol;
@@ -51,7 +51,8 @@ pub async fn run_on_cluster<E: From<BenchError>>(
         cluster.ca_file(),
     )?;
     let client_urls = list_client_servers(cluster).iter().map(ServerProcess::url).collect();
-    access.deploy_app(cluster.create_command().get_program().as_ref()).await?;
+    let sources = edit_sources(workload.get_source_edits());
+    access.deploy_sources(cluster.create_command().get_program().as_ref(), &sources).await?;
     let process_ids = list_client_servers(cluster).iter().filter_map(ServerProcess::pid).collect();
     let preparation = Run::prepare(workload, access, client_urls, process_ids);
     let mut run = watch_for_exits(cluster, preparation).await?;
@@ -78,7 +79,7 @@ pub async fn run_on_urls(
 ) -> Result<Summary, BenchError> {
     let access = ClusterAccess::new(urls, &read_secret(secret_file)?)?;
     workload.build_dataset_spec(0)?;
-    access.deploy_app(curlew_binary).await?;
+    access.deploy_sources(curlew_binary, &edit_sources(workload.get_source_edits())).await?;
     let mut run = Run::prepare(workload, access, urls.to_vec(), Vec::new()).await?;
     let observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
     run.finish(observations).await

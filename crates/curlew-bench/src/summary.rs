@@ -18,6 +18,9 @@ use crate::usage::compute_trend;
 use crate::worker::traffic::LoadStep;
 use crate::worker::{LoadPlan, WorkerResults};
 
+/// How long after an action the `around_action_delivery` percentiles go on.
+const AFTER_ACTION_US: u64 = 1_000_000;
+
 /// The p99 of the generator's own delay in sending, past which it counts as saturated.
 const MAX_SEND_LAG_P99_MS: f64 = 5.0;
 /// The same for its delay in reading a broadcast: a tenth of the time that a delivery may take.
@@ -291,11 +294,16 @@ impl Summary {
         let before_us = measured_us.start..action_us.start;
         self.action_ms = Some(convert_to_ms(action_us.end - action_us.start));
         self.action_outlasted_load = Some(action_us.end > measured_us.end);
-        self.before_action_late_share = measurer.measure_deliveries(&before_us).all.compute_share();
+        let before = measurer.measure_deliveries(&before_us);
+        // A deploy's command returns when its record commits, and the listeners' checks only begin then.
+        let around = measurer.measure_deliveries(&(action_us.start..action_us.end + AFTER_ACTION_US));
+        self.before_action_late_share = before.all.compute_share();
         self.during_action_late_share = measurer.measure_deliveries(action_us).all.compute_share();
         self.percentiles.extend(list_percentiles([
             ("before_action_write", &measurer.measure_writes(&before_us).latencies),
             ("during_action_write", &measurer.measure_writes(action_us).latencies),
+            ("before_action_delivery", &before.latencies),
+            ("around_action_delivery", &around.latencies),
         ]));
     }
 

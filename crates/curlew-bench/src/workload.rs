@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::app::{SourceEdit, TABLE_ACCESS_EDITS};
 use crate::dataset::DatasetSpec;
 use crate::error::require_option;
 use crate::pool::PoolOptions;
@@ -77,6 +78,8 @@ pub struct Workload {
     pub shape: LoadShape,
     /// A broadcast that runs beside the measured load, after a baseline without it.
     pub hot_room: Option<BroadcastSpec>,
+    /// Whether the access rule of the zones' rooms reads two tables, instead of naming a role.
+    pub has_table_access: bool,
     /// The number of workers, or `None` for as many as the rate and the connections need.
     pub worker_count: Option<u32>,
     /// The `curlew-bench` binary, to run each worker as a process of it. `None` runs them as threads.
@@ -102,12 +105,18 @@ impl Workload {
             duration,
             shape: LoadShape::Steady,
             hot_room: None,
+            has_table_access: false,
             worker_count: None,
             worker_program: None,
             host_addresses: Vec::new(),
             preseeded_at_ms: None,
             shows_progress: false,
         }
+    }
+
+    /// Returns how its application differs from the example.
+    pub(crate) fn get_source_edits(&self) -> &'static [SourceEdit] {
+        if self.has_table_access { TABLE_ACCESS_EDITS } else { &[] }
     }
 
     fn count_dashboards(&self) -> u32 {

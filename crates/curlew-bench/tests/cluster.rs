@@ -143,6 +143,16 @@ fn a_rolling_restart_fails_no_call_and_leaves_no_gap() {
 }
 
 #[test]
+fn listeners_whose_access_reads_tables_lose_no_event_in_a_deploy_or_a_switch_of_nodes() {
+    let summary = run_benchmark(&format!(
+        "peak {SMALL_SIZE} --calls-per-s 500 --duration-s 4 --nodes 3 --gateways 1 --table-access \
+         --action deploy-rule --action-at-s 0.5 --kills 1 --kill-followers"
+    ));
+    assert!(summary["around_action_delivery_p99_ms"].is_number(), "{summary}");
+    assert_eq!(summary["gap_count"], 0, "{summary}");
+}
+
+#[test]
 fn a_deploy_during_the_load_and_a_restart_after_it_are_timed() {
     let summary = run_benchmark(&format!(
         "peak {SMALL_SIZE} --calls-per-s 500 --duration-s 4 --nodes 1 --action deploy --action-at-s 1 --restart"
