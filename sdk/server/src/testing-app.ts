@@ -20,7 +20,7 @@ export class CallError extends Error {
   }
 }
 
-/** What a caller's token would say. */
+/** What a caller's token would say. The token is issued when `app.as` is called. */
 export interface Identity {
   readonly subject: string;
   readonly roles?: readonly string[];
@@ -36,6 +36,15 @@ export type TestEvent<Events extends Fields = Fields> = { room: string } & (
 export interface TestSubscription<Events extends Fields = Fields> {
   /** Returns the events that have committed since the subscription began, or since the last call. */
   takeEvents(): TestEvent<Events>[];
+  /** Why the listener has lost its access, or `null`. It gets no event of a later record. */
+  readonly error: Failure | null;
+}
+
+/** Set by the response that ends a listener. */
+interface ListenerState {
+  /** The index of the first event that it does not get. */
+  endIndex?: number;
+  error?: Failure;
 }
 
 /** The arguments may be omitted if none is required. */
@@ -61,7 +70,7 @@ export interface TaskAttempt {
 }
 
 /** The application under test. Its own calls are an admin's, and its events are those of all rooms. */
-export interface TestApp extends TestCaller, TestSubscription {
+export interface TestApp extends TestCaller, Pick<TestSubscription, "takeEvents"> {
   /** Returns a caller with `identity`, or with `null` one without a token. */
   as(identity: Identity | null): TestCaller;
   /** Reads and writes tables. Each operation commits by itself. */
@@ -84,6 +93,7 @@ interface Response {
   readonly error: Failure | null;
   readonly events: TestEvent[];
   readonly attempts: TaskAttempt[];
+  readonly endedListeners: { index: number; eventCount: number; error: Failure }[];
 }
 
 export type SendRequest = (request: object) => Response;
@@ -96,10 +106,18 @@ function checkMilliseconds(description: string, value: number): void {
   }
 }
 
+/** Returns the claims of a token that is issued now. It does not expire, unless `claims` has `exp`. */
+function createClaims({ subject, roles = [], claims = {} }: Identity): object {
+  const issueClaims = "iat" in claims ? {} : { iat: Math.floor(Date.now() / 1000), iat_ms: Date.now() };
+  return { roles, ...issueClaims, exp: Number.MAX_SAFE_INTEGER, ...claims, sub: subject };
+}
+
 /** Deploys the application whose `app.ts` has `exports`. */
 export function createTestApp(exports: object, sendRequest: SendRequest, startMs: number): TestApp {
   const names = new Map(Object.entries(exports).map(([name, value]) => [value as unknown, name]));
   const events: TestEvent[] = [];
+  /** In the order of their joins. */
+  const listeners: ListenerState[] = [];
 
   function getName(declaration: unknown, kind: string): string {
     const name = names.get(declaration);
@@ -109,40 +127,46 @@ export function createTestApp(exports: object, sendRequest: SendRequest, startMs
 
   function runRequest(description: string, request: object): Response {
     const response = sendRequest(request);
+    for (const { index, eventCount, error } of response.endedListeners) {
+      Object.assign(listeners[index] ?? {}, { endIndex: events.length + eventCount, error });
+    }
     for (const event of response.events) events.push(event);
     if (response.error) throw new CallError(description, response.error);
     return response;
   }
 
-  function createSubscription(address?: unknown): TestSubscription {
+  function createSubscription(state: ListenerState, address?: unknown): TestSubscription {
     let startIndex = events.length;
     return {
       takeEvents() {
-        const newEvents = events.slice(startIndex);
+        const newEvents = events.slice(startIndex, state.endIndex);
         startIndex = events.length;
         return newEvents.filter(({ room }) => address === undefined || room === address);
+      },
+      get error() {
+        return state.error ?? null;
       },
     };
   }
 
   function createCaller(identity: Identity | null): TestCaller {
     if (identity !== null) checkOptions("app.as", identity, ["subject", "roles", "claims"]);
-    const roles = identity?.roles ?? [];
-    const claims = identity ? { sub: identity.subject, roles, ...identity.claims } : {};
-    const caller = identity && { subject: identity.subject, roles, claims };
+    const claims = identity && createClaims(identity);
     const createCall =
       (kind: string) =>
       (procedure: unknown, args: unknown = {}) => {
         const name = getName(procedure, kind);
-        return runRequest(name, { call: { caller, kind, name, args } }).result as never;
+        return runRequest(name, { call: { claims, kind, name, args } }).result as never;
       };
     return {
       query: createCall("query"),
       mutate: createCall("mutation"),
       join(room, key) {
         const name = getName(room, "room");
-        const { result } = runRequest(`joining ${name}`, { join: { caller, name, key: key ?? null } });
-        return createSubscription(result) as never;
+        const { result } = runRequest(`joining ${name}`, { join: { claims, name, key: key ?? null } });
+        const state: ListenerState = {};
+        listeners.push(state);
+        return createSubscription(state, result) as never;
       },
     };
   }
@@ -163,7 +187,7 @@ export function createTestApp(exports: object, sendRequest: SendRequest, startMs
   const databaseEntries = databaseMethods.map((method) => [method, createOperation("db", method, "table")]);
   return {
     ...createCaller(ADMIN),
-    ...createSubscription(),
+    takeEvents: createSubscription({}).takeEvents,
     as: createCaller,
     db: Object.fromEntries(databaseEntries),
     tasks: {

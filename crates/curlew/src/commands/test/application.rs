@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use curlew_bundler::Bundle;
+use curlew_gateway::token::{Identity, create_invalid_token_error};
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_replica::check_call;
 use curlew_script::{CallContext, Interpreter, TestBackend};
@@ -24,8 +25,8 @@ const OPERATION_PROCEDURE: &str = "curlewTestOperation";
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 enum Request {
     Deploy { time_ms: u64 },
-    Call { caller: Option<Caller>, kind: ProcedureKind, name: String, args: InlineValue },
-    Join { caller: Option<Caller>, name: String, key: InlineValue },
+    Call { claims: Claims, kind: ProcedureKind, name: String, args: InlineValue },
+    Join { claims: Claims, name: String, key: InlineValue },
     Operate { operation: InlineValue },
     AdvanceTime { duration_ms: u64, allow_failures: bool },
 }
@@ -34,19 +35,34 @@ enum Request {
 #[serde(transparent)]
 struct InlineValue(#[serde(with = "inline")] Payload);
 
-#[derive(Deserialize)]
-struct Caller {
-    subject: Arc<str>,
-    roles: Vec<String>,
-    claims: InlineValue,
+/// The claims of a caller's token, or `None` without a token.
+type Claims = Option<InlineValue>;
+
+/// A caller that has joined the room at `address`, and has not lost its access.
+struct Listener {
+    /// The number of successful joins before its own.
+    index: usize,
+    claims: Claims,
+    address: String,
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct EndedListener {
+    index: usize,
+    /// How many of the response's events precede the end.
+    event_count: usize,
+    error: Failure,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 struct Response {
     result: InlineValue,
     error: Option<Failure>,
     events: Vec<CapturedEvent>,
     attempts: Vec<TaskAttempt>,
+    ended_listeners: Vec<EndedListener>,
 }
 
 #[derive(Serialize)]
@@ -80,15 +96,6 @@ impl From<CallError> for Failure {
     }
 }
 
-fn create_auth(caller: Option<Caller>) -> Auth {
-    caller.map_or(Auth::ANONYMOUS, |Caller { subject, roles, claims }| Auth {
-        subject: Some(subject),
-        roles,
-        claims: claims.0,
-        ..Auth::ANONYMOUS
-    })
-}
-
 pub struct TestApplication<'a> {
     interpreter: &'a mut Interpreter,
     bundle: &'a Bundle,
@@ -100,8 +107,11 @@ pub struct TestApplication<'a> {
     /// It has a fixed seed, so that a failure can be reproduced.
     random: StdRng,
     last_batch_number: u64,
-    /// The events and task attempts of the request in progress.
+    listeners: Vec<Listener>,
+    join_count: usize,
+    /// The events, task attempts and ended listeners of the request in progress.
     events: Vec<CapturedEvent>,
+    ended_listeners: Vec<EndedListener>,
     attempts: Vec<TaskAttempt>,
 }
 
@@ -124,7 +134,10 @@ impl<'a> TestApplication<'a> {
             time_ms: 0,
             random: StdRng::seed_from_u64(0),
             last_batch_number: 0,
+            listeners: Vec::new(),
+            join_count: 0,
             events: Vec::new(),
+            ended_listeners: Vec::new(),
             attempts: Vec::new(),
         }
     }
@@ -138,13 +151,23 @@ impl<'a> TestApplication<'a> {
         Ok(Payload::NULL)
     }
 
+    /// Checks a token with `claims` as a gateway does after its signature, and then as a node does.
+    fn authenticate_caller(&self, claims: &Claims) -> Result<Arc<Auth>, CallError> {
+        let Some(InlineValue(claims)) = claims else { return Ok(Arc::new(Auth::ANONYMOUS)) };
+        let claims = claims.to_value().map_err(|_| create_invalid_token_error("its claims are not JSON"))?;
+        let Identity { auth, .. } = Identity::from_claims(&claims, self.time_ms)?;
+        self.overlay.check_revocation(&auth)?;
+        Ok(auth)
+    }
+
     fn call_procedure(
         &mut self,
-        auth: &Auth,
+        claims: &Claims,
         kind: ProcedureKind,
         name: &str,
         payload: Payload,
     ) -> CallResult {
+        let auth = &self.authenticate_caller(claims)?;
         let catalog = Arc::clone(self.overlay.base().catalog());
         let arguments = Arguments { payload, dialect: Dialect::Native };
         let (procedure, arguments) = check_call(&catalog, kind, auth, name, &arguments)?;
@@ -173,18 +196,48 @@ impl<'a> TestApplication<'a> {
     }
 
     /// Returns the room's address.
-    fn join_room(&mut self, auth: &Auth, name: &str, key: &Payload) -> CallResult {
+    fn join_room(&mut self, claims: Claims, name: &str, key: &Payload) -> CallResult {
         let version = self.overlay.base();
         let create_error = |message: String| CallError::system(SystemCode::UnknownRoom, message);
         let room = version.catalog().get_room(name).ok_or_else(|| create_error(format!("no room {name}")))?;
         let mut address = String::new();
         room.write_address(&key.0, &mut address)
             .map_err(|error| create_error(error.in_field("key").to_string()))?;
-        let (room, key) = version.catalog().parse_room_address(&address)?;
-        let _ = room.access.check(auth, &address)?;
+        let listener = Listener { index: self.join_count, claims, address };
+        self.check_listener(&listener)?;
+        let result = Payload::from_value(&listener.address).expect("an address is a string");
+        self.listeners.push(listener);
+        self.join_count += 1;
+        Ok(result)
+    }
+
+    fn check_listener(&mut self, Listener { claims, address, .. }: &Listener) -> Result<(), CallError> {
+        let (auth, version) = (&self.authenticate_caller(claims)?, self.overlay.base());
+        let (room, key) = version.catalog().parse_room_address(address)?;
+        let _ = room.access.check(auth, address)?;
         let context = CallContext { auth, random_seed: self.random.random() };
-        self.interpreter.check_room_access(&mut version.begin(self.time_ms), room, &key, &context)?;
-        Ok(Payload::from_value(&address).expect("an address is a string"))
+        self.interpreter.check_room_access(&mut version.begin(self.time_ms), room, &key, &context)
+    }
+
+    /// Ends each listener that could not join now. It must run whenever the state or the time changes.
+    fn end_refused_listeners(&mut self) {
+        for listener in std::mem::take(&mut self.listeners) {
+            match self.check_listener(&listener) {
+                Ok(()) => self.listeners.push(listener),
+                Err(error) => self.ended_listeners.push(EndedListener {
+                    index: listener.index,
+                    event_count: self.events.len(),
+                    error: error.into(),
+                }),
+            }
+        }
+    }
+
+    fn advance_clock(&mut self, time_ms: u64) {
+        if time_ms > self.time_ms {
+            self.time_ms = time_ms;
+            self.end_refused_listeners();
+        }
     }
 
     fn advance_time(&mut self, duration_ms: u64, allow_failures: bool) -> Result<(), String> {
@@ -195,7 +248,7 @@ impl<'a> TestApplication<'a> {
             if self.attempts.len() == MAX_ATTEMPTS_PER_ADVANCE {
                 return Err(format!("one advanceTime may run at most {MAX_ATTEMPTS_PER_ADVANCE} tasks"));
             }
-            self.time_ms = self.time_ms.max(run_at_ms);
+            self.advance_clock(run_at_ms);
             let task = self.overlay.get_due_task(self.time_ms).expect("the earliest task is due");
             let mut transaction = self.overlay.begin_task(self.time_ms, &task);
             let result = self.interpreter.run_task(&mut transaction, &task, self.random.random());
@@ -215,7 +268,7 @@ impl<'a> TestApplication<'a> {
                 return Ok(());
             }
         }
-        self.time_ms = end_ms;
+        self.advance_clock(end_ms);
         Ok(())
     }
 
@@ -237,6 +290,7 @@ impl<'a> TestApplication<'a> {
             }));
         }
         assert!(self.overlay.advance(self.state.publish()), "the state has only this overlay's batches");
+        self.end_refused_listeners();
     }
 
     fn create_origin(&mut self, auth: &Auth, procedure: &str) -> CallOrigin {
@@ -264,10 +318,8 @@ impl TestBackend for TestApplication<'_> {
                 self.time_ms = time_ms;
                 self.deploy_bundle()
             }
-            Request::Call { caller, kind, name, args } => {
-                self.call_procedure(&create_auth(caller), kind, &name, args.0)
-            }
-            Request::Join { caller, name, key } => self.join_room(&create_auth(caller), &name, &key.0),
+            Request::Call { claims, kind, name, args } => self.call_procedure(&claims, kind, &name, args.0),
+            Request::Join { claims, name, key } => self.join_room(claims, &name, &key.0),
             Request::Operate { operation } => self.run_operation(&operation.0),
             Request::AdvanceTime { duration_ms, allow_failures } => {
                 self.advance_time(duration_ms, allow_failures)?;
@@ -279,6 +331,7 @@ impl TestBackend for TestApplication<'_> {
             error: result.err().map(Failure::from),
             events: std::mem::take(&mut self.events),
             attempts: std::mem::take(&mut self.attempts),
+            ended_listeners: std::mem::take(&mut self.ended_listeners),
         };
         Payload::from_value(&response).map_err(|error| format!("cannot encode the response: {error}"))
     }
