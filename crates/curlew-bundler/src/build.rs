@@ -76,10 +76,12 @@ fn resolve_module_id(path: &Path) -> Result<String, BundleError> {
 }
 
 fn create_options(input: String, directory: &Path, target: Target) -> BundlerOptions {
-    let (platform, format, main_fields): (_, _, &[&str]) = match target {
-        Target::Interpreter(_) => (Platform::Neutral, OutputFormat::Iife, &["module", "main"]),
-        Target::Browser => (Platform::Browser, OutputFormat::Esm, &["browser", "module", "main"]),
+    // A package's browser build needs no Node module. Its worker build, if it has one, needs no DOM either.
+    let (platform, format, conditions): (_, _, &[&str]) = match target {
+        Target::Interpreter(_) => (Platform::Neutral, OutputFormat::Iife, &["worker", "browser"]),
+        Target::Browser => (Platform::Browser, OutputFormat::Esm, &["browser"]),
     };
+    let create_names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
     BundlerOptions {
         input: Some(vec![input.into()]),
         cwd: Some(directory.to_owned()),
@@ -96,7 +98,9 @@ fn create_options(input: String, directory: &Path, target: Target) -> BundlerOpt
             [("process.env.NODE_ENV".to_owned(), "\"production\"".to_owned())].into_iter().collect(),
         ),
         resolve: Some(ResolveOptions {
-            main_fields: Some(main_fields.iter().map(|&field| field.to_owned()).collect()),
+            condition_names: Some(create_names(conditions)),
+            main_fields: Some(create_names(&["browser", "module", "main"])),
+            alias_fields: Some(vec![create_names(&["browser"])]),
             ..Default::default()
         }),
         experimental: Some(ExperimentalOptions {

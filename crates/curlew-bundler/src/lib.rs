@@ -1,6 +1,7 @@
 //! Bundles TypeScript and its npm packages into one script, without Node.
 
 mod build;
+mod packages;
 mod plugin;
 mod views;
 

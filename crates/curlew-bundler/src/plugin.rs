@@ -8,6 +8,8 @@ use rolldown::plugin::{
     HookResolveIdReturn, HookUsage, Plugin, PluginContext, SharedLoadPluginContext,
 };
 
+use crate::packages::load_adapted_package;
+
 macro_rules! embed_modules {
     ($($name:literal),*) => {
         &[$(($name, include_str!(concat!("../../../sdk/server/src/", $name, ".ts")))),*]
@@ -70,6 +72,9 @@ impl Plugin for AliasPlugin {
     }
 
     async fn load(&self, _: SharedLoadPluginContext, args: &HookLoadArgs<'_>) -> HookLoadReturn {
+        if let Some(code) = load_adapted_package(args.id)? {
+            return Ok(Some(HookLoadOutput { code: code.into(), ..Default::default() }));
+        }
         let module = SERVER_MODULES.iter().find(|(name, _)| self.format_embedded_id(name) == args.id);
         Ok(module.map(|&(_, code)| HookLoadOutput {
             code: code.into(),

@@ -99,3 +99,26 @@ fn the_dashboard_bundles_without_npm_packages() {
     let is_package = |path: &std::path::PathBuf| path.iter().any(|part| part == "node_modules");
     assert!(!bundle.input_files.iter().any(is_package), "{:?}", bundle.input_files);
 }
+
+#[test]
+fn an_application_gets_the_worker_or_browser_build_of_a_package() {
+    let node_build = "import 'node:crypto'; export default 'node';";
+    let directory = write_files(&[
+        ("app.ts", "import a from 'a'; import b from 'b'; import c from 'c'; console.log(a, b, c);"),
+        (
+            "node_modules/a/package.json",
+            r#"{"exports": {"browser": "./browser.js", "default": "./node.js"}}"#,
+        ),
+        ("node_modules/a/browser.js", "export default 'browser of a';"),
+        ("node_modules/a/node.js", node_build),
+        ("node_modules/b/package.json", r#"{"main": "node.js", "browser": {"./node.js": "./browser.js"}}"#),
+        ("node_modules/b/browser.js", "export default 'browser of b';"),
+        ("node_modules/b/node.js", node_build),
+        ("node_modules/c/package.json", r#"{"exports": {"worker": "./worker.js", "browser": "./dom.js"}}"#),
+        ("node_modules/c/worker.js", "export default 'worker of c';"),
+    ]);
+    let code = bundle_application(directory.path()).unwrap().code;
+    for text in ["browser of a", "browser of b", "worker of c"] {
+        assert!(code.contains(text), "{text} is missing from {code}");
+    }
+}

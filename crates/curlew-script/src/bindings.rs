@@ -1,5 +1,7 @@
 //! The values of a loaded bundle that Rust refers to: the prelude, and each declaration of the catalog.
 
+use std::ffi::CStr;
+
 use curlew_types::{Catalog, Name, TableId, TaskId};
 use rustc_hash::FxHashMap;
 
@@ -10,6 +12,15 @@ use crate::options::OPTION_NAMES;
 
 /// The export whose handler runs the tables' `publish` functions. `sdk/server/src/link.ts` adds it.
 pub(crate) const PUBLISH_EXPORT: &str = "(publish)";
+
+/// The code and file name of each script that returns globals. A script may use the globals of earlier ones.
+const GLOBAL_SCRIPTS: [(&str, &CStr); 5] = [
+    (include_str!("prelude/url.js"), c"url.js"),
+    (include_str!("prelude/encoding.js"), c"encoding.js"),
+    (include_str!("prelude/clone.js"), c"clone.js"),
+    (include_str!("prelude/crypto.js"), c"crypto.js"),
+    (include_str!("prelude/intl.js"), c"intl.js"),
+];
 
 /// The values of `prelude/context.js`.
 #[derive(Clone, Copy)]
@@ -27,7 +38,11 @@ impl Prelude {
             natives.define_property(&name.to_string_lossy(), scope.create_native(id, name)?)?;
         }
         natives.define_property("checkStack", scope.create_stack_check()?)?;
-        scope.evaluate(include_str!("prelude/builtins.js"), c"builtins.js")?.call([&natives])?;
+        let define_globals =
+            scope.evaluate(include_str!("prelude/builtins.js"), c"builtins.js")?.call([&natives])?;
+        for (code, file_name) in GLOBAL_SCRIPTS {
+            define_globals.call([&scope.evaluate(code, file_name)?.call([&natives])?])?;
+        }
         let object = scope.evaluate(include_str!("prelude/context.js"), c"context.js")?.call([&natives])?;
         let pin_property = |name| object.get_property(name).map(|value| scope.pin_value(value));
         let prelude = Self {

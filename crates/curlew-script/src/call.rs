@@ -16,10 +16,12 @@ use crate::database::Database;
 use crate::decode::decode_value;
 use crate::engine::{Arguments, Kind, Limit, Natives, Scope, Thrown, Value};
 use crate::failure::{Failure, read_message, read_stack, throw_error};
-use crate::{Host, LogLevel};
+use crate::{Host, LogLevel, web};
 
 /// What one native function counts as against the time limit, so that a loop of them reads the clock often.
 const WORK_PER_NATIVE_CALL: usize = 1024;
+/// The limit of `crypto.getRandomValues`, which `prelude/crypto.js` checks first.
+const MAX_RANDOM_BYTES: f64 = 65_536.0;
 
 macro_rules! define_natives {
     ($($variant:ident = $name:literal,)*) => {
@@ -56,7 +58,15 @@ define_natives! {
     GetTaskInfo = c"getTaskInfo",
     GetRandomNumber = c"getRandomNumber",
     GetRandomUuid = c"getRandomUuid",
+    GetRandomBytes = c"getRandomBytes",
     ToLocalTime = c"toLocalTime",
+    ParseUrl = c"parseUrl",
+    UpdateUrl = c"updateUrl",
+    ParseQuery = c"parseQuery",
+    EncodeQueryText = c"encodeQueryText",
+    EncodeText = c"encodeText",
+    DecodeText = c"decodeText",
+    FindEncoding = c"findEncoding",
     WriteLog = c"writeLog",
 }
 
@@ -137,7 +147,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
     ) -> Result<Value<'s>, Failure> {
         scope.charge_work(WORK_PER_NATIVE_CALL)?;
         let get_inputs = || {
-            let message = "the time, crypto.randomUUID and ctx are available only inside a call, not at the top level or in publish";
+            let message = "the time, crypto and ctx are available only inside a call, not at the top level or in publish";
             self.inputs.ok_or_else(|| Failure::from_bug(message))
         };
         let get_database = || get_inputs().map(|(_, database)| database);
@@ -183,7 +193,23 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
                     uuid::Builder::from_random_bytes(self.get_generator().borrow_mut().random()).into_uuid();
                 scope.create_string(uuid.hyphenated().encode_lower(&mut uuid::Uuid::encode_buffer()))?
             }
+            Native::GetRandomBytes => {
+                get_inputs()?;
+                let Kind::Number(byte_count @ ..=MAX_RANDOM_BYTES) = arguments.get(0).get_kind() else {
+                    return Err(Failure::from_invalid_value("the array of getRandomValues is too long"));
+                };
+                let mut bytes = vec![0; byte_count as usize];
+                self.get_generator().borrow_mut().fill(&mut bytes[..]);
+                scope.create_bytes(&bytes)?
+            }
             Native::ToLocalTime => convert_to_local_time(scope, arguments)?,
+            Native::ParseUrl => web::parse_url(scope, arguments)?,
+            Native::UpdateUrl => web::update_url(scope, arguments)?,
+            Native::ParseQuery => web::parse_query(scope, arguments)?,
+            Native::EncodeQueryText => web::encode_query_text(scope, arguments)?,
+            Native::EncodeText => web::encode_text(scope, arguments)?,
+            Native::DecodeText => web::decode_text(scope, arguments)?,
+            Native::FindEncoding => web::find_encoding(scope, arguments)?,
             Native::WriteLog => self.write_log(arguments).map(|()| scope.create_undefined())?,
         })
     }

@@ -23,6 +23,7 @@ mod interpreter;
 mod options;
 mod source_map;
 mod test_file;
+mod web;
 
 pub use engine::{read_running_time, set_crash_handler};
 pub use host::{Host, LogLevel};

@@ -63,6 +63,8 @@ pub const MAX_CALL_STACK_BYTES: usize = MIB;
 pub const MAX_NESTED_CONTEXT_CALLS: usize = 8;
 /// The lines that one call logs. Each is truncated like an error's message.
 pub const MAX_LOG_LINES_PER_CALL: usize = 100;
+/// A URL, a query string or a part of one that a procedure parses or escapes.
+pub const MAX_URL_BYTES: usize = 4 * MIB;
 
 /// How long a node holds a call before it answers `outcome_unknown` or `unavailable`.
 pub const CALL_TIMEOUT_MS: u64 = 10_000;

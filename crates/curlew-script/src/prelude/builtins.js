@@ -1,7 +1,7 @@
 // Replaces the builtins that would give a wrong answer.
 
 (function installBuiltins(natives) {
-  const { getNow, getRandomNumber, getRandomUuid, checkStack, writeLog } = natives;
+  const { getNow, getRandomNumber, checkStack, writeLog } = natives;
 
   function defineBuiltins(target, properties) {
     for (const [name, value] of Object.entries(properties)) {
@@ -115,7 +115,7 @@
   }
 
   defineBuiltins(Math, { random: getRandomNumber });
-  defineBuiltins(globalThis, { Date: ClusterDate, console, crypto: { randomUUID: getRandomUuid } });
+  defineBuiltins(globalThis, { Date: ClusterDate, console });
   for (const name of [
     "Atomics",
     "FinalizationRegistry",
@@ -132,4 +132,8 @@
     Object.getOwnPropertyDescriptors(type.prototype ?? {});
   }
   Object.getOwnPropertyDescriptors(Object.getPrototypeOf([].values()));
+
+  return function defineGlobals(globals) {
+    defineBuiltins(globalThis, globals);
+  };
 });

@@ -2,6 +2,7 @@
 
 mod builtins;
 mod context;
+mod differential;
 mod engine_patches;
 mod errors;
 mod fixture;
@@ -9,6 +10,7 @@ mod isolation;
 mod limits;
 mod schema;
 mod values;
+mod web;
 
 use curlew_types::CallResult;
 use fixture::Fixture;

@@ -30,6 +30,16 @@ test("arguments, kinds and access are checked", (app) => {
   expect(() => ann.join(untyped, "red")).not.toThrow();
 });
 
+test("a completed async generator settles each queued request", async () => {
+  async function* generateNothing() {
+    await null;
+    yield* [];
+  }
+  const generator = generateNothing();
+  const requests = [generator.next(), generator.next(), generator.return(), generator.next()];
+  expect((await Promise.all(requests)).map(({ done }) => done)).toEqual([true, true, true, true]);
+});
+
 test("module state is reset, and procedures see the fake clock", (app) => {
   app.query(countCalls);
   app.advanceTime(5);

@@ -23,7 +23,7 @@ async function expectFailure(shell: Shell, command: string, message: string): Pr
 
 test("tests run with the production checks, and wrong ones fail to compile", async () => {
   const shell = await createApplication();
-  expect(await shell.runSuccessful("curlew test && tsc")).toContain("6 passed, 0 failed");
+  expect(await shell.runSuccessful("curlew test && tsc")).toContain("7 passed, 0 failed");
   await expectFailure(shell, "curlew test --filter absent", "no test matches");
 });
 

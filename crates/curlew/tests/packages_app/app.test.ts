@@ -1,0 +1,33 @@
+import { expect, test } from "@curlew/server/testing";
+import { computeTotals, createIds, findCells, formatTimes, validateOrder } from "./app";
+
+test("zod validates a URL", (app) => {
+  expect(app.query(validateOrder, { callback: "https://example.com/hook?id=1" })).toBe(true);
+  expect(app.query(validateOrder, { callback: "https://exa mple.com" })).toBe(false);
+});
+
+test("uuid and nanoid give new ids in each call", (app) => {
+  const [first, second] = [app.mutate(createIds), app.mutate(createIds)];
+  expect(first.v5).toBe("cfbff0d1-9375-5685-968c-48ce8b15ae17");
+  expect(Number.parseInt(first.v7.replace("-", "").slice(0, 12), 16)).toBe(app.now);
+  expect(first.nanoid).toHaveLength(21);
+  for (const name of ["v4", "v7", "nanoid"] as const) expect(first[name]).not.toBe(second[name]);
+});
+
+test("luxon and date-fns see cluster time and time zones", (app) => {
+  expect(app.query(formatTimes)).toEqual([
+    "2030-01-01T00:00:00.000+00:00",
+    "Mon 31 Dec 2029, 19:00 -05:00",
+    "2030-03-31T12:00:00.000+02:00",
+    "unsupported zone",
+    "Monday 2030-01-07",
+  ]);
+});
+
+test("h3-js finds cells", (app) => {
+  expect(app.query(findCells)).toEqual(["87283472bffffff", "85283473fffffff", 7]);
+});
+
+test("decimal.js and lodash-es compute", (app) => {
+  expect(app.query(computeTotals)).toEqual(["0.3", { 0: [2], 1: [1, 3] }]);
+});

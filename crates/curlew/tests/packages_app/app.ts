@@ -1,0 +1,46 @@
+// Popular npm packages, each used in a procedure. `scripts/test` installs them, and runs `curlew test` here.
+
+import { mutation, query, t } from "@curlew/server";
+import { addBusinessDays, format } from "date-fns";
+import Decimal from "decimal.js";
+import { cellToParent, gridDisk, latLngToCell } from "h3-js";
+import { cloneDeep, groupBy, sortBy } from "lodash-es";
+import { DateTime } from "luxon";
+import { nanoid } from "nanoid";
+import { v4, v5, v7 } from "uuid";
+import { z } from "zod";
+
+const order = z.object({ callback: z.url(), email: z.email() });
+
+export const validateOrder = query({
+  args: { callback: t.string() },
+  handler: (_, { callback }) => order.safeParse({ callback, email: "ann@example.com" }).success,
+});
+
+export const createIds = mutation({
+  handler: () => ({ v4: v4(), v5: v5("example.com", v5.DNS), v7: v7(), nanoid: nanoid() }),
+});
+
+export const formatTimes = query({
+  handler: () => [
+    DateTime.now().toISO(),
+    DateTime.now().setZone("America/New_York").toFormat("ccc d LLL yyyy, HH:mm ZZ"),
+    DateTime.fromISO("2030-03-30T12:00", { zone: "Europe/Paris" }).plus({ days: 1 }).toISO(),
+    DateTime.now().setZone("Mars/Olympus").invalidReason,
+    format(addBusinessDays(new Date(), 4), "EEEE yyyy-MM-dd"),
+  ],
+});
+
+export const findCells = query({
+  handler() {
+    const cell = latLngToCell(37.3615593, -122.0553238, 7);
+    return [cell, cellToParent(cell, 5), gridDisk(cell, 1).length];
+  },
+});
+
+export const computeTotals = query({
+  handler: () => [
+    new Decimal("0.1").plus("0.2").toString(),
+    cloneDeep(groupBy(sortBy([3, 1, 2]), (number) => number % 2)),
+  ],
+});
