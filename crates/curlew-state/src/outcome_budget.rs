@@ -83,16 +83,6 @@ fn is_final_acknowledgement(call: &CallOrigin) -> bool {
     &*call.procedure == ACKNOWLEDGE_PROCEDURE && order.lowest >= *number
 }
 
-fn count_result_bytes(result: &CallResult) -> usize {
-    match result {
-        Ok(value) => value.0.len(),
-        Err(CallError { code, message, data, admin_message, .. }) => {
-            let data_bytes = data.as_ref().map_or(0, |data| data.0.len());
-            code.len() + message.len() + data_bytes + admin_message.as_deref().map_or(0, str::len)
-        }
-    }
-}
-
 impl Version {
     /// Returns the size of the outcome table.
     pub fn outcome_bytes(&self) -> u64 {
@@ -138,7 +128,7 @@ impl Version {
         result: &CallResult,
         is_admin: bool,
     ) -> Result<(), CallError> {
-        let result_bytes = count_result_bytes(result);
+        let result_bytes = result.as_ref().map_or_else(CallError::size_bytes, |value| value.0.len());
         let Origin::Call(call) = origin else { return Ok(()) };
         if result_bytes <= MAX_SMALL_RESULT_BYTES || is_admin_command(call, is_admin) {
             return Ok(());

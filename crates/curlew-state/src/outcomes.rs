@@ -11,7 +11,7 @@
 
 use curlew_btree::{Change, Direction, Forest, KeyRange, MAX_KEY_BYTES};
 use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_SMALL_RESULT_BYTES};
-use curlew_types::{CallId, CallResult, Seq, SessionCall};
+use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall};
 use serde::{Deserialize, Serialize};
 
 use crate::StateConfig;
@@ -181,6 +181,10 @@ pub(crate) fn admit_call(
     let (session, outcome) = find_outcome(store, &root_key, &call.call_id, time_ms);
     if outcome.is_some() {
         return Admission::AlreadyExecuted;
+    }
+    // Anybody may acknowledge, so doing that must not create an entry.
+    if session.is_none() && &*call.procedure == ACKNOWLEDGE_PROCEDURE {
+        return Admission::Expired;
     }
     let mut admission = Admission::Run;
     if let CallId::Session { number, .. } = call.call_id {

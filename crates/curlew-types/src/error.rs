@@ -164,6 +164,12 @@ impl CallError {
         }
     }
 
+    /// Returns the size of its texts and its data.
+    pub fn size_bytes(&self) -> usize {
+        let data_bytes = self.data.as_ref().map_or(0, |data| data.0.len());
+        self.code.len() + self.message.len() + data_bytes + self.admin_message.as_deref().map_or(0, str::len)
+    }
+
     /// Returns the system code, or `None` for an application's error.
     pub fn system_code(&self) -> Option<SystemCode> {
         let is_system = self.source_kind == ErrorSource::System;

@@ -132,7 +132,7 @@ export class CurlewClient {
       {
         acceptSubject: (subject) => this.acceptSubject(subject),
         onWelcome: (welcome) => this.handleWelcome(welcome),
-        onFrame: (frame) => this.handleFrame(frame),
+        onFrame: (frame, messageLength) => this.handleFrame(frame, messageLength),
         onLost: (reason) => this.handleLoss(reason),
         onRefused: (error) => this.closeWith(error),
         isAnswerOwed: () =>
@@ -319,6 +319,7 @@ export class CurlewClient {
   private flushRequests(): void {
     if (!this.transport.isOpen) return;
     const frames = this.requests.takeFrames({
+      session: this.session,
       epoch: this.epoch,
       clusterTimeMs: this.transport.estimateClusterTimeMs(),
       after: this.newestPosition?.cursor ?? null,
@@ -403,12 +404,15 @@ export class CurlewClient {
     this.setState({ status: "reconnecting", reason });
   }
 
-  private handleFrame({ reply, joined, events, gap, left, heartbeat }: ServerFrame): void {
+  private handleFrame(
+    { reply, joined, events, gap, left, heartbeat }: ServerFrame,
+    messageLength: number,
+  ): void {
     if (heartbeat) for (const onAnswer of this.probeCallbacks.splice(0)) onAnswer();
     if (events) {
       this.records.addFrame(events);
     } else if (reply) {
-      this.handleReply(reply);
+      this.handleReply(reply, messageLength);
       this.flushRequests();
     } else if (joined) {
       if (this.records.finishRecord()) this.handleJoined(joined);
@@ -443,7 +447,7 @@ export class CurlewClient {
     return this.transport.isOpen;
   }
 
-  private handleReply(reply: ReplyFrame): void {
+  private handleReply(reply: ReplyFrame, messageLength: number): void {
     const position = getPosition(reply);
     const error = reply.error ? new CurlewError(reply.error, position?.seq) : undefined;
     this.rooms.unpinRooms(reply.id, false);
@@ -460,6 +464,8 @@ export class CurlewClient {
       return;
     }
     this.requests.removeRequest(request);
+    if (request.body.kind === "mutation")
+      this.requests.acknowledgement.recordResult(request.body.session, messageLength);
     if (error) request.reject(error);
     else request.resolve(reply.result ?? null);
   }

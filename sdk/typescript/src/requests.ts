@@ -1,5 +1,6 @@
 // The pending queries, mutations and joins, and the order in which they are sent.
 
+import { ACKNOWLEDGE_CALL, Acknowledgement } from "./acknowledgement.ts";
 import { type CurlewError, createSystemError, describeError } from "./errors.ts";
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
@@ -52,6 +53,8 @@ export interface Request extends Submission {
 
 /** What a frame takes from the connection and the session at the moment of its send. */
 export interface SendContext {
+  /** The session of new mutations. */
+  session: string;
   epoch: string;
   clusterTimeMs: number;
   after: string | null;
@@ -80,6 +83,7 @@ export class Requests {
   private mutationCredit = Infinity;
   /** The frames that the current connection has yet to answer, those of ended requests included. */
   unansweredCount = 0;
+  readonly acknowledgement = new Acknowledgement(() => this.onReady());
 
   /** The outcomes from this id on must be kept, because a restarted client would ask for them. */
   private lowestSavedId = Infinity;
@@ -228,6 +232,7 @@ export class Requests {
   /** Queues every pending request for the next connection. */
   resetConnection(): void {
     this.unansweredCount = 0;
+    this.acknowledgement.skipDelay();
     this.mutationRetryTimer.cancel();
     this.mutationCredit = Infinity;
     for (const request of this.pending.values()) {
@@ -266,6 +271,8 @@ export class Requests {
           const lowest = Math.min(oldest.id, this.lowestSavedId);
           if (!request.isUnsaved) frame = { mutate: { id, ...body.call, ...fields, lowest } };
         }
+        // The frame's `lowest` frees every earlier outcome.
+        if (frame && id === oldest.id && id <= this.lowestSavedId) this.acknowledgement.clear();
         if (frame) this.mutationCredit--;
         else if (request.isReady) heldCount++;
         previous = id;
@@ -280,7 +287,19 @@ export class Requests {
       request.unrefusedAttemptCount++;
       frames.push(frame);
     }
+    if (this.acknowledgement.isDue(context.session)) frames.push(...this.takeAcknowledgement(context));
     return frames;
+  }
+
+  /** Returns a mutation that awaits no earlier one, if none is awaited. Its reply finds no request. */
+  private takeAcknowledgement({ session, epoch, clusterTimeMs }: SendContext): ClientFrame[] {
+    if (this.lowestSavedId < Infinity || this.unansweredCount + this.retrying.size >= WINDOW_SIZE) return [];
+    for (const { body } of this.pending.values()) if (body.kind === "mutation") return [];
+    this.acknowledgement.clear();
+    this.unansweredCount++;
+    const id = this.allocateId();
+    const fields = { session, epoch, firstSentMs: clusterTimeMs, previous: 0, lowest: id };
+    return [{ mutate: { id, ...ACKNOWLEDGE_CALL, ...fields } }];
   }
 
   private prepareFirstSend(request: Request, body: MutationBody, { epoch, clusterTimeMs }: SendContext) {

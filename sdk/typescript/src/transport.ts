@@ -38,7 +38,8 @@ interface TransportListener {
   acceptSubject(subject: string | undefined): boolean;
   onWelcome(welcome: WelcomeFrame): void;
   /** Gets the frames about requests and rooms. */
-  onFrame(frame: ServerFrame): void;
+  /** `messageLength` counts the bytes of a binary message, or the characters of a text. */
+  onFrame(frame: ServerFrame, messageLength: number): void;
   /** The connection or an attempt failed, and another follows. */
   onLost(reason: string): void;
   /** A node refused the client permanently. */
@@ -220,7 +221,7 @@ export class Transport {
       if (frame.reply || frame.joined) this.failedProbeCount = 0;
       // Before the listener, whose callbacks may call `checkForSuspension`.
       connection.liveness.recordReceived();
-      this.listener.onFrame(frame);
+      this.listener.onFrame(frame, typeof data === "string" ? data.length : (data as ArrayBuffer).byteLength);
     }
   }
 

@@ -140,7 +140,7 @@ impl ClientCore {
             (Err(error), Some(failure_count)) => self.handle_refused_resume(now, error, failure_count),
             (Err(error), None) if cursor.is_none() || !is_call => self.handle_unstored_error(now, id, error),
             (result, _) if is_call => {
-                self.requests.remove_request(id);
+                self.requests.finish_call(now, id, &result);
                 self.notifications.push_back(Notification::Reply { id, reply: Reply { result, cursor } });
             }
             _ => {}

@@ -1,5 +1,6 @@
 //! The client's protocol logic as a deterministic state machine: its API and its connection's life.
 
+mod acknowledgement;
 mod answers;
 mod interface;
 mod liveness;

@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use curlew_protocol::frame::{ClientFrame, JoinQuery};
 use curlew_types::limits::{MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION};
-use curlew_types::{CallError, Cursor, Epoch, Payload, RoomAddress, SessionId, SystemCode};
+use curlew_types::{
+    ACKNOWLEDGE_PROCEDURE, CallError, CallResult, Cursor, Epoch, Payload, RoomAddress, SessionId, SystemCode,
+};
 
+use super::acknowledgement::Acknowledgement;
 use super::{CoreConfig, RequestId};
 
 /// An upper bound on a MessagePack frame's bytes apart from its names, rooms and arguments.
@@ -87,6 +90,7 @@ pub(super) struct Requests {
     mutation_credit: Option<usize>,
     /// The frames that the current connection has yet to answer, those of ended requests included.
     unanswered_count: usize,
+    acknowledgement: Acknowledgement,
 }
 
 impl Requests {
@@ -163,6 +167,13 @@ impl Requests {
         Some(request)
     }
 
+    /// Ends the query or mutation that has got `result`.
+    pub(super) fn finish_call(&mut self, now: Duration, id: RequestId, result: &CallResult) {
+        if self.remove_request(id).is_some_and(|request| request.is_sent_mutation()) {
+            self.acknowledgement.record_result(now, result);
+        }
+    }
+
     /// Resends the mutation that named `abandoned_id` as its `previous`, and so still waits for it.
     pub(super) fn resend_successor(&mut self, abandoned_id: RequestId) {
         if let Some(&id) = self.mutation_ids.range(abandoned_id..).next() {
@@ -181,6 +192,7 @@ impl Requests {
     }
 
     pub(super) fn release_due_retries(&mut self, now: Duration) {
+        self.acknowledgement.handle_timeout(now);
         while let Some(&(_, id)) = self.retries.first().filter(|(retry_at, _)| now >= *retry_at) {
             self.mark_ready(id);
         }
@@ -202,10 +214,11 @@ impl Requests {
     }
 
     pub(super) fn next_timeout(&self) -> Option<Duration> {
-        let deadline = self.pending.first_key_value().map(|(_, request)| request.deadline)?;
+        let deadline = self.pending.first_key_value().map(|(_, request)| request.deadline);
         let retry_times =
             self.retries.first().map(|(retry_at, _)| *retry_at).into_iter().chain(self.mutation_retry_at);
-        Some(retry_times.fold(deadline, Duration::min))
+        let timeout = deadline.map(|deadline| retry_times.fold(deadline, Duration::min));
+        timeout.into_iter().chain(self.acknowledgement.next_timeout()).min()
     }
 
     pub(super) fn record_answer(&mut self) {
@@ -233,6 +246,9 @@ impl Requests {
         if self.unanswered_count + self.retries.len() >= WINDOW_SIZE {
             return None;
         }
+        if self.acknowledgement == Acknowledgement::Due && self.mutation_ids.is_empty() {
+            return Some(self.take_acknowledgement(context));
+        }
         let join_id = self.ready_joins.first().filter(|_| !context.is_resuming);
         let may_mutate = self.mutation_retry_at.is_none() && self.mutation_credit != Some(0);
         let mutation_id = self.ready_mutations.first().filter(|_| may_mutate);
@@ -241,6 +257,10 @@ impl Requests {
         self.ready_queries.remove(&id);
         if self.ready_mutations.remove(&id) {
             self.mutation_credit = self.mutation_credit.map(|credit| credit - 1);
+        }
+        if self.mutation_ids.first() == Some(&id) {
+            // Its `lowest` frees every earlier outcome.
+            self.acknowledgement = Acknowledgement::None;
         }
         self.unanswered_count += 1;
         let request = self.pending.get_mut(&id).expect("a ready request is pending");
@@ -264,6 +284,23 @@ impl Requests {
                 lowest: self.mutation_ids.first().copied().unwrap_or(id),
             },
         })
+    }
+
+    /// Returns a mutation that awaits no earlier one. No request is pending for it, so its reply is dropped.
+    fn take_acknowledgement(&mut self, context: &SendContext) -> ClientFrame {
+        self.acknowledgement = Acknowledgement::None;
+        self.unanswered_count += 1;
+        let id = self.allocate_id();
+        ClientFrame::Mutate {
+            id,
+            name: ACKNOWLEDGE_PROCEDURE.into(),
+            args: Payload::EMPTY_OBJECT,
+            session: context.session,
+            epoch: context.epoch,
+            first_sent_ms: context.cluster_time_ms,
+            previous: 0,
+            lowest: id,
+        }
     }
 
     fn mark_ready(&mut self, id: RequestId) {

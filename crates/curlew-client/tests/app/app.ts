@@ -78,3 +78,9 @@ export const listSamples = query({
   access: ["writer"],
   handler: (ctx, { key }) => ctx.db.scan(samples, { index: "byKey", prefix: [key] }).map((row) => row.sample),
 });
+
+export const repeatText = mutation({
+  args: { length: t.int() },
+  access: ["writer"],
+  handler: (_ctx, { length }) => "x".repeat(length),
+});

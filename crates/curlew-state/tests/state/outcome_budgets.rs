@@ -112,6 +112,15 @@ fn large_result_is_kept_until_it_is_acknowledged_or_expires() {
 }
 
 #[test]
+fn acknowledgement_without_a_session_adds_nothing() {
+    let mut fixture = create_fixture();
+    for call in [fixture.create_call_of(None, 1, 1), fixture.create_next_call()] {
+        let call = CallOrigin { procedure: ACKNOWLEDGE_PROCEDURE.into(), ..call };
+        assert_eq!(fixture.overlay.admit_call(&call, START_MS), Admission::Expired);
+    }
+}
+
+#[test]
 fn sessions_and_keys_of_many_subjects_stop_no_other_subject() {
     let mut fixture = create_fixture();
     let established = fixture.create_call_of(None, 0, 1);

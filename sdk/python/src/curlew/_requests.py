@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+from ._acknowledgement import ACKNOWLEDGE_PROCEDURE, Acknowledgement
 from ._errors import CurlewError
 from ._protocol import MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION, Fields, encode_value
 from ._timing import Timer
@@ -78,6 +79,7 @@ class Requests:
         self._mutation_credit = math.inf
         # The frames that the current connection has yet to answer, those of ended requests included.
         self.unanswered_count = 0
+        self.acknowledgement = Acknowledgement(on_ready)
 
     def allocate_id(self) -> int:
         self._last_id += 1
@@ -181,6 +183,9 @@ class Requests:
                 fields = {"id": request.id, **request.fields}
                 if is_mutation:
                     self._mutation_credit -= 1
+                    if lowest == request.id:
+                        # Its `lowest` frees every earlier outcome.
+                        self.acknowledgement.clear()
                     if request.first_sent_ms is None:
                         request.first_sent_ms = context.cluster_time_ms
                     fields.update(session=context.session, epoch=context.epoch, firstSentMs=request.first_sent_ms)
@@ -190,6 +195,20 @@ class Requests:
                 yield request.kind, fields
             if is_mutation:
                 previous = request.id
+        if self.acknowledgement.is_due:
+            yield from self._take_acknowledgement(context)
+
+    def _take_acknowledgement(self, context: SendContext) -> Iterator[tuple[RequestKind, Fields]]:
+        """Yields a mutation that awaits no earlier one, if none is awaited. Its reply finds no request."""
+        is_window_full = self.unanswered_count + len(self._retrying) >= WINDOW_SIZE
+        if is_window_full or any(request.kind == "mutate" for request in self._pending.values()):
+            return
+        self.acknowledgement.clear()
+        self.unanswered_count += 1
+        request_id = self.allocate_id()
+        fields: Fields = {"id": request_id, "name": ACKNOWLEDGE_PROCEDURE, "previous": 0, "lowest": request_id}
+        fields.update(session=context.session, epoch=context.epoch, firstSentMs=context.cluster_time_ms)
+        yield "mutate", fields
 
     def _release_mutations(self) -> None:
         self._mutation_credit = RETRY_CREDIT

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ._errors import CurlewError, has_system_code, is_transient, parse_error
-from ._protocol import Fields
+from ._protocol import Fields, encode_value
 from ._requests import Request, Requests, SendContext
 from ._rooms import Rooms
 from ._state import Closed, Connected, Connecting, ConnectionState, Reconnecting
@@ -178,6 +178,8 @@ class Session:
         if request and error and cursor is None:
             self._handle_unstored_error(request, error)
         elif request:
+            if request.kind == "mutate":
+                self.requests.acknowledgement.record_result(len(encode_value(reply)))
             self.requests.finish_request(request, reply.get("result"), error)
 
     def _handle_unstored_error(self, request: Request, error: CurlewError) -> None:
