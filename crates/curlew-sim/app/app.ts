@@ -31,7 +31,16 @@ export const notes = table(
 export const zone = room({
   key: t.int(),
   events: { changed: t.object({ count: t.int(), padding: t.string() }) },
-  access,
+  // A guest loses each room to one job, or in version 4 to one driver. Version 3 admits no guest.
+  access:
+    VERSION === 3
+      ? access
+      : (ctx, id) => {
+          if (ctx.auth.roles.includes("user")) return true;
+          const number = Number(ctx.auth.subject) + id;
+          if (VERSION < 3) return ctx.db.get(jobs, number % 6) === null;
+          return ctx.db.count(jobs, { index: "byDriver", prefix: [number] } as object) === 0;
+        },
 });
 
 // Each change depends on the previous one in its zone, so a lost or repeated one shows in all that follow.

@@ -88,6 +88,7 @@ define_kinds! {
         GatewaySwitch,
         HistoryRead,
         Resume,
+        AccessWithdrawn,
         HistoryGap,
         EpochGap,
         StoredOutcomeRetry,

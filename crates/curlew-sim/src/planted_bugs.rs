@@ -149,6 +149,22 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "keep-grants-after-switch",
+        edits: &[(
+            "curlew-gateway/src/core/access.rs",
+            "self.expire_grant(membership, frontier.position);",
+            "",
+        )],
+    },
+    Bug {
+        name: "ignore-writes-during-access-check",
+        edits: &[(
+            "curlew-replica/src/router/watches.rs",
+            "new_watches.expire_written(writes, &mut expired);",
+            "",
+        )],
+    },
+    Bug {
         name: "join-ahead-of-stream",
         edits: &[(
             "curlew-gateway/src/core/operations.rs",

@@ -149,12 +149,11 @@ impl World {
         self.wait_until("every listener has every event, or a gap notice", |world| {
             let is_complete = |stream: &StreamCheck| stream.is_complete(&world.checker, target);
             world.clients.sessions.iter().flat_map(|session| session.subscriptions.values()).all(is_complete)
-                && world
-                    .clients
-                    .listeners
-                    .iter()
-                    .all(|listener| listener.stream.as_ref().is_some_and(is_complete))
+                && world.clients.listeners.iter().enumerate().all(|(index, listener)| {
+                    listener.stream.as_ref().is_some_and(is_complete) || world.is_refused_guest(index, target)
+                })
         });
+        self.wait_until("every refused guest is told", |world| world.are_guests_told(target));
         for host in self.faults.members.clone() {
             self.wait_until("every member has applied the last mutation", |world| {
                 let applier =

@@ -369,6 +369,10 @@ impl Core {
         let is_event_stream = self.connections[id].format == Format::EventStream;
         let is_temporary = error.http_status() == 429 || error.http_status() >= 500;
         match *kind {
+            // The worker was abandoned without a verdict, and a reply would make the client drop every room.
+            OperationKind::Resume { .. } if error.system_code() == Some(SystemCode::TimeLimitExceeded) => {
+                self.disconnect(id, DisconnectReason::Overloaded);
+            }
             OperationKind::Join { id: frame_id, .. } | OperationKind::Resume { id: frame_id, .. }
                 if !is_event_stream =>
             {

@@ -4,6 +4,7 @@
 //! whatever a client can see of it, so each reply and event is checked when it arrives. A committed
 //! entry that is lost shows when another takes its index.
 
+mod access;
 mod calls;
 mod history;
 mod model;

@@ -9,6 +9,7 @@ use curlew_types::{Auth, Cursor, Payload, RoomAddress};
 use serde_json::{Value, json};
 
 use super::create_auth;
+use super::guest::Guest;
 use crate::application::USER_ROLE;
 use crate::check::{ReadFloor, StreamCheck};
 use crate::coverage::Path;
@@ -21,8 +22,9 @@ pub(crate) struct Listener {
     pub stream: Option<StreamCheck>,
     /// How far its stream had got whenever its token was revoked.
     pub revoked_cursors: Vec<Cursor>,
+    pub guest: Option<Guest>,
+    pub rooms: Vec<RoomAddress>,
     host: HostId,
-    rooms: Vec<RoomAddress>,
     /// What a first join on the current socket must include.
     floor: ReadFloor,
     unparsed: String,
@@ -31,11 +33,20 @@ pub(crate) struct Listener {
 
 impl World {
     pub fn add_listener(&mut self, rooms: Vec<RoomAddress>) {
+        self.start_listener(None, rooms);
+    }
+
+    pub fn add_guest(&mut self, number: usize, rooms: Vec<RoomAddress>) {
+        self.start_listener(Some(Guest::new(number)), rooms);
+    }
+
+    fn start_listener(&mut self, guest: Option<Guest>, rooms: Vec<RoomAddress>) {
         let (host, floor, heard_at) = (self.network.add_host(), ReadFloor(None), self.now);
         let listener = Listener {
             socket: None,
             stream: None,
             revoked_cursors: Vec::new(),
+            guest,
             host,
             rooms,
             floor,
@@ -52,8 +63,10 @@ impl World {
             self.create_socket(SocketOwner::Listener(index), self.clients.listeners[index].host, gateway);
         let expires_ms = Some(self.get_time_ms() + self.config.token_lifetime.as_millis() as u64);
         let claims = Payload::from_value(&json!({"iat_ms": self.get_time_ms()})).expect("JSON is a value");
-        let auth = Arc::new(Auth { claims, ..Auth::clone(&create_auth("listener", USER_ROLE)) });
         let listener = &mut self.clients.listeners[index];
+        let auth =
+            listener.guest.map_or_else(|| create_auth("listener", USER_ROLE), |guest| guest.create_auth());
+        let auth = Arc::new(Auth { claims, ..Auth::clone(&auth) });
         (listener.socket, listener.heard_at) = (Some(socket), self.now);
         listener.floor = ReadFloor(self.checker.newest_cursor);
         listener.unparsed.clear();
@@ -81,6 +94,9 @@ impl World {
     pub(super) fn reconnect_listener(&mut self, index: usize) {
         let socket = self.clients.listeners[index].socket.take().expect("the socket is open");
         self.close_socket_at_gateway(socket);
+        if let Some(guest) = &mut self.clients.listeners[index].guest {
+            guest.joined_seq = None;
+        }
         let delay = self.draw_retry_delay();
         self.schedule_after(delay, move |world| world.connect_listener(index));
     }
@@ -106,6 +122,9 @@ impl World {
             get_field("id: ").map(|id| id.parse().expect("an event's id is a cursor"));
         let mut data: Value =
             serde_json::from_str(get_field("data: ").unwrap_or_default()).expect("data is JSON");
+        if self.check_guest_event(index, get_field("event: ").unwrap_or_default(), cursor, &data) {
+            return;
+        }
         let (listener, checker) = (&mut self.clients.listeners[index], &mut self.checker);
         match (get_field("event: ").unwrap_or_default(), cursor, &mut listener.stream) {
             ("joined", Some(cursor), None) => {

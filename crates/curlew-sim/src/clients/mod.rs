@@ -1,5 +1,6 @@
 //! The simulated clients, and the load that they generate.
 
+mod guest;
 mod http;
 mod listener;
 mod operator;
@@ -72,6 +73,10 @@ impl World {
         for _ in 0..self.config.listener_count {
             let rooms = draw_rooms(&mut self.random);
             self.add_listener(rooms);
+        }
+        for number in 0..self.config.listener_count {
+            let rooms = draw_rooms(&mut self.random);
+            self.add_guest(number, rooms);
         }
     }
 

@@ -16,6 +16,7 @@ mod revocation_behind_partition;
 mod rolled_back_founder;
 mod session_under_rate_limit;
 mod wiped_node_and_deposed_leader;
+mod withdrawal_during_switch;
 mod wrong_clock_during_restart;
 
 use std::time::Duration;

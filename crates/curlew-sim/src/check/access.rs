@@ -1,0 +1,49 @@
+//! Checks that a guest gets a room's events only while the room's access rule allows it.
+
+use curlew_types::{Cursor, Epoch, RoomAddress};
+
+use super::Checker;
+use super::history::CommittedRecord;
+use crate::application::{INDEX_VERSION, JOB_COUNT, REFERENCE_VERSION, ZONE_COUNT, format_room};
+
+/// Predicts the application's access rule for `guest` in `room`, on the state after `record`.
+fn allows_guest(record: &CommittedRecord, guest: usize, room: &str) -> bool {
+    let zone = (0..ZONE_COUNT).find(|&zone| *format_room(zone) == *room).expect("the room is a zone's");
+    let state = record.rows.read_state();
+    let mut jobs = state["jobs"].as_array().expect("the state lists the jobs").iter();
+    match record.rows.version {
+        0 | INDEX_VERSION => false,
+        REFERENCE_VERSION => jobs.all(|job| job[1] != guest + zone),
+        _ => jobs.all(|job| job[0] != (guest + zone) % JOB_COUNT),
+    }
+}
+
+impl Checker {
+    /// Returns the committed records from the one at `cursor` on, or from `earlier_count` records before it.
+    fn list_records_from(&self, cursor: Cursor, earlier_count: usize) -> &[CommittedRecord] {
+        let records = &self.get_history(cursor.epoch).records;
+        &records[(cursor.position.seq.0 as usize).saturating_sub(1 + earlier_count).min(records.len())..]
+    }
+
+    /// Access includes the history, so it must have held just before the event's record, or at any time since.
+    pub fn check_guest_delivery(&self, guest: usize, room: &str, cursor: Cursor) {
+        assert!(
+            self.list_records_from(cursor, 1).iter().any(|record| allows_guest(record, guest, room)),
+            "guest {guest} gets event {cursor} of {room}, although an earlier record withdrew its access"
+        );
+    }
+
+    /// Checks that `room` has refused `guest` at some time since its stream's `start`.
+    pub fn check_guest_removal(&self, guest: usize, room: &str, start: Cursor) {
+        assert!(
+            self.list_records_from(start, 0).iter().any(|record| !allows_guest(record, guest, room)),
+            "guest {guest} is removed from {room}, although its access has held since {start}"
+        );
+    }
+
+    /// Returns whether the newest state of `epoch` allows `guest` in all of `rooms`.
+    pub fn allows_guest_now(&self, guest: usize, rooms: &[RoomAddress], epoch: Epoch) -> bool {
+        let last_record = self.get_history(epoch).records.last();
+        last_record.is_some_and(|record| rooms.iter().all(|room| allows_guest(record, guest, room)))
+    }
+}

@@ -1,0 +1,91 @@
+//! A guest: a listener whose access to each room comes and goes with the jobs and the deploys.
+
+use std::sync::Arc;
+
+use curlew_types::{Auth, Cursor, Seq};
+use serde_json::Value;
+
+use super::create_auth;
+use crate::application::draw_rooms;
+use crate::coverage::Path;
+use crate::world::World;
+
+const GUEST_ROLE: &str = "guest";
+
+/// What a [`Listener`](super::Listener) that is a guest has besides.
+#[derive(Clone, Copy)]
+pub(crate) struct Guest {
+    /// Its subject, which the access function reads as a number.
+    pub number: usize,
+    /// Where its current socket's stream started, once it has.
+    pub joined_seq: Option<Seq>,
+    pub left_count: usize,
+}
+
+impl Guest {
+    pub fn new(number: usize) -> Self {
+        Self { number, joined_seq: None, left_count: 0 }
+    }
+
+    pub fn create_auth(&self) -> Arc<Auth> {
+        create_auth(&self.number.to_string(), GUEST_ROLE)
+    }
+}
+
+impl World {
+    /// Checks the event `name` if listener `index` is a guest. Returns whether no other check applies to it.
+    pub(super) fn check_guest_event(
+        &mut self,
+        index: usize,
+        name: &str,
+        cursor: Option<Cursor>,
+        data: &Value,
+    ) -> bool {
+        let listener = &mut self.clients.listeners[index];
+        let Some(guest) = &mut listener.guest else { return false };
+        let room = data["room"].as_str().unwrap_or_default();
+        match (name, cursor, &mut listener.stream) {
+            ("joined", Some(cursor), _) => guest.joined_seq = Some(cursor.position.seq),
+            ("message", Some(cursor), _) => self.checker.check_guest_delivery(guest.number, room, cursor),
+            ("left", None, Some(stream)) => {
+                // A resume's notice precedes `joined`, and may come from an epoch that the guest has not seen.
+                if let Some(joined_seq) = guest.joined_seq {
+                    let start = Cursor::end_of(stream.cursor.epoch, joined_seq);
+                    self.checker.check_guest_removal(guest.number, room, start);
+                    self.checker.coverage.record(Path::AccessWithdrawn);
+                }
+                assert!(stream.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");
+                guest.left_count += 1;
+                stream.rooms.retain(|joined| **joined != *room);
+                listener.rooms.clone_from(&stream.rooms);
+                if listener.rooms.is_empty() {
+                    (listener.stream, guest.joined_seq) = (None, None);
+                    listener.rooms = draw_rooms(&mut self.random);
+                }
+                return true;
+            }
+            ("closed", _, None) if data["code"] == "access_denied" => return true,
+            _ => {}
+        }
+        false
+    }
+
+    /// Returns whether listener `index` is a guest that a room refuses now, and that is in no room.
+    pub fn is_refused_guest(&self, index: usize, target: Cursor) -> bool {
+        let listener = &self.clients.listeners[index];
+        listener.guest.is_some_and(|guest| {
+            guest.joined_seq.is_none()
+                && !self.checker.allows_guest_now(guest.number, &listener.rooms, target.epoch)
+        })
+    }
+
+    /// Returns whether every guest has been told of each room that refuses it now.
+    pub fn are_guests_told(&self, target: Cursor) -> bool {
+        self.clients.listeners.iter().all(|listener| {
+            let guest = listener.guest.filter(|guest| guest.joined_seq.is_some());
+            guest.is_none_or(|guest| {
+                self.checker.allows_guest_now(guest.number, &listener.rooms, target.epoch)
+            })
+        })
+    }
+}
