@@ -10,7 +10,7 @@ import { describeError } from "./dom.js";
  * @typedef {{name: string, rowCount: number, fields: Field[], primaryKey: string[], indexes: Index[]}} Table
  * @typedef {{name: string, kind: "query" | "mutation", args: Type}} Procedure
  * @typedef {{addressName: string, hasKey: boolean}} Room
- * @typedef {{tables: Table[], procedures: Procedure[], rooms: Room[], tasks: string[]}} Description
+ * @typedef {{tables: Table[], procedures: Procedure[], rooms: Room[], tasks: string[], paused: string[]}} Description
  * @typedef {{status: number | null, result?: unknown, seq?: number,
  *   error?: {code: string, message: string, outcome: string}}} Answer `status` is null without a response.
  * @typedef {RequestInit & {headers?: Record<string, string>, timeoutMs?: number | null}} RequestOptions

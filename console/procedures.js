@@ -16,9 +16,10 @@ import { createExample, formatType } from "./schema.js";
 
 /** @param {HTMLElement} view @param {AbortSignal} signal */
 export async function showProcedures(view, signal) {
-  const { procedures } = await fetchDescription(signal);
+  const { procedures, paused } = await fetchDescription(signal);
   if (procedures.length === 0) return view.append(createHint("The application has no procedures."));
   const select = createSelect(procedures.map(({ name }) => name).sort());
+  for (const option of select.options) if (paused.includes(option.value)) option.text += " (paused)";
   const signature = createElement("code");
   const input = createElement("textarea", { rows: 12, spellcheck: false });
   const button = createSubmitButton("");

@@ -2,6 +2,7 @@
 
 import { callBuiltin, fetchDescription } from "./api.js";
 import {
+  createBadge,
   createButton,
   createElement,
   createField,
@@ -26,8 +27,8 @@ const PAGE_TASK_COUNT = 50;
 const ANY_NAME = "any task";
 const HEADINGS = ["ID", "Name", "Next attempt", "Attempt", "Recurs", "Arguments", "Last error", ""];
 
-/** @param {Task} task @param {(procedure: string, id: string) => unknown} runTaskMutation */
-function createCells(task, runTaskMutation) {
+/** @param {Task} task @param {boolean} isPaused @param {(procedure: string, id: string) => unknown} runTaskMutation */
+function createCells(task, isPaused, runTaskMutation) {
   const changeTask = (/** @type {string} */ procedure) => runTaskMutation(procedure, task.id);
   const actions = createElement("div", { className: "actions" });
   if (task.runAtMs === null || task.attempt > 1)
@@ -38,7 +39,7 @@ function createCells(task, runTaskMutation) {
   const interval = task.everyMs === null ? "" : `every ${task.everyMs / 1000} s`;
   return [
     createValue(task.id),
-    task.name,
+    isPaused ? createElement("span", {}, `${task.name} `, createBadge("paused", "warning")) : task.name,
     task.runAtMs === null ? "none" : formatTime(task.runAtMs),
     String(task.attempt),
     task.cron === null ? interval : `${task.cron} ${task.timeZone}`,
@@ -81,7 +82,8 @@ export async function showTasks(view, signal) {
         tasks.push(...page.tasks);
         next = page.next;
       } while (next !== null && tasks.length < PAGE_TASK_COUNT);
-      const rows = tasks.map((task) => createCells(task, runTaskMutation));
+      const { paused } = await fetchDescription(signal);
+      const rows = tasks.map((task) => createCells(task, paused.includes(task.name), runTaskMutation));
       return { content: createTable(HEADINGS, rows, `No ${args.state} tasks.`), next };
     });
   };

@@ -76,6 +76,7 @@ impl Interpreter {
         if procedure.name.starts_with(RESERVED_PREFIX) {
             return transaction.run_builtin(&procedure.name, arguments);
         }
+        transaction.check_not_paused(&procedure.name)?;
         let entry = Entry::Handler {
             returns: procedure.returns.as_ref(),
             may_write: procedure.kind == ProcedureKind::Mutation,

@@ -83,6 +83,7 @@ impl<'a> LogFormatter<'a> {
                 | Effect::Revoke { .. }
                 | Effect::WriteTask { .. }
                 | Effect::SetSizeLimit(_)
+                | Effect::SetPaused { .. }
                 | Effect::Deploy { .. }
                 | Effect::DeployStep(_) => {}
             }

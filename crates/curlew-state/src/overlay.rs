@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use curlew_btree::KeyRange;
 use curlew_types::{CallResult, Payload, Seq};
 
 use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::blocked_tasks::BlockedTasks;
 use crate::deploy::BackfillPace;
 use crate::encoding::{Key, decode_value, split_numbered_key};
-use crate::store::{PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
+use crate::pauses::find_runnable_task;
+use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
     Admission, BatchId, CallOrigin, DueTask, Origin, SizeLimit, Speculation, Transaction, Version, history,
@@ -201,7 +201,8 @@ impl Overlay {
             .filter(|_| !self.is_deploy_pending)
     }
 
-    /// Returns the earliest task that is to run by `time_ms`, or `None` while a deploy is pending.
+    /// Returns the earliest task that is to run by `time_ms`, or `None` while a deploy is pending. Behind many
+    /// paused tasks, finding it takes several calls.
     pub fn get_due_task(&mut self, time_ms: u64) -> Option<DueTask> {
         let position = self.find_due_task(None, time_ms)?;
         self.read_task_at(&position)
@@ -214,7 +215,10 @@ impl Overlay {
             self.store.restore_skipped_tasks();
         }
         let position = self.search_due_task(after, time_ms);
-        if after.is_none() && position.is_none() {
+        // A search among paused tasks can end before the due ones do.
+        if after.is_none()
+            && self.store.get_task_search_start() >= &time_ms.saturating_add(1).to_be_bytes()[..]
+        {
             self.blocked_tasks.finish_pass(time_ms);
         }
         position
@@ -225,15 +229,7 @@ impl Overlay {
         if self.is_deploy_pending || self.store.get_task_search_start() >= end.as_slice() {
             return None;
         }
-        let key = match after {
-            Some(TaskPosition(after)) => {
-                let mut start = after.clone();
-                start.push(0);
-                self.store.get_first_key(TASKS_BY_TIME_TREE, KeyRange::starting_at(&start))
-            }
-            None => self.store.find_first_task_key(),
-        };
-        key.filter(|key| key.as_slice() < end.as_slice()).map(TaskPosition)
+        find_runnable_task(&mut self.store, after.map(|position| &position.0), &end).map(TaskPosition)
     }
 
     /// Returns the attempt at `position`, unless its task was removed or moved.

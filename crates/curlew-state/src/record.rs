@@ -129,4 +129,11 @@ pub enum Effect<'a> {
     },
     /// Replaces the size limit.
     SetSizeLimit(SizeLimit),
+    /// Pauses or resumes a procedure or task.
+    SetPaused {
+        /// Its exported name.
+        name: &'a str,
+        /// Whether it is paused from now on.
+        is_paused: bool,
+    },
 }

@@ -10,6 +10,7 @@ use crate::encoding::encode_value;
 use crate::history::{HistoryWriter, UnwrittenEvents, list_event_keys};
 use crate::metadata::Metadata;
 use crate::outcomes::{OutcomeAccounting, list_outcome_keys, store_outcome};
+use crate::pauses::write_pause;
 use crate::revocations::apply_revocation;
 use crate::rows::IndexChanges;
 use crate::store::{DeferringStore, KeyList, METADATA_TREE, TASKS_TREE, WriteStore};
@@ -138,6 +139,11 @@ impl State {
         self.watched_trees = trees;
     }
 
+    /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.
+    pub fn pause_all_tasks(&mut self) {
+        self.deployment.catalog.tasks().for_each(|task| write_pause(&mut self.trees, &task.name, true));
+    }
+
     /// Applies an encoded batch, or skips it if it was executed on another state. Bytes that cannot
     /// be decoded change nothing.
     ///
@@ -203,6 +209,7 @@ impl State {
                 Effect::Revoke { .. }
                 | Effect::AdvanceSerial { .. }
                 | Effect::SetSizeLimit(_)
+                | Effect::SetPaused { .. }
                 | Effect::Deploy { .. }
                 | Effect::DeployStep(_) => {}
             }
@@ -288,6 +295,7 @@ impl State {
             Effect::Revoke { subject } => {
                 apply_revocation(&mut self.trees, subject, applied.seq, self.metadata.time_ms)
             }
+            Effect::SetPaused { name, is_paused } => write_pause(&mut self.trees, name, is_paused),
             Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
             Effect::DeployStep(step) => self.deployment.apply_step(&mut self.trees, applied.seq, &step),
             Effect::Deploy { catalog, code, source_map } => {

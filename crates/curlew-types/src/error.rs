@@ -85,6 +85,8 @@ define_system_codes! {
     IdempotencyKeyReused = "idempotency_key_reused", NotExecuted, 422;
     /// The cluster's state does not allow the administrative request.
     FailedPrecondition = "failed_precondition", NotExecuted, 409;
+    /// An admin has paused the procedure.
+    Paused = "paused", NotExecuted, 423;
     /// The log no longer holds the requested position.
     LogCompacted = "log_compacted", NotExecuted, 410;
     /// A queue or quota is full. Retry.

@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    backup, call, codegen, demo, deploy, dev, export, import, init, listen, log, member, new, recover,
+    backup, call, codegen, demo, deploy, dev, export, import, init, listen, log, member, new, pause, recover,
     restore, secret, status, task, test, token, vendor, verify,
 };
 
@@ -73,6 +73,10 @@ enum Command {
     Member(member::Options),
     /// List, run, retry or cancel scheduled tasks
     Task(task::Options),
+    /// Stop running a procedure or task
+    Pause(pause::PauseOptions),
+    /// Run a paused procedure or task again
+    Resume(pause::ResumeOptions),
     /// Restart a cluster that has permanently lost its majority
     Recover(recover::Options),
 }
@@ -102,6 +106,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Restore(options) => run_on_all_cores(restore::run(options)),
         Command::Member(options) => run_async(member::run(options)),
         Command::Task(options) => run_async(task::run(options)),
+        Command::Pause(options) => run_async(pause::run_pause(options)),
+        Command::Resume(options) => run_async(pause::run_resume(options)),
         Command::Recover(options) => run_async(recover::run(options)),
     }
 }

@@ -116,6 +116,8 @@ pub enum RestoreRequest {
     },
     /// Loads the files, and creates the cluster from them if they hold this state. Responds `{}`.
     Finish(BackupSummary),
+    /// Like `Finish`, but every declared task is paused in the cluster's first state.
+    FinishWithPausedTasks(BackupSummary),
 }
 
 /// A read of tables.

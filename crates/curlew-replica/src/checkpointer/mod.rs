@@ -191,6 +191,7 @@ impl Checkpointer {
                 "no restore is in progress: the node has restarted, or the request reached another",
             )
         };
+        let should_pause_tasks = matches!(request, RestoreRequest::FinishWithPausedTasks(_));
         match request {
             RestoreRequest::Begin { manifest } => {
                 let begun = Restore::begin(&self.store, manifest.0, self.run_parallel);
@@ -206,9 +207,13 @@ impl Checkpointer {
                     |restore: &mut Restore| restore.write_chunk(&self.store, (range_index, offset), &data.0);
                 outbox.acknowledge_admin(address, restore.and_then(write_chunk));
             }
-            RestoreRequest::Finish(expected) => {
+            RestoreRequest::Finish(expected) | RestoreRequest::FinishWithPausedTasks(expected) => {
                 let restore = self.restore.as_ref().ok_or_else(create_missing_error);
-                match restore.and_then(|restore| restore.verify(&expected, self.run_parallel)) {
+                let mut backup = restore.and_then(|restore| restore.verify(&expected, self.run_parallel));
+                if should_pause_tasks {
+                    backup = backup.and_then(|backup| backup.pause_tasks(&self.store));
+                }
+                match backup {
                     Ok(backup) => outbox.push(Output::Driver(DriverInput::BackupVerified(address, backup))),
                     Err(error) => outbox.refuse_admin(address, error),
                 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use curlew_btree::{Direction, KeyRange};
 use curlew_consensus::AppliedState;
 use curlew_protocol::admin::BackupSummary;
-use curlew_state::State;
+use curlew_state::{PAUSES_TREE, State};
 use curlew_storage::{Checkpoint, CheckpointStore, Manifest, StorageError};
 use curlew_types::parallel::{RunParallel, map_in_parallel};
 use curlew_types::{CallError, Term};
@@ -96,6 +97,16 @@ impl Restore {
 }
 
 impl VerifiedBackup {
+    /// Pauses every task, in the loaded state and in the files that peers and restarts load.
+    pub(super) fn pause_tasks(mut self, store: &CheckpointStore) -> Result<Self, CallError> {
+        self.state.pause_all_tasks();
+        let (version, mut entries) = (self.state.publish(), Vec::new());
+        let cursor = version.store().get_tree(PAUSES_TREE).range(KeyRange::ALL, Direction::Ascending);
+        cursor.for_each(|key, value| entries.push((key.to_vec(), value.to_vec())));
+        self.backup = store.replace_tree(&self.backup, PAUSES_TREE, entries).map_err(create_backup_error)?;
+        Ok(self)
+    }
+
     /// Makes the backup this node's checkpoint, at the founding entry `applied`.
     pub(super) fn commit(
         self,

@@ -19,6 +19,7 @@ pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};
 use self::tasks::{check_tasks, list_cron_effects, migrate_tasks};
 use crate::encoding::{encode_value, split_numbered_key};
+use crate::pauses::rename_paused_tasks;
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, WriteStore};
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
@@ -252,5 +253,6 @@ impl Deployment {
             trees.remove_tree(get_index_tree(index.id));
         }
         migrate_tasks(trees, old, new);
+        rename_paused_tasks(trees, old, new);
     }
 }

@@ -52,6 +52,8 @@ pub(crate) const REVOCATIONS_TREE: TreeId = 24;
 pub(crate) const REVOCATIONS_BY_SEQ_TREE: TreeId = 25;
 /// One entry, with the empty key: the room at which the search for rooms without events continues.
 pub(crate) const ROOM_SWEEP_TREE: TreeId = 32;
+/// The name of each paused procedure and task.
+pub const PAUSES_TREE: TreeId = 40;
 /// Lower ids are reserved for system trees. Tables and indexes have the rest.
 pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;
 

@@ -7,7 +7,7 @@ use curlew_types::Seq;
 
 use super::footprint::{Footprint, ReadSet};
 use super::write_log::{Write, WriteLog};
-use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
+use super::{PAUSES_TREE, ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
 
@@ -145,6 +145,8 @@ impl PendingStore {
     fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) {
         if tree == TASKS_BY_TIME_TREE && value.is_some() && key < self.task_search_start.as_slice() {
             self.task_search_start = Key::from_slice(key);
+        } else if tree == PAUSES_TREE && value.is_none() {
+            self.restore_skipped_tasks();
         }
         self.writes.append(Write { seq: self.last_seq.next(), tree, key, value });
     }

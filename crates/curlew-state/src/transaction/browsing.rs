@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::builtins::{TARGET_PAGE_BYTES, create_arguments_error, encode_result};
 use super::{ScanOptions, Source, Transaction};
+use crate::pauses::list_paused_names;
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -83,6 +84,7 @@ impl Transaction<'_> {
             "procedures": Vec::from_iter(procedures),
             "rooms": Vec::from_iter(rooms),
             "tasks": Vec::from_iter(catalog.tasks().map(|task| &task.name)),
+            "paused": list_paused_names(&self.source),
         }))
     }
 

@@ -5,8 +5,9 @@ use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MA
 use curlew_types::{
     ACKNOWLEDGE_PROCEDURE, CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult,
     DESCRIBE_PROCEDURE, Dialect, GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments,
-    Payload, READ_ROWS_PROCEDURE, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode,
-    TaskArguments, TaskPage, TaskState, TaskSummary, check_payload,
+    PAUSE_PROCEDURE, Payload, READ_ROWS_PROCEDURE, RESUME_PROCEDURE, RETRY_TASK_PROCEDURE,
+    RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode, TaskArguments, TaskPage, TaskState, TaskSummary,
+    check_payload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,8 @@ impl Transaction<'_> {
             READ_ROWS_PROCEDURE => self.read_row_page(&decode_arguments(arguments)?),
             LIST_TASKS_PROCEDURE => encode_result(&self.list_tasks(&decode_arguments(arguments)?)?),
             RUN_TASK_PROCEDURE => self.schedule_declared_task(decode_arguments(arguments)?),
+            PAUSE_PROCEDURE => self.set_paused(decode_arguments(arguments)?, true),
+            RESUME_PROCEDURE => self.set_paused(decode_arguments(arguments)?, false),
             RETRY_TASK_PROCEDURE => {
                 let (key, task) = self.find_task(arguments)?;
                 if task.run_at_ms.is_some() && task.attempt == 1 {

@@ -5,6 +5,7 @@
 mod browsing;
 mod builtins;
 mod events;
+mod pausing;
 mod publishing;
 mod tables;
 mod tasks;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::manifest::{Manifest, RangeInfo};
-use super::range_file::{RangeEntries, compute_hash};
+use super::range_file::{RangeEntries, append_entry, compute_hash, encode_file};
 use crate::directory::Directory;
 use crate::disk::Disk;
 use crate::envelope::Enveloped;
@@ -127,6 +127,29 @@ impl CheckpointStore {
             }
         }
         Ok(())
+    }
+
+    /// Returns a pinned copy of `checkpoint` in which `tree` holds `entries`, which ascend and fit one range.
+    pub fn replace_tree<K: AsRef<[u8]>, V: AsRef<[u8]>>(
+        &self,
+        checkpoint: &Checkpoint,
+        tree: u32,
+        entries: impl IntoIterator<Item = (K, V)>,
+    ) -> Result<Checkpoint> {
+        let mut encoded = Vec::new();
+        entries.into_iter().for_each(|(key, value)| append_entry(&mut encoded, key.as_ref(), value.as_ref()));
+        let mut manifest = checkpoint.get_manifest().clone();
+        manifest.ranges.retain(|range| range.tree != tree);
+        if encoded.is_empty() {
+            return Ok(self.pin_manifest(manifest, None));
+        }
+        let file = encode_file(&encoded);
+        let (file_hash, file_bytes, entries_hash) =
+            (compute_hash(&file), file.len() as u64, compute_hash(&encoded));
+        let range = RangeInfo { tree, start_key: Bytes::new(), file_hash, file_bytes, entries_hash };
+        manifest.ranges.insert(manifest.ranges.partition_point(|range| range.tree < tree), range);
+        let copy = self.pin_manifest(manifest, None);
+        self.write_file(file_hash, &file).map(|()| copy)
     }
 
     /// Reads and verifies the file of `range`. A damaged file gives [`StorageError::Damaged`] and is

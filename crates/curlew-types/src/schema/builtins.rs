@@ -25,6 +25,10 @@ pub const RETRY_TASK_PROCEDURE: &str = "$retryTask";
 pub const RUN_TASK_PROCEDURE: &str = "$runTask";
 /// A mutation that takes [`TaskArguments`], and removes the task.
 pub const CANCEL_TASK_PROCEDURE: &str = "$cancelTask";
+/// A mutation that takes [`PauseArguments`], pauses a procedure or task, and returns whether it was running.
+pub const PAUSE_PROCEDURE: &str = "$pause";
+/// A mutation that takes [`PauseArguments`], resumes a procedure or task, and returns whether it was paused.
+pub const RESUME_PROCEDURE: &str = "$resume";
 /// A query that returns the [`DeployProgress`] of the deploy in progress, or null.
 pub const GET_DEPLOY_PROGRESS_PROCEDURE: &str = "$getDeployProgress";
 /// A mutation that makes the deploy in progress fail, and returns whether there was one.
@@ -135,6 +139,13 @@ pub struct RunTaskArguments {
     pub args: Payload,
 }
 
+/// The arguments of [`PAUSE_PROCEDURE`] and [`RESUME_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PauseArguments {
+    /// The exported name of a query, mutation or task.
+    pub name: String,
+}
+
 /// How far a deploy has got with the stored rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -183,6 +194,8 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         declare(RUN_TASK_PROCEDURE, ProcedureKind::Mutation, run_fields),
         declare(RETRY_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
         declare(CANCEL_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
+        declare(PAUSE_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("name", Type::String)]),
+        declare(RESUME_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("name", Type::String)]),
         declare(GET_DEPLOY_PROGRESS_PROCEDURE, ProcedureKind::Query, Vec::new()),
         declare(CANCEL_DEPLOY_PROCEDURE, ProcedureKind::Mutation, Vec::new()),
     ]

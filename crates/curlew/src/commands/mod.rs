@@ -13,6 +13,7 @@ pub mod listen;
 pub mod log;
 pub mod member;
 pub mod new;
+pub mod pause;
 pub mod recover;
 pub mod restore;
 pub mod secret;

@@ -16,7 +16,7 @@ use super::backup::PARALLEL_FILE_COUNT;
 use crate::admin_session::AdminSession;
 use crate::backup_directory::read_backup;
 use crate::connection::{Connection, ConnectionOptions};
-use crate::output::print_result;
+use crate::output::{print_notice, print_result};
 use crate::progress::{create_byte_bar, create_spinner};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,6 +28,9 @@ pub struct Options {
     /// The directory that `curlew backup` wrote
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+    /// Pause every task before the cluster starts, so that overdue ones wait for `curlew resume`
+    #[arg(long)]
+    pause_tasks: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -60,10 +63,17 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     drop(bar);
 
     let spinner = create_spinner("loading the backup and verifying its state hash");
-    session.send::<IgnoredAny>(AdminRequest::Restore(RestoreRequest::Finish(summary.clone()))).await?;
+    let create_finish =
+        if options.pause_tasks { RestoreRequest::FinishWithPausedTasks } else { RestoreRequest::Finish };
+    session.send::<IgnoredAny>(AdminRequest::Restore(create_finish(summary.clone()))).await?;
     spinner.set_message("copying it to the other nodes");
     wait_for_members(&session.connection).await?;
     drop(spinner);
+    if options.pause_tasks {
+        print_notice(
+            "All tasks are paused. `curlew pause --list` names them, and `curlew resume NAME` starts one.",
+        );
+    }
     print_result(serde_json::to_string(&summary)?)
 }
 

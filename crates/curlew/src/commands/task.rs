@@ -10,6 +10,7 @@ use curlew_types::{
 };
 
 use super::call::call_builtin;
+use super::pause::fetch_paused_names;
 use crate::connection::ConnectionOptions;
 use crate::output::{format_table, print_notice, print_result};
 
@@ -100,6 +101,9 @@ async fn print_tasks(client: &HttpClient, options: &ListOptions) -> anyhow::Resu
     if options.json {
         tasks.iter().try_for_each(|task| print_result(serde_json::to_string(task)?))?;
     } else {
+        let paused_names = fetch_paused_names(client).await?;
+        let format_row =
+            |task: &TaskSummary| format_row(task, paused_names.iter().any(|name| **name == *task.name));
         let header = ["ID", "NAME", "NEXT ATTEMPT", "ATTEMPT", "RECURS", "LAST ERROR"].map(String::from);
         print_result(format_table(
             &std::iter::once(header).chain(tasks.iter().map(format_row)).collect::<Vec<_>>(),
@@ -132,7 +136,7 @@ async fn fetch_tasks(
     Ok(tasks)
 }
 
-fn format_row(task: &TaskSummary) -> [String; 6] {
+fn format_row(task: &TaskSummary, is_paused: bool) -> [String; 6] {
     let next_attempt = match task.run_at_ms {
         None => "failed".into(),
         Some(time_ms) if time_ms > MAX_FORMATTED_TIME_MS => format!("{time_ms} ms"),
@@ -140,6 +144,7 @@ fn format_row(task: &TaskSummary) -> [String; 6] {
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
         }
     };
+    let name = format!("{}{}", task.name, if is_paused { " (paused)" } else { "" });
     let interval = task
         .every_ms
         .map(|every_ms| format!("every {}", humantime::format_duration(Duration::from_millis(every_ms))));
@@ -151,6 +156,6 @@ fn format_row(task: &TaskSummary) -> [String; 6] {
     let error = task.last_error.as_deref().and_then(|error| error.lines().next()).unwrap_or_default();
     let recurrence = interval.or(cron).unwrap_or_default();
     // Keys and errors hold callers' text, which must not be able to send commands to a terminal.
-    [&task.id, &*task.name, &next_attempt, &task.attempt.to_string(), &recurrence, error]
+    [&task.id, &*name, &next_attempt, &task.attempt.to_string(), &recurrence, error]
         .map(|cell| cell.replace(char::is_control, "\u{fffd}"))
 }

@@ -11,14 +11,14 @@ use tempfile::TempDir;
 
 use crate::support::*;
 
-fn start_uninitialized_cluster(node_count: usize) -> LocalCluster {
+pub fn start_uninitialized_cluster(node_count: usize) -> LocalCluster {
     let config = ClusterConfig { timeout: TIMEOUT, ..ClusterConfig::new(BINARY, node_count) };
     let mut cluster = LocalCluster::prepare(config).unwrap();
     cluster.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
     cluster
 }
 
-fn create_bulk_command(cluster: &LocalCluster, name: &str, directory: &Path) -> Command {
+pub fn create_bulk_command(cluster: &LocalCluster, name: &str, directory: &Path) -> Command {
     let mut command = cluster.create_command();
     command.arg(name).arg(directory).arg("--url").arg(cluster.urls().join(","));
     command.arg("--secret-file").arg(cluster.secret_file());
@@ -26,7 +26,7 @@ fn create_bulk_command(cluster: &LocalCluster, name: &str, directory: &Path) -> 
 }
 
 /// Returns the directory and the printed summary.
-fn take_backup(cluster: &LocalCluster) -> (TempDir, String) {
+pub fn take_backup(cluster: &LocalCluster) -> (TempDir, String) {
     let directory = TempDir::new().unwrap();
     let summary = run_successful(&mut create_bulk_command(cluster, "backup", directory.path()));
     (directory, summary)

@@ -10,6 +10,7 @@ mod failures;
 mod imports;
 mod local;
 mod monitoring;
+mod pauses;
 mod rooms;
 mod schema;
 mod security;

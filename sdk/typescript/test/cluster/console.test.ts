@@ -231,9 +231,11 @@ test("a double click on Retry retries one task, and a lost cancellation spares t
   await saveScreenshot(page, "console-tasks");
 
   await scheduleTick("later", 3_600_000);
+  await callProcedure("$pause", { name: "tick" });
   await page.getByLabel("Key prefix").fill("key:lat");
   await page.getByLabel("State").selectOption("pending");
   await pollTexts(page, "tbody td:first-child").toEqual(["key:later"]);
+  await pollTexts(page, "tbody .badge").toEqual(["paused"]);
   await dropNextResponse(page, "$cancelTask");
   page.once("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Cancel" }).click();
