@@ -48,6 +48,8 @@ pub(crate) struct Config {
     pub wal: WalConfig,
     pub checkpoint: CheckpointConfig,
     pub state: StateConfig,
+    /// The size limit that a node proposes if it starts now. Only scenarios lower it.
+    pub max_data_bytes: u64,
     pub admission: AdmissionConfig,
     pub speculation: Option<SpeculationConfig>,
     pub heartbeat_interval: Duration,
@@ -96,6 +98,7 @@ impl Config {
                 target_range_bytes: random.draw_scaled(1 << 10, 64 << 10) as usize,
             },
             state: draw_state_config(random),
+            max_data_bytes: u64::MAX,
             admission: AdmissionConfig {
                 max_pending_mutations: random.draw_item(&[8, 1 << 15, 1 << 15]),
                 min_pending_mutations: random.draw_item(&[2, 64]),

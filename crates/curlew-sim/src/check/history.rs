@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use super::calls::{CallIndex, CallTable};
 use super::model::{Expected, Model, Rows};
+use super::size_limit;
 use crate::application::{Mutation, format_room};
 use crate::coverage::{Coverage, Path};
 
@@ -68,6 +69,8 @@ impl History {
                 let applied = self.state.apply_batch(bytes).expect("a committed batch can be decoded");
                 assert!(!applied.is_skipped, "F3: entry {} holds a batch of another state", entry.index);
                 let records = Batch::decode(bytes).expect("a committed batch can be decoded").records;
+                let (_, before) = self.entries.last().expect("an epoch precedes every batch");
+                size_limit::check_batch(before, &self.state.publish(), &records);
                 for (record, applied) in records.into_iter().zip(applied.records) {
                     self.append_record(record, applied.events, calls, coverage);
                 }
@@ -101,7 +104,9 @@ impl History {
                 let ends_backfill = self.model.has_staged_deploy()
                     && matches!(calls.get_mutation(call), Mutation::Deploy { .. })
                     && match code {
-                        Some(SystemCode::InvalidDeploy) => self.keeps_application(&effects),
+                        Some(SystemCode::InvalidDeploy | SystemCode::StorageFull) => {
+                            self.keeps_application(&effects)
+                        }
                         _ => result.is_ok() && matches!(effects.first(), Some(Effect::Deploy { .. })),
                     };
                 assert!(
@@ -111,6 +116,8 @@ impl History {
                 coverage.record_if(result.is_err(), Path::RejectedCall);
                 if is_abandoned {
                     Err(SystemCode::TimeLimitExceeded.as_str())
+                } else if code == Some(SystemCode::StorageFull) {
+                    self.model.refuse_growth(ends_backfill)
                 } else if let (true, &Mutation::Deploy { version }) =
                     (ends_backfill, calls.get_mutation(call))
                 {

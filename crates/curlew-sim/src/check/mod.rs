@@ -9,6 +9,7 @@ mod calls;
 mod history;
 mod model;
 mod monitor;
+mod size_limit;
 mod streams;
 
 use std::collections::BTreeMap;

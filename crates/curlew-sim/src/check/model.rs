@@ -128,6 +128,14 @@ impl Model {
         }
     }
 
+    /// Runs a call that the size limit rejects. The model knows no sizes, so `size_limit` checks the cause.
+    pub fn refuse_growth(&mut self, ends_deploy: bool) -> Expected {
+        if ends_deploy {
+            self.staged_rows.clear();
+        }
+        Err(SystemCode::StorageFull.as_str())
+    }
+
     pub fn finish_record(&mut self) {
         if self.has_staged_deploy() {
             self.staged_rows.push(self.rows);

@@ -9,6 +9,7 @@ use curlew_replica::{
     LogWriter, Now, Outbox, Output, PeerMessage, QueryWork, QueryWorker, ReplicaConfig, Router,
     SpeculationWorker, StateMachine, boot_from_disk,
 };
+use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
 use rand::Rng;
 
@@ -135,6 +136,7 @@ impl World {
             wal: self.config.wal,
             checkpoint: self.config.checkpoint,
             state: self.config.state,
+            size_limit: SizeLimit { max_data_bytes: self.config.max_data_bytes, ..SizeLimit::NONE },
             admission: self.config.admission,
             ..ReplicaConfig::new(self.servers[host].name.clone(), peers.collect(), self.random.random())
         };

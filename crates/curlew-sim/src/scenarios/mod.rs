@@ -15,6 +15,7 @@ mod retry_with_expired_token;
 mod revocation_behind_partition;
 mod rolled_back_founder;
 mod session_under_rate_limit;
+mod size_limit_under_faults;
 mod wiped_node_and_deposed_leader;
 mod withdrawal_during_switch;
 mod wrong_clock_during_restart;

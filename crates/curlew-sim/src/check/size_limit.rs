@@ -1,0 +1,56 @@
+//! Checks that the data passes its size limit only where that is allowed, and that only a full cluster refuses.
+
+use curlew_state::{Effect, Origin, Record, Version};
+use curlew_types::SystemCode;
+
+/// More than any one record of the application adds.
+const MAX_RECORD_GROWTH_BYTES: u64 = 200;
+
+fn is_storage_full(record: &Record<'_>) -> bool {
+    record.result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::StorageFull))
+}
+
+/// Deploys and the stored error of a failed task may pass the limit.
+fn is_exempt(record: &Record<'_>) -> bool {
+    let is_deploy = |effect: &Effect<'_>| matches!(effect, Effect::Deploy { .. } | Effect::DeployStep(_));
+    record.effects.iter().any(is_deploy)
+        || (matches!(record.origin, Origin::Task(_)) && record.result.is_err())
+}
+
+/// Checks the batch of `records`, which turned the state `before` into `after`.
+pub(super) fn check_batch(before: &Version, after: &Version, records: &[Record<'_>]) {
+    let limits = [before, after].map(|version| version.size_limit().max_data_bytes);
+    let max_bytes = limits[0].max(limits[1]).max(before.data_bytes());
+    assert!(
+        after.data_bytes() <= max_bytes || records.iter().any(is_exempt) || before.has_staged_deploy(),
+        "the data has {} bytes after record {}, past its limit of {}",
+        after.data_bytes(),
+        after.seq(),
+        limits[1]
+    );
+    for (index, record) in records.iter().enumerate().filter(|(_, record)| is_storage_full(record)) {
+        assert!(
+            matches!(record.origin, Origin::Call(_)),
+            "the blocked task of record {} spent an attempt",
+            record.seq
+        );
+        let peak_bytes = before.data_bytes() + (index as u64 + 1) * MAX_RECORD_GROWTH_BYTES;
+        assert!(
+            peak_bytes > limits[0].min(limits[1]),
+            "record {} is refused far below the size limit",
+            record.seq
+        );
+    }
+}
+
+#[cfg(test)]
+impl super::Checker {
+    pub fn count_storage_full_records(&self) -> usize {
+        let errors = self
+            .histories
+            .iter()
+            .flat_map(|history| &history.records)
+            .filter_map(|record| record.result.as_ref().err());
+        errors.filter(|error| error.system_code() == Some(SystemCode::StorageFull)).count()
+    }
+}
