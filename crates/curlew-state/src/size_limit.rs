@@ -10,12 +10,16 @@ use serde::{Deserialize, Serialize};
 use crate::store::{FIRST_APPLICATION_TREE, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::{CallOrigin, Effect, Origin, Overlay, StateConfig};
 
-/// What an entry counts for beyond its key and value: its offsets, and its share of node headers.
-const ENTRY_OVERHEAD_BYTES: usize = 8;
+/// What an entry counts for beyond its key and value: its two offsets. Node headers take about as much as
+/// the keys' shared prefixes save.
+const ENTRY_OVERHEAD_BYTES: usize = 4;
 /// The memory of a process apart from the state and the log: interpreters, queues and connections.
 const PROCESS_RESERVE_BYTES: u64 = 256 << 20;
 /// Old versions may pin half the size of the state, and at least this much.
 const MIN_PINNED_BYTES: u64 = 512 << 20;
+/// What the history and the outcomes have to themselves. Any more shares the allowance for old versions,
+/// which is then larger still, and which only a checkpoint under heavy writes uses.
+const MAX_EXCLUSIVE_BUDGET_BYTES: u64 = 2 << 30;
 
 /// How large the state may grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,11 +38,10 @@ impl SizeLimit {
     pub fn from_memory(memory_bytes: u64, log_bytes: u64, config: StateConfig) -> Self {
         let limit = Self { memory_bytes, ..Self::NONE };
         let config = limit.fit_config(config);
-        let reserved_bytes = PROCESS_RESERVE_BYTES
-            + config.max_history_bytes
-            + config.max_outcome_table_bytes
-            + config.max_large_outcome_bytes;
-        let free_bytes = memory_bytes.saturating_sub(reserved_bytes).saturating_sub(log_bytes);
+        let budget_bytes =
+            config.max_history_bytes + config.max_outcome_table_bytes + config.max_large_outcome_bytes;
+        let free_bytes = (memory_bytes.saturating_sub(log_bytes))
+            .saturating_sub(PROCESS_RESERVE_BYTES + budget_bytes.min(MAX_EXCLUSIVE_BUDGET_BYTES));
         let max_data_bytes = (free_bytes / 3 * 2).min(free_bytes.saturating_sub(MIN_PINNED_BYTES));
         // A node that is too small for every reserve at once still holds some data.
         Self { max_data_bytes: max_data_bytes.max(memory_bytes / 8), ..limit }

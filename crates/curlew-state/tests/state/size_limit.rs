@@ -157,10 +157,11 @@ fn little_memory_shrinks_the_history() {
 fn derived_limit_leaves_memory_for_everything_else() {
     let get_limit =
         |memory_bytes| SizeLimit::from_memory(memory_bytes, 512 << 20, StateConfig::default()).max_data_bytes;
-    // A machine with 32 GiB has about this much for processes. 120 million rows took 18.9 GB with all else.
-    assert!(get_limit(32_100 << 20) > 18_900_000_000);
+    // A machine with 32 GiB has about this much for processes. 120 million dispatch rows count for about 19 GB.
+    assert!(get_limit(32_100 << 20) > 20_000_000_000);
     for memory_bytes in [2 << 30, 4 << 30, 16 << 30, 256 << 30] {
-        let other_bytes = (memory_bytes / 4).min(4 << 30) + (512 << 20);
-        assert!(get_limit(memory_bytes) * 3 / 2 + other_bytes < memory_bytes);
+        let (data_bytes, budget_bytes) = (get_limit(memory_bytes), (memory_bytes / 4).min(4 << 30));
+        assert!(data_bytes + (512 << 20) + budget_bytes + (512 << 20) < memory_bytes);
+        assert!(data_bytes * 3 / 2 + budget_bytes.min(2 << 30) + (512 << 20) < memory_bytes);
     }
 }
