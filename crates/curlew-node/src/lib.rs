@@ -1,6 +1,7 @@
 //! One node's process: threads, the real disk and the peer transport around a replica.
 
 mod connector;
+mod crash_report;
 pub mod disk;
 mod dispatcher;
 mod jwks;
@@ -16,7 +17,7 @@ mod shared_machine;
 mod tls;
 mod token_checks;
 pub mod transport;
-mod watchdog;
+mod workers;
 
 pub use options::{GatewayOptions, NodeOptions};
 pub use process::{NodeError, run_gateway, run_node};

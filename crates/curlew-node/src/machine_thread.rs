@@ -13,8 +13,7 @@ pub(crate) const MAX_INPUTS_PER_STEP: usize = 256;
 
 /// Starts a thread that the node cannot run without.
 pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {
-    let builder =
-        std::thread::Builder::new().name(name.to_owned()).stack_size(curlew_script::THREAD_STACK_BYTES);
+    let builder = std::thread::Builder::new().name(name.to_owned());
     builder.spawn(run).unwrap_or_else(|error| panic!("cannot start the {name} thread: {error}"));
 }
 
@@ -28,27 +27,22 @@ pub(crate) fn spawn_machine<Machine: StateMachine + Send + 'static>(
     let dispatcher = Arc::clone(dispatcher);
     spawn_thread(name, move || {
         let mailbox = select_mailbox(&dispatcher.mailboxes);
-        run_machine(machine, mailbox, MAX_INPUTS_PER_STEP, dispatcher.create_outbox(), &dispatcher, || false);
+        run_machine(machine, mailbox, MAX_INPUTS_PER_STEP, &dispatcher);
     });
 }
 
-/// Runs `machine` on this thread until `is_abandoned`. It takes up to `input_limit` inputs at a time.
+/// Runs `machine` on this thread until the process exits. It takes up to `input_limit` inputs at a time.
 pub(crate) fn run_machine<Machine: StateMachine>(
     mut machine: Machine,
     mailbox: &Mailbox<Machine::Input>,
     input_limit: usize,
-    mut outbox: Outbox,
     dispatcher: &Dispatcher,
-    is_abandoned: impl Fn() -> bool,
 ) {
-    let mut inputs = Vec::new();
+    let (mut inputs, mut outbox) = (Vec::new(), dispatcher.create_outbox());
     loop {
         mailbox.take_inputs(input_limit, &mut inputs);
         let now = dispatcher.read_clocks();
         let wake_at = step_machine(&mut machine, now, &mut inputs, &mut outbox);
-        if is_abandoned() {
-            return;
-        }
         let pending = dispatcher.deliver_outputs(&mut outbox);
         if wake_at.is_some_and(|wake_at| wake_at <= now.monotonic) || !mailbox.is_empty() {
             dispatcher.wake_threads(pending);

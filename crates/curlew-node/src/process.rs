@@ -19,6 +19,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::connector::NodeConnector;
+use crate::crash_report::start_crash_reporter;
 use crate::disk::{FileDisk, OpenDiskError};
 use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
 use crate::jwks::KeySet;
@@ -29,7 +30,7 @@ use crate::secret_file::{read_secret, watch_secret};
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
-use crate::watchdog::spawn_workers;
+use crate::workers::spawn_workers;
 use crate::{GatewayOptions, NodeOptions};
 
 /// How long a killed predecessor may take to release the data directory.
@@ -111,6 +112,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
     spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
     spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
+    start_crash_reporter(&options.data_dir, &dispatcher)?;
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     let connector = NodeConnector {
         local_node: Some(Arc::clone(&dispatcher)),

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
 use curlew_replica::{
-    Activity, ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Now, Outbox, Output, Permit,
+    ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Now, Outbox, Output, Permit,
     SharedInterpreter, SpeculationConfig, SpeculationJob, SpeculationWorker, StateMachine,
 };
 use curlew_script::{Host, Interpreter, LogLevel};
@@ -80,12 +80,12 @@ fn spawn_workers(worker_count: usize) -> Sender<SpeculationJob> {
     let (sender, receiver) = crossbeam_channel::unbounded();
     for jobs in vec![receiver; worker_count] {
         let run_jobs = move || {
-            let mut worker = SpeculationWorker::new(create_interpreter(), Activity::default(), Rc::default());
+            let mut worker = SpeculationWorker::new(create_interpreter(), Rc::default());
             let (now, mut outbox) = (Now { monotonic: Duration::ZERO, wall_ms: 0 }, Outbox::new("n1".into()));
             jobs.iter().for_each(|job| worker.handle_input(now, job, &mut outbox));
         };
         let builder = std::thread::Builder::new().name("speculator".into());
-        builder.stack_size(curlew_script::THREAD_STACK_BYTES).spawn(run_jobs).unwrap();
+        builder.spawn(run_jobs).unwrap();
     }
     sender
 }
@@ -111,7 +111,7 @@ fn format_driver_id(index: usize) -> String {
 impl Leader {
     fn start(application: &Path, worker_count: usize) -> Self {
         let mut leader = Self {
-            executor: Executor::new(create_interpreter(), Activity::default(), [0; 32]),
+            executor: Executor::new(create_interpreter(), [0; 32]),
             jobs: spawn_workers(worker_count),
             state: State::new(),
             random: ChaCha8Rng::seed_from_u64(1),

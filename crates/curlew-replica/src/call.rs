@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use curlew_script::Interpreter;
 use curlew_state::CallOrigin;
-use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::{
     Arguments, Auth, CallError, CallId, Catalog, Epoch, Payload, Procedure, ProcedureKind, SessionCall,
     SystemCode, check_payload,
@@ -88,10 +87,4 @@ pub fn check_call<'a>(
 pub(crate) fn create_key_reused_error() -> CallError {
     let message = "this idempotency key was already used with another procedure or other arguments";
     CallError::system(SystemCode::IdempotencyKeyReused, message)
-}
-
-/// Returns the error of work whose worker was abandoned.
-pub(crate) fn create_abandoned_error() -> CallError {
-    let message = format!("the procedure ran for longer than {MAX_CALL_DURATION_MS} ms");
-    CallError::system(SystemCode::TimeLimitExceeded, message)
 }

@@ -13,7 +13,6 @@
 //! the slow work. A node runs the machines on threads, and the simulator interleaves them on one.
 //! Either host must queue a machine's outputs in their order before it runs that machine again.
 
-mod activity;
 mod applier;
 mod boot;
 mod bulk_sessions;
@@ -39,7 +38,6 @@ mod router;
 #[cfg(test)]
 mod tests;
 
-pub use activity::Activity;
 pub use applier::{Applier, ApplierInput};
 pub use boot::{BootError, StorageMachines, boot_from_disk};
 pub use call::{ForwardedCall, SharedInterpreter, check_call};
@@ -48,8 +46,8 @@ pub use cluster_clock::ClockOffset;
 pub use config::{AdmissionConfig, ReplicaConfig};
 pub use driver::{Driver, DriverInput};
 pub use executor::{
-    Executor, ExecutorInput, ExecutorWork, Permit, SpeculationConfig, SpeculationCounts, SpeculationJob,
-    SpeculationWorker,
+    BLAME_RETENTION, Executor, ExecutorInput, Permit, SpeculationConfig, SpeculationCounts, SpeculationJob,
+    SpeculationWorker, WorkId,
 };
 pub use inspector::{Inspector, InspectorInput};
 pub use log_writer::{LogMaintainer, LogWriter, LogWriterInput};

@@ -9,7 +9,7 @@ use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{Cursor, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output, RouterInput};
+use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output, RouterInput, WorkId};
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
@@ -49,6 +49,8 @@ pub enum PeerMessage {
     TransferResponse(TransferResponse),
     /// The sender is writing a checkpoint, so the receiver should postpone its own.
     WritingCheckpoint,
+    /// The sender is crashing, and was running this call or task.
+    Blame(WorkId),
 }
 
 /// What a node tells the others about itself.
@@ -117,6 +119,7 @@ impl PeerMessage {
             Self::Consensus(message) => Output::Driver(DriverInput::Peer(from, message)),
             Self::Forward(calls) => Output::Executor(ExecutorInput::Calls(calls)),
             Self::CommitMarker { marker_id } => Output::Executor(ExecutorInput::CommitMarker(marker_id)),
+            Self::Blame(id) => Output::Executor(ExecutorInput::Blame(id)),
             Self::Report(report) => Output::Router(RouterInput::MemberReported(from, report)),
             Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),
             Self::Hash { cursor, hash } => Output::Router(RouterInput::HashReported(from, cursor, hash)),

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::limits::{
-    MAX_CALL_DURATION_MS, MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUERIES, OVERLOAD_GRACE_MS,
-    TARGET_QUEUE_DELAY_MS,
+    MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUERIES, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS,
 };
 use curlew_types::{CallError, SystemCode};
 use parking_lot::Mutex;
@@ -25,8 +24,6 @@ const MIN_OVERLOAD_JOB_COUNT: usize = 64;
 const SLOW_RUN_TIME: Duration = Duration::from_millis(50);
 /// It does so for this many times the run time, so that a worker that merely lost its core costs little.
 const SLOW_RETENTION_FACTOR: u32 = 4;
-/// A job that has not finished by then belongs to an abandoned worker.
-const MAX_RUN_TIME: Duration = Duration::from_millis(2 * MAX_CALL_DURATION_MS);
 
 /// The input of a [`QueryWorker`](crate::QueryWorker): permission to take one job from the queue.
 pub struct QueryJob(pub(crate) QueryQueue);
@@ -138,11 +135,10 @@ impl QueryQueue {
         }
     }
 
-    /// Forgets what has expired, and revives the skipped jobs if their worker was abandoned.
+    /// Forgets what has expired, and revives the skipped jobs of callers that are no longer slow.
     pub fn tick(&self, now: Duration, outbox: &mut Outbox) {
         let mut state = self.0.lock();
         state.mark_slow_callers(now);
-        state.running.retain(|job| now < job.started_at + MAX_RUN_TIME);
         state.slow_callers.retain(|_, slow_until| now < *slow_until);
         state.update_max_wait(now);
         outbox.record(Measurement::QueueSize(Queue::Queries, state.waiting.get_size()));

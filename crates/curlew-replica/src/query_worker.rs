@@ -10,14 +10,12 @@ use curlew_types::{Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAd
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::call::{check_call, create_abandoned_error};
+use crate::call::check_call;
 use crate::failure_log::FailureLog;
 use crate::query_queue::{QueryJob, QueryQueue};
 use crate::room_access::{AccessJob, RuleEvaluator};
 use crate::router::{UncheckedCall, Verdict};
-use crate::{
-    Activity, Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine,
-};
+use crate::{Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine};
 
 /// The request that a job answers.
 #[derive(Clone, Debug)]
@@ -33,11 +31,6 @@ pub enum QueryWork {
 }
 
 impl QueryWork {
-    /// Fails the request, because its worker was abandoned.
-    pub fn fail_as_abandoned(self, outbox: &mut Outbox) {
-        self.refuse(create_abandoned_error(), outbox);
-    }
-
     pub(crate) fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self {
             Self::Call(address) => outbox.refuse(address, error),
@@ -62,7 +55,6 @@ pub(crate) struct QueryRequest {
 /// The state machine that runs queries. Several share one queue, so the host passes one job at a time.
 pub struct QueryWorker {
     interpreter: SharedInterpreter,
-    activity: Activity<QueryWork>,
     random: ChaCha8Rng,
     failure_log: FailureLog,
     /// The last job, until the host passes a time that is later than its end.
@@ -73,10 +65,9 @@ pub struct QueryWorker {
 
 impl QueryWorker {
     /// Creates a worker. `seed` must be secret, and never be used again.
-    pub fn new(interpreter: SharedInterpreter, activity: Activity<QueryWork>, seed: [u8; 32]) -> Self {
+    pub fn new(interpreter: SharedInterpreter, seed: [u8; 32]) -> Self {
         Self {
             interpreter,
-            activity,
             random: ChaCha8Rng::from_seed(seed),
             failure_log: FailureLog::default(),
             last_job: None,
@@ -95,20 +86,24 @@ impl QueryWorker {
             QueryWork::Call(address) | QueryWork::Authorize(address) => address,
             QueryWork::Access(ref job) => {
                 let (version, time_ms, random) = (&request.version, request.time_ms, &mut self.random);
-                let results = self.activity.run(request.work.clone(), || {
-                    let interpreter = &mut self.interpreter.borrow_mut();
+                let results = self.interpreter.borrow_mut().run_with_shared_limit(|interpreter| {
                     job.run(RuleEvaluator { version, time_ms, interpreter, random }, &mut self.failure_log)
                 });
-                let Some(results) = results else { return };
-                return outbox.push(Output::Router(RouterInput::AccessChecked(results)));
+                return match results {
+                    Ok(results) => outbox.push(Output::Router(RouterInput::AccessChecked(results))),
+                    Err(error) => job.refuse(&error, outbox),
+                };
             }
             QueryWork::Check(unchecked) => {
                 let verdict = Verdict::compute(request.version.catalog(), &unchecked.call);
                 return outbox.push(Output::Router(RouterInput::CallChecked(unchecked, verdict)));
             }
         };
-        let evaluate = || request.evaluate(&mut self.interpreter.borrow_mut(), &mut self.random);
-        let Some(evaluation) = self.activity.run(request.work.clone(), evaluate) else { return };
+        let evaluate = |interpreter: &mut _| request.evaluate(interpreter, &mut self.random);
+        let evaluation = match self.interpreter.borrow_mut().run_with_shared_limit(evaluate) {
+            Ok(evaluation) => evaluation,
+            Err(error) => return request.work.refuse(error, outbox),
+        };
         for (room, error) in &evaluation.refused {
             self.failure_log.log_call_failure(request.time_ms, room, error);
         }

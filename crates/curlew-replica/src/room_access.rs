@@ -68,7 +68,7 @@ pub struct AccessResults {
 }
 
 impl AccessJob {
-    /// Answers without a verdict, because the job was shed or its worker was abandoned.
+    /// Answers without a verdict, because the job was shed or passed its time limit.
     pub(crate) fn refuse(&self, error: &CallError, outbox: &mut Outbox) {
         self.answer_all(
             if is_timeout(error) { AccessVerdict::Failed } else { AccessVerdict::Postponed },
@@ -90,7 +90,7 @@ impl AccessJob {
             (evaluator.version.cursor(), evaluator.time_ms.max(evaluator.version.time_ms()));
         let mut has_timed_out = false;
         let mut run_check = |AccessCheck { auth, room, .. }: &AccessCheck| {
-            // The watchdog allows a job little more than one time limit.
+            // A job has little more than one time limit.
             if has_timed_out {
                 return Err(AccessVerdict::Postponed);
             }

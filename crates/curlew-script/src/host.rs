@@ -17,15 +17,9 @@ pub enum LogLevel {
 
 /// The clock and the log of an interpreter. Its methods are called inside the engine, where a panic aborts.
 pub trait Host {
-    /// Returns monotonic time, against which the time limit is measured.
+    /// Returns monotonic time, against which the time limit is measured. During a long call it is also read from a
+    /// signal handler that has interrupted the engine, on a stack of a few KiB.
     fn read_clock(&self) -> Duration;
-
-    /// Returns whether the running call must stop now, with `time_limit_exceeded`. It is polled with the clock.
-    ///
-    /// A watchdog on another thread can set a flag that this reads. The interpreter never clears it.
-    fn is_interrupted(&self) -> bool {
-        false
-    }
 
     /// Receives a line of `console` output from the procedure, task or room `source`. The lines of one call are
     /// limited in number and length. `message` is the application's text, and may hold control characters.

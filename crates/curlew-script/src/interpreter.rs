@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_state::{Bundle, DueTask, TaskOccurrence, Transaction, Version};
-use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_CALL_STACK_BYTES};
+use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::{
     Access, Auth, CallError, CallResult, Catalog, Manifest, Payload, Procedure, ProcedureKind,
     RESERVED_PREFIX, Room, SystemCode,
@@ -15,8 +15,8 @@ use crate::Host;
 use crate::application::{self, Application, Entry, EvaluatedBundle, Invocation};
 use crate::bindings::PUBLISH_EXPORT;
 
-/// The stack size of a thread that runs an interpreter: a call's limit, the engine's margin and the caller's frames.
-pub const THREAD_STACK_BYTES: usize = 4 * MAX_CALL_STACK_BYTES;
+/// The time for all calls of [`Interpreter::run_with_shared_limit`]. It leaves some after one that reaches its own limit.
+const SHARED_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS * 3 / 2);
 
 /// The bundles that stay loaded. Around a deploy, queries alternate between the old and the new one.
 const MAX_LOADED_BUNDLES: usize = 2;
@@ -30,7 +30,7 @@ pub struct CallContext<'a> {
     pub random_seed: [u8; 32],
 }
 
-/// Runs an application's code on one thread, which needs a stack of [`THREAD_STACK_BYTES`].
+/// Runs an application's code on one thread.
 ///
 /// After an error, the transaction may hold some of the call's writes: commit it with that error, or drop it.
 pub struct Interpreter {
@@ -39,12 +39,32 @@ pub struct Interpreter {
     applications: Vec<Application>,
     /// The last described bundle and its hash. Writes wait while a leader runs a top level, so it runs it once.
     described: Option<(u128, EvaluatedBundle)>,
+    /// No call runs past it. It is `Duration::MAX` outside [`Self::run_with_shared_limit`].
+    shared_deadline: Duration,
 }
 
 impl Interpreter {
     /// Creates an interpreter without a bundle.
     pub fn new(host: impl Host + 'static) -> Self {
-        Self { host: Rc::new(host), applications: Vec::new(), described: None }
+        Self {
+            host: Rc::new(host),
+            applications: Vec::new(),
+            described: None,
+            shared_deadline: Duration::MAX,
+        }
+    }
+
+    /// Runs `run`, whose calls must together end within one and a half times the limit of one. Without that, a
+    /// request with an access function for each of 2,000 rooms could take 2,000 times the limit.
+    ///
+    /// # Errors
+    /// `time_limit_exceeded`, if they did not. The later calls have then failed without running.
+    pub fn run_with_shared_limit<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> Result<T, CallError> {
+        self.shared_deadline = self.host.read_clock() + SHARED_TIME_LIMIT;
+        let result = run(self);
+        let deadline = self.compute_deadline();
+        self.shared_deadline = Duration::MAX;
+        deadline.map(|_| result)
     }
 
     /// Runs the top level of a bundle under a call's limits, and returns its declarations.
@@ -54,7 +74,7 @@ impl Interpreter {
     pub fn describe_bundle(&mut self, code: &str, source_map: &str) -> Result<Manifest, CallError> {
         self.described = None;
         let (manifest, evaluated) =
-            application::describe_bundle(&self.host, code, source_map, self.compute_deadline())?;
+            application::describe_bundle(&self.host, code, source_map, self.compute_deadline()?)?;
         self.described = Some((Bundle::new(code, source_map).hash, evaluated));
         Ok(manifest)
     }
@@ -140,7 +160,7 @@ impl Interpreter {
         let no_application = || CallError::system(SystemCode::UnknownProcedure, "no application is deployed");
         let index =
             self.find_application(transaction.bundle().ok_or_else(no_application)?, transaction.catalog())?;
-        let deadline = self.compute_deadline();
+        let deadline = self.compute_deadline()?;
         let application = &mut self.applications[index];
         let result = entries.iter().try_fold(Payload::NULL, |_, &entry| {
             application.run_entry(&*self.host, transaction, entry, invocation, deadline)
@@ -160,8 +180,13 @@ impl Interpreter {
         transaction.check_result(result)
     }
 
-    fn compute_deadline(&self) -> Duration {
-        self.host.read_clock() + Duration::from_millis(MAX_CALL_DURATION_MS)
+    fn compute_deadline(&self) -> Result<Duration, CallError> {
+        let now = self.host.read_clock();
+        if now > self.shared_deadline {
+            let message = format!("the request passed its limit of {} ms", SHARED_TIME_LIMIT.as_millis());
+            return Err(CallError::system(SystemCode::TimeLimitExceeded, message));
+        }
+        Ok(self.shared_deadline.min(now + Duration::from_millis(MAX_CALL_DURATION_MS)))
     }
 
     /// Returns the index of the loaded `bundle`. A redeployed bundle may have other ids, so `catalog` must match too.

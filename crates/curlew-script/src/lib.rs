@@ -27,5 +27,5 @@ mod web;
 
 pub use engine::{read_running_time, set_crash_handler};
 pub use host::{Host, LogLevel};
-pub use interpreter::{CallContext, Interpreter, THREAD_STACK_BYTES};
+pub use interpreter::{CallContext, Interpreter};
 pub use test_file::{TestBackend, TestFile};

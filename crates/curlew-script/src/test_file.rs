@@ -29,8 +29,8 @@ pub trait TestBackend {
     fn handle_request(&mut self, request: &Payload) -> Result<Payload, String>;
 }
 
-/// The bundle of one test file. Each method runs its top level in a new runtime, on a thread with twice
-/// [`THREAD_STACK_BYTES`](crate::THREAD_STACK_BYTES). An error is a message with TypeScript files and lines.
+/// The bundle of one test file. Each method runs its top level in a new runtime. An error is a message
+/// with TypeScript files and lines.
 pub struct TestFile<'a> {
     /// The clock of `timeout`, and the log.
     pub host: Rc<dyn Host>,

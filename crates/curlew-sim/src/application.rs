@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
-use curlew_replica::{Activity, SharedInterpreter};
+use curlew_replica::{SharedInterpreter, WorkId};
 use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_types::{Payload, RoomAddress};
 use rand::Rng;
@@ -153,21 +153,17 @@ impl Mutation {
     }
 }
 
-type Interruption = Box<dyn FnOnce()>;
-
 thread_local! {
     static INTERPRETER: RefCell<Option<SharedInterpreter>> = const { RefCell::new(None) };
-    /// Runs inside the next call into the interpreter, as a watchdog on another thread would.
-    static INTERRUPTION: Cell<Option<Interruption>> = const { Cell::new(None) };
+    /// The last call or task that entered the interpreter.
+    static LAST_WORK: Cell<Option<WorkId>> = const { Cell::new(None) };
 }
 
 struct SimulatedHost;
 
 impl Host for SimulatedHost {
     fn read_clock(&self) -> Duration {
-        if let Some(interrupt) = INTERRUPTION.take() {
-            interrupt();
-        }
+        LAST_WORK.set(WorkId::get_running());
         Duration::ZERO
     }
 
@@ -184,21 +180,11 @@ pub(crate) fn get_interpreter() -> SharedInterpreter {
 
 /// Drops this thread's interpreter, which a panic may have left in the middle of a call.
 pub(crate) fn discard_interpreter() {
-    INTERRUPTION.take();
+    LAST_WORK.take();
     INTERPRETER.take();
 }
 
-/// Runs `run_step`, and abandons the first application code that it runs under `activity`.
-pub(crate) fn abandon_during<Work: 'static>(
-    activity: &Activity<Work>,
-    run_step: impl FnOnce(),
-) -> Option<Work> {
-    let abandoned = Rc::new(Cell::new(None));
-    let (activity, result) = (activity.clone(), Rc::clone(&abandoned));
-    INTERRUPTION.set(Some(Box::new(move || {
-        result.set(activity.get_running_id().and_then(|running_id| activity.abandon(running_id)));
-    })));
-    run_step();
-    INTERRUPTION.take();
-    abandoned.take()
+/// Returns the last call or task that entered the interpreter since this was last called.
+pub(crate) fn take_last_work() -> Option<WorkId> {
+    LAST_WORK.take()
 }

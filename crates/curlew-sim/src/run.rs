@@ -18,7 +18,7 @@ use crate::random::{Draw, Random};
 use crate::world::{World, trace};
 
 /// The stack size of a thread that runs seeds.
-pub const THREAD_STACK_BYTES: usize = 2 * curlew_script::THREAD_STACK_BYTES;
+pub const THREAD_STACK_BYTES: usize = 8 << 20;
 
 /// What a run that kept every promise did.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -37,7 +37,7 @@ pub struct EncodedBatch {
 }
 
 /// A task's attempt, by its position in the order in which attempts run.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskPosition(Key);
 
 struct UnsentBatch {

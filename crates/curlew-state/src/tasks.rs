@@ -163,7 +163,7 @@ impl Task {
     pub(crate) fn record_failure(self, error: &CallError, time_ms: u64, retry: RetryPolicy) -> Self {
         let RetryPolicy { max_attempts, backoff_ms } = retry;
         let last_error = Some(Box::new(error.clone()));
-        if self.attempt < max_attempts {
+        if self.attempt < max_attempts && !error.is_node_crash() {
             let delay_ms = backoff_ms.saturating_mul(2u64.saturating_pow(self.attempt - 1)).max(1);
             let run_at_ms =
                 Some(time_ms.saturating_add(delay_ms.min(MAX_TASK_RETRY_DELAY_MS.max(backoff_ms))));

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Payload;
 
+const NODE_CRASH_MESSAGE: &str = "a node crashed while it ran the procedure, so it is not run again";
+
 /// Who raised an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -170,6 +172,16 @@ impl CallError {
     pub fn size_bytes(&self) -> usize {
         let data_bytes = self.data.as_ref().map_or(0, |data| data.0.len());
         self.code.len() + self.message.len() + data_bytes + self.admin_message.as_deref().map_or(0, str::len)
+    }
+
+    /// Creates the error of a call or task that is not run again, because a node crashed while it ran.
+    pub fn from_node_crash() -> Self {
+        Self::system(SystemCode::ProcedureFailed, NODE_CRASH_MESSAGE)
+    }
+
+    /// Returns whether this is [`Self::from_node_crash`].
+    pub fn is_node_crash(&self) -> bool {
+        self.system_code() == Some(SystemCode::ProcedureFailed) && &*self.message == NODE_CRASH_MESSAGE
     }
 
     /// Returns the system code, or `None` for an application's error.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use curlew_bundler::Bundle;
-use curlew_script::{Host, Interpreter, LogLevel, THREAD_STACK_BYTES};
+use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_state::{Overlay, State};
 use curlew_types::{CallError, Manifest};
 
@@ -29,17 +29,6 @@ impl Host for TerminalHost {
     fn write_log(&self, _: LogLevel, source: &str, message: &str) {
         print_notice(format_args!("[{source}] {message}"));
     }
-}
-
-/// Runs `work` on a thread whose stack holds a procedure above the test that calls it.
-pub fn run_on_interpreter_thread<T: Send>(
-    work: impl FnOnce() -> anyhow::Result<T> + Send,
-) -> anyhow::Result<T> {
-    std::thread::scope(|scope| {
-        let thread =
-            std::thread::Builder::new().stack_size(2 * THREAD_STACK_BYTES).spawn_scoped(scope, work)?;
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
 }
 
 /// Returns the declarations of `bundle`, if an empty cluster would accept them.

@@ -132,6 +132,14 @@ impl PeerTransport {
         sender.ok_or(SendError::Disconnected)?.send_or_drop(message)
     }
 
+    /// Sends `message` on [`Lane::Control`] to every connected peer that has room for it.
+    pub fn broadcast(&self, message: &[u8]) {
+        let peers: Vec<_> = self.shared.state.lock().routes.keys().cloned().collect();
+        for peer in peers {
+            let _ = self.send(&peer, Lane::Control, message.to_vec());
+        }
+    }
+
     /// Returns whether `lane` has an open connection to `peer`.
     pub fn is_connected(&self, peer: &str, lane: Lane) -> bool {
         self.shared.state.lock().find_sender(peer, lane).is_some()

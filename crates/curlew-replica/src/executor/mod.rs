@@ -6,6 +6,7 @@
 //! Its only output about the state is batches for the driver. It answers no caller, so nothing that it
 //! computes from the overlay can leave the leader before it commits.
 
+mod blame;
 mod deploy;
 mod pipeline;
 mod profiles;
@@ -23,20 +24,18 @@ use std::time::Duration;
 use curlew_state::{DeployAdvance, SizeLimit, Version};
 use curlew_types::{LogIndex, Term};
 
+pub use self::blame::{BLAME_RETENTION, WorkId};
 pub(crate) use self::deploy::check_deploy_call;
 use self::pipeline::Pipeline;
 use self::queue::QueuedCall;
-pub use self::runner::ExecutorWork;
 use self::runner::Runner;
 use self::scheduler::Scheduler;
 pub use self::speculation::{SpeculationJob, SpeculationWorker};
-use self::turns::WorkKind;
 pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
 use crate::{
-    Activity, DriverInput, ForwardedCall, Measurement, Now, Outbox, Output, Queue, SharedInterpreter,
-    StateMachine,
+    DriverInput, ForwardedCall, Measurement, Now, Outbox, Output, Queue, SharedInterpreter, StateMachine,
 };
 
 const MAX_QUEUED_MARKERS: usize = 64;
@@ -57,6 +56,8 @@ pub enum ExecutorInput {
     CommitMarker(u128),
     /// Loads this version's bundle, so that the node's first call as the leader does not wait for that.
     LoadBundle(Version),
+    /// A node crashed while it ran this call or task, which therefore commits as a failure instead of running.
+    Blame(WorkId),
 }
 
 /// The driver's permission to execute. It ends when any of its batches is refused.
@@ -98,10 +99,10 @@ enum Phase {
 
 impl Executor {
     /// Creates a stopped executor. `seed` must be secret, and never be used again.
-    pub fn new(interpreter: SharedInterpreter, activity: Activity<ExecutorWork>, seed: [u8; 32]) -> Self {
+    pub fn new(interpreter: SharedInterpreter, seed: [u8; 32]) -> Self {
         Self {
             phase: Phase::Stopped,
-            scheduler: Scheduler::new(Runner::new(interpreter, activity), seed),
+            scheduler: Scheduler::new(Runner::new(interpreter), seed),
             clock: None,
             marker_ids: VecDeque::new(),
             size_limit: None,
@@ -117,18 +118,6 @@ impl Executor {
     /// Returns the counts since the executor was created.
     pub fn get_speculation_counts(&self) -> SpeculationCounts {
         self.scheduler.counts
-    }
-
-    /// Takes over from an executor that was abandoned while it ran `work`. That work commits as a
-    /// failure, so that it does not hang the next executor or the next leader too.
-    pub fn take_over(&mut self, now: Now, work: ExecutorWork, outbox: &mut Outbox) {
-        let Scheduler { calls, turns, runner, .. } = &mut self.scheduler;
-        if let ExecutorWork::Call(call) = &work {
-            calls.push(QueuedCall::new(now.monotonic, Arc::clone(call)));
-            turns.pass_turn(WorkKind::Call);
-        }
-        runner.abandoned_work = Some(work);
-        outbox.push(Output::Driver(DriverInput::OverlayLost));
     }
 
     fn handle_version(&mut self, version: Version, index: LogIndex, outbox: &mut Outbox) {
@@ -201,6 +190,7 @@ impl StateMachine for Executor {
             ExecutorInput::SetClock(clock) => {
                 self.clock = Some(clock);
                 self.scheduler.calls.remove_expired(now.monotonic);
+                self.scheduler.blamed_work.remove_expired(now.monotonic);
                 outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
             }
             // A node that does not lead keeps them too: it may be about to learn that it does.
@@ -216,6 +206,7 @@ impl StateMachine for Executor {
             }
             ExecutorInput::SetSizeLimit(limit) => self.size_limit = Some(limit),
             ExecutorInput::LoadBundle(version) => self.version_to_load = Some(version),
+            ExecutorInput::Blame(id) => self.scheduler.blamed_work.insert(now.monotonic, id),
         }
     }
 
@@ -234,13 +225,9 @@ impl StateMachine for Executor {
             return Some(now);
         }
         let clock = self.clock?;
-        let had_abandoned_work = self.scheduler.runner.abandoned_work.is_some();
         let has_executed = self.execute_next(now, clock.to_time_ms(now), outbox);
         let Phase::Running(pipeline) = &mut self.phase else { return None };
-        // If the next work hung too, this failure would be lost with the overlay, and the two would
-        // hang one executor after another.
-        let has_failed_abandoned_work = had_abandoned_work && self.scheduler.runner.abandoned_work.is_none();
-        if !has_executed || has_failed_abandoned_work {
+        if !has_executed {
             pipeline.propose_batches(outbox);
         } else {
             pipeline.note_record(now);

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use curlew_state::{Admission, Overlay};
+use curlew_types::CallError;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SpeculationCounts;
+use super::blame::{BlamedWork, WorkId};
 use super::pipeline::Pipeline;
 use super::profiles::{ProfileId, Profiles};
 use super::queue::{CallQueue, QueuedCall};
@@ -22,6 +24,7 @@ pub(super) struct Scheduler {
     pub turns: Turns,
     pub window: Window,
     pub runner: Runner,
+    pub blamed_work: BlamedWork,
     failure_log: FailureLog,
     pub counts: SpeculationCounts,
     profiles: Profiles,
@@ -39,6 +42,7 @@ impl Scheduler {
             turns,
             window,
             runner,
+            blamed_work: BlamedWork::default(),
             failure_log: FailureLog::default(),
             counts,
             profiles,
@@ -111,6 +115,8 @@ impl Scheduler {
             } else {
                 break;
             };
+            // An item without a profile is not offered to the workers.
+            let profile = profile.filter(|_| !self.blamed_work.contains(|| work.get_id()));
             // An item that runs at once is charged afterwards. Any other is chosen before those ahead of it
             // have run, so each is charged in advance.
             let run_time = profile.and_then(|id| self.profiles.get_mut(id).run_time);
@@ -151,7 +157,16 @@ impl Scheduler {
             Work::Task(_) if self.commit_attempt(overlay, &item, attempt) => false,
             Work::Task(position) => {
                 let task = overlay.read_task_at(position).expect("each time index entry has its task");
-                if let Some(error) = self.runner.run_task(overlay, item.inputs, &task) {
+                let id = WorkId::from_task(position);
+                let error = if self.blamed_work.contains(|| id) {
+                    overlay
+                        .begin_task(item.inputs.time_ms, &task)
+                        .commit_task(Err(CallError::from_node_crash()));
+                    Some(CallError::from_node_crash())
+                } else {
+                    id.run_work(|| self.runner.run_task(overlay, item.inputs, &task))
+                };
+                if let Some(error) = error {
                     self.failure_log.log_task_failure(item.inputs.time_ms, &task.occurrence, &error);
                 }
                 true
@@ -183,7 +198,15 @@ impl Scheduler {
             // The node that forwarded it finds the answer in its own state.
             Admission::AlreadyExecuted | Admission::Expired => false,
         };
-        if should_run && let Some(error) = self.runner.run_call(overlay, item.inputs, call, origin) {
+        let run_call = || {
+            let id = WorkId::from_call(call);
+            if self.blamed_work.contains(|| id) {
+                overlay.begin(item.inputs.time_ms).commit_call(origin, Err(CallError::from_node_crash()));
+                return Some(CallError::from_node_crash());
+            }
+            id.run_work(|| self.runner.run_call(overlay, item.inputs, call, origin))
+        };
+        if let Some(error) = should_run.then(run_call).flatten() {
             self.failure_log.log_call_failure(item.inputs.time_ms, &call.name, &error);
         }
         match self.calls.take_successor(call) {

@@ -12,8 +12,9 @@ use curlew_state::{Overlay, Speculation, Speculator, TaskPosition, Version};
 use curlew_types::Seq;
 use parking_lot::Mutex;
 
+use super::blame::WorkId;
 use super::runner::{Inputs, Runner};
-use crate::{Activity, ExecutorWork, ForwardedCall, Now, Outbox, SharedInterpreter, StateMachine};
+use crate::{ForwardedCall, Now, Outbox, SharedInterpreter, StateMachine};
 
 pub(super) enum OfferedWork {
     Call(Arc<ForwardedCall>),
@@ -81,8 +82,7 @@ impl Drop for JobHandle {
     }
 }
 
-/// The state machine that runs [`SpeculationJob`]s. Several share one queue. It has no output, so one that
-/// is stuck needs only to be replaced.
+/// The state machine that runs [`SpeculationJob`]s. Several share one queue.
 pub struct SpeculationWorker {
     runner: Runner,
     has_logged: Rc<Cell<bool>>,
@@ -91,12 +91,8 @@ pub struct SpeculationWorker {
 impl SpeculationWorker {
     /// Creates a worker. The interpreter's host sets `has_logged` instead of writing a line to the log.
     /// The executor then runs the procedure itself, so the log shows each run that counts, and no other.
-    pub fn new(
-        interpreter: SharedInterpreter,
-        activity: Activity<ExecutorWork>,
-        has_logged: Rc<Cell<bool>>,
-    ) -> Self {
-        Self { runner: Runner::new(interpreter, activity), has_logged }
+    pub fn new(interpreter: SharedInterpreter, has_logged: Rc<Cell<bool>>) -> Self {
+        Self { runner: Runner::new(interpreter), has_logged }
     }
 
     fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {
@@ -111,7 +107,11 @@ impl SpeculationWorker {
                 }
             }
         };
-        let speculation = speculator.run(offer.expected_seq, execute);
+        let id = match &offer.work {
+            OfferedWork::Call(call) => WorkId::from_call(call),
+            OfferedWork::Task(position) => WorkId::from_task(position),
+        };
+        let speculation = id.run_work(|| speculator.run(offer.expected_seq, execute));
         // A procedure's bug and a task's failure are logged too.
         let is_logged = self.has_logged.take() || has_failed;
         speculation.filter(|_| !is_logged).map(Box::new).map_or(Attempt::Discarded, Attempt::Finished)
@@ -125,7 +125,7 @@ impl StateMachine for SpeculationWorker {
         let Some(job) = job.upgrade() else { return };
         let mut speculator = Speculator::new(job.base.clone());
         for (index, offer) in job.offers.iter().enumerate().rev() {
-            if index < job.taken_count.load(Ordering::Relaxed) || self.runner.is_abandoned() {
+            if index < job.taken_count.load(Ordering::Relaxed) {
                 return;
             }
             let attempt = self.run_offer(&mut speculator, offer);

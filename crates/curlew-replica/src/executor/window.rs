@@ -10,6 +10,7 @@ use std::time::Duration;
 use curlew_state::{Overlay, TaskPosition};
 use curlew_types::Seq;
 
+use super::blame::WorkId;
 use super::profiles::{Profile, ProfileId};
 use super::queue::QueuedCall;
 use super::runner::Inputs;
@@ -40,6 +41,15 @@ impl Default for SpeculationConfig {
 pub(super) enum Work {
     Call(QueuedCall),
     Task(TaskPosition),
+}
+
+impl Work {
+    pub fn get_id(&self) -> WorkId {
+        match self {
+            Self::Call(queued) => WorkId::from_call(&queued.call),
+            Self::Task(position) => WorkId::from_task(position),
+        }
+    }
 }
 
 pub(super) struct Item {

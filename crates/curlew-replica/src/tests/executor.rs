@@ -12,37 +12,31 @@ use curlew_types::{LogIndex, Term};
 use super::{START_MS, TestHost, create_call, create_now, create_state};
 use crate::cluster_clock::ClockOffset;
 use crate::executor::Permit;
-use crate::{Activity, DriverInput, Executor, ExecutorInput, ExecutorWork, Outbox, Output, StateMachine};
+use crate::{DriverInput, Executor, ExecutorInput, Outbox, Output, StateMachine, WorkId};
 
 /// Every task logs one line, with its key.
 struct Leader {
     executor: Executor,
-    activity: Activity<ExecutorWork>,
     state: State,
     now: Duration,
     generation: u32,
     log_lines: Rc<RefCell<Vec<String>>>,
-    /// What the watchdog took from the executor.
-    abandoned_work: Rc<RefCell<Option<ExecutorWork>>>,
+    /// The work that logged each line since the executor was created.
+    work_ids: Rc<RefCell<Vec<WorkId>>>,
     /// The procedure or the task's key of each committed record.
     committed: Vec<String>,
 }
 
 impl Leader {
-    /// If `tasks_hang`, the executor is abandoned in any task that it runs.
-    fn new(state: State, now: Duration, generation: u32, tasks_hang: bool) -> Self {
-        let activity = Activity::default();
-        let (log_lines, abandoned_work) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(None)));
-        let (watched, lines, abandoned) = (activity.clone(), log_lines.clone(), abandoned_work.clone());
+    fn new(state: State, now: Duration, generation: u32) -> Self {
+        let (log_lines, work_ids) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
+        let (lines, ids) = (log_lines.clone(), work_ids.clone());
         let host = TestHost(move |line: &str| {
             lines.borrow_mut().push(line.to_owned());
-            if tasks_hang && line != "loaded" {
-                abandoned.replace(watched.abandon(watched.get_running_id().unwrap()));
-            }
+            ids.borrow_mut().extend(WorkId::get_running().filter(|_| line != "loaded"));
         });
-        let executor =
-            Executor::new(Rc::new(RefCell::new(Interpreter::new(host))), activity.clone(), [0; 32]);
-        Self { executor, activity, state, now, generation, log_lines, abandoned_work, committed: Vec::new() }
+        let executor = Executor::new(Rc::new(RefCell::new(Interpreter::new(host))), [0; 32]);
+        Self { executor, state, now, generation, log_lines, work_ids, committed: Vec::new() }
     }
 
     fn send_input(&mut self, input: ExecutorInput) {
@@ -72,9 +66,6 @@ impl Leader {
         self.executor.run_step(create_now(self.now), &mut outbox);
         let has_run_task = self.log_lines.borrow().iter().any(|line| line != "loaded");
         self.now += if has_run_task { task_duration } else { Duration::from_micros(1) };
-        if self.activity.is_abandoned() {
-            return;
-        }
         for output in outbox.drain() {
             let Output::Driver(DriverInput::Propose { batch, .. }) = output else { continue };
             assert!(!self.state.apply_batch(&batch).unwrap().is_skipped);
@@ -91,8 +82,8 @@ impl Leader {
 }
 
 /// Returns a leader on which the tasks `a` and `b` are due, and recur every millisecond.
-fn start_with_tasks(tasks_hang: bool) -> Leader {
-    let mut leader = Leader::new(create_state(), Duration::ZERO, 1, tasks_hang);
+fn start_with_tasks() -> Leader {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
     leader.grant_permit();
     leader.send_call("schedule", 1);
     (0..2).for_each(|_| leader.run_step(Duration::ZERO));
@@ -103,7 +94,7 @@ fn start_with_tasks(tasks_hang: bool) -> Leader {
 
 #[test]
 fn slow_recurring_tasks_and_calls_get_equal_time() {
-    let mut leader = start_with_tasks(false);
+    let mut leader = start_with_tasks();
     (2..3_002).for_each(|id| leader.send_call("noop", id));
     (0..3_100).for_each(|_| leader.run_step(Duration::from_millis(2)));
     let call_counts: Vec<_> = leader.committed.split(|name| name != "noop").map(<[String]>::len).collect();
@@ -111,24 +102,27 @@ fn slow_recurring_tasks_and_calls_get_equal_time() {
 }
 
 #[test]
-fn two_tasks_that_hang_both_commit_as_failures() {
-    let mut leader = start_with_tasks(true);
-    let mut committed = Vec::new();
-    for _ in 0..8 {
-        leader.run_step(Duration::ZERO);
-        committed.append(&mut leader.committed);
-        if let Some(work) = leader.abandoned_work.take() {
-            leader = Leader::new(leader.state, leader.now, leader.generation + 1, true);
-            leader.executor.take_over(create_now(leader.now), work, &mut Outbox::new("n1".into()));
-            leader.grant_permit();
-        }
-    }
-    assert_eq!(committed, ["a", "b"]);
+fn blamed_tasks_commit_as_failures_without_running() {
+    let mut crashed_leader = start_with_tasks();
+    (0..2).for_each(|_| crashed_leader.run_step(Duration::ZERO));
+    let blamed_ids = crashed_leader.work_ids.take();
+    assert_eq!(blamed_ids.len(), 2);
+
+    let mut leader = start_with_tasks();
+    blamed_ids.into_iter().for_each(|id| leader.send_input(ExecutorInput::Blame(id)));
+    (0..4).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(leader.committed, ["a", "b"]);
+    assert_eq!(leader.work_ids.take(), []);
+
+    // The next occurrences are not blamed.
+    leader.now += Duration::from_millis(1);
+    (0..2).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(leader.work_ids.take().len(), 2);
 }
 
 #[test]
 fn a_bundle_that_was_loaded_without_a_permit_serves_the_first_call() {
-    let mut leader = Leader::new(create_state(), Duration::ZERO, 1, false);
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
     let version = leader.state.publish();
     leader.send_input(ExecutorInput::LoadBundle(version));
     leader.run_step(Duration::ZERO);

@@ -11,7 +11,7 @@ use curlew_types::{Arguments, Auth, CallId, Dialect, LogIndex, Payload, SessionC
 
 use super::{START_MS, TestHost, create_call, create_now, create_state};
 use crate::{
-    Activity, ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Outbox, Output, Permit,
+    ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Outbox, Output, Permit,
     SpeculationConfig, SpeculationCounts, SpeculationWorker, StateMachine,
 };
 
@@ -40,12 +40,8 @@ impl Leader {
             Interpreter::new(TestHost(move |line: &str| lines.borrow_mut().push(line.to_owned())));
         let worker_interpreter = Interpreter::new(TestHost(move |_: &str| flag.set(true)));
         let mut leader = Self {
-            executor: Executor::new(Rc::new(interpreter.into()), Activity::default(), [0; 32]),
-            worker: SpeculationWorker::new(
-                Rc::new(worker_interpreter.into()),
-                Activity::default(),
-                has_logged,
-            ),
+            executor: Executor::new(Rc::new(interpreter.into()), [0; 32]),
+            worker: SpeculationWorker::new(Rc::new(worker_interpreter.into()), has_logged),
             state: create_state(),
             now: Duration::ZERO,
             call_count: 0,

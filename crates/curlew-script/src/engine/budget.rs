@@ -97,6 +97,6 @@ impl Budget {
             return false;
         }
         self.unchecked_work.set(0);
-        self.host.is_interrupted() || self.is_overdue()
+        self.is_overdue()
     }
 }

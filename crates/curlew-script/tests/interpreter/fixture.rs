@@ -20,17 +20,12 @@ pub const START_TIME_MS: u64 = 1_700_000_000_000;
 pub struct FakeHost {
     pub clock: Rc<Cell<Duration>>,
     pub clock_step: Rc<Cell<Duration>>,
-    pub is_interrupted: Rc<Cell<bool>>,
     pub log: Rc<RefCell<Vec<String>>>,
 }
 
 impl Host for FakeHost {
     fn read_clock(&self) -> Duration {
         self.clock.replace(self.clock.get() + self.clock_step.get())
-    }
-
-    fn is_interrupted(&self) -> bool {
-        self.is_interrupted.get()
     }
 
     fn write_log(&self, level: LogLevel, source: &str, message: &str) {

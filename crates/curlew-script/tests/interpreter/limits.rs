@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use curlew_script::CallContext;
+use curlew_types::Payload;
+
 use crate::{check_result, deploy_cases};
 
 const DECLARATIONS: &str = r#"
@@ -210,10 +213,23 @@ fn work_within_the_limits_succeeds() {
 }
 
 #[test]
-fn the_host_can_interrupt_a_call() {
-    let mut fixture = deploy_cases(DECLARATIONS, &[("{ for (;;); }", "")]);
-    fixture.host.is_interrupted.set(true);
-    check_result(fixture.call("case0", "{}"), "!time_limit_exceeded", "interrupted");
+fn calls_with_a_shared_limit_stop_together() {
+    let mut fixture = deploy_cases(DECLARATIONS, &[("{ console.log('start'); for (;;); }", "")]);
+    fixture.host.clock_step.set(Duration::from_millis(100));
+    let version = fixture.overlay.base().clone();
+    let procedure = version.catalog().get_procedure("case0").unwrap();
+    let context = CallContext { auth: &fixture.auth, random_seed: [0; 32] };
+    let result = fixture.interpreter.run_with_shared_limit(|interpreter| {
+        for _ in 0..100 {
+            let result =
+                interpreter.run_procedure(&mut version.begin(0), procedure, &Payload::EMPTY_OBJECT, &context);
+            check_result(result, "!time_limit_exceeded", "one call");
+        }
+        Payload::NULL
+    });
+    check_result(result, "!time_limit_exceeded", "all calls");
+    assert!((1..=2).contains(&fixture.host.log.borrow().len()));
+    check_result(fixture.call("countCalls", "{}"), "1", "a later call");
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl History {
     ) {
         let Record { seq, time_ms, origin, result, effects } = record;
         let code = result.as_ref().err().and_then(|error| error.system_code());
-        let is_abandoned = code == Some(SystemCode::TimeLimitExceeded);
+        let is_blamed = result.as_ref().is_err_and(|error| error.is_node_crash());
         let expected: Expected = match &origin {
             Origin::Call(origin) => {
                 let call = calls.find_call(origin);
@@ -114,8 +114,8 @@ impl History {
                     "the rejected call of record {seq} has effects"
                 );
                 coverage.record_if(result.is_err(), Path::RejectedCall);
-                if is_abandoned {
-                    Err(SystemCode::TimeLimitExceeded.as_str())
+                if is_blamed {
+                    Err(SystemCode::ProcedureFailed.as_str())
                 } else if code == Some(SystemCode::StorageFull) {
                     self.model.refuse_growth(ends_backfill)
                 } else if let (true, &Mutation::Deploy { version }) =
@@ -132,7 +132,7 @@ impl History {
                 }
             }
             Origin::Task(occurrence) => {
-                let (expected, is_coalesced) = self.model.run_task(occurrence, time_ms, is_abandoned);
+                let (expected, is_coalesced) = self.model.run_task(occurrence, time_ms, is_blamed);
                 coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
                 coverage.record_if(occurrence.key.as_str().is_none(), Path::CronTaskRun);
                 coverage.record_if(is_coalesced, Path::IntervalsCoalesced);
@@ -176,7 +176,7 @@ impl History {
         );
 
         coverage.record(Path::CommittedRecord);
-        coverage.record_if(is_abandoned, Path::AbandonedWorkFailed);
+        coverage.record_if(is_blamed, Path::BlamedWorkFailed);
         coverage.record_if(code == Some(SystemCode::DuplicateKey), Path::UniqueIndexViolation);
         coverage.record_if(code == Some(SystemCode::BrokenReference), Path::BrokenReference);
         coverage.record_if(code == Some(SystemCode::InvalidDeploy), Path::DeployRefused);

@@ -217,7 +217,7 @@ impl Model {
         &mut self,
         occurrence: &TaskOccurrence,
         time_ms: u64,
-        is_abandoned: bool,
+        is_blamed: bool,
     ) -> (Expected, bool) {
         let key = occurrence.key.as_str().unwrap_or(SWEEP_KEY);
         let task =
@@ -227,7 +227,7 @@ impl Model {
         assert!(time_ms >= task.run_at_ms, "P4: {task:?} ran early, at {time_ms}");
 
         let result = match task.handler {
-            _ if is_abandoned => Err(SystemCode::TimeLimitExceeded.as_str()),
+            _ if is_blamed => Err(SystemCode::ProcedureFailed.as_str()),
             Handler::Tick { failure_count, .. } if task.attempt <= failure_count => Err("failed"),
             Handler::Tick { zone, .. } => Ok(self.change_zone(zone)),
             Handler::ExpireJob { job } => {
@@ -238,7 +238,7 @@ impl Model {
             }
         };
         let mut interval_count = 1;
-        if result.is_err() && task.attempt < MAX_ATTEMPTS {
+        if result.is_err() && !is_blamed && task.attempt < MAX_ATTEMPTS {
             let run_at_ms = time_ms + (BACKOFF_MS << (task.attempt - 1));
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });
         } else if let Handler::Tick { every_ms, .. } = task.handler {

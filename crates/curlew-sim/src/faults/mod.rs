@@ -136,12 +136,10 @@ impl World {
                 };
                 self.slow_threads(node, &[kind], duration);
             }
-            Fault::AbandonedExecutor | Fault::AbandonedQueryWorker => {
-                let host = self.find_leader().filter(|_| fault == Fault::AbandonedExecutor).unwrap_or(node);
-                let Some(replica) = self.servers[host].get_replica_mut() else { return false };
-                replica.executor.should_hang |= fault == Fault::AbandonedExecutor;
-                replica.speculation_worker.should_hang |= fault == Fault::AbandonedExecutor;
-                replica.query_workers[0].should_hang |= fault == Fault::AbandonedQueryWorker;
+            Fault::CrashInProcedure => {
+                let host = self.find_leader().unwrap_or(node);
+                self.servers[host].crash_trigger = Some(fault);
+                return false;
             }
             Fault::StalledDisk => self.stall_threads(node, &ThreadKind::DISK, duration),
             Fault::FullDisk => self.fill_disk(node, duration),
@@ -190,12 +188,21 @@ impl World {
 
     /// Crashes the node within its next few disk operations, if `fault` is the one that it waits for.
     pub fn fire_crash_trigger(&mut self, host: HostId, fault: Fault) {
-        let is_allowed = self.clients.is_load_running && !self.faults.is_exclusive;
-        if self.servers[host].crash_trigger.take_if(|trigger| *trigger == fault).is_some() && is_allowed {
-            trace!(self, "FAULT {fault:?} fires on n{host}");
-            self.checker.coverage.record_fault(fault);
+        if self.take_crash_trigger(host, fault) {
             self.crash_in_disk_operation(host);
         }
+    }
+
+    /// Returns whether the node must crash now, because `fault` is the one that it waits for.
+    pub fn take_crash_trigger(&mut self, host: HostId, fault: Fault) -> bool {
+        let is_allowed = self.clients.is_load_running && !self.faults.is_exclusive;
+        let must_crash =
+            self.servers[host].crash_trigger.take_if(|trigger| *trigger == fault).is_some() && is_allowed;
+        if must_crash {
+            trace!(self, "FAULT {fault:?} fires on n{host}");
+            self.checker.coverage.record_fault(fault);
+        }
+        must_crash
     }
 
     fn crash_in_disk_operation(&mut self, host: HostId) {

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_replica::{
-    Activity, Applier, Checkpointer, Driver, Executor, ExecutorWork, Inspector, LinkId, LogMaintainer,
-    LogWriter, Now, Outbox, Output, PeerMessage, QueryWork, QueryWorker, ReplicaConfig, Router,
-    SpeculationWorker, StateMachine, boot_from_disk,
+    Applier, Checkpointer, Driver, Executor, Inspector, LinkId, LogMaintainer, LogWriter, Now, Outbox,
+    Output, PeerMessage, QueryWorker, ReplicaConfig, Router, SpeculationWorker, StateMachine, WorkId,
+    boot_from_disk,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -15,9 +15,8 @@ use rand::Rng;
 
 use super::gateway::LinkAddress;
 use super::{Exit, Observations, ThreadKind, parse_host};
-use crate::application::{abandon_during, get_interpreter};
+use crate::application::{get_interpreter, take_last_work};
 use crate::coverage::{Fault, Path};
-use crate::random::{Draw, Random};
 use crate::world::{HostId, World, trace};
 
 /// A state machine and its queue. Inputs wait while there is no machine yet.
@@ -42,66 +41,10 @@ impl<Machine: StateMachine> Slot<Machine> {
     }
 }
 
-/// A machine that runs application code, under a watchdog.
-pub(crate) struct Worker<Machine: StateMachine, Work> {
-    slot: Slot<Machine>,
-    activity: Activity<Work>,
-    /// Whether the next application code that it runs hangs.
-    pub should_hang: bool,
-}
-
-type CreateMachine<Machine, Work> =
-    fn(curlew_replica::SharedInterpreter, Activity<Work>, [u8; 32]) -> Machine;
-
-impl<Machine: StateMachine, Work: 'static> Worker<Machine, Work> {
-    fn new(create_machine: CreateMachine<Machine, Work>, random: &mut Random) -> Self {
-        let activity = Activity::default();
-        let slot = Slot::new(Some(create_machine(get_interpreter(), activity.clone(), random.random())));
-        Self { slot, activity, should_hang: false }
-    }
-
-    /// Runs one step, or returns the work in which the machine was abandoned.
-    fn run_step(
-        &mut self,
-        now: Now,
-        input_limit: usize,
-        outbox: &mut Outbox,
-    ) -> Result<Option<Duration>, Work> {
-        if !self.should_hang {
-            return Ok(self.slot.run_step(now, input_limit, outbox));
-        }
-        let mut wake_at = None;
-        let work = abandon_during(&self.activity, || wake_at = self.slot.run_step(now, input_limit, outbox));
-        work.map_or(Ok(wake_at), Err)
-    }
-
-    fn get_machine(&mut self) -> &mut Machine {
-        self.slot.machine.as_mut().expect("a worker has a machine")
-    }
-
-    /// Replaces the abandoned machine, whose outputs are never sent.
-    fn replace(
-        &mut self,
-        create_machine: CreateMachine<Machine, Work>,
-        random: &mut Random,
-        outbox: &mut Outbox,
-    ) -> &mut Machine {
-        outbox.drain().for_each(drop);
-        let inbox = std::mem::take(&mut self.slot.inbox);
-        *self = Self::new(create_machine, random);
-        self.slot.inbox = inbox;
-        self.get_machine()
-    }
-}
-
-/// The simulated hosts share one interpreter, so this worker's log lines are written.
-const CREATE_SPECULATION_WORKER: CreateMachine<SpeculationWorker, ExecutorWork> =
-    |interpreter, activity, _| SpeculationWorker::new(interpreter, activity, Rc::default());
-
 pub(crate) struct Replica {
-    pub executor: Worker<Executor, ExecutorWork>,
-    pub speculation_worker: Worker<SpeculationWorker, ExecutorWork>,
-    pub query_workers: [Worker<QueryWorker, QueryWork>; 2],
+    pub executor: Slot<Executor>,
+    pub speculation_worker: Slot<SpeculationWorker>,
+    pub query_workers: [Slot<QueryWorker>; 2],
     pub driver: Slot<Driver>,
     pub applier: Slot<Applier>,
     router: Slot<Router>,
@@ -140,12 +83,15 @@ impl World {
             admission: self.config.admission,
             ..ReplicaConfig::new(self.servers[host].name.clone(), peers.collect(), self.random.random())
         };
-        let mut executor = Worker::new(Executor::new, &mut self.random);
-        self.config.speculation.inspect(|&config| executor.get_machine().enable_speculation(config));
+        let mut executor = Executor::new(get_interpreter(), self.random.random());
+        self.config.speculation.inspect(|&config| executor.enable_speculation(config));
         Replica {
-            executor,
-            speculation_worker: Worker::new(CREATE_SPECULATION_WORKER, &mut self.random),
-            query_workers: std::array::from_fn(|_| Worker::new(QueryWorker::new, &mut self.random)),
+            executor: Slot::new(Some(executor)),
+            // The simulated hosts share one interpreter, so this worker's log lines are written.
+            speculation_worker: Slot::new(Some(SpeculationWorker::new(get_interpreter(), Rc::default()))),
+            query_workers: std::array::from_fn(|_| {
+                Slot::new(Some(QueryWorker::new(get_interpreter(), self.random.random())))
+            }),
             driver: Slot::new(None),
             applier: Slot::new(None),
             router: Slot::new(Some(Router::new(&config))),
@@ -190,7 +136,7 @@ impl World {
         let now = self.read_clocks(host);
         let input_limit = if self.random.random_bool(self.config.single_input_probability) { 1 } else { 256 };
         let replica = self.servers[host].get_replica_mut().expect("only a node has machines");
-        let (outbox, mut is_abandoned) = (&mut replica.outbox, false);
+        let outbox = &mut replica.outbox;
         let wake_at = match kind {
             ThreadKind::Router => replica.router.run_step(now, input_limit, outbox),
             ThreadKind::Driver => replica.driver.run_step(now, input_limit, outbox),
@@ -200,39 +146,29 @@ impl World {
             ThreadKind::Checkpointer => replica.checkpointer.run_step(now, input_limit, outbox),
             ThreadKind::Inspector => replica.inspector.run_step(now, input_limit, outbox),
             ThreadKind::Executor => {
-                let old_counts = replica.executor.get_machine().get_speculation_counts();
-                let result = replica.executor.run_step(now, input_limit, outbox);
-                let (counts, coverage) =
-                    (replica.executor.get_machine().get_speculation_counts(), &mut self.checker.coverage);
+                let get_counts = |slot: &Slot<Executor>| {
+                    slot.machine.as_ref().map(Executor::get_speculation_counts).unwrap_or_default()
+                };
+                let old_counts = get_counts(&replica.executor);
+                let wake_at = replica.executor.run_step(now, input_limit, outbox);
+                let (counts, coverage) = (get_counts(&replica.executor), &mut self.checker.coverage);
                 coverage.record_if(counts.valid_count > old_counts.valid_count, Path::SpeculationCommitted);
                 coverage
                     .record_if(counts.repeated_count > old_counts.repeated_count, Path::SpeculationRepeated);
-                result.unwrap_or_else(|work| {
-                    let executor = replica.executor.replace(Executor::new, &mut self.random, outbox);
-                    self.config.speculation.inspect(|&config| executor.enable_speculation(config));
-                    executor.take_over(now, work, outbox);
-                    is_abandoned = true;
-                    Some(now.monotonic)
-                })
+                wake_at
             }
-            ThreadKind::SpeculationWorker => {
-                replica.speculation_worker.run_step(now, 1, outbox).unwrap_or_else(|_| {
-                    replica.speculation_worker.replace(CREATE_SPECULATION_WORKER, &mut self.random, outbox);
-                    is_abandoned = true;
-                    Some(now.monotonic)
-                })
-            }
+            ThreadKind::SpeculationWorker => replica.speculation_worker.run_step(now, 1, outbox),
             ThreadKind::FirstQueryWorker | ThreadKind::SecondQueryWorker => {
                 let worker = &mut replica.query_workers[usize::from(kind == ThreadKind::SecondQueryWorker)];
-                worker.run_step(now, 1, outbox).unwrap_or_else(|work| {
-                    worker.replace(QueryWorker::new, &mut self.random, outbox);
-                    work.fail_as_abandoned(outbox);
-                    is_abandoned = true;
-                    Some(now.monotonic)
-                })
+                worker.run_step(now, 1, outbox)
             }
             ThreadKind::Gateway => unreachable!("the gateway is not one of the replica's machines"),
         };
+        if let Some(work) = take_last_work()
+            && self.take_crash_trigger(host, Fault::CrashInProcedure)
+        {
+            return self.crash_in_work(host, work);
+        }
         let process = self.servers[host].process.as_mut().expect("the process is running");
         let outbox = &mut process.replica.as_mut().expect("only a node has machines").outbox;
         process.threads[kind as usize].outputs.extend(outbox.drain());
@@ -240,16 +176,19 @@ impl World {
         if ThreadKind::DISK.contains(&kind) && self.servers[host].disk.has_failed() {
             return self.restart_soon(host, Exit::PowerLoss);
         }
-        if is_abandoned {
-            trace!(self, "n{host} abandons its {kind:?}");
-            let hang_duration = self.random.draw_millis(10, 1500);
-            self.stall_threads(host, &[kind], hang_duration);
-        } else {
-            self.dispatch_outputs(host, kind);
-        }
+        self.dispatch_outputs(host, kind);
         if let Some(wake_at) = wake_at {
             self.set_timer(host, kind, wake_at);
         }
+    }
+
+    /// Stops the node, whose last messages blame `work`.
+    fn crash_in_work(&mut self, host: HostId, work: WorkId) {
+        let peers = self.servers[host].get_replica().expect("the node is running").peers.clone();
+        for peer in peers.into_iter().filter(|peer| *peer != host) {
+            self.send_peer_message(host, peer, &PeerMessage::Blame(work));
+        }
+        self.restart_soon(host, Exit::Kill);
     }
 
     /// Does what `output` asks for, if the node is running.
@@ -267,9 +206,9 @@ impl World {
         }
         match output {
             Output::Router(input) => enqueue!(replica.router, input, ThreadKind::Router),
-            Output::Executor(input) => enqueue!(replica.executor.slot, input, ThreadKind::Executor),
+            Output::Executor(input) => enqueue!(replica.executor, input, ThreadKind::Executor),
             Output::SpeculationWorker(job) => {
-                enqueue!(replica.speculation_worker.slot, job, ThreadKind::SpeculationWorker)
+                enqueue!(replica.speculation_worker, job, ThreadKind::SpeculationWorker)
             }
             Output::Driver(input) => enqueue!(replica.driver, input, ThreadKind::Driver),
             Output::LogWriter(input) => enqueue!(replica.log_writer, input, ThreadKind::LogWriter),
@@ -282,7 +221,7 @@ impl World {
             Output::QueryWorker(job) => {
                 let index = self.random.random_range(0..2);
                 let kind = [ThreadKind::FirstQueryWorker, ThreadKind::SecondQueryWorker][index];
-                enqueue!(replica.query_workers[index].slot, job, kind);
+                enqueue!(replica.query_workers[index], job, kind);
             }
             Output::Peer(peer, message) => {
                 if let Some(&peer) = replica.peers.get(&parse_host(&peer)) {

@@ -143,3 +143,31 @@ fn demo_serves_a_dashboard_with_live_events_and_cleans_up() {
     assert!(demo.stop(Signal::TERM).success());
     assert!(!cluster_directory.exists());
 }
+
+#[test]
+fn test_survives_crashes_and_hangs_of_the_engine() {
+    let application = create_application(
+        "export function overflow() {
+           let items = [1].values();
+           for (let index = 0; index < 1e5; index++) items = items.drop(0);
+           items.next();
+         }
+         export const hang = () => Array.prototype.reverse.call({ length: 1e15 });
+         export const crashing = mutation({ handler: overflow });
+         export const hanging = mutation({ handler: hang });",
+    );
+    let tests = r#"import { expect, test } from "@curlew/server/testing";
+        import { crashing, hang, hanging, overflow } from "./app";
+        test("overflows", overflow);
+        test("hangs", hang);
+        test("calls", (app) => {
+          expect(() => app.mutate(crashing)).toThrow("stack_limit_exceeded");
+          expect(() => app.mutate(hanging)).toThrow("time_limit_exceeded");
+        });"#;
+    std::fs::write(application.path().join("app.test.ts"), tests).unwrap();
+    let output = create_command(application.path(), &["test", ".", "--timeout", "4s"]).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    for expected in ["bytes of stack", "the test passed its timeout", "1 passed, 2 failed"] {
+        assert_contains(&text, expected);
+    }
+}

@@ -1,6 +1,152 @@
-//! Application code that never returns fails alone.
+//! Application code that never returns, or that crashes, fails alone.
+
+use std::fs;
+use std::time::Duration;
+
+use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
+
+/// The application logs it in a mutation or task that then runs until its time limit.
+const HANG_MESSAGE: &str = "starting to hang";
+
+/// Returns the CPU time of `node`, in hundredths of a second.
+fn read_cpu_ticks(node: &ServerProcess) -> Result<u64> {
+    let text = fs::read_to_string(format!("/proc/{}/stat", node.pid().unwrap()))?;
+    let times = text.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    Ok(times.map(str::parse::<u64>).sum::<Result<_, _>>()?)
+}
+
+/// Raises `SIGABRT` in the executor of `node`, as a panic there does.
+#[allow(unsafe_code)]
+fn abort_executor(node: &ServerProcess) -> Result<()> {
+    let process_id = node.pid().unwrap();
+    let mut threads = fs::read_dir(format!("/proc/{process_id}/task"))?.flatten();
+    let executor = threads
+        .find(|thread| fs::read_to_string(thread.path().join("comm")).is_ok_and(|name| name == "executor\n"));
+    let thread_id: libc::c_long = executor.unwrap().file_name().to_string_lossy().parse()?;
+    let [process_id, signal] = [process_id.into(), libc::c_long::from(libc::SIGABRT)];
+    // SAFETY: the call takes no pointer, and signals a child of this test.
+    assert_eq!(unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) }, 0);
+    Ok(())
+}
+
+fn count_hangs(cluster: &Cluster<'_>) -> [usize; CLUSTER_SIZE] {
+    ALL_NODES.map(|index| cluster.count_log_messages(index, HANG_MESSAGE))
+}
+
+/// Runs `start_hang`, applies `crash` to the node that then hangs, and restarts that node after it has exited.
+/// Returns the result of `start_hang`.
+async fn crash_during_hang<T>(
+    cluster: &mut Cluster<'_>,
+    start_hang: impl Future<Output = T>,
+    crash: impl FnOnce(&ServerProcess) -> Result<()>,
+) -> Result<T> {
+    let old_counts = count_hangs(cluster);
+    let crash_node = async {
+        let mut hanging_node = None;
+        wait_until("a node hangs", async || {
+            let counts = count_hangs(cluster);
+            hanging_node = ALL_NODES.into_iter().find(|&index| counts[index] > old_counts[index]);
+            hanging_node.is_some()
+        })
+        .await;
+        let node = &mut cluster.nodes_mut()[hanging_node.unwrap()];
+        crash(node)?;
+        wait_until("the node has exited", async || node.poll_exit().unwrap().is_some()).await;
+        anyhow::Ok(node.start()?)
+    };
+    let (result, crash_result) = tokio::join!(start_hang, crash_node);
+    crash_result.map(|()| result)
+}
+
+#[test]
+fn crashes_and_timeouts_inside_the_engine_fail_alone_and_free_their_cores() {
+    Setup { has_slow_elections: true, ..Setup::default() }.run_idle(async |cluster| {
+        let leader = cluster.wait_for_leader()?;
+        let client = cluster.connect_to(&[leader]);
+        let user = cluster.connect_as_user(leader)?;
+        for (kind, expected) in [("weakMap", "stack_limit_exceeded"), ("prototypes", "time_limit_exceeded")] {
+            let arguments = encode_arguments(&json!({ "kind": kind }));
+            let replies = tokio::join!(
+                client.query("hangInQuery", arguments.clone()),
+                user.query("hangInAccess", arguments.clone()),
+                client.mutate("hangInMutation", arguments)
+            );
+            for reply in <[_; 3]>::from(replies) {
+                // A slow machine reaches the time limit while it builds the chain.
+                let code = reply.result.unwrap_err().code;
+                assert!([expected, "time_limit_exceeded"].contains(&&*code), "{kind}: {code}");
+            }
+            call_mutation(&client, "scheduleHang", json!({ "kind": kind })).await;
+            wait_until("the task has failed", async || {
+                call_query(&client, "getTask", json!({ "key": kind })).await["failed"] == true
+            })
+            .await;
+        }
+        let old_ticks = read_cpu_ticks(&cluster.nodes()[leader])?;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let tick_count = read_cpu_ticks(&cluster.nodes()[leader])? - old_ticks;
+        assert!(tick_count < 30, "the idle leader used {tick_count}% of a core");
+        assert_eq!(call_query(&client, "getClaimOwner", json!({})).await, json!(null));
+        assert_eq!(cluster.wait_for_leader()?, leader);
+        Ok(())
+    });
+}
+
+#[test]
+fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
+    Setup::default().run_idle(async |cluster| {
+        let client = cluster.connect_to(&ALL_NODES);
+        let arguments = json!({ "kind": "loop" });
+        let call_hang = async || client.mutate("hangInMutation", encode_arguments(&arguments)).await;
+        let error = crash_during_hang(cluster, call_hang(), abort_executor).await?.result.unwrap_err();
+        assert!(error.is_node_crash(), "{error}");
+        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 1);
+
+        cluster.wait_until_ready()?;
+        let schedule_hang = call_mutation(&client, "scheduleHang", arguments.clone());
+        crash_during_hang(cluster, schedule_hang, abort_executor).await?;
+        let read_task = async || call_query(&client, "getTask", json!({ "key": "loop" })).await;
+        wait_until("the task has failed", async || read_task().await["failed"] == true).await;
+        assert_eq!(read_task().await["attempt"], 1);
+        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 2);
+
+        for signal in [Signal::KILL, Signal::ABORT] {
+            cluster.wait_until_ready()?;
+            let kill_node = |node: &ServerProcess| {
+                Ok(kill_process(Pid::from_raw(node.pid().unwrap().cast_signed()).unwrap(), signal)?)
+            };
+            let error = crash_during_hang(cluster, call_hang(), kill_node).await?.result.unwrap_err();
+            assert_eq!(&*error.code, "time_limit_exceeded", "{signal:?}");
+        }
+        Ok(())
+    });
+}
+
+#[tokio::test]
+async fn a_single_node_does_not_run_again_the_task_in_which_it_crashed() -> Result<()> {
+    let mut cluster = LocalCluster::start(ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), 1))?;
+    cluster.deploy(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/app").as_ref())?;
+    cluster.run_admin_command(["call", "scheduleHang", r#"{"kind":"loop"}"#])?;
+    let node = &mut cluster.nodes_mut()[0];
+    let log_file = node.log_file().to_owned();
+    let count_hangs = || fs::read_to_string(&log_file).unwrap().matches(HANG_MESSAGE).count();
+    wait_until("the node hangs", async || count_hangs() > 0).await;
+    abort_executor(node)?;
+    wait_until("the node has exited", async || node.poll_exit().unwrap().is_some()).await;
+    let old_count = count_hangs();
+    node.start()?;
+    cluster.wait_until_ready()?;
+    let read_task = || cluster.run_admin_command(["call", "getTask", r#"{"key":"loop"}"#]).unwrap();
+    wait_until("the task has failed", async || {
+        serde_json::from_str::<serde_json::Value>(&read_task()).unwrap()["failed"] == true
+    })
+    .await;
+    assert_eq!(count_hangs(), old_count);
+    Ok(())
+}
 
 #[test]
 fn endless_procedures_and_poisonous_tasks_cause_no_election() {

@@ -13,7 +13,7 @@ use curlew_script::Interpreter;
 use curlew_types::{Field, Manifest, TableDefinition, Type};
 
 use crate::embedded_sources::write_file;
-use crate::local_interpreter::{TerminalHost, describe_bundle, run_on_interpreter_thread};
+use crate::local_interpreter::{TerminalHost, describe_bundle};
 use crate::output::{print_notice, print_result};
 
 /// The first line of the output, which marks a file that may be replaced.
@@ -94,8 +94,7 @@ pub fn is_generated_file(path: &Path) -> bool {
 
 fn read_application(app_directory: &Path) -> anyhow::Result<Application> {
     let bundle = bundle_application(app_directory)?;
-    let manifest =
-        run_on_interpreter_thread(|| describe_bundle(&mut Interpreter::new(TerminalHost::new()), &bundle))?;
+    let manifest = describe_bundle(&mut Interpreter::new(TerminalHost::new()), &bundle)?;
     Ok(Application { manifest, may_publish_views: bundle.may_publish_views() })
 }
 

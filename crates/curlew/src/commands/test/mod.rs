@@ -11,7 +11,7 @@ use curlew_bundler::{bundle_test_file, bundle_tested_application};
 use curlew_script::{Interpreter, TestFile};
 
 use self::application::TestApplication;
-use crate::local_interpreter::{TerminalHost, describe_bundle, run_on_interpreter_thread};
+use crate::local_interpreter::{TerminalHost, describe_bundle};
 use crate::output::{escape_control_characters, print_result};
 
 const TEST_FILE_SUFFIX: &str = ".test.ts";
@@ -32,10 +32,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> anyhow::Result<()> {
-    run_on_interpreter_thread(|| run_tests(&options))
-}
-
-fn run_tests(Options { app_directory, filter, timeout }: &Options) -> anyhow::Result<()> {
+    let Options { app_directory, filter, timeout } = &options;
     let bundle = bundle_tested_application(app_directory)?;
     let mut interpreter = Interpreter::new(TerminalHost::new());
     let manifest = describe_bundle(&mut interpreter, &bundle)?;

@@ -64,21 +64,54 @@ export const listFirings = query({ handler: (ctx) => ctx.db.scan(firings, {}) })
 export const getTask = query({ args: { key: t.string() }, handler: (ctx, { key }) => ctx.tasks.get(key) });
 export const getTime = mutation({ handler: (ctx) => ctx.now });
 
-const hangKind = t.enum(["loop", "builtin"]);
+const HANG_KINDS = ["loop", "builtin", "prototypes", "weakMap"] as const;
+type HangKind = (typeof HANG_KINDS)[number];
+const hangKind = t.enum(HANG_KINDS);
 
-/** The builtin compares 100 GB in one call, which the interpreter cannot interrupt. It does end eventually. */
-function hang(kind: "loop" | "builtin") {
+/** The engine frees each key's value recursively, which overflows its stack. */
+function freeWeakChain() {
+  const map = new WeakMap<object, unknown>();
+  const chain: { head?: object } = {};
+  for (let index = 0; index < 300_000; index++) {
+    const key = Symbol() as unknown as object;
+    map.set(key, chain.head);
+    chain.head = key;
+  }
+  chain.head = undefined;
+  return map;
+}
+
+/** Each iteration takes milliseconds, and the engine polls for an interrupt after 10,000 of them. */
+function searchPrototypeChain() {
+  let object: { missing?: boolean } = {};
+  for (let index = 0; index < 300_000; index++) object = Object.create(object);
+  while (!object.missing) {}
+}
+
+/** The builtin compares 100 GB in one call, which the engine cannot interrupt. */
+function hang(kind: HangKind) {
   while (kind === "loop") {}
+  if (kind === "weakMap") freeWeakChain();
+  if (kind === "prototypes") searchPrototypeChain();
   const [stored, sought] = ["b", "c"].map((last) => last.padStart(10_000_000, "a"));
   Array(10_000).fill(stored).includes(sought);
 }
 
-function claimAndHang(ctx: MutationContext, { kind }: { kind: "loop" | "builtin" }) {
+function claimAndHang(ctx: MutationContext, { kind }: { kind: HangKind }) {
+  console.log("starting to hang");
   ctx.db.upsert(claims, { id: 1, owner: kind });
   hang(kind);
 }
 
 export const hangInQuery = query({ args: { kind: hangKind }, handler: (_ctx, { kind }) => hang(kind) });
+export const hangInAccess = query({
+  args: { kind: hangKind },
+  access(_ctx, { kind }) {
+    hang(kind);
+    return true;
+  },
+  handler() {},
+});
 export const hangInMutation = mutation({ args: { kind: hangKind }, handler: claimAndHang });
 export const hangInTask = task({
   args: { kind: hangKind },

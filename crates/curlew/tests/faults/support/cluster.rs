@@ -62,6 +62,11 @@ impl<'a> Cluster<'a> {
         connect_client(self.local, &self.token, indexes)
     }
 
+    /// Returns a client of node `index` that is not an admin, and for which access functions therefore run.
+    pub fn connect_as_user(&self, index: usize) -> Result<Client> {
+        Ok(connect_client(self.local, &self.local.mint_token("user", &[])?, &[index]))
+    }
+
     /// Returns a client that uses only the standalone gateways at `indexes`, and starts with the first.
     pub fn connect_to_gateways(&self, indexes: &[usize]) -> Client {
         let urls = indexes.iter().map(|&index| self.local.gateways()[index].url());

@@ -1,0 +1,76 @@
+//! Identifies the call or task that a thread is running, and remembers those during which a node crashed.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::time::Duration;
+
+use curlew_state::TaskPosition;
+use serde::{Deserialize, Serialize};
+
+use crate::ForwardedCall;
+
+/// How long after a crash its call or task fails instead of running. An idempotency key is kept as long.
+pub const BLAME_RETENTION: Duration = Duration::from_secs(600);
+const MAX_BLAMED_COUNT: usize = 64;
+
+thread_local! {
+    /// It has no destructor, so a signal handler can read it.
+    static RUNNING_WORK: Cell<Option<WorkId>> = const { Cell::new(None) };
+}
+
+/// A hash that identifies a call, or one attempt of a task, on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkId(pub u64);
+
+impl WorkId {
+    /// Returns the mutation, deploy or task that this thread is running. A signal handler may call it.
+    pub fn get_running() -> Option<Self> {
+        RUNNING_WORK.get()
+    }
+
+    pub(super) fn from_call(call: &ForwardedCall) -> Self {
+        Self::from_hash((&call.auth.subject, &call.call_id))
+    }
+
+    /// The position holds the attempt's time, so an attempt that an operator starts later has another id.
+    pub(super) fn from_task(position: &TaskPosition) -> Self {
+        Self::from_hash(position)
+    }
+
+    fn from_hash(value: impl Hash) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::default().hash_one(value))
+    }
+
+    /// Runs `run`, during which [`Self::get_running`] returns this id.
+    pub(super) fn run_work<T>(self, run: impl FnOnce() -> T) -> T {
+        RUNNING_WORK.set(Some(self));
+        let result = run();
+        RUNNING_WORK.set(None);
+        result
+    }
+}
+
+/// The work that must fail instead of running, each with the time when that ends. An entry outlives its failure's
+/// record, which may be lost before it commits.
+#[derive(Default)]
+pub(super) struct BlamedWork(VecDeque<(WorkId, Duration)>);
+
+impl BlamedWork {
+    pub fn insert(&mut self, now: Duration, id: WorkId) {
+        if self.0.len() == MAX_BLAMED_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((id, now + BLAME_RETENTION));
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) {
+        self.0.retain(|(_, expires_at)| now < *expires_at);
+    }
+
+    /// Calls `get_id` only if any work is blamed.
+    pub fn contains(&self, get_id: impl FnOnce() -> WorkId) -> bool {
+        let id = (!self.0.is_empty()).then(get_id);
+        self.0.iter().any(|(blamed, _)| Some(*blamed) == id)
+    }
+}
