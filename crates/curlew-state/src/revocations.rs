@@ -47,6 +47,15 @@ impl Version {
         check_revocation(self.store(), auth)
     }
 
+    /// Like [`Self::check_revocation`], but passes if the subject's last revocation is not before record `seq`.
+    pub fn check_revocation_before(&self, auth: &Auth, seq: Seq) -> Result<(), CallError> {
+        auth.check_revocation(|subject| {
+            let (time_ms, revocation_seq): (u64, Seq) =
+                decode_value(self.store().get(REVOCATIONS_TREE, subject.as_bytes())?);
+            (revocation_seq < seq).then_some(time_ms)
+        })
+    }
+
     /// Returns the subjects that record `from` or a later one has revoked.
     pub fn list_revocations(&self, from: Seq) -> Vec<Revocation> {
         let (mut revocations, start) = (Vec::new(), from.0.to_be_bytes());

@@ -168,6 +168,12 @@ impl CallError {
         }
     }
 
+    /// Makes the refusal of one attempt say that another attempt of its call may have effects.
+    pub fn into_unknown(self) -> Self {
+        let message = format!("{}, and another attempt of this call may have committed", self.message);
+        Self { message: message.into(), outcome: ErrorOutcome::Unknown, ..self }
+    }
+
     /// Returns the size of its texts and its data.
     pub fn size_bytes(&self) -> usize {
         let data_bytes = self.data.as_ref().map_or(0, |data| data.0.len());

@@ -239,10 +239,22 @@ impl Router {
     ) {
         // A read is checked on the version that it reads.
         let route = match (&route, &request.kind) {
-            (
-                Route::Read | Route::Mutate(_),
-                RequestKind::Call(Call { auth, .. }) | RequestKind::Authorize { auth, .. },
-            ) => self.version.check_revocation(auth).map_or_else(Route::Refuse, |()| route),
+            // An earlier attempt that has not committed by now never will, because the leader refuses it too.
+            (Route::Mutate(id), RequestKind::Call(Call { auth, .. })) => {
+                match (
+                    self.version.check_revocation(auth),
+                    self.version.get_outcome(auth.subject.as_deref(), &id.call_id),
+                ) {
+                    (Ok(()), _) => route,
+                    (Err(_), None) if !passed_barrier => Route::Wait(None),
+                    (Err(error), None) => Route::Refuse(error),
+                    (Err(_), Some(outcome)) => (self.version.check_revocation_before(auth, outcome.seq))
+                        .map_or_else(|error| Route::Refuse(error.into_unknown()), |()| route),
+                }
+            }
+            (Route::Read, RequestKind::Call(Call { auth, .. }) | RequestKind::Authorize { auth, .. }) => {
+                self.version.check_revocation(auth).map_or_else(Route::Refuse, |()| route)
+            }
             _ => route,
         };
         match (route, request) {

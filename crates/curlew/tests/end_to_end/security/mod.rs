@@ -5,6 +5,7 @@ mod gateway_credential;
 #[cfg(target_os = "linux")]
 mod hostile_input;
 mod outside_logins;
+mod refusals;
 mod revocation;
 mod rotation;
 mod withdrawn_access;
