@@ -28,8 +28,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node answers a call within `CALL_TIMEOUT_MS` of receiving it.
 const CALL_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
-/// The upload rate that an attempt's timeout allows for.
-const MIN_UPLOAD_BYTES_PER_S: usize = 128 << 10;
+/// The timeouts allow for a request's upload at this rate. The client cannot observe its progress.
+const MIN_UPLOAD_BYTES_PER_S: u32 = 32 << 10;
 
 /// Why a request has no result.
 #[derive(Debug, thiserror::Error)]
@@ -88,14 +88,21 @@ struct Request<'a> {
     path: &'a [&'a str],
     headers: HeaderMap,
     body: bytes::Bytes,
+    /// How long the response may take to start after the upload, and how long it may pause.
     attempt_timeout: Duration,
     /// Whether it may be sent again after an attempt whose effect is unknown.
     is_idempotent: bool,
 }
 
+impl Request<'_> {
+    fn estimate_upload_time(&self) -> Duration {
+        Duration::from_secs(self.body.len() as u64) / MIN_UPLOAD_BYTES_PER_S
+    }
+}
+
 enum Response {
     /// The body of status 200.
-    Success(bytes::Bytes),
+    Success(Vec<u8>),
     Failure(CallError, Option<Cursor>),
 }
 
@@ -133,7 +140,8 @@ impl HttpClient {
         Self { endpoint_index, is_pinned: true, ..self.clone() }
     }
 
-    /// Sets how long a request is retried: 30 s by default, and at most 5 min.
+    /// Sets how long a request is retried: 30 s by default, and at most 5 min. The time that its body
+    /// needs at 32 KiB/s is added, and a response is read for as long as it keeps arriving.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(MAX_TIMEOUT), ..self }
@@ -161,13 +169,12 @@ impl HttpClient {
         if let Some(cursor) = options.after {
             headers.insert("curlew-after", parse_header("after", &cursor.to_string())?);
         }
-        let upload_time = Duration::from_secs((body.len() / MIN_UPLOAD_BYTES_PER_S) as u64);
         let request = Request {
             method: Method::POST,
             path: &["v1", "call", name],
             headers,
             body: body.into(),
-            attempt_timeout: CALL_ATTEMPT_TIMEOUT + upload_time,
+            attempt_timeout: CALL_ATTEMPT_TIMEOUT,
             is_idempotent: true,
         };
         let response = self.send_with_retries(&request).await.and_then(|response| match response {
@@ -240,7 +247,8 @@ impl HttpClient {
 
     /// Tries the endpoints in turn until the timeout, but only once each if none can be reached.
     async fn send_with_retries(&self, request: &Request<'_>) -> Result<Response, HttpError> {
-        let deadline = Instant::now() + self.timeout;
+        let (start, upload_time) = (Instant::now(), request.estimate_upload_time());
+        let deadline = start + self.timeout + upload_time;
         let endpoint_count = if self.is_pinned { 1 } else { self.endpoints.urls().len() };
         let mut index = self.endpoint_index.load(Ordering::Relaxed);
         let (mut attempt_count, mut has_connected, mut may_have_run) = (0, false, false);
@@ -270,6 +278,7 @@ impl HttpClient {
                 || (may_have_run && !request.is_idempotent)
                 || (!has_connected && round_count > 0)
                 || Instant::now() + delay >= deadline
+                || start.elapsed() + delay + upload_time >= MAX_TIMEOUT
             {
                 return match failure {
                     Ok(Response::Failure(error, _)) => {
@@ -299,8 +308,7 @@ impl HttpClient {
             .request(request.method.clone(), self.endpoints.build_url(index, request.path))
             .headers(request.headers.clone())
             .header(CONTENT_TYPE, "application/json")
-            .body(request.body.clone())
-            .timeout(timeout);
+            .body(request.body.clone());
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
@@ -312,9 +320,18 @@ impl HttpClient {
                 HttpError::NoResponse { url, reason }
             }
         };
-        let response = builder.send().await.map_err(convert_error)?;
-        let status = response.status();
-        let body = response.bytes().await.map_err(convert_error)?;
+        let convert_timeout =
+            |_| HttpError::NoResponse { url: base_url.to_string(), reason: "operation timed out".to_owned() };
+        let head = tokio::time::timeout(timeout + request.estimate_upload_time(), builder.send()).await;
+        let mut response = head.map_err(convert_timeout)?.map_err(convert_error)?;
+        let (status, mut body) = (response.status(), Vec::new());
+        while let Some(chunk) = tokio::time::timeout(timeout, response.chunk())
+            .await
+            .map_err(convert_timeout)?
+            .map_err(convert_error)?
+        {
+            body.extend_from_slice(&chunk);
+        }
         if status == StatusCode::OK {
             return Ok(Response::Success(body));
         }

@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
+use curlew_protocol::parts::FrameAssembler;
 use curlew_protocol::{CodecError, Encoding};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -69,6 +70,7 @@ impl Stream {
 pub(crate) struct Socket {
     stream: Stream,
     reader: MessageReader,
+    assembler: FrameAssembler,
     /// Bounded by the core's window of requests.
     output: Vec<u8>,
     written_bytes: usize,
@@ -89,8 +91,13 @@ impl Socket {
             (Stream::Plain(tcp_stream), "ws")
         };
         url.set_scheme(scheme).expect("an HTTP URL converts to a WebSocket URL");
-        let mut socket =
-            Self { stream, reader: MessageReader::default(), output: Vec::new(), written_bytes: 0 };
+        let mut socket = Self {
+            stream,
+            reader: MessageReader::default(),
+            assembler: FrameAssembler::default(),
+            output: Vec::new(),
+            written_bytes: 0,
+        };
         socket.upgrade_stream(url.as_str()).await?;
         Ok(socket)
     }
@@ -155,7 +162,7 @@ impl Socket {
         loop {
             match self.reader.read_message()? {
                 Some(Message::Binary(bytes)) => {
-                    return Poll::Ready(Ok(Encoding::MessagePack.decode(&bytes)?));
+                    return Poll::Ready(Ok(self.assembler.decode_message(Encoding::MessagePack, &bytes)?));
                 }
                 // A gateway that refuses a connection before `hello` cannot know its encoding.
                 Some(Message::Text(bytes)) => return Poll::Ready(Ok(Encoding::Json.decode(&bytes)?)),

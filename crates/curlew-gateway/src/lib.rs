@@ -17,6 +17,7 @@ mod query_string;
 mod rate_limits;
 mod response;
 mod server;
+mod splitting;
 mod sse;
 pub mod token;
 mod validation;

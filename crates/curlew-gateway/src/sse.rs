@@ -79,6 +79,8 @@ pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(
         }
         ServerFrame::Welcome { .. }
         | ServerFrame::Authenticated { .. }
+        | ServerFrame::Parts { .. }
+        | ServerFrame::Progress {}
         | ServerFrame::Reply { .. }
         | ServerFrame::Events { .. } => Ok(()),
     }

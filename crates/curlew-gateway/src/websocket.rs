@@ -190,6 +190,20 @@ pub(crate) fn get_encoding(opcode: OpCode) -> Option<Encoding> {
     }
 }
 
+/// A frame's opcode, its payload, and the input that follows it.
+type FrameSlices<'a> = (OpCode, &'a [u8], &'a [u8]);
+
+/// Finds the unmasked frame at the start of `input`, if it is complete.
+pub(crate) fn find_frame(input: &[u8]) -> Result<Option<FrameSlices<'_>>, CodecError> {
+    let mut cursor = Cursor::new(input);
+    let parsed =
+        FrameHeader::parse(&mut cursor).map_err(|error| CodecError::Malformed(error.to_string().into()))?;
+    Ok(parsed.and_then(|(header, length)| {
+        let (payload, rest) = input[cursor.position() as usize..].split_at_checked(length as usize)?;
+        Some((header.opcode, payload, rest))
+    }))
+}
+
 fn write_header(opcode: OpCode, length: usize, output: &mut Vec<u8>) {
     let header = FrameHeader { opcode, ..FrameHeader::default() };
     header.format(length as u64, output).expect("a Vec accepts every write");

@@ -1,12 +1,10 @@
 //! The forms in which server frames reach clients, ready for the socket.
 
-use std::io::Cursor as ByteCursor;
-
 use curlew_protocol::event_run::{append_event_item, append_event_run};
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
+use curlew_protocol::parts::FrameAssembler;
 use curlew_protocol::{CodecError, Encoding};
 use curlew_types::{CallError, Epoch, Event, GapReason, Position, SystemCode};
-use tungstenite::protocol::frame::FrameHeader;
 
 use crate::{sse, websocket};
 
@@ -149,6 +147,7 @@ impl Format {
 #[derive(Debug, Default)]
 pub struct FrameDecoder {
     partial_input: Vec<u8>,
+    assembler: FrameAssembler,
 }
 
 impl FrameDecoder {
@@ -157,17 +156,9 @@ impl FrameDecoder {
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Vec<ServerFrame>, CodecError> {
         self.partial_input.extend_from_slice(bytes);
         let (mut frames, mut input) = (Vec::new(), &self.partial_input[..]);
-        loop {
-            let mut cursor = ByteCursor::new(input);
-            let parsed = FrameHeader::parse(&mut cursor)
-                .map_err(|error| CodecError::Malformed(error.to_string().into()))?;
-            let Some((header, length)) = parsed else { break };
-            let Some((payload, rest)) = input[cursor.position() as usize..].split_at_checked(length as usize)
-            else {
-                break;
-            };
-            if let Some(encoding) = websocket::get_encoding(header.opcode) {
-                frames.push(encoding.decode(payload)?);
+        while let Some((opcode, payload, rest)) = websocket::find_frame(input)? {
+            if let Some(encoding) = websocket::get_encoding(opcode) {
+                frames.push(self.assembler.decode_message(encoding, payload)?);
             }
             input = rest;
         }

@@ -33,6 +33,9 @@ pub struct Features {
     /// In JSON, a `joined` with a result has `fieldTypes`.
     #[serde(skip_serializing_if = "Not::not")]
     pub field_types: bool,
+    /// A large frame comes as `parts`, and one that the client is sending is answered by `progress`.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub progress: bool,
 }
 
 /// A frame from a client. Queries, mutations, joins and resumes take their `id` from one counter.
@@ -230,6 +233,13 @@ pub enum ServerFrame {
         /// Cluster time.
         time_ms: u64,
     },
+    /// The next `count` messages, joined, are one frame. See [`Features::progress`].
+    Parts {
+        /// At least 2.
+        count: u32,
+    },
+    /// More bytes of an incomplete message have arrived. See [`Features::progress`].
+    Progress {},
     /// The gateway cannot serve now, and closes the connection. Resume on another node.
     Unavailable {
         /// Why, such as `no_majority` or `shutting_down`.

@@ -9,6 +9,7 @@ pub mod field_types;
 pub mod frame;
 pub mod http;
 pub mod link;
+pub mod parts;
 mod room_list;
 
 pub use codec::{CodecError, Encoding};

@@ -133,6 +133,7 @@ export class CurlewClient {
         acceptSubject: (subject) => this.acceptSubject(subject),
         onWelcome: (welcome) => this.handleWelcome(welcome),
         onFrame: (frame, messageLength) => this.handleFrame(frame, messageLength),
+        onTransfer: (elapsedMs) => this.requests.extendTimeouts(elapsedMs),
         onLost: (reason) => this.handleLoss(reason),
         onRefused: (error) => this.closeWith(error),
         isAnswerOwed: () =>

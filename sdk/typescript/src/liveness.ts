@@ -9,6 +9,8 @@ const PROBE_TIMEOUT_MS = 1_000;
 /** On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms. */
 const MIN_PROBE_DELAY_MS = 150;
 const MIN_PROBE_TIMEOUT_MS = 300;
+/** A longer pause in a large message counts towards the timeouts of requests. */
+const MAX_TRANSFER_PAUSE_MS = 2_000;
 const SILENCE_REASON = "the node sent nothing for two heartbeat intervals";
 
 interface LivenessListener {
@@ -24,6 +26,8 @@ export class Liveness {
   /** When the probe's ping is due, or once it is sent, when it times out. */
   private probeAtMs = Infinity;
   private isProbeSent = false;
+  /** Whether the last message showed that a large one is in transit. */
+  private isTransferring = false;
   private readonly timer = new Timer();
   private timerAtMs = Infinity;
   private readonly probeDelayMs: number;
@@ -55,7 +59,18 @@ export class Liveness {
     this.armTimer();
   }
 
+  /** Records a `parts` or `progress` frame, and returns the time that the large message took since the last. */
+  recordTransfer(): number {
+    const elapsedMs = this.isTransferring ? getMonotonicMs() - this.lastReceivedMs : 0;
+    this.recordReceived();
+    this.isTransferring = true;
+    // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
+    this.probeAtMs += PROBE_DELAY_MS;
+    return Math.min(elapsedMs, MAX_TRANSFER_PAUSE_MS);
+  }
+
   recordReceived(): void {
+    this.isTransferring = false;
     this.lastReceivedMs = getMonotonicMs();
     this.lastReceivedWallMs = Date.now();
     this.isProbeSent = false;

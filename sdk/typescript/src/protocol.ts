@@ -5,7 +5,7 @@ import type { ErrorBody } from "./errors.ts";
 export const PROTOCOL_VERSION = 2;
 export const BIGINT_EXTENSION_TYPE = 1;
 /** The additions to the protocol that `hello` chooses. */
-export const FEATURES = { recordEnds: true, fieldTypes: true };
+export const FEATURES = { recordEnds: true, fieldTypes: true, progress: true };
 export const MAX_REQUEST_BYTES = 4 * 1024 * 1024;
 export const MAX_NESTING_DEPTH = 64;
 export const MAX_NAME_BYTES = 128;
@@ -74,6 +74,8 @@ export interface ServerFrame {
   gap?: { rooms: string[]; reason: string; seq: number };
   left?: { room: string; error: ErrorBody };
   heartbeat?: OptionalPosition & { timeMs: number };
+  parts?: { count: number };
+  progress?: Record<string, never>;
   unavailable?: { reason: string };
   closed?: { error: ErrorBody };
 }

@@ -84,6 +84,8 @@ export class Requests {
   /** The frames that the current connection has yet to answer, those of ended requests included. */
   unansweredCount = 0;
   readonly acknowledgement = new Acknowledgement(() => this.onReady());
+  /** The total time for which large messages were moving. It does not count towards any timeout. */
+  private transferMs = 0;
 
   /** The outcomes from this id on must be kept, because a restarted client would ask for them. */
   private lowestSavedId = Infinity;
@@ -170,16 +172,26 @@ export class Requests {
       deadlineTimer: new Timer(),
       retryTimer: new Timer(),
     };
-    request.deadlineTimer.start(timeoutMs, () => {
-      const message = `no node answered within timeoutMs (${timeoutMs})`;
-      this.abandonRequest(request, request.lastError ?? createSystemError("unavailable", message));
-      this.onReady();
-    });
+    this.startDeadlineTimer(request, timeoutMs);
     this.pending.set(request.id, request);
     this.pendingBytes += byteCount;
     if (request.body.kind === "mutation") this.scheduleSave?.();
     this.setReady(request, true);
     return request;
+  }
+
+  extendTimeouts(transferMs: number): void {
+    this.transferMs += transferMs;
+  }
+
+  private startDeadlineTimer(request: Request, delayMs: number): void {
+    const creditedMs = this.transferMs;
+    request.deadlineTimer.start(delayMs, () => {
+      if (this.transferMs > creditedMs) return this.startDeadlineTimer(request, this.transferMs - creditedMs);
+      const message = `no node answered within timeoutMs (${request.timeoutMs})`;
+      this.abandonRequest(request, request.lastError ?? createSystemError("unavailable", message));
+      this.onReady();
+    });
   }
 
   removeRequest(request: Request): void {

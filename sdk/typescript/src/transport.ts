@@ -2,6 +2,7 @@
 
 import type { Codec } from "./codec.ts";
 import { CurlewError, describeError, hasSystemCode, isTransient } from "./errors.ts";
+import { FrameAssembler } from "./frame-assembler.ts";
 import { Liveness } from "./liveness.ts";
 import {
   drawBackoffMs,
@@ -37,9 +38,10 @@ interface TransportListener {
   /** Gets the subject of each of the provider's tokens, and returns whether the token may be used. */
   acceptSubject(subject: string | undefined): boolean;
   onWelcome(welcome: WelcomeFrame): void;
-  /** Gets the frames about requests and rooms. */
-  /** `messageLength` counts the bytes of a binary message, or the characters of a text. */
+  /** Gets the frames about requests and rooms. `messageLength` counts bytes, or the characters of a text. */
   onFrame(frame: ServerFrame, messageLength: number): void;
+  /** A large message has been moving for another `elapsedMs`. */
+  onTransfer(elapsedMs: number): void;
   /** The connection or an attempt failed, and another follows. */
   onLost(reason: string): void;
   /** A node refused the client permanently. */
@@ -165,7 +167,8 @@ export class Transport {
       this.sendFrame({
         hello: { version: PROTOCOL_VERSION, token: this.token.takeValue(), features: FEATURES },
       });
-    socket.onmessage = ({ data }) => this.handleMessage(data);
+    const assembler = new FrameAssembler(this.options.codec);
+    socket.onmessage = ({ data }) => this.handleMessage(assembler, data);
     socket.onerror = ({ message }) => this.reconnect(message || "the connection failed");
     socket.onclose = () => this.reconnect("the node closed the connection");
     const timeoutMs = CONNECT_TIMEOUT_MS + 1_000 * Math.min(this.failureCount, 7);
@@ -198,10 +201,10 @@ export class Transport {
     this.listener.onLost(reason);
   }
 
-  private handleMessage(data: unknown): void {
+  private handleMessage(assembler: FrameAssembler, data: unknown): void {
     let frame: ServerFrame;
     try {
-      frame = { ...(this.options.codec.decode(data) as ServerFrame) };
+      frame = assembler.decodeMessage(data);
     } catch (error) {
       this.reconnect(`the node sent a malformed frame: ${describeError(error)}`);
       return;
@@ -215,13 +218,15 @@ export class Transport {
       this.handleWelcome(frame.welcome);
     } else if (frame.welcome || !connection) {
       this.reconnect("the node did not send welcome as its first frame only");
+    } else if (frame.parts || frame.progress) {
+      this.listener.onTransfer(connection.liveness.recordTransfer());
     } else {
       if (frame.heartbeat) connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();
       if (frame.authenticated) this.scheduleTokenRefresh(frame.authenticated.tokenExpiresMs);
       if (frame.reply || frame.joined) this.failedProbeCount = 0;
       // Before the listener, whose callbacks may call `checkForSuspension`.
       connection.liveness.recordReceived();
-      this.listener.onFrame(frame, typeof data === "string" ? data.length : (data as ArrayBuffer).byteLength);
+      this.listener.onFrame(frame, assembler.frameLength);
     }
   }
 

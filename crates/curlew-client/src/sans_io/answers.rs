@@ -58,6 +58,9 @@ impl ClientCore {
             (Phase::Connecting { .. }, _) | (_, ServerFrame::Welcome { .. }) => {
                 self.handle_disconnected(now, "the node did not send welcome as its first frame only");
             }
+            (Phase::Open(connection), ServerFrame::Parts { .. } | ServerFrame::Progress {}) => {
+                return self.requests.record_transfer(connection.liveness.record_transfer(now));
+            }
             (_, ServerFrame::Authenticated { token_expires_ms }) => {
                 self.schedule_token_refresh(now, token_expires_ms);
             }

@@ -9,6 +9,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(150);
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// A longer pause in a large message counts towards the timeouts of requests.
+const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(2);
 /// The shortest heartbeat interval that is honoured, so that a node cannot cause a busy loop.
 const MIN_HEARTBEAT_MS: u64 = 10;
 /// The longest one, so that deadlines cannot overflow.
@@ -39,6 +41,8 @@ pub(super) struct Liveness {
     last_sent: Duration,
     last_received: Duration,
     probe: Probe,
+    /// Whether the last message showed that a large one is in transit.
+    is_transferring: bool,
 }
 
 impl Liveness {
@@ -67,6 +71,7 @@ impl Liveness {
             last_sent: now,
             last_received: now,
             probe: Probe::Idle,
+            is_transferring: false,
         }
     }
 
@@ -77,7 +82,20 @@ impl Liveness {
         }
     }
 
+    /// Records a `parts` or `progress` frame, and returns the time that the large message took since the last.
+    pub(super) fn record_transfer(&mut self, now: Duration) -> Duration {
+        let elapsed =
+            if self.is_transferring { now.saturating_sub(self.last_received) } else { Duration::ZERO };
+        (self.last_received, self.is_transferring) = (now, true);
+        if !matches!(self.probe, Probe::Idle) {
+            // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
+            self.probe = Probe::DueAt(now + self.probe_delay + PROBE_DELAY);
+        }
+        elapsed.min(MAX_TRANSFER_PAUSE)
+    }
+
     pub(super) fn record_received(&mut self, now: Duration, is_answer_owed: bool) {
+        self.is_transferring = false;
         self.last_received = now;
         self.probe = if is_answer_owed { Probe::DueAt(now + self.probe_delay) } else { Probe::Idle };
     }

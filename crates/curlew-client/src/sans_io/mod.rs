@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::frame::{ClientFrame, JoinQuery, PROTOCOL_VERSION};
+use curlew_protocol::frame::{ClientFrame, Features, JoinQuery, PROTOCOL_VERSION};
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
 use curlew_types::{CallError, Cursor, Epoch, NodeName, Payload, RoomAddress, SessionId, SystemCode};
 use rand::{Rng, SeedableRng};
@@ -203,7 +203,7 @@ impl ClientCore {
             self.commands.push_back(Command::Send(ClientFrame::Hello {
                 version: PROTOCOL_VERSION,
                 token,
-                features: None,
+                features: Some(Features { progress: true, ..Features::default() }),
             }));
         }
     }

@@ -43,7 +43,8 @@ impl Body {
 
 pub(super) struct Request {
     pub(super) body: Body,
-    deadline: Duration,
+    /// Its deadline less the `transfer_time` of [`Requests`].
+    base_deadline: Duration,
     retry_at: Option<Duration>,
     /// The attempts, on any connection, that were not refused as `not_executed`.
     pub(super) unrefused_attempt_count: u32,
@@ -91,6 +92,8 @@ pub(super) struct Requests {
     /// The frames that the current connection has yet to answer, those of ended requests included.
     unanswered_count: usize,
     acknowledgement: Acknowledgement,
+    /// The total time for which large messages were moving. It does not count towards any timeout.
+    transfer_time: Duration,
 }
 
 impl Requests {
@@ -126,7 +129,7 @@ impl Requests {
         }
         let request = Request {
             body,
-            deadline: now.saturating_add(config.call_timeout),
+            base_deadline: now.saturating_add(config.call_timeout).saturating_sub(self.transfer_time),
             retry_at: None,
             unrefused_attempt_count: 0,
             failure_count: 0,
@@ -201,8 +204,17 @@ impl Requests {
         }
     }
 
+    pub(super) fn record_transfer(&mut self, elapsed: Duration) {
+        self.transfer_time += elapsed;
+    }
+
+    fn get_first_deadline(&self) -> Option<(RequestId, Duration)> {
+        let (id, request) = self.pending.first_key_value()?;
+        Some((*id, request.base_deadline.saturating_add(self.transfer_time)))
+    }
+
     pub(super) fn find_expired(&self, now: Duration) -> Option<RequestId> {
-        self.pending.first_key_value().filter(|(_, request)| now >= request.deadline).map(|(id, _)| *id)
+        self.get_first_deadline().filter(|(_, deadline)| now >= *deadline).map(|(id, _)| id)
     }
 
     pub(super) fn list_ids(&self) -> Vec<RequestId> {
@@ -214,7 +226,7 @@ impl Requests {
     }
 
     pub(super) fn next_timeout(&self) -> Option<Duration> {
-        let deadline = self.pending.first_key_value().map(|(_, request)| request.deadline);
+        let deadline = self.get_first_deadline().map(|(_, deadline)| deadline);
         let retry_times =
             self.retries.first().map(|(retry_at, _)| *retry_at).into_iter().chain(self.mutation_retry_at);
         let timeout = deadline.map(|deadline| retry_times.fold(deadline, Duration::min));

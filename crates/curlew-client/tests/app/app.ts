@@ -84,3 +84,19 @@ export const repeatText = mutation({
   access: ["writer"],
   handler: (_ctx, { length }) => "x".repeat(length),
 });
+
+export const textFeed = room({ key: t.string(), events: { repeated: t.string() }, access: ["writer"] });
+
+const repetition = { text: t.string(), count: t.int() };
+
+export const getRepeatedText = query({
+  args: repetition,
+  access: ["writer"],
+  handler: (_ctx, { text, count }) => text.repeat(count),
+});
+
+export const emitText = mutation({
+  args: { key: ledgerKey, ...repetition },
+  access: ["writer"],
+  handler: (ctx, { key, text, count }) => ctx.emit(textFeed, key, "repeated", text.repeat(count)),
+});

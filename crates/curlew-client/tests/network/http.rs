@@ -1,6 +1,7 @@
 //! `HttpClient` against scripted HTTP servers.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use curlew_client::{CallOptions, Endpoints, HttpClient, HttpError, Reply};
 use curlew_launcher::ReservedPort;
@@ -101,4 +102,24 @@ async fn call_to_a_stopped_cluster_is_unreachable() {
         HttpClient::new(Endpoints::parse([format!("http://{}", port.address())]).unwrap(), None).unwrap();
     let result = client.call("add", &Payload::EMPTY_OBJECT, &CallOptions::default()).await;
     assert!(matches!(result, Err(HttpError::Unreachable { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn slow_upload_and_download_outlast_the_timeout() {
+    let (listener, url) = bind_listener("http").await;
+    tokio::spawn(async move {
+        let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+        // The time that the request's 100 KB take at 400 kbit/s.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        stream.read_until(b'}', &mut Vec::new()).await.unwrap();
+        stream.write_all(&format_response(Behaviour::Succeed)).await.unwrap();
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            stream.write_all(b" ").await.unwrap();
+        }
+    });
+    let client = HttpClient::new(Endpoints::parse([url]).unwrap(), None).unwrap();
+    let client = client.with_timeout(Duration::from_millis(1_500));
+    let args = Payload::from_value(&serde_json::json!({ "text": "x".repeat(100_000) })).unwrap();
+    assert_eq!(client.call("save", &args, &CallOptions::default()).await.unwrap().result, Ok(Payload::NULL));
 }

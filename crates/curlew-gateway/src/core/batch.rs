@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+use curlew_protocol::frame::Features;
 use curlew_types::Position;
 
 use super::rooms::{Listener, RoomKey, RoomTable};
+use crate::splitting::split_large_messages;
 use crate::wire::{Format, RunEnd};
 
 /// A batch ends at the first run that takes it past this size.
@@ -43,7 +45,7 @@ impl Batch {
         rooms: &RoomTable,
         listener: &Listener,
         format: Format,
-        marks_record_ends: bool,
+        features: Features,
         limit: Position,
     ) {
         self.bytes.clear();
@@ -67,10 +69,13 @@ impl Batch {
             let max_end_index = indexes.end;
             let classify_end = |end_index| {
                 let next = if end_index < max_end_index { buffer.get_position(end_index) } else { run_limit };
-                end = RunEnd::classify(marks_record_ends, buffer.get_position(end_index - 1), next);
+                end = RunEnd::classify(features.record_ends, buffer.get_position(end_index - 1), next);
                 end
             };
             let end_index = buffer.append_run(format, indexes, classify_end, &mut self.bytes);
+            if features.progress {
+                split_large_messages(&mut self.bytes, start);
+            }
             if end_index < buffer.count_through(limit) {
                 self.heads.push(Reverse((buffer.get_position(end_index), room, end_index)));
             }

@@ -61,6 +61,8 @@ pub(super) struct Connection {
     pub heard_at: Duration,
     /// Since when its socket has accepted no bytes.
     pub stalled_since: Option<Duration>,
+    /// The earliest time of its next `progress` frame.
+    pub progress_at: Duration,
     heartbeat_at: Duration,
     /// When a draining shard stops taking its requests.
     drain_at: Option<Duration>,
@@ -139,6 +141,7 @@ impl Core {
             call_count: 0,
             heard_at: now,
             stalled_since: None,
+            progress_at: now,
             heartbeat_at: self.get_next_heartbeat_time(),
             drain_at: self.is_draining.then_some(now),
             timer_at: Duration::MAX,

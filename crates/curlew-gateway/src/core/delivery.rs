@@ -13,6 +13,7 @@ use super::connection::Phase;
 use super::history::HistoryState;
 use super::schedule::{Entry, FlushState, Priority};
 use super::{ConnectionId, Core};
+use crate::splitting::split_large_messages;
 use crate::sse;
 use crate::wire::{Format, RunEnd};
 
@@ -103,13 +104,12 @@ impl Core {
         let bytes = match event_limit {
             Some(limit) => {
                 self.rooms.encode_unread_rooms(listener, format, limit.epoch);
-                let marks_record_ends = connection.features.record_ends;
                 self.batch.fill(
                     outbox.as_slice(),
                     &self.rooms,
                     listener,
                     format,
-                    marks_record_ends,
+                    connection.features,
                     limit.position,
                 );
                 self.batch.as_slice()
@@ -238,7 +238,14 @@ impl Core {
         if connection.phase == Phase::Closing {
             return;
         }
-        self.outbox_bytes += connection.outbox.append(write);
+        let splits_messages = connection.features.progress;
+        self.outbox_bytes += connection.outbox.append(|bytes| {
+            let start = bytes.len();
+            write(bytes);
+            if splits_messages {
+                split_large_messages(bytes, start);
+            }
+        });
         self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
         if connection.outbox.len() > BATCH_BYTES {
             self.update_timer(id);

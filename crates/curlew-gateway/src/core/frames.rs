@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
-use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION};
+use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, ServerFrame};
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
@@ -23,6 +23,11 @@ use crate::validation::{
 };
 use crate::websocket::{self, Message};
 use crate::wire::Format;
+
+/// The shortest time between a connection's `progress` frames.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// An incomplete message gets `progress` frames from this size on, so that small ones cost nothing.
+const MIN_PROGRESS_BYTES: usize = 4 << 10;
 
 impl Core {
     /// Handles bytes from the socket of connection `id`, and unmasks them in place.
@@ -47,8 +52,22 @@ impl Core {
             identify_caller,
         ) {
             connection.reader = reader;
+            self.report_progress(id);
         } else {
             self.disconnect(id, DisconnectReason::Overloaded);
+        }
+    }
+
+    /// Tells connection `id` that its large message is arriving, because its pings wait behind that message.
+    fn report_progress(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id];
+        if connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES
+            && connection.features.progress
+            && connection.phase == Phase::Open
+            && self.now >= connection.progress_at
+        {
+            connection.progress_at = self.now + PROGRESS_INTERVAL;
+            self.send_frame(id, &ServerFrame::Progress {});
         }
     }
 

@@ -5,10 +5,14 @@ use std::time::Duration;
 use curlew_types::{CallError, SystemCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tokio::time::{Instant, timeout_at};
 
 use crate::input_pool::{InputPool, Reservation};
 use crate::rate_limits::Caller;
 use crate::validation::{check_limit, create_malformed_error};
+
+/// A body that arrives at least this fast never times out. A slower one cannot hold its memory for long.
+const MIN_BODY_BYTES_PER_S: u32 = 4 << 10;
 
 pub(super) struct BodyReader {
     pool: InputPool,
@@ -40,19 +44,6 @@ impl BodyReader {
 
     pub async fn read(
         &self,
-        incoming: &mut IncomingBody,
-        limit_bytes: usize,
-        caller: Option<Caller>,
-    ) -> Result<RequestBody, CallError> {
-        let result =
-            tokio::time::timeout(self.timeout, self.collect_frames(incoming, limit_bytes, caller)).await;
-        result.map_err(|_| {
-            create_malformed_error(format!("the body did not arrive within {:?}", self.timeout))
-        })?
-    }
-
-    async fn collect_frames(
-        &self,
         IncomingBody { incoming, is_consumed }: &mut IncomingBody,
         limit_bytes: usize,
         caller: Option<Caller>,
@@ -60,12 +51,17 @@ impl BodyReader {
         let check_size = |size_bytes| check_limit("the body's size in bytes", size_bytes, limit_bytes);
         check_size(usize::try_from(incoming.size_hint().lower()).unwrap_or(usize::MAX))?;
         let mut body = RequestBody { bytes: Vec::new(), reservation: Reservation::default() };
-        while let Some(frame) = incoming.frame().await {
+        let mut deadline = Instant::now() + self.timeout;
+        while let Some(frame) =
+            timeout_at(deadline, incoming.frame()).await.map_err(|_| self.create_timeout_error())?
+        {
             let frame =
                 frame.map_err(|error| create_malformed_error(format!("cannot read the body: {error}")))?;
             let Some(data) = frame.data_ref() else { continue };
             check_size(body.bytes.len() + data.len())?;
             body.bytes.extend_from_slice(data);
+            let allowance = Duration::from_secs(data.len() as u64) / MIN_BODY_BYTES_PER_S;
+            deadline = (deadline + allowance).min(Instant::now() + self.timeout);
             if !self.pool.resize(&mut body.reservation, body.bytes.len(), || caller.clone()) {
                 let message = "too many large requests are in progress; retry";
                 return Err(CallError::system(SystemCode::Overloaded, message));
@@ -73,5 +69,12 @@ impl BodyReader {
         }
         *is_consumed = true;
         Ok(body)
+    }
+
+    fn create_timeout_error(&self) -> CallError {
+        create_malformed_error(format!(
+            "the body fell {:?} behind a rate of {MIN_BODY_BYTES_PER_S} bytes a second",
+            self.timeout
+        ))
     }
 }

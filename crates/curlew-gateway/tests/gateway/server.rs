@@ -264,6 +264,30 @@ fn slow_clients_time_out() {
 }
 
 #[test]
+fn body_may_outlast_its_timeout_unless_it_is_below_the_minimum_rate() {
+    let gateway = TestGateway::start(|config| config.request_read_timeout = Duration::from_secs(2));
+    let body = json!({ "data": "x".repeat(150_000) }).to_string();
+    let send_slowly = |piece_bytes: usize| {
+        let mut stream = gateway.connect();
+        let head = "POST /v1/call/emit HTTP/1.1\r\nHost: test\r\nConnection: close";
+        write!(stream, "{head}\r\nContent-Length: {}\r\n\r\n", body.len()).unwrap();
+        let reader = stream.try_clone().unwrap();
+        thread::scope(|scope| {
+            let response = scope.spawn(|| HttpResponse::read(reader));
+            for piece in body.as_bytes().chunks(piece_bytes).take_while(|_| !response.is_finished()) {
+                stream.write_all(piece).unwrap();
+                thread::sleep(Duration::from_millis(100));
+            }
+            response.join().unwrap().status
+        })
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(send_slowly(5_000), 200));
+        assert_eq!(send_slowly(1), 400);
+    });
+}
+
+#[test]
 fn stalled_listener_delays_nobody_and_later_catches_up() {
     let gateway = TestGateway::start(|config| (config.shard_count, config.room_buffer_bytes) = (1, 1 << 20));
     let (mut stalled, mut healthy) = (gateway.open_listener("a"), gateway.open_listener("a"));

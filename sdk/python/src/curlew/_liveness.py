@@ -13,6 +13,8 @@ PROBE_TIMEOUT_S = 1.0
 # On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms.
 MIN_PROBE_DELAY_S = 0.15
 MIN_PROBE_TIMEOUT_S = 0.3
+# A longer pause in a large message counts towards the timeouts of requests.
+MAX_TRANSFER_PAUSE_S = 2.0
 SILENCE_REASON = "the node sent nothing for two heartbeat intervals"
 PROBE_REASON = "the node answered neither a request nor a ping"
 
@@ -47,6 +49,8 @@ class Liveness:
         # When the probe's ping is due, or once it is sent, when it times out.
         self._probe_at_s = math.inf
         self._is_probe_sent = False
+        # Whether the last message showed that a large one is in transit.
+        self._is_transferring = False
         self._timer = Timer()
         self._timer_at_s = math.inf
         self._arm_timer()
@@ -57,7 +61,17 @@ class Liveness:
             self._probe_at_s = self._last_sent_s + self._probe_delay_s
         self._arm_timer()
 
+    def record_transfer(self) -> float:
+        """Records a `parts` or `progress` frame, and returns the time that the large message took since the last."""
+        elapsed_s = get_monotonic_s() - self._last_received_s if self._is_transferring else 0.0
+        self.record_received()
+        self._is_transferring = True
+        # A ping would only queue behind the large message, so the short delay of a fast link does not apply.
+        self._probe_at_s += PROBE_DELAY_S
+        return min(elapsed_s, MAX_TRANSFER_PAUSE_S)
+
     def record_received(self) -> None:
+        self._is_transferring = False
         self._last_received_s = get_monotonic_s()
         self._last_received_wall_s = time.time()
         self._is_probe_sent = False

@@ -13,6 +13,7 @@ import msgpack
 from ._errors import CurlewError
 
 PROTOCOL_VERSION = 2
+FEATURES = {"progress": True}
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 MAX_NESTING_DEPTH = 64
 MAX_NAME_BYTES = 128
@@ -42,6 +43,27 @@ def decode_frame(message: str | bytes) -> tuple[str, Fields]:
     frame = json.loads(message) if isinstance(message, str) else msgpack.unpackb(message, ext_hook=decode_extension)
     [(name, fields)] = frame.items()
     return name, fields
+
+
+class FrameAssembler:
+    """Decodes one socket's messages, and joins those that follow a `parts` frame."""
+
+    def __init__(self) -> None:
+        self._part_count = 0
+        self._parts: list[bytes] = []
+
+    def decode_message(self, message: str | bytes) -> tuple[str, Fields]:
+        """Returns the frame that `message` holds or completes, or `progress` for any earlier part."""
+        if self._part_count > 0:
+            if isinstance(message, str):
+                raise TypeError("a part is a text message, expected a binary one")
+            self._parts.append(message)
+            if len(self._parts) < self._part_count:
+                return "progress", {}
+            message, self._parts = b"".join(self._parts), []
+        name, fields = decode_frame(message)
+        self._part_count = fields["count"] if name == "parts" else 0
+        return name, fields
 
 
 def check_identifier(parameter: str, text: str, max_bytes: int) -> str:

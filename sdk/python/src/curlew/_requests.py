@@ -80,6 +80,8 @@ class Requests:
         # The frames that the current connection has yet to answer, those of ended requests included.
         self.unanswered_count = 0
         self.acknowledgement = Acknowledgement(on_ready)
+        # The total time for which large messages were moving. It does not count towards any timeout.
+        self.transfer_s = 0.0
 
     def allocate_id(self) -> int:
         self._last_id += 1
@@ -103,7 +105,14 @@ class Requests:
             raise CurlewError("overloaded", f"the client's queue is full ({limits})")
         request = Request(self.allocate_id(), kind, fields, byte_count, future)
 
+        credited_s = self.transfer_s
+
         def expire_request() -> None:
+            nonlocal credited_s
+            if self.transfer_s > credited_s:
+                request.deadline_timer.start(self.transfer_s - credited_s, expire_request)
+                credited_s = self.transfer_s
+                return
             message = f"no node answered within timeout_s ({timeout_s})"
             self.abandon_request(request, request.last_error or CurlewError("unavailable", message))
             self._on_ready()

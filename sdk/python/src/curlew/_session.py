@@ -91,6 +91,9 @@ class Session:
         self._start_resume(0)
         self._schedule_flush()
 
+    def handle_transfer(self, elapsed_s: float) -> None:
+        self.requests.transfer_s += elapsed_s
+
     def handle_loss(self, reason: str) -> None:
         self._resume = None
         self._resume_timer.cancel()

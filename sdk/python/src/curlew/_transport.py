@@ -9,7 +9,7 @@ from typing import Protocol
 
 from ._errors import CurlewError, has_system_code, is_transient, parse_error
 from ._liveness import PROBE_REASON, Liveness
-from ._protocol import PROTOCOL_VERSION, Fields, decode_frame, encode_value
+from ._protocol import FEATURES, PROTOCOL_VERSION, Fields, FrameAssembler, encode_value
 from ._socket import Socket
 from ._timing import Timer, draw_backoff_s, get_monotonic_s, jitter
 from ._token import Token, TokenProvider, read_subject
@@ -31,6 +31,9 @@ class TransportListener(Protocol):
 
     def handle_frame(self, name: str, fields: Fields) -> None:
         """Gets the frames about requests and rooms."""
+
+    def handle_transfer(self, elapsed_s: float) -> None:
+        """A large message has been moving for another `elapsed_s`."""
 
     def handle_loss(self, reason: str) -> None:
         """The connection or an attempt failed, and another follows."""
@@ -70,6 +73,7 @@ class Transport:
         self._ssl = ssl
         self._listener = listener
         self._socket: Socket | None = None
+        self._assembler = FrameAssembler()
         self._connection: Connection | None = None
         # Cluster time minus monotonic time.
         self._clock_offset_ms = 0.0
@@ -148,7 +152,8 @@ class Transport:
             return
         self._socket = Socket(self._socket_urls[self._url_index], self._ssl, self._handle_message, self._reconnect)
         self._connect_started_at_s = get_monotonic_s()
-        self.send_frame("hello", {"version": PROTOCOL_VERSION, "token": self._token.take_value()})
+        self._assembler = FrameAssembler()
+        self.send_frame("hello", {"version": PROTOCOL_VERSION, "token": self._token.take_value(), "features": FEATURES})
         timeout_s = min(CONNECT_TIMEOUT_S + self._failure_count, MAX_CONNECT_TIMEOUT_S)
         self._connect_timer.start(timeout_s, lambda: self._reconnect("the connection attempt timed out"))
 
@@ -176,7 +181,7 @@ class Transport:
 
     def _handle_message(self, message: str | bytes) -> None:
         """A malformed frame raises, which the socket reports as its failure."""
-        name, fields = decode_frame(message)
+        name, fields = self._assembler.decode_message(message)
         connection = self._connection
         if name == "unavailable":
             self._reconnect(f"the node is unavailable: {fields['reason']}")
@@ -186,6 +191,8 @@ class Transport:
             self._handle_welcome(fields)
         elif name == "welcome" or connection is None:
             self._reconnect("the node did not send welcome as its first frame only")
+        elif name in ("parts", "progress"):
+            self._listener.handle_transfer(connection.liveness.record_transfer())
         else:
             if name == "heartbeat":
                 self._synchronize_clock(fields["timeMs"])

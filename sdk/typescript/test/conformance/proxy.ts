@@ -1,11 +1,34 @@
-// A TCP proxy between one client and one node, which can lose traffic without closing a socket.
+// A TCP proxy between one client and one node, which can slow or lose traffic without closing a socket.
 
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { Transform } from "node:stream";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const PACKET_BYTES = 1_400;
+
+/** Passes bytes in packets at `bytesPerS`, and holds back its source meanwhile. */
+function createThrottle(bytesPerS: number): Transform {
+  return new Transform({
+    async transform(bytes: Buffer, _encoding, finish) {
+      const startMs = performance.now();
+      for (let offset = 0; offset < bytes.length && !this.destroyed; offset += PACKET_BYTES) {
+        const packet = bytes.subarray(offset, offset + PACKET_BYTES);
+        await sleep(
+          Math.max(0, startMs + (1_000 * (offset + packet.length)) / bytesPerS - performance.now()),
+        );
+        this.push(packet);
+      }
+      finish();
+    },
+  });
+}
 
 export interface Link {
   dropsRequests: boolean;
   dropsReplies: boolean;
+  /** In both directions together. */
+  forwardedBytes: number;
   /** Closes both of its sockets. */
   destroy(): void;
 }
@@ -13,6 +36,8 @@ export interface Link {
 export class NodeProxy {
   readonly links = new Set<Link>();
   isRefusing = false;
+  /** The rate of later connections in each direction. */
+  bytesPerS = Infinity;
   private readonly server = createServer({ noDelay: true }, (socket) => this.acceptSocket(socket));
 
   constructor(public targetUrl: string) {}
@@ -38,6 +63,7 @@ export class NodeProxy {
     const link: Link = {
       dropsRequests: false,
       dropsReplies: false,
+      forwardedBytes: 0,
       destroy: () => {
         this.links.delete(link);
         client.destroy();
@@ -46,7 +72,12 @@ export class NodeProxy {
     };
     this.links.add(link);
     const forwardBytes = (source: Socket, target: Socket, isDropped: () => boolean) => {
-      source.on("data", (bytes) => isDropped() || target.write(bytes));
+      const stream = this.bytesPerS === Infinity ? source : source.pipe(createThrottle(this.bytesPerS));
+      stream.on("data", (bytes: Buffer) => {
+        if (isDropped()) return;
+        link.forwardedBytes += bytes.length;
+        target.write(bytes);
+      });
       source.on("close", () => isDropped() || target.end());
       // `close` follows.
       source.on("error", () => {});

@@ -44,10 +44,14 @@ export class TestedClient {
     options: Partial<DriverConfig> & {
       fetchToken?: () => Promise<string | null>;
       isReachable?: boolean;
+      bytesPerS?: number;
     } = {},
   ): Promise<TestedClient> {
     const proxies = (options.urls ?? cluster.urls).map((url) => new NodeProxy(url));
-    for (const proxy of proxies) proxy.isRefusing = options.isReachable === false;
+    for (const proxy of proxies) {
+      proxy.isRefusing = options.isReachable === false;
+      proxy.bytesPerS = options.bytesPerS ?? Infinity;
+    }
     const urls = await Promise.all(proxies.map((proxy) => proxy.listen()));
     const config = { timeoutMs: WAIT_OPTIONS.timeout, ...options, urls };
     const client = new TestedClient(name, config, proxies, cluster, options.fetchToken ?? cluster.mintToken);
