@@ -32,8 +32,8 @@ OutboxRow = _t.TypedDict("OutboxRow", {
 })
 
 
-def list_due_notifications() -> curlew.QueryCall[_b.list[OutboxRow]]:
-    return curlew.QueryCall("listDueNotifications", _drop_omitted({}))
+def list_due_notifications(*, skipped_ids: _abc.Sequence[_b.str] | _Omitted = _Omitted.OMITTED) -> curlew.QueryCall[_b.list[OutboxRow]]:
+    return curlew.QueryCall("listDueNotifications", _drop_omitted({"skippedIds": skipped_ids}))
 
 
 def place_order(*, item: _b.str) -> curlew.MutationCall[OrdersRow]:

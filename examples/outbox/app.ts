@@ -40,10 +40,20 @@ export const placeOrder = mutation({
   },
 });
 
+/** `skippedIds` are the notifications that the worker is still sending. */
 export const listDueNotifications = query({
+  args: { skippedIds: t.array(t.string()).default([]) },
   returns: t.array(t.row(outbox)),
   access: ["worker"],
-  handler: (ctx) => ctx.db.scan(outbox, { index: "byDueTime", to: ctx.now + 1, limit: BATCH_SIZE }),
+  handler(ctx, { skippedIds }) {
+    const skipped = new Set(skippedIds);
+    const due = ctx.db.scan(outbox, {
+      index: "byDueTime",
+      to: ctx.now + 1,
+      limit: skipped.size + BATCH_SIZE,
+    });
+    return due.filter(({ id }) => !skipped.has(id));
+  },
 });
 
 /** A failed notification is postponed, so that it does not hold up the others. */

@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
@@ -31,17 +31,48 @@ async function startExample() {
   return { dev, client, adminToken };
 }
 
+/** Serves `receive` on loopback, and returns a function that starts a worker which sends to it. */
+async function startReceiver(workerToken: string, receive: RequestListener, urls: string[]) {
+  const shell = new Shell();
+  shell.writeFile("token", workerToken);
+  const receiver = createServer(receive).listen(0, "127.0.0.1");
+  await once(receiver, "listening");
+  onTestFinished(() => receiver.close().closeAllConnections());
+  const env = {
+    CURLEW_URL: urls.join(),
+    TOKEN_FILE: join(shell.directory, "token"),
+    WEBHOOK_URL: `http://127.0.0.1:${(receiver.address() as AddressInfo).port}/`,
+    PYTHONPATH: join(REPOSITORY_DIRECTORY, "sdk/python/src"),
+  };
+  const python = join(REPOSITORY_DIRECTORY, "target/tools/python/bin/python");
+  return () => spawn(python, ["-B", "worker.py"], { cwd: EXAMPLE_DIRECTORY, env, stdio: "inherit" });
+}
+
+test("requests on which the receiver hangs delay no other notification", async () => {
+  const { dev, client } = await startExample();
+  const hangingCount = 40;
+  let [requestCount, abortedCount] = [0, 0];
+  const receive: RequestListener = (_, response) => {
+    if (++requestCount > hangingCount) response.end();
+    else response.on("close", () => abortedCount++);
+  };
+  const worker = (await startReceiver(await dev.mintToken("1h", "worker"), receive, dev.urls))();
+  onTestFinished(() => void worker.kill("SIGKILL"));
+
+  for (const _ of createRange(0, ORDER_COUNT)) await client.mutate("placeOrder", { item: "tea" });
+  await expect.poll(() => requestCount, WAIT_OPTIONS).toBe(ORDER_COUNT);
+  expect(abortedCount).toBe(0);
+});
+
 test("a worker that is killed before and after the receiver accepts loses no notification", async () => {
   const { dev, client } = await startExample();
-  const shell = new Shell();
-  await shell.runSuccessful(
+  await new Shell().runSuccessful(
     `curlew codegen ${EXAMPLE_DIRECTORY} --output ${EXAMPLE_DIRECTORY}/api.py --check`,
   );
-  shell.writeFile("token", await dev.mintToken("1h", "worker"));
 
   const acceptedTexts = new Map<unknown, string>();
   let [requestCount, repetitionCount, crashCount] = [0, 0, 0];
-  const receiver = createServer(async (request, response) => {
+  const receive: RequestListener = async (request, response) => {
     const body = (await json(request).catch(() => null)) as { text: string } | null;
     if (body === null) return;
     const [requestNumber, key] = [++requestCount, request.headers["idempotency-key"]];
@@ -50,27 +81,16 @@ test("a worker that is killed before and after the receiver accepts loses no not
     if (requestNumber === 30) return response.writeHead(302, { location: "/" }).end();
     if (acceptedTexts.has(key)) repetitionCount++;
     acceptedTexts.set(key, body.text);
-    return requestNumber === 70 ? worker.kill("SIGKILL") : response.end();
-  }).listen(0, "127.0.0.1");
-  await once(receiver, "listening");
-  onTestFinished(() => receiver.close().closeAllConnections());
-
-  const env = {
-    CURLEW_URL: dev.urls.join(),
-    TOKEN_FILE: join(shell.directory, "token"),
-    WEBHOOK_URL: `http://127.0.0.1:${(receiver.address() as AddressInfo).port}/`,
-    PYTHONPATH: join(REPOSITORY_DIRECTORY, "sdk/python/src"),
+    // The first worker may have sent the 70th request before it died.
+    return requestNumber >= 70 && crashCount === 1 ? worker.kill("SIGKILL") : response.end();
   };
-  const python = join(REPOSITORY_DIRECTORY, "target/tools/python/bin/python");
+  const spawnWorker = await startReceiver(await dev.mintToken("1h", "worker"), receive, dev.urls);
   const startWorker = () =>
-    spawn(python, ["-B", "worker.py"], { cwd: EXAMPLE_DIRECTORY, env, stdio: "inherit" }).on(
-      "exit",
-      (_, signal) => {
-        if (signal !== "SIGKILL") return;
-        crashCount++;
-        worker = startWorker();
-      },
-    );
+    spawnWorker().on("exit", (_, signal) => {
+      if (signal !== "SIGKILL") return;
+      crashCount++;
+      worker = startWorker();
+    });
   let worker: ReturnType<typeof spawn> = startWorker();
   onTestFinished(() => void worker.removeAllListeners("exit").kill());
 
