@@ -112,7 +112,10 @@ impl Consensus {
         {
             return Err(StartError::WrongName(owner.clone()));
         }
-        if is_checkpoint_damaged {
+        if is_checkpoint_damaged && node.writes.is_wal_abandoned() {
+            // A read error may be temporary, and may have hit every node. The files stay until a leader admits this one.
+            node.applier.has_damaged_checkpoint = true;
+        } else if is_checkpoint_damaged {
             node.discard_applied_state();
         }
         node.observe_raft();

@@ -78,6 +78,8 @@ pub(crate) struct Applier {
     pub waiting_since: Duration,
     /// `Output::DiscardAppliedState` is not yet confirmed.
     pub is_discarding: bool,
+    /// A checkpoint that could not be loaded is still on disk, and must be discarded before a new log is created.
+    pub has_damaged_checkpoint: bool,
 }
 
 impl Applier {

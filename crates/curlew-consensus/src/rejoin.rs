@@ -188,6 +188,8 @@ impl Consensus {
                 let (id, history, join_index) = (self.rejoin.next_id, newest.history, member.join_index);
                 self.send(&leader, Body::Join { id, history, join_index });
             }
+        } else if self.applier.has_damaged_checkpoint {
+            self.discard_applied_state();
         } else if self.is_log_compatible(newest) {
             // A new id has made no promises. Its log is like that of any follower that is behind.
             let hard_state = build_hard_state(self.get_log().get_last().term, 0, self.get_commit_index());

@@ -1,14 +1,24 @@
 //! The data directory on the real file system.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use curlew_storage::{Disk, DiskFile, FileIdentity};
+use rustix::io::Errno;
 
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The delays before the further attempts of a read that the device has failed.
+const READ_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(400)];
+/// The errors of a failing device, and of a file system's own checksums.
+const DEVICE_ERRORS: &[Errno] = &[
+    Errno::IO,
+    Errno::BADMSG,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
 
 /// The data directory could not be opened.
 #[derive(Debug, thiserror::Error)]
@@ -69,9 +79,37 @@ impl FileDisk {
         Ok(Self { path: path.to_owned(), directory, is_writable: false })
     }
 
+    /// Returns whether the file system records birth times, without which a copy may pass for its original.
+    pub fn has_birth_times(&self) -> bool {
+        self.directory.metadata().is_ok_and(|metadata| get_birth_time_ns(&metadata) != 0)
+    }
+
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn DiskFile>> {
         let file = options.read(true).write(self.is_writable).open(self.path.join(name))?;
         Ok(Box::new(DataFile { file, name: name.to_owned() }))
+    }
+}
+
+fn get_birth_time_ns(metadata: &Metadata) -> u64 {
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    birth_time.map_or(0, |time| time.as_nanos() as u64)
+}
+
+/// Repeats `read` while the device fails it, and then reports the file as unreadable. Other errors, such as
+/// a lack of permission or of descriptors, say nothing about the file.
+fn retry_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let mut delays = READ_RETRY_DELAYS.into_iter();
+    loop {
+        match read() {
+            Err(error)
+                if Errno::from_io_error(&error).is_some_and(|errno| DEVICE_ERRORS.contains(&errno)) =>
+            {
+                std::thread::sleep(
+                    delays.next().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, error))?,
+                );
+            }
+            result => return result,
+        }
     }
 }
 
@@ -93,7 +131,7 @@ impl Disk for FileDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.open_with(name, &mut OpenOptions::new())
+        retry_read(|| self.open_with(name, &mut OpenOptions::new()))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -128,7 +166,7 @@ struct DataFile {
 
 impl DiskFile for DataFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        retry_read(|| self.file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -146,14 +184,35 @@ impl DiskFile for DataFile {
     }
 
     fn get_size_bytes(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(retry_read(|| self.file.metadata())?.len())
     }
 
     fn get_identity(&self) -> io::Result<FileIdentity> {
         // The device number is left out, because it can change at a reboot.
-        let metadata = self.file.metadata()?;
-        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let birth_time_ns = birth_time.map_or(0, |time| time.as_nanos() as u64);
-        Ok(FileIdentity { inode: metadata.ino(), birth_time_ns })
+        let metadata = retry_read(|| self.file.metadata())?;
+        Ok(FileIdentity { inode: metadata.ino(), birth_time_ns: get_birth_time_ns(&metadata) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_device_error_makes_a_file_unreadable() {
+        let read_after_failures = |errno: Errno, failure_count| {
+            let mut failures = std::iter::repeat_n(errno, failure_count);
+            retry_read(|| failures.next().map_or(Ok(()), |errno| Err(errno.into())))
+                .map_err(|error| error.kind())
+        };
+        assert_eq!(read_after_failures(Errno::IO, 2), Ok(()));
+        assert_eq!(read_after_failures(Errno::IO, 3), Err(io::ErrorKind::InvalidData));
+        assert_eq!(read_after_failures(Errno::ACCESS, 1), Err(io::ErrorKind::PermissionDenied));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_system_without_birth_times_is_recognized() {
+        assert!(!FileDisk::open_read_only(Path::new("/proc")).unwrap().has_birth_times());
     }
 }

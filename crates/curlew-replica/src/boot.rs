@@ -49,12 +49,14 @@ pub fn boot_from_disk(
     outbox: &mut Outbox,
 ) -> Result<StorageMachines, BootError> {
     let (wal, log) = StoredLog::split(Wal::open(Arc::clone(&disk), config.wal)?);
-    let store = CheckpointStore::new(Arc::clone(&disk));
+    let mut store = CheckpointStore::new(Arc::clone(&disk));
     let (local_checkpoint, (state, applied, summary)) = match load_latest(&store, run_parallel) {
         Ok(Some(loaded)) => (LocalCheckpoint::Intact(loaded.1.clone()), loaded),
         Ok(None) => (LocalCheckpoint::Absent, Default::default()),
         Err(LoadCheckpointError::Storage(StorageError::Damaged(damage))) => {
             tracing::warn!(%damage, "the checkpoint is damaged");
+            // The new store has no current checkpoint to offer to peers.
+            store = CheckpointStore::new(Arc::clone(&disk));
             (LocalCheckpoint::Damaged, Default::default())
         }
         Err(error) => return Err(error.into()),

@@ -16,7 +16,8 @@ pub struct FileIdentity {
 /// A flat directory of files.
 ///
 /// A crash may undo any subset of the creations, renames and removals since the last
-/// [`Disk::sync_directory`]. A full disk is reported as [`io::ErrorKind::StorageFull`].
+/// [`Disk::sync_directory`]. A full disk is reported as [`io::ErrorKind::StorageFull`], and a file that
+/// the device fails to open or read as [`io::ErrorKind::InvalidData`].
 pub trait Disk: Send + Sync {
     /// Creates an empty file with a new identity, replacing any file called `name`.
     fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;

@@ -10,6 +10,8 @@ pub struct Damage {
     pub file_name: String,
     /// The check that failed.
     pub detail: String,
+    /// Whether the device failed to read the file, whose contents may therefore be intact.
+    pub is_unreadable: bool,
 }
 
 /// A storage operation failed.
@@ -37,7 +39,7 @@ pub enum StorageError {
         /// The operating system's error.
         source: io::Error,
     },
-    /// A file is corrupt or missing.
+    /// A file is corrupt, unreadable or missing.
     #[error(transparent)]
     Damaged(#[from] Damage),
     /// The directory holds a file that Curlew did not write. Nothing was changed.
@@ -69,7 +71,11 @@ impl StorageError {
     }
 
     pub(crate) fn damaged(file_name: impl ToString, detail: impl Into<String>) -> Self {
-        Self::Damaged(Damage { file_name: file_name.to_string(), detail: detail.into() })
+        Self::Damaged(Damage {
+            file_name: file_name.to_string(),
+            detail: detail.into(),
+            is_unreadable: false,
+        })
     }
 
     pub(crate) fn from_io(file_name: impl ToString, source: io::Error) -> Self {
@@ -78,6 +84,10 @@ impl StorageError {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull { file_name },
             io::ErrorKind::NotFound => Self::damaged(file_name, "the file is missing"),
             io::ErrorKind::UnexpectedEof => Self::damaged(file_name, "the file is truncated"),
+            io::ErrorKind::InvalidData => {
+                let detail = format!("it cannot be read: {source}; if that was temporary, restart the node");
+                Self::Damaged(Damage { file_name, detail, is_unreadable: true })
+            }
             _ => Self::Io { file_name, source },
         }
     }

@@ -45,6 +45,7 @@ struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced_writes: Vec<(usize, Vec<u8>)>,
+    is_unreadable: bool,
 }
 
 struct MemoryFile {
@@ -117,6 +118,13 @@ impl MemoryDisk {
     /// Fails the next file sync as Linux does: its data stays readable, but no later sync writes it.
     pub fn fail_next_sync(&self) {
         self.0.lock().should_fail_next_sync = true;
+    }
+
+    /// Sets whether reads fail for the existing files whose names start with `prefix`.
+    pub fn set_unreadable(&self, prefix: &str, is_unreadable: bool) {
+        for (_, inode) in self.0.lock().files.iter().filter(|(name, _)| name.starts_with(prefix)) {
+            inode.lock().is_unreadable = is_unreadable;
+        }
     }
 
     /// Limits the total size of the files. A write past the limit is cut short and fails.
@@ -258,6 +266,7 @@ impl Inode {
             cached: bytes.clone(),
             durable: bytes,
             unsynced_writes: Vec::new(),
+            is_unreadable: false,
         }))
     }
 
@@ -347,6 +356,9 @@ impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let _state = self.lock_disk()?;
         let inode = self.inode.lock();
+        if inode.is_unreadable {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         let bytes = inode.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

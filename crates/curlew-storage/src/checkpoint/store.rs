@@ -30,6 +30,8 @@ struct RangeFiles {
     directory: Directory,
     /// The number of pins of each file hash. Garbage collection keeps pinned files.
     pin_counts: Mutex<BTreeMap<u128, usize>>,
+    /// The files whose last scrub could not read them. They count as missing.
+    unreadable_hashes: Mutex<BTreeSet<u128>>,
     /// Serializes the creation and the removal of one file. The hash selects the lock.
     locks: [Mutex<()>; FILE_LOCK_COUNT],
 }
@@ -59,6 +61,7 @@ impl CheckpointStore {
         let files = RangeFiles {
             directory: Directory(disk),
             pin_counts: Mutex::default(),
+            unreadable_hashes: Mutex::default(),
             locks: Default::default(),
         };
         Self { files: Arc::new(files), current: Arc::default(), manifest_lock: Arc::default() }
@@ -153,12 +156,22 @@ impl CheckpointStore {
     }
 
     /// Reads and verifies the file of `range`. A damaged file gives [`StorageError::Damaged`] and is
-    /// removed, so that the next checkpoint writes the range again instead of sharing it.
+    /// removed, so that the next checkpoint writes the range again instead of sharing it. An unreadable
+    /// file is not shared either, but stays until it is replaced, because the error may be temporary.
     pub fn scrub_range(&self, range: &RangeInfo) -> Result<()> {
         let _guard = self.files.get_lock(range.file_hash).lock();
         let result = self.files.read_verified_file(range).map(drop);
-        if matches!(result, Err(StorageError::Damaged(_))) {
-            self.files.directory.remove_file(FileName::Range(range.file_hash))?;
+        match &result {
+            Err(StorageError::Damaged(damage)) if damage.is_unreadable => {
+                self.files.unreadable_hashes.lock().insert(range.file_hash);
+            }
+            Err(StorageError::Damaged(_)) => {
+                self.files.directory.remove_file(FileName::Range(range.file_hash))?
+            }
+            Err(_) => {}
+            Ok(()) => {
+                self.files.unreadable_hashes.lock().remove(&range.file_hash);
+            }
         }
         result
     }
@@ -187,8 +200,10 @@ impl CheckpointStore {
 
     pub(crate) fn list_file_hashes(&self) -> Result<BTreeSet<u128>> {
         let names = self.files.directory.list_files()?.complete.into_iter();
+        let unreadable_hashes = self.files.unreadable_hashes.lock();
         Ok(names
             .filter_map(|name| if let FileName::Range(hash) = name { Some(hash) } else { None })
+            .filter(|hash| !unreadable_hashes.contains(hash))
             .collect())
     }
 
@@ -209,7 +224,9 @@ impl CheckpointStore {
     /// Stores a range file, which the caller has pinned.
     pub(crate) fn write_file(&self, hash: u128, contents: &[u8]) -> Result<()> {
         let _guard = self.files.get_lock(hash).lock();
-        self.files.directory.create_file(FileName::Range(hash), |file| file.write_at(0, contents)).map(drop)
+        self.files.directory.create_file(FileName::Range(hash), |file| file.write_at(0, contents))?;
+        self.files.unreadable_hashes.lock().remove(&hash);
+        Ok(())
     }
 
     /// Stores `contents` as the file of `range`, which the caller has pinned. Contents with another hash

@@ -191,7 +191,10 @@ fn salvage_state(directory: &Directory) -> Result<Option<Bytes>> {
     let marker_log_id = Marker::open(directory).ok().map(|(_, anchor, _)| anchor.log_id);
     for name in directory.list_files()?.complete.into_iter().rev() {
         let FileName::Segment(number) = name else { continue };
-        let bytes = directory.open_file(name)?.read_all()?;
+        let bytes = match directory.open_file(name).and_then(|file| file.read_all()) {
+            Err(StorageError::Damaged(_)) => continue,
+            result => result?,
+        };
         let header_log_id = match SegmentHeader::decode(name, &bytes) {
             Err(StorageError::Damaged(_)) => None,
             result => Some(result?.log_id),
