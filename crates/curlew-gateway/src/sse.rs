@@ -113,10 +113,10 @@ pub(crate) fn write_refusal(error: CallError, is_admin: bool, output: &mut Vec<u
 }
 
 /// Returns a stream that ends at once with `unavailable`. `EventSource` would not retry an error status.
-pub(crate) fn create_overload_response(retry_ms: u32) -> Response<Bytes> {
+pub(crate) fn create_retry_response(reason: DisconnectReason, retry_ms: u32) -> Response<Bytes> {
     let mut body = Vec::new();
     write_preamble(false, retry_ms, &mut body);
-    Format::EventStream.encode_frame(&DisconnectReason::Overloaded.to_frame(), &mut body);
+    Format::EventStream.encode_frame(&reason.to_frame(), &mut body);
     let mut response = response::create_json_response(StatusCode::OK, body);
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
     response

@@ -46,8 +46,15 @@ impl Identity {
             )
         })?;
         check_subject(&known.sub)?;
-        if now_ms / 1000 < known.nbf {
-            return Err(create_invalid_token_error("its `nbf` is in the future"));
+        match known.nbf.saturating_sub(now_ms / 1000) {
+            0 => {}
+            1..=MAX_CLOCK_SKEW_S => {
+                return Err(CallError::system(
+                    SystemCode::Unavailable,
+                    "the token's `nbf` is not reached yet; retry",
+                ));
+            }
+            _ => return Err(create_invalid_token_error("its `nbf` is in the future")),
         }
         let claims = Payload::from_value(claims)
             .map_err(|_| create_invalid_token_error("its claims are not a value"))?;
@@ -140,8 +147,8 @@ impl TokenKey {
         check_length(&token).map(|()| token)
     }
 
-    /// Verifies `token` at the Unix time `now_ms`, with no leeway. The error is `invalid_token` or
-    /// `token_expired`.
+    /// Verifies `token` at the Unix time `now_ms`, with no leeway. The error is `invalid_token`,
+    /// `token_expired`, or `unavailable` shortly before its `nbf`.
     pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
         check_length(token)?;
         let decode = |key| jsonwebtoken::decode::<serde_json::Value>(token, key, &self.validation);
@@ -166,6 +173,8 @@ pub fn create_validation(algorithm: Algorithm) -> Validation {
     validation
 }
 
+/// A token whose `nbf` is at most this far ahead gets a retryable refusal.
+const MAX_CLOCK_SKEW_S: u64 = 300;
 /// The end of the year 9999. A later expiry is read as this one, which every client can represent.
 const MAX_EXPIRY_S: u64 = 253_402_300_799;
 
@@ -229,12 +238,14 @@ mod tests {
             sign(Algorithm::HS256, json!({"exp": exp})),
             sign(Algorithm::HS256, json!({"sub": "", "exp": exp})),
             sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "roles": "admin"})),
-            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "nbf": exp - 1})),
+            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp + 3600, "nbf": exp + 3599})),
             sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "padding": "x".repeat(MAX_TOKEN_BYTES)})),
         ];
         for token in tokens {
             assert_eq!(get_error_code(key.verify(&token, NOW_MS)), Some(SystemCode::InvalidToken), "{token}");
         }
+        let early_token = sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "nbf": exp - 1}));
+        assert_eq!(get_error_code(key.verify(&early_token, NOW_MS)), Some(SystemCode::Unavailable));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Verifies an outside login service's tokens with the keys that it publishes as a JSON Web Key Set.
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::io::Read;
 use std::net::IpAddr;
@@ -12,7 +13,7 @@ use curlew_gateway::TokenAuthority;
 use curlew_gateway::token::{Identity, create_invalid_token_error, create_validation};
 use curlew_types::{ADMIN_ROLE, CallError, SystemCode};
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, DecodingKey};
+use jsonwebtoken::{Algorithm, DecodingKey, Header};
 use parking_lot::{Mutex, RwLock};
 use reqwest::Url;
 use reqwest::blocking::Client;
@@ -28,6 +29,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_KEY_SET_BYTES: u64 = 1 << 20;
 /// The keys that one token's signature is checked against, if it names none.
 const MAX_CANDIDATE_KEY_COUNT: usize = 4;
+/// The ids of removed keys that are remembered.
+const MAX_REMOVED_ID_COUNT: usize = 64;
 /// How far the service's clock may be ahead. Services set `nbf` to the time of issue.
 const NOT_BEFORE_LEEWAY_MS: u64 = 30_000;
 
@@ -80,7 +83,8 @@ pub(crate) struct KeySet {
 }
 
 struct FetchState {
-    has_succeeded: bool,
+    /// The ids of the keys that the service has removed, oldest first.
+    removed_ids: VecDeque<String>,
     /// When an unknown key may next cause a fetch.
     refetch_at: Instant,
 }
@@ -97,7 +101,7 @@ impl KeySet {
             audiences: options.jwt_audience.clone(),
             keys: RwLock::default(),
             generation: AtomicU64::new(0),
-            fetch_state: Mutex::new(FetchState { has_succeeded: false, refetch_at: Instant::now() }),
+            fetch_state: Mutex::new(FetchState { removed_ids: VecDeque::new(), refetch_at: Instant::now() }),
         });
         let (shared_set, refresh_interval) =
             (Arc::clone(&key_set), Duration::from_secs(options.jwks_refresh_s));
@@ -131,41 +135,53 @@ impl KeySet {
     /// Returns whether the fetch succeeded. Otherwise the previous keys stay.
     fn update_keys(&self, state: &mut FetchState) -> bool {
         let result = self.fetch_keys();
-        state.has_succeeded = result.is_ok();
+        let has_succeeded = result.is_ok();
         match result {
             Ok(keys) => {
                 let previous_keys = std::mem::replace(&mut *self.keys.write(), Arc::clone(&keys));
-                let is_removed = |previous: &PublicKey| keys.iter().all(|key| key.source != previous.source);
-                self.generation.fetch_add(previous_keys.iter().any(is_removed).into(), Ordering::Release);
+                let is_removed = |previous: &&PublicKey| keys.iter().all(|key| key.source != previous.source);
+                for removed_key in previous_keys.iter().filter(is_removed) {
+                    self.generation.fetch_add(1, Ordering::Release);
+                    state.removed_ids.extend(removed_key.source["kid"].as_str().map(str::to_owned));
+                }
+                state.removed_ids.drain(..state.removed_ids.len().saturating_sub(MAX_REMOVED_ID_COUNT));
             }
             Err(error) => tracing::warn!(?error, "cannot fetch --jwks-url; keeping the previous keys"),
         }
-        state.has_succeeded
+        has_succeeded
     }
 
-    /// Returns the keys, after a fetch if none has `id` and the last such fetch is old enough.
-    fn get_keys(&self, id: Option<&str>) -> Result<Arc<[PublicKey]>, CallError> {
-        let get_matching_keys =
-            || Some(self.keys.read().clone()).filter(|keys| keys.iter().any(|key| key.has_id(id)));
-        if let Some(keys) = get_matching_keys() {
-            return Ok(keys);
-        }
-        // Waiting for another thread's fetch would let unknown keys occupy every verifying thread.
+    /// Fetches the keys for a token whose key `id` is unknown. Only keys that were fetched after a token arrived
+    /// prove that it is invalid, so the error is retryable if the fetch fails or has to wait.
+    fn refetch_keys(&self, id: Option<&str>) -> Result<(), CallError> {
         let create_error = || {
             CallError::system(SystemCode::Unavailable, "the login service's keys are not available; retry")
         };
+        // Waiting for another thread's fetch would let unknown keys occupy every verifying thread.
         let mut state = self.fetch_state.try_lock().ok_or_else(create_error)?;
-        if Instant::now() >= state.refetch_at {
-            self.update_keys(&mut state);
-            state.refetch_at = Instant::now() + REFETCH_INTERVAL;
+        if Instant::now() < state.refetch_at {
+            let is_removed = state.removed_ids.iter().any(|removed_id| Some(&**removed_id) == id);
+            return if is_removed { Ok(()) } else { Err(create_error()) };
         }
-        get_matching_keys().ok_or_else(|| {
-            if state.has_succeeded {
-                create_invalid_token_error("the login service publishes no key with its `kid`")
-            } else {
-                create_error()
+        let has_succeeded = self.update_keys(&mut state);
+        state.refetch_at = Instant::now() + REFETCH_INTERVAL;
+        has_succeeded.then_some(()).ok_or_else(create_error)
+    }
+
+    /// Returns the claims of `token`, or `None` if none of the current keys has signed it.
+    fn decode_claims(&self, token: &str, header: &Header) -> Result<Option<Value>, CallError> {
+        let (keys, validation) = (self.keys.read().clone(), create_validation(header.alg));
+        let candidates = keys
+            .iter()
+            .filter(|key| key.has_id(header.kid.as_deref()) && key.algorithms.contains(&header.alg));
+        for candidate in candidates.take(MAX_CANDIDATE_KEY_COUNT) {
+            match jsonwebtoken::decode::<Value>(token, &candidate.key, &validation) {
+                Ok(data) => return Ok(Some(data.claims)),
+                Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
+                Err(_) => return Err(create_format_error()),
             }
-        })
+        }
+        Ok(None)
     }
 
     /// Checks the claims that only outside tokens need, and removes what they may not claim.
@@ -189,27 +205,31 @@ impl KeySet {
 
 impl TokenAuthority for KeySet {
     fn verify_token(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
-        let create_format_error = || create_invalid_token_error("it is not a JSON Web Token");
         let header = jsonwebtoken::decode_header(token).map_err(|_| create_format_error())?;
-        let (id, validation) = (header.kid.as_deref(), create_validation(header.alg));
-        let keys = self.get_keys(id)?;
-        let candidates = keys.iter().filter(|key| key.has_id(id) && key.algorithms.contains(&header.alg));
-        for candidate in candidates.take(MAX_CANDIDATE_KEY_COUNT) {
-            match jsonwebtoken::decode::<Value>(token, &candidate.key, &validation) {
-                Ok(mut data) => {
-                    self.restrict_claims(&mut data.claims, now_ms)?;
-                    return Identity::from_claims(&data.claims, now_ms);
-                }
-                Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
-                Err(_) => return Err(create_format_error()),
-            }
+        let id = header.kid.as_deref();
+        // A token without an id may be from a new key too.
+        let is_key_known = id.is_some() && self.keys.read().iter().any(|key| key.has_id(id));
+        let mut claims = self.decode_claims(token, &header)?;
+        if claims.is_none() && !is_key_known {
+            self.refetch_keys(id)?;
+            claims = self.decode_claims(token, &header)?;
         }
-        Err(create_invalid_token_error("no key of the login service has signed it with its algorithm"))
+        let mut claims = claims.ok_or_else(|| {
+            create_invalid_token_error(
+                "no key of the login service has signed it with its `kid` and algorithm",
+            )
+        })?;
+        self.restrict_claims(&mut claims, now_ms)?;
+        Identity::from_claims(&claims, now_ms)
     }
 
     fn get_generation(&self) -> u64 {
         self.generation.load(Ordering::Acquire)
     }
+}
+
+fn create_format_error() -> CallError {
+    create_invalid_token_error("it is not a JSON Web Token")
 }
 
 fn create_client(url: &Url) -> Result<Client, Box<dyn Error>> {

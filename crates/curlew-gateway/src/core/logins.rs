@@ -41,6 +41,17 @@ impl Logins {
     }
 }
 
+impl DisconnectReason {
+    /// Returns the reason that makes a client retry, if `error` refuses its token only temporarily.
+    pub(crate) fn from_token_error(error: &CallError) -> Option<Self> {
+        match error.system_code()? {
+            SystemCode::Overloaded => Some(Self::Overloaded),
+            SystemCode::Unavailable => Some(Self::Unreachable),
+            _ => None,
+        }
+    }
+}
+
 impl Core {
     /// Returns a token to pass to [`TokenVerifier::verify`](crate::TokenVerifier::verify), on another thread.
     /// There is none unless the verifier has an authority. [`Core::handle_token_result`] must follow.
@@ -70,10 +81,9 @@ impl Core {
 
     /// Ends connection `id`, whose token is invalid or could not be checked.
     pub(super) fn refuse_token(&mut self, id: ConnectionId, error: CallError) {
-        match error.system_code() {
-            Some(SystemCode::Overloaded) => self.disconnect(id, DisconnectReason::Overloaded),
-            Some(SystemCode::Unavailable) => self.disconnect(id, DisconnectReason::Unreachable),
-            _ => self.close_with_error(id, error, CloseCode::Policy),
+        match DisconnectReason::from_token_error(&error) {
+            Some(reason) => self.disconnect(id, reason),
+            None => self.close_with_error(id, error, CloseCode::Policy),
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
-use curlew_protocol::link::{Call, CallMode};
+use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
 use hyper::body::Incoming;
@@ -21,6 +21,7 @@ use super::log_stream::open_log_stream;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
+use crate::core::DisconnectReason;
 use crate::core::EventStreamRequest;
 use crate::query_string::EventStreamQuery;
 use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
@@ -36,6 +37,8 @@ const CALL_PATH_PREFIX: &str = "/v1/call/";
 const MAX_REVOCATION_CHECKS: usize = 8;
 /// Shorter than a scraper's timeout, so that a gateway without a node still reports its public metrics.
 const REVOCATION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long `/v1/status` waits for the check of its token. The command line waits 2 s for the response.
+const STATUS_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum Routed {
     Response(Response<Bytes>),
@@ -119,7 +122,7 @@ impl Router {
             (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
             (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client).await,
             (&Method::GET | &Method::HEAD, "/v1/status") => {
-                let status = mailbox.request(ShardMessage::Status).await;
+                let status = self.read_status(request.headers(), client).await;
                 let body = serde_json::to_vec(&status).expect("a status has only JSON types");
                 Ok(Routed::Response(create_json_response(StatusCode::OK, body)))
             }
@@ -200,6 +203,17 @@ impl Router {
             Ok(Err(error)) if error.system_code() != Some(SystemCode::OutcomeUnknown) => Err(error),
             _ => Err(CallError::system(SystemCode::Unavailable, "no node answered the check of the token")),
         }
+    }
+
+    /// Returns the status, with peer addresses only for an admin. No token makes it fail or wait long.
+    async fn read_status(&self, headers: &HeaderMap, client: Client) -> NodeStatus {
+        let check_admin = async { self.check_console_session(headers, client).await.is_ok() };
+        let is_admin = tokio::time::timeout(STATUS_CHECK_TIMEOUT, check_admin).await.unwrap_or(false);
+        let mut status = self.get_mailbox(client).request(ShardMessage::Status).await;
+        if !is_admin {
+            status.members.iter_mut().for_each(|member| member.peer_address.clear());
+        }
+        status
     }
 
     async fn check_console_session(
@@ -309,7 +323,15 @@ impl Router {
     ) -> Result<Routed, CallError> {
         let EventStreamQuery { rooms, after, access_token, marks_record_ends } =
             EventStreamQuery::parse(request.uri().query().unwrap_or_default());
-        let identity = self.authenticate(client, request.headers(), access_token.as_deref()).await?;
+        let create_retry_response = |reason| {
+            Routed::Response(sse::create_retry_response(reason, rand::random_range(sse::RETRY_RANGE_MS)))
+        };
+        let identity = match self.authenticate(client, request.headers(), access_token.as_deref()).await {
+            Ok(identity) => identity,
+            Err(error) => {
+                return DisconnectReason::from_token_error(&error).map(create_retry_response).ok_or(error);
+            }
+        };
         if rooms.is_empty() {
             return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
         }
@@ -327,9 +349,7 @@ impl Router {
             )
         };
         if client.is_spare || count().is_err() {
-            return Ok(Routed::Response(sse::create_overload_response(rand::random_range(
-                sse::RETRY_RANGE_MS,
-            ))));
+            return Ok(create_retry_response(DisconnectReason::Overloaded));
         }
         Ok(Routed::Handover(Handover::EventStream(EventStreamRequest {
             identity,

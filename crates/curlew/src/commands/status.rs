@@ -47,7 +47,7 @@ pub fn format_members(members: &[MemberStatus]) -> String {
             format_flag(member.voter),
             format_flag(member.ready),
             member.applied_seq.map_or("-".into(), |seq| seq.to_string()),
-            member.peer_address.clone(),
+            if member.peer_address.is_empty() { "-".into() } else { member.peer_address.clone() },
         ]
     }));
     format_table(&rows)

@@ -270,3 +270,36 @@ fn a_node_without_the_secret_cannot_join() {
     assert_eq!(response.status(), 503);
     assert_eq!(caller.call("getCount", "{}"), 1);
 }
+
+#[test]
+fn only_an_admin_sees_peer_addresses() {
+    let mut cluster = start_cluster_with_flags(1, &[]);
+    cluster.add_gateway(Vec::new()).unwrap();
+    let (_gateway, restricted_url) = start_restricted_gateway(&cluster);
+    let (secret, address) = (read_secret(&cluster), cluster.peer_address(0).to_string());
+    let [user_token, admin_token] = ["driver", "admin"].map(|role| mint_token(&secret, role, role));
+    let read_text = |url: &str, path: &str, token: &str| {
+        let request = create_http_client().get(format!("{url}{path}"));
+        let response = if token.is_empty() { request } else { request.bearer_auth(token) }.send().unwrap();
+        assert!(path != "/v1/status" || response.status() == 200);
+        response.text().unwrap()
+    };
+    let urls = [cluster.urls().remove(0), cluster.gateways()[0].url(), restricted_url];
+    for url in &urls[..2] {
+        wait_until("an admin sees the address", || {
+            read_text(url, "/v1/status", &admin_token).contains(&address)
+        });
+    }
+    for has_node in [true, false] {
+        for url in &urls[usize::from(!has_node)..] {
+            for (path, token) in PUBLIC_PATHS
+                .map(|path| (path, ""))
+                .into_iter()
+                .chain([("/v1/status", &*user_token), ("/v1/status", "invalid")])
+            {
+                assert!(!read_text(url, path, token).contains(&address), "{url}{path}");
+            }
+        }
+        cluster.nodes_mut()[0].kill().unwrap();
+    }
+}

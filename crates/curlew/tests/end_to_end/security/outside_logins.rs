@@ -103,6 +103,12 @@ fn get_status(url: &str, token: &str) -> u16 {
     Caller::new(url).with_token(Some(token)).send("getContext", "{}").status
 }
 
+/// Unlike [`get_status`], it does not retry a temporary refusal.
+fn get_first_status(url: &str, token: &str) -> u16 {
+    let request = create_http_client().post(format!("{url}/v1/call/getContext")).bearer_auth(token);
+    request.header("Content-Type", "application/json").body("{}").send().unwrap().status().as_u16()
+}
+
 #[test]
 fn outside_tokens_are_checked_and_never_grant_admin() {
     let keys = [(Algorithm::RS256, "r"), (Algorithm::ES256, "e"), (Algorithm::EdDSA, "d")]
@@ -179,13 +185,39 @@ fn an_unknown_key_causes_a_fetch_at_a_bounded_rate_and_other_clients_do_not_wait
     assert_eq!(get_status(url, &new_key.sign(json!({}))), 200);
     assert_eq!(get_status(url, &old_key.sign(json!({}))), 401);
     for index in 0..50 {
-        assert_eq!(
-            get_status(url, &SigningKey::generate(Algorithm::EdDSA, &index.to_string()).sign(json!({}))),
-            401
+        let status = get_first_status(
+            url,
+            &SigningKey::generate(Algorithm::EdDSA, &index.to_string()).sign(json!({})),
         );
+        assert!([401, 503].contains(&status), "{status}");
     }
     let fetch_count = server.request_count.load(Ordering::Relaxed) - first_count;
     assert!(fetch_count as u64 <= 1 + started_at.elapsed().as_secs() / 5, "{fetch_count} fetches");
+}
+
+#[test]
+fn a_token_that_may_become_valid_gets_a_retryable_refusal_on_every_transport() {
+    let [old_key, new_key, unknown_key] =
+        ["old", "new", "unknown"].map(|id| SigningKey::generate(Algorithm::EdDSA, id));
+    let (server, cluster) = KeyServer::start(&[&old_key], "--jwks-refresh-s=3600");
+    let (_gateway, gateway_url) = start_restricted_gateway(&cluster);
+    let urls = [cluster.urls().remove(0), gateway_url];
+    let early_token = old_key.sign(json!({"nbf": read_unix_time_ms() / 1000 + 200}));
+    for url in &urls {
+        let caller = Caller::new(url).with_token(Some(&early_token));
+        assert_eq!(get_first_status(url, &early_token), 503);
+        Socket::open(url, Some(&early_token)).read_frame("unavailable");
+        caller.request_events("room=zone:1", &[]).ok().unwrap().read_event("unavailable");
+    }
+
+    assert_eq!(get_status(&urls[0], &unknown_key.sign(json!({}))), 401);
+    server.publish_keys(&[&old_key, &new_key]);
+    let token = new_key.sign(json!({}));
+    wait_until("the new key is accepted", || {
+        let statuses = urls.each_ref().map(|url| get_first_status(url, &token));
+        assert!(statuses.iter().all(|status| [200, 503].contains(status)), "{statuses:?}");
+        statuses == [200; 2]
+    });
 }
 
 #[test]
