@@ -169,8 +169,13 @@ impl Consensus {
                 || self.get_log().count_bytes(applier.emitted_index, self.get_commit_index())
                     > MAX_UNAPPLIED_BYTES);
         if is_applier_behind || self.is_disk_stalled() {
-            // The margin keeps leadership from returning to a disk that stalls intermittently.
-            self.election.unfit_until = self.run_time + stall_timeout;
+            self.report_stall();
         }
+    }
+
+    /// Reports that this node is not making progress. A leader hands over at its next timeout.
+    pub fn report_stall(&mut self) {
+        // The margin keeps leadership from returning to a node that stalls intermittently.
+        self.election.unfit_until = self.run_time + self.config.timeouts.stall;
     }
 }

@@ -5,6 +5,7 @@ mod crash_report;
 pub mod disk;
 mod dispatcher;
 mod jwks;
+mod log_queue;
 mod logging;
 mod machine_thread;
 mod mailbox;
@@ -19,5 +20,6 @@ mod token_checks;
 pub mod transport;
 mod workers;
 
+pub use logging::finish_logging;
 pub use options::{GatewayOptions, NodeOptions};
 pub use process::{NodeError, run_gateway, run_node};

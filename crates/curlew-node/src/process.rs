@@ -15,7 +15,7 @@ use curlew_replica::{
 };
 use curlew_types::{ClusterSecret, NodeName};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::connector::NodeConnector;
@@ -93,13 +93,20 @@ pub enum NodeError {
     Fatal(String),
 }
 
-/// Runs a node until SIGTERM or SIGINT, then hands over and drains. The caller then exits the process.
+/// Runs a node until SIGTERM or SIGINT, then hands over and drains. The caller then calls
+/// [`finish_logging`](crate::finish_logging), and exits the process.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let config = options.create_replica_config()?;
-    prepare_process(&options.server);
+    let metrics = prepare_process(&options.server)?;
     let secret = read_secret(&options.server.secret_file, ClusterSecret::parse)?;
     let tokens = TokenVerifier::new(secret.clone(), KeySet::start(&options.server.login)?);
     let disk = FileDisk::open(&options.data_dir, LOCK_TIMEOUT)?;
+    if !disk.has_birth_times() {
+        tracing::warn!(
+            "the file system of --data-dir records no birth times, so a copy of the directory is detected only if \
+             its inode numbers differ; never restore a copy, and empty the directory instead"
+        );
+    }
     let peer_socket = bind_socket(&options.peer_listen)?;
     let transport_config = TransportConfig {
         advertised_address: config.peers.get(&config.name).cloned(),
@@ -107,7 +114,6 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     };
 
     // The router and the gateway start first, so that `/v1/status` answers while the disk is read.
-    let metrics = Metrics::default();
     let dispatcher = Arc::new(Dispatcher::new(config.name.clone(), &metrics));
     let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
     spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
@@ -143,7 +149,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 
 /// Runs a standalone gateway until SIGTERM or SIGINT, then drains it.
 pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
-    prepare_process(&options.server);
+    let metrics = prepare_process(&options.server)?;
     let secret = read_secret(&options.server.secret_file, ClusterSecret::parse_for_gateway)?;
     // The allocator asks for huge pages, which suit a node's rows. Here they triple the memory per connection.
     #[cfg(target_os = "linux")]
@@ -165,26 +171,25 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     };
     let connector = NodeConnector { local_node: None, transport_config, node_authority };
     let tokens = TokenVerifier::new(secret, authority);
-    let gateway = start_gateway(
-        &options.server,
-        Topology::Standalone(addresses),
-        tokens,
-        connector,
-        Metrics::default(),
-    )?;
+    let gateway =
+        start_gateway(&options.server, Topology::Standalone(addresses), tokens, connector, metrics)?;
     signals.forever().next();
     gateway.drain();
     Ok(())
 }
 
-/// Sets up what every server process needs.
-fn prepare_process(options: &ServerOptions) {
-    initialize_logging(options.log_format, &options.log_level);
+/// Sets up what every server process needs, and returns its metrics.
+fn prepare_process(options: &ServerOptions) -> io::Result<Metrics> {
+    // This replaces the default action, which ends the process. `prepare_tls` adds the reload.
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    let metrics = Metrics::default();
+    initialize_logging(options.log_format, &options.log_level, &metrics);
     // The usual soft limit of 1,024 descriptors suits `select`, which is not used. The hard limit stays.
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, "cannot raise the soft limit on open files to the hard limit");
     }
+    Ok(metrics)
 }
 
 fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {

@@ -121,11 +121,14 @@ fn run_on_all_cores(command: impl Future<Output = anyhow::Result<()>>) -> anyhow
 }
 
 fn main() -> ExitCode {
-    match run_command(Command::parse()) {
-        Err(error) if !error.is::<output::OutputClosed>() => {
-            output::print_notice(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
-        _ => ExitCode::SUCCESS,
+    let command = Command::parse();
+    let is_server = matches!(command, Command::Node(_) | Command::Gateway(_));
+    let error = run_command(command).err().filter(|error| !error.is::<output::OutputClosed>());
+    let message = error.map(|error| output::escape_control_characters(&format!("error: {error:#}")));
+    match &message {
+        _ if is_server => curlew_node::finish_logging(message.as_deref()),
+        Some(message) => output::print_notice(message),
+        None => {}
     }
+    if message.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }

@@ -4,6 +4,7 @@
 mod checkpoints;
 mod log_reader;
 mod rounds;
+mod stall;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
 use self::rounds::RoundPacer;
+use self::stall::StallDetector;
 use crate::checkpointer::VerifiedBackup;
 use crate::executor::Permit;
 use crate::router::ConsensusView;
@@ -48,6 +50,8 @@ pub enum DriverInput {
     },
     /// The executor has lost its overlay, and needs a new permit.
     OverlayLost,
+    /// The executor has no waiting work and no pending record. It repeats this periodically.
+    ExecutorIdle,
     /// The log is durable through a write.
     WriteCompleted {
         /// The write.
@@ -105,6 +109,7 @@ pub struct Driver {
     configured_addresses: BTreeMap<NodeName, String>,
     execution: Option<Execution>,
     rounds: RoundPacer,
+    stall_detector: StallDetector,
     permit_count: u32,
     admin_requests: HashMap<u64, ReplyAddress>,
     admin_request_count: u64,
@@ -138,6 +143,7 @@ impl Driver {
             configured_addresses: config.peers.clone(),
             execution: None,
             rounds: RoundPacer::new(config.round_interval),
+            stall_detector: StallDetector::default(),
             permit_count: 0,
             admin_requests: HashMap::new(),
             admin_request_count: 0,
@@ -335,7 +341,11 @@ impl StateMachine for Driver {
             }
             DriverInput::DiskFull => consensus.handle_disk_full(now),
             DriverInput::Applied(_) if self.checkpoints.is_replacing_state() => {}
-            DriverInput::Applied(index) => consensus.handle_applied(index),
+            DriverInput::Applied(index) => {
+                self.stall_detector.record_progress(now);
+                consensus.handle_applied(index);
+            }
+            DriverInput::ExecutorIdle => self.stall_detector.record_progress(now),
             // The router asks again if too many barriers are pending.
             DriverInput::RequestBarrier(id) => drop(consensus.request_read_barrier(now, id)),
             DriverInput::ReadLog(address, from, version) => {
@@ -381,6 +391,9 @@ impl StateMachine for Driver {
         }
         let status = self.consensus.get_status();
         self.update_permit(status.writable, outbox);
+        if self.stall_detector.check_stall(now, status.role == Role::Leader) {
+            self.consensus.report_stall();
+        }
         if let Some(execution) = &mut self.execution
             && let Some((_, started_at)) =
                 execution.timed_round.take_if(|(index, _)| *index <= status.commit_index)

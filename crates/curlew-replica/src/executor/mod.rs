@@ -192,6 +192,12 @@ impl StateMachine for Executor {
                 self.scheduler.calls.remove_expired(now.monotonic);
                 self.scheduler.blamed_work.remove_expired(now.monotonic);
                 outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
+                if let Phase::Running(pipeline) = &self.phase
+                    && pipeline.overlay.is_drained()
+                    && self.scheduler.is_idle()
+                {
+                    outbox.push(Output::Driver(DriverInput::ExecutorIdle));
+                }
             }
             // A node that does not lead keeps them too: it may be about to learn that it does.
             ExecutorInput::Calls(calls) => {

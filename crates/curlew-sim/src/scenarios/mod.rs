@@ -4,6 +4,7 @@
 mod aborted_handover;
 mod append_in_flight_during_rollback;
 mod backfill_under_faults;
+mod blocked_executor;
 mod call_behind_unique_index;
 mod cluster_power_loss;
 mod deposed_leader_answers_admin;
@@ -16,6 +17,7 @@ mod revocation_behind_partition;
 mod rolled_back_founder;
 mod session_under_rate_limit;
 mod size_limit_under_faults;
+mod unreadable_files;
 mod wiped_node_and_deposed_leader;
 mod withdrawal_during_switch;
 mod wrong_clock_during_restart;

@@ -4,7 +4,7 @@
 use curlew_protocol::admin::AdminRequest;
 
 use super::{ms, run_scenario};
-use crate::host::Exit;
+use crate::host::{Exit, ThreadKind};
 
 #[test]
 fn the_new_epoch_has_the_acknowledged_member() {
@@ -13,6 +13,10 @@ fn the_new_epoch_has_the_acknowledged_member() {
         let name = world.servers[added].name.clone();
         let request = AdminRequest::AddMember { peer_address: name.to_string(), name };
         world.send_admin_request(members[0], request, |_, result| assert!(result.unwrap().is_ok()));
+        world.step_until("the change has committed", |world| {
+            world.get_node_status(members[0]).membership.get_members().count() > added
+        });
+        members.into_iter().for_each(|host| world.stall_threads(host, &ThreadKind::DISK, ms(100)));
         world.step_until("the change is acknowledged", |world| world.clients.is_idle());
 
         world.checker.may_change_epoch = true;

@@ -11,6 +11,7 @@ mod imports;
 mod local;
 mod monitoring;
 mod pauses;
+mod processes;
 mod rooms;
 mod schema;
 mod security;
