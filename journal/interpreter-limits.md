@@ -30,3 +30,8 @@ the next poll, and its test was killed after two minutes. Now only arena-sized r
 Slow operators that neither allocate nor call, such as comparing two huge strings in a loop, and searches just under the
 threshold can still overrun by many seconds. The node's watchdog abandons that thread. Unwinding from the fault handler
 after another thread revokes access to the heap would stop all of them, but needs `longjmp`, and was not built.
+
+## Since then
+
+[engine-containment.md](engine-containment.md) abandons the engine from a signal. That replaced the last four rows of the table,
+the refusal of large allocations after a limit, and the watchdog.

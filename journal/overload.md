@@ -99,6 +99,7 @@ The admitted writes had a p99 of 654 ms. Such a short step is all onset, so it m
 **A native crash in the interpreter is not contained.** Parking the faulting thread in the signal handler would let the watchdog
 fail the call, but a wild write may already have changed the state, and stopping is the only safe answer to that. A note on the
 crashing node's disk would protect only that node, so a majority would still crash once each. The fault model states the case.
+[engine-containment.md](engine-containment.md) later reversed this decision.
 
 ## Pipelined calls beside one caller's overload
 
