@@ -14,6 +14,8 @@ use crate::store::{TreeId, append_access, list_accesses};
 
 /// A transaction with more reads depends on the whole of each tree that it read, which bounds its memory.
 const MAX_READ_COUNT: usize = 64;
+/// Holds a listed key, so that most records allocate once.
+const TYPICAL_ENTRY_BYTES: usize = 64;
 /// The `prefix_length` of a read of one key.
 const WHOLE_KEY: u32 = u32::MAX;
 
@@ -61,6 +63,7 @@ impl WrittenKeys {
         get_key: impl FnOnce() -> K,
     ) {
         if watched_trees.intersects(TreeSet::from_tree(tree)) {
+            self.bytes.reserve(TYPICAL_ENTRY_BYTES);
             append_access(&mut self.bytes, (tree, get_key().as_ref(), None));
         } else {
             self.unlisted_trees.insert_all(TreeSet::from_tree(tree));
@@ -222,5 +225,68 @@ impl<Watcher: Copy + Ord> WatchIndex<Watcher> {
             }
         }
         found
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TREE: TreeId = 70;
+
+    fn track_reads(read: impl FnOnce(&ReadTracker)) -> Dependencies {
+        let tracker = ReadTracker::default();
+        read(&tracker);
+        tracker.into_dependencies()
+    }
+
+    fn find_watchers(index: &WatchIndex<u32>, tree: TreeId, key: &[u8]) -> Vec<u32> {
+        let mut written_keys = WrittenKeys::default();
+        written_keys.add_key(index.get_trees(), tree, || key);
+        index.find_watchers(&written_keys).into_iter().collect()
+    }
+
+    #[test]
+    fn a_write_finds_the_readers_of_its_key_and_of_its_ranges_until_they_are_removed() {
+        let watchers = [
+            track_reads(|tracker| tracker.add_key(TREE, b"ann")),
+            track_reads(|tracker| tracker.add_range(TREE, KeyRange::between(b"an", b"an\xff"))),
+            track_reads(|tracker| {
+                tracker.add_key(TREE, b"ann");
+                tracker.add_range(TREE, KeyRange::between(b"ann", b"ann\xff"));
+            }),
+        ];
+        let mut index = WatchIndex::default();
+        (0..).zip(&watchers).for_each(|(id, dependencies)| index.insert(id, dependencies));
+        assert_eq!(find_watchers(&index, TREE, b"ann"), [0, 1, 2]);
+        assert_eq!(find_watchers(&index, TREE, b"andy"), [1]);
+        assert!(find_watchers(&index, TREE, b"a").is_empty());
+        assert!(find_watchers(&index, TREE + u64::BITS, b"ann").is_empty());
+
+        index.remove(2, &watchers[2]);
+        assert_eq!(find_watchers(&index, TREE, b"ann"), [0, 1]);
+        (0..2).for_each(|id| index.remove(id, &watchers[id as usize]));
+        assert!(index.watchers.is_empty() && index.prefix_lengths.is_empty());
+    }
+
+    #[test]
+    fn too_many_reads_become_one_read_of_the_tree() {
+        let dependencies = track_reads(|tracker| {
+            (0..=MAX_READ_COUNT).for_each(|key| tracker.add_key(TREE, &key.to_be_bytes()))
+        });
+        let mut index = WatchIndex::default();
+        index.insert(0, &dependencies);
+        assert_eq!((dependencies.reads.len(), find_watchers(&index, TREE, b"other")), (1, vec![0]));
+    }
+
+    #[test]
+    fn a_key_of_a_tree_without_watchers_is_not_listed() {
+        let mut written_keys = WrittenKeys::default();
+        written_keys
+            .add_key(TreeSet::from_tree(TREE), TREE + 1, || -> &[u8] { panic!("the key is not needed") });
+        assert_eq!(
+            (written_keys.get_size_bytes(), written_keys.unlisted_trees),
+            (0, TreeSet::from_tree(TREE + 1))
+        );
     }
 }
