@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use curlew_protocol::access::{AccessCheck, AccessResponse};
 use curlew_protocol::link::LinkRequest;
-use curlew_types::{Access, AccessDecision, Cursor, Position, get_room_name};
+use curlew_types::{Access, AccessDecision, Cursor, Event, Position, get_room_name};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::grants::Consequence;
@@ -84,6 +84,20 @@ impl Core {
 
     fn expire_grant(&mut self, membership: MembershipKey, through: Position) {
         self.grants.expire_membership(membership, through, self.rooms.is_unread(membership));
+    }
+
+    /// Removes the `events` of a history page that a hold covers, but does not stop the stream for. The live
+    /// stream had a gap notice in their place, so their membership is not unread.
+    pub(super) fn drop_withheld_events(&self, id: ConnectionId, events: &mut Vec<Event>) {
+        if !self.grants.has_holds() {
+            return;
+        }
+        let listener = &self.connections[id].listener;
+        events.retain(|event| {
+            let membership = self.rooms.find(&event.room).and_then(|room| listener.find_membership(room));
+            let parked = membership.filter(|&membership| !self.rooms.is_unread(membership));
+            self.grants.get_hold(parked.as_slice()).is_none_or(|through| event.position <= through)
+        });
     }
 
     /// Ends each refused membership of connection `id` whose events through its hold have been written.

@@ -93,9 +93,13 @@ impl Grants {
         }
     }
 
+    pub fn has_holds(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
     /// Returns how far a listener's stream may advance, given its memberships that have unread events.
     pub fn get_hold(&self, unread: &[MembershipKey]) -> Option<Position> {
-        if self.holds.is_empty() {
+        if !self.has_holds() {
             return None;
         }
         unread.iter().filter_map(|membership| Some(self.holds.get(membership)?.through)).min()

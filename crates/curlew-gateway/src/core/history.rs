@@ -107,7 +107,7 @@ impl Core {
         &mut self,
         id: RequestId,
         gaps: &[Gap],
-        events: &[Event],
+        mut events: Vec<Event>,
         through: Position,
     ) {
         let Some(Requester::HistoryReader(connection_id)) = self.requests.complete(id) else { return };
@@ -117,6 +117,7 @@ impl Core {
             return;
         }
         let Some(limit) = self.get_stream_limit(connection_id) else { return };
+        self.drop_withheld_events(connection_id, &mut events);
         for gap in gaps {
             let gap_rooms =
                 self.rooms.find_listener_gap_rooms(&self.connections[connection_id].listener, gap);

@@ -218,7 +218,7 @@ impl Core {
                 }
             }
             LinkResponse::History { id, gaps, events, through } => {
-                self.handle_history_page(id, &gaps, &events, through);
+                self.handle_history_page(id, &gaps, events, through);
             }
             LinkResponse::Admin { .. } => {}
         }
