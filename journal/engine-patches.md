@@ -21,7 +21,7 @@ the original one from its archive.
 ## What else was wrong
 
 The guess was that the 29 later commits that change the engine's source would hold the other defects. They held only
-small ones: three in async generators and `ArrayBuffer.prototype.transfer`, an overlapping `memcpy`, and `Error.isError`.
+small ones: two in async generators, the error of `ArrayBuffer.prototype.transfer`, an overlapping `memcpy`, and `Error.isError`.
 The worst were described in pull requests that quickjs-ng had not merged. Their diagnoses led to these patches.
 
 | Code | Before | Correct |
