@@ -89,9 +89,29 @@ def test_a_subscription_with_too_many_unread_items_is_removed() -> None:
             await node.send_frame("events", room="zone:1", items=[[2, index, "moved", index] for index in range(4)])
             assert await node.receive_frame("leave") == {"rooms": ["zone:1"]}
             *events, removal = [item async for item in subscription]
-            assert events == [Event("zone:1", "moved", index, 2, f"e-2-{index}") for index in range(2)]
+            assert events == [Event("zone:1", "moved", index, 2, f"e-2-{index}", False) for index in range(2)]
             assert isinstance(removal, Removal)
             assert removal.error.code == "overloaded"
+
+    asyncio.run(run_test())
+
+
+def test_a_record_is_delivered_whole_and_each_subscription_learns_its_end() -> None:
+    async def run_test() -> None:
+        async with connect_client() as (client, node):
+            both, _ = await asyncio.gather(client.join(["a", "b"]), node.accept_join())
+            first, _ = await asyncio.gather(client.join("a"), node.accept_join())
+            await node.send_frame("events", room="a", items=[[2, 0, "moved", None]], partial=True)
+            next_item = asyncio.ensure_future(anext(first))
+            call = client.mutate("save")
+            await node.send_frame("reply", id=(await node.receive_frame("mutate"))["id"], seq=2, cursor="e-2")
+            await call
+            assert not next_item.done()
+            await node.send_frame("events", room="b", items=[[2, 1, "moved", None]], partial=True)
+            await node.send_frame("heartbeat", timeMs=0, seq=2, cursor="e-2")
+            assert await next_item == Event("a", "moved", None, 2, "e-2-0", is_record_end=True)
+            assert await anext(both) == Event("a", "moved", None, 2, "e-2-0", is_record_end=False)
+            assert await anext(both) == Event("b", "moved", None, 2, "e-2-1", is_record_end=True)
 
     asyncio.run(run_test())
 

@@ -13,8 +13,7 @@ use rand::Rng;
 use super::liveness::Liveness;
 use super::requests::Body;
 use super::{
-    ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, RoomEvent,
-    SubscriptionItem,
+    ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, SubscriptionItem,
 };
 use crate::failure::{convert_error_body, draw_backoff, is_transient};
 
@@ -70,20 +69,16 @@ impl ClientCore {
                 self.handle_reply(now, id, result, cursor);
             }
             (_, ServerFrame::Joined { id, result, cursor, .. }) => {
-                self.handle_joined(id, Joined { result, cursor })
+                self.finish_record();
+                self.handle_joined(id, Joined { result, cursor });
             }
-            (_, ServerFrame::Events { room, items, .. }) => {
-                for item in items {
-                    let curlew_types::Event { position, room, name, data } = item.into_event(room.clone());
-                    let cursor = Cursor { epoch: self.epoch, position };
-                    self.handle_event(RoomEvent { room, name, data, cursor });
-                }
-            }
+            (_, ServerFrame::Events { room, items, partial }) => self.handle_events(&room, items, partial),
             (_, ServerFrame::Gap { rooms, reason, seq }) => self.handle_gap(rooms, reason, seq),
             (_, ServerFrame::Left { room, error }) => self.evict_room(&room, &convert_error_body(error)),
             (Phase::Open(connection), ServerFrame::Heartbeat { cursor, time_ms, .. }) => {
                 connection.clock = (time_ms, now);
                 if let Some(cursor) = cursor.filter(|_| connection.resume == Resume::Done) {
+                    self.finish_record();
                     self.advance_stream(cursor);
                 }
             }
@@ -230,20 +225,6 @@ impl ClientCore {
         }
     }
 
-    fn handle_event(&mut self, event: RoomEvent) {
-        self.advance_stream(event.cursor);
-        let Some((&last_id, other_ids)) = self.rooms.get_subscribers(&event.room).split_last() else {
-            self.ignored_event_count += 1;
-            return;
-        };
-        for &id in other_ids {
-            self.notifications
-                .push_back(Notification::Item { id, item: SubscriptionItem::Event(event.clone()) });
-        }
-        self.notifications
-            .push_back(Notification::Item { id: last_id, item: SubscriptionItem::Event(event) });
-    }
-
     fn handle_gap(&mut self, rooms: Vec<RoomAddress>, reason: GapReason, seq: Seq) {
         let mut rooms_by_subscription = BTreeMap::<RequestId, Vec<RoomAddress>>::new();
         for room in rooms {
@@ -257,7 +238,7 @@ impl ClientCore {
         }
     }
 
-    fn advance_stream(&mut self, cursor: Cursor) {
+    pub(super) fn advance_stream(&mut self, cursor: Cursor) {
         self.stream_cursor = Some(cursor);
         self.observe_cursor(cursor);
     }

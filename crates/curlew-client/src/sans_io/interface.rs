@@ -151,6 +151,9 @@ pub struct RoomEvent {
     pub data: Payload,
     /// Its position, which includes its record's sequence number.
     pub cursor: Cursor,
+    /// Whether it is the subscription's last event of its record, which is one transaction. A record's
+    /// events become available together.
+    pub is_record_end: bool,
 }
 
 /// Whether the client is served.

@@ -4,6 +4,7 @@ mod acknowledgement;
 mod answers;
 mod interface;
 mod liveness;
+mod records;
 mod requests;
 mod rooms;
 mod token;
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use curlew_protocol::frame::{ClientFrame, Features, JoinQuery, PROTOCOL_VERSION};
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
-use curlew_types::{CallError, Cursor, Epoch, NodeName, Payload, RoomAddress, SessionId, SystemCode};
+use curlew_types::{CallError, Cursor, Epoch, Event, NodeName, Payload, RoomAddress, SessionId, SystemCode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -97,6 +98,8 @@ pub struct ClientCore {
     rooms: Rooms,
     /// Every event of every subscription up to this cursor was delivered, or a gap notice for it.
     stream_cursor: Option<Cursor>,
+    /// The events of a record whose end has not arrived. The next connection repeats them.
+    open_record: Vec<Event>,
     /// The newest cursor of `epoch` in any frame.
     newest_cursor: Option<Cursor>,
     ignored_event_count: u64,
@@ -133,6 +136,7 @@ impl ClientCore {
             requests: Requests::default(),
             rooms: Rooms::default(),
             stream_cursor: None,
+            open_record: Vec::new(),
             newest_cursor: None,
             ignored_event_count: 0,
             commands: VecDeque::new(),
@@ -203,7 +207,7 @@ impl ClientCore {
             self.commands.push_back(Command::Send(ClientFrame::Hello {
                 version: PROTOCOL_VERSION,
                 token,
-                features: Some(Features { progress: true, ..Features::default() }),
+                features: Some(Features { progress: true, record_ends: true, ..Features::default() }),
             }));
         }
     }
@@ -220,6 +224,7 @@ impl ClientCore {
         if let Phase::Open(_) = self.phase {
             self.requests.reset_connection();
             self.rooms.reset_connection();
+            self.open_record.clear();
         }
         // A random first step spreads a dead node's clients. Later steps visit every endpoint.
         let is_first_step = self.failure_count == 0 && self.endpoint_count > 1;

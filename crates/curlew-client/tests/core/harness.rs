@@ -148,7 +148,8 @@ impl Harness {
                 }
                 Notification::Item { id, item } => match item {
                     SubscriptionItem::Event(event) => {
-                        (id, format!("{} {}", event.room, event.cursor.position.seq))
+                        let suffix = if event.is_record_end { "" } else { " and more" };
+                        (id, format!("{} {}{suffix}", event.room, event.cursor.position.seq))
                     }
                     SubscriptionItem::Gap { rooms, .. } => (id, format!("gap {}", rooms.join(","))),
                     SubscriptionItem::Removed { room, error } => {

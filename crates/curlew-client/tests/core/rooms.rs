@@ -1,7 +1,8 @@
 //! Subscriptions: sharing rooms, resuming, gaps and removals.
 
+use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
-use curlew_types::{GapReason, Seq, SystemCode};
+use curlew_types::{GapReason, Payload, Seq, SystemCode};
 
 use crate::harness::*;
 
@@ -40,6 +41,29 @@ fn subscriptions_that_share_a_room_start_at_their_own_joined() {
     harness.deliver_frame(create_event("a", 14));
     assert_eq!(harness.take_frames(), [create_leave(&["a"])]);
     assert_eq!(harness.core.ignored_event_count(), 1);
+}
+
+#[test]
+fn a_record_is_delivered_whole_and_each_subscription_learns_its_end() {
+    let create_partial_event = |room: &str, index| {
+        let items = vec![EventItem(Seq(11), index, "changed".into(), Payload::NULL)];
+        ServerFrame::Events { room: room.into(), items, partial: true }
+    };
+    let mut harness = create_joined_harness(&["a", "b"]);
+    let id = harness.start_join(&["a"]);
+    harness.take_frames();
+    harness.deliver_frame(create_joined(id, 10));
+    harness.deliver_frame(create_partial_event("a", 0));
+    assert_eq!(harness.take_log(), ["2: joined"]);
+
+    harness.reconnect(create_welcome(EPOCH, None));
+    assert_eq!(harness.take_frames(), [create_resume(3, &["a", "b"], 10)]);
+    for frame in [create_joined(3, 10), create_partial_event("a", 0), create_partial_event("b", 1)] {
+        harness.deliver_frame(frame);
+    }
+    assert_eq!(harness.take_log(), [""; 0]);
+    harness.deliver_frame(create_heartbeat(Some(11)));
+    assert_eq!(harness.take_log(), ["1: a 11 and more", "2: a 11", "1: b 11"]);
 }
 
 #[test]

@@ -45,7 +45,7 @@ async fn print_events(
         && let Some(item) = subscription.next_item().await
     {
         print_result(match item {
-            SubscriptionItem::Event(RoomEvent { room, name, data, cursor }) => {
+            SubscriptionItem::Event(RoomEvent { room, name, data, cursor, .. }) => {
                 remaining_count = remaining_count.map(|count| count - 1);
                 let data = serde_json::to_value(Inline(&data.0))?;
                 json!({ "room": room, "name": name, "data": data, "seq": cursor.position.seq, "cursor": cursor })

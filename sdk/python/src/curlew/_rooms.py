@@ -1,10 +1,11 @@
 """The connection's rooms, which subscriptions share."""
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from typing import Any
 
 from ._errors import CurlewError
-from ._subscription import Gap, Item, Removal, Subscriber
+from ._subscription import Event, Gap, Item, Removal, Subscriber
 
 
 @dataclass
@@ -59,9 +60,13 @@ class Rooms:
             self._rooms[address].subscribers.discard(subscriber)
         self._leave_unused_rooms(subscriber.rooms)
 
-    def deliver_event(self, address: str, event: Item) -> None:
-        for subscriber in self._list_subscribers(address):
-            self._deliver_item(subscriber, event)
+    def deliver_record(self, events: list[Event[str, Any]]) -> None:
+        """Delivers all events of one record, and marks each subscription's last."""
+        last_events = {subscriber: event for event in events for subscriber in self._list_subscribers(event.room)}
+        for event in events:
+            for subscriber in self._list_subscribers(event.room):
+                is_last = event is last_events[subscriber]
+                self._deliver_item(subscriber, event if is_last else replace(event, is_record_end=False))
 
     def deliver_gap(self, gap: Gap) -> None:
         addresses_by_subscriber: dict[Subscriber, list[str]] = {}

@@ -53,6 +53,8 @@ class Session:
         self._session_id = ""
         # Every event of every subscription up to this cursor was delivered, or a gap notice for it.
         self._stream_cursor: str | None = None
+        # The events of a record whose end has not arrived. The next connection repeats them.
+        self._open_record: list[Event[str, object]] = []
         # The newest position of the epoch in any frame.
         self._newest_seq = -1
         self._newest_cursor: str | None = None
@@ -99,19 +101,18 @@ class Session:
         self._resume_timer.cancel()
         self.requests.reset_connection()
         self.rooms.reset_connection()
+        self._open_record.clear()
         self._set_state(Reconnecting(reason))
 
     def handle_frame(self, name: str, fields: Fields) -> None:
         match name:
             case "events":
-                for seq, index, event_name, data, *_ in fields["items"]:
-                    event = Event(fields["room"], event_name, data, seq, f"{self._epoch}-{seq}-{index}")
-                    self._advance_stream(seq, event.cursor)
-                    self.rooms.deliver_event(event.room, event)
+                self._handle_events(fields)
             case "reply":
                 self._handle_reply(fields)
                 self._schedule_flush()
             case "joined":
+                self._finish_record()
                 self._handle_joined(fields)
                 self._schedule_flush()
             case "gap":
@@ -119,7 +120,22 @@ class Session:
             case "left":
                 self.rooms.evict_rooms([fields["room"]], parse_error(fields["error"]))
             case "heartbeat" if self._resume is None and fields.get("cursor") is not None:
+                self._finish_record()
                 self._advance_stream(fields["seq"], fields["cursor"])
+
+    def _handle_events(self, frame: Fields) -> None:
+        for seq, index, name, data, *_ in frame["items"]:
+            if self._open_record and self._open_record[-1].seq != seq:
+                self._finish_record()
+            self._open_record.append(Event(frame["room"], name, data, seq, f"{self._epoch}-{seq}-{index}"))
+        if not frame.get("partial"):
+            self._finish_record()
+
+    def _finish_record(self) -> None:
+        events, self._open_record = self._open_record, []
+        if events:
+            self._advance_stream(events[-1].seq, events[-1].cursor)
+            self.rooms.deliver_record(events)
 
     def _send_leave(self, addresses: list[str]) -> None:
         self._transport.send_frame("leave", {"rooms": addresses})

@@ -15,13 +15,19 @@ Data_co = TypeVar("Data_co", covariant=True)
 
 @dataclass(frozen=True)
 class Event(Generic[Name_co, Data_co]):
-    """A committed event. Subscriptions that share the room get the same object."""
+    """A committed event. Subscriptions that share the room get the same `data`.
+
+    Attributes:
+        is_record_end: Whether it is the subscription's last event of record `seq`, which is one transaction.
+            A record's events become available together.
+    """
 
     room: str
     name: Name_co
     data: Data_co
     seq: int
     cursor: str
+    is_record_end: bool = True
 
 
 @dataclass(frozen=True)
