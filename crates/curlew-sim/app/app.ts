@@ -4,6 +4,7 @@ import {
   type MutationContext,
   mutation,
   type OnDelete,
+  publishTo,
   query,
   room,
   t,
@@ -25,7 +26,14 @@ const referToJob = (onDelete: OnDelete) => t.nullable(VERSION >= 4 ? t.ref(jobs,
 
 export const notes = table(
   { id: t.int(), owner: referToJob("cascade"), mention: referToJob("setNull"), pin: referToJob("restrict") },
-  { primaryKey: "id" },
+  {
+    primaryKey: "id",
+    // Each version puts a note into another room, so a deploy changes the lists without a write.
+    publish(row) {
+      const job = row.owner ?? row.mention ?? row.pin;
+      return job === null ? null : publishTo(zone, (job + VERSION) % 3);
+    },
+  },
 );
 
 export const zone = room({

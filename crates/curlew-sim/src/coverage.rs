@@ -90,6 +90,7 @@ define_kinds! {
         AccessWithdrawn,
         HistoryGap,
         EpochGap,
+        LiveListChanged,
         StoredOutcomeRetry,
         UnknownOutcome,
         RefusedCall,

@@ -165,6 +165,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "end-record-with-each-frame",
+        edits: &[("curlew-gateway/src/wire.rs", "=> Self::InsideRecord,", "=> Self::RecordEnd,")],
+    },
+    Bug {
+        name: "omit-deploy-event",
+        edits: &[("curlew-state/src/deploy/mod.rs", ".list_deploy_rooms()", ".list_deploy_rooms().take(0)")],
+    },
+    Bug {
         name: "join-ahead-of-stream",
         edits: &[(
             "curlew-gateway/src/core/operations.rs",

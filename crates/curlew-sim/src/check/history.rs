@@ -167,11 +167,7 @@ impl History {
         let expected_events =
             self.model.events.drain(..).map(|(zone, count)| (format_room(zone), Some(count)));
         assert!(
-            events
-                .iter()
-                .filter(|event| event.room.starts_with("zone:"))
-                .map(describe_event)
-                .eq(expected_events),
+            events.iter().filter(|event| *event.name == *"changed").map(describe_event).eq(expected_events),
             "record {seq} has wrong events: {events:?}"
         );
 

@@ -7,6 +7,7 @@
 mod access;
 mod calls;
 mod history;
+mod live_list;
 mod model;
 mod monitor;
 mod size_limit;
@@ -21,6 +22,7 @@ use curlew_types::{Cursor, Epoch, LogIndex, Position, Seq, Term};
 use self::calls::CallTable;
 pub(crate) use self::calls::{CallIndex, ReadFloor};
 use self::history::History;
+pub(crate) use self::live_list::DEPLOY_ROOM;
 pub(crate) use self::streams::StreamCheck;
 use crate::config::Config;
 use crate::coverage::{Coverage, Path};

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use curlew_client::RoomEvent;
 use curlew_types::{Cursor, Event, GapReason, Payload, Position, RoomAddress, Seq};
 
 use super::Checker;
 use super::history::decode_value;
+use super::live_list::{DEPLOY_ROOM, LiveListCheck};
 use crate::coverage::Path;
 
 pub(crate) struct StreamCheck {
@@ -16,11 +18,15 @@ pub(crate) struct StreamCheck {
     gaps: BTreeMap<RoomAddress, Seq>,
     /// Where the stream continues in another epoch, as the last notice of that said.
     restart_seq: Option<Seq>,
+    /// Present if `rooms` include [`DEPLOY_ROOM`].
+    live_list: Option<LiveListCheck>,
 }
 
 impl StreamCheck {
     pub fn new(rooms: Vec<RoomAddress>, cursor: Cursor) -> Self {
-        Self { rooms, cursor, gaps: BTreeMap::new(), restart_seq: None }
+        let is_list = rooms.contains(&DEPLOY_ROOM.into());
+        let live_list = is_list.then(|| LiveListCheck::new(cursor.position.seq));
+        Self { rooms, cursor, gaps: BTreeMap::new(), restart_seq: None, live_list }
     }
 
     pub fn check_gap(&mut self, checker: &mut Checker, rooms: Vec<RoomAddress>, reason: GapReason, seq: Seq) {
@@ -31,6 +37,9 @@ impl StreamCheck {
                     "F1: a gap notice through {seq}, although no event has expired"
                 );
                 checker.coverage.record(Path::HistoryGap);
+                if let Some(list) = &mut self.live_list {
+                    list.reload_rows(seq);
+                }
                 for room in rooms {
                     let through = self.gaps.entry(room).or_default();
                     *through = seq.max(*through);
@@ -42,6 +51,9 @@ impl StreamCheck {
                 checker.coverage.record(Path::EpochGap);
                 self.gaps.clear();
                 self.restart_seq = Some(seq);
+                if let Some(list) = &mut self.live_list {
+                    *list = LiveListCheck::new(seq);
+                }
             }
             GapReason::UnknownCursor => {
                 panic!("P3: the cluster does not know its own cursor {}", self.cursor)
@@ -72,6 +84,14 @@ impl StreamCheck {
         self.cursor = cursor;
     }
 
+    /// Applies a checked event to the live list, and checks the list if the event ends its record.
+    pub fn check_list_event(&mut self, checker: &mut Checker, event: &RoomEvent) {
+        let Some(list) = &mut self.live_list else { return };
+        list.apply_event(event.cursor.position.seq, &event.name, &event.data);
+        let has_change = event.is_record_end && list.check_rows(checker, &self.rooms, event.cursor);
+        checker.coverage.record_if(has_change, Path::LiveListChanged);
+    }
+
     /// Checks a cursor that arrived without an event.
     pub fn check_cursor(&mut self, checker: &Checker, cursor: Cursor) {
         self.enter_epoch(cursor);
@@ -83,6 +103,11 @@ impl StreamCheck {
         );
         let missing = self.find_missing(checker, cursor);
         assert!(missing.is_none(), "P3: cursor {cursor} skips {missing:?} without a gap notice");
+        let is_new_end =
+            cursor != self.cursor && cursor.position.is_record_end() && self.restart_seq.is_none();
+        if let Some(list) = self.live_list.as_ref().filter(|_| is_new_end) {
+            list.check_rows(checker, &self.rooms, cursor);
+        }
         self.cursor = cursor;
     }
 

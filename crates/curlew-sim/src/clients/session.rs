@@ -16,7 +16,7 @@ use curlew_types::{CallId, Payload, RoomAddress, SystemCode};
 use rand::Rng;
 
 use crate::application::{Mutation, QUERY_NAME, USER_ROLE};
-use crate::check::{CallIndex, ReadFloor, StreamCheck};
+use crate::check::{CallIndex, DEPLOY_ROOM, ReadFloor, StreamCheck};
 use crate::coverage::Path;
 use crate::host::{SECRET, SocketAddress, SocketOwner};
 use crate::random::Draw;
@@ -100,7 +100,10 @@ impl World {
         self.track_request(index, result, request);
     }
 
-    pub fn join_rooms(&mut self, index: usize, rooms: Vec<RoomAddress>, has_query: bool) {
+    pub fn join_rooms(&mut self, index: usize, mut rooms: Vec<RoomAddress>, has_query: bool) {
+        if has_query {
+            rooms.insert(0, DEPLOY_ROOM.into());
+        }
         let session = &mut self.clients.sessions[index];
         let query = has_query.then(|| JoinQuery { name: QUERY_NAME.into(), args: Payload::EMPTY_OBJECT });
         let result = session.core.join(self.now, rooms.clone(), query);
@@ -277,6 +280,7 @@ impl World {
                 }
                 (SubscriptionItem::Event(event), Some(stream)) => {
                     stream.check_event(checker, &event.room, &event.data, event.cursor);
+                    stream.check_list_event(checker, &event);
                     checker.raise_floor(&mut session.floor, Some(event.cursor));
                 }
                 (SubscriptionItem::Gap { rooms, reason, seq }, Some(stream)) => {
