@@ -6,6 +6,7 @@ mod limits;
 mod loopback;
 mod model;
 mod random_faults;
+mod record_ends;
 mod scenarios;
 mod server;
 mod simulation;

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 const CLUSTER_SIZE: usize = 3;
 /// Small, so that streams and pages often end inside a record.
-const MAX_EVENTS_PER_MESSAGE: usize = 50;
+pub const MAX_EVENTS_PER_MESSAGE: usize = 50;
 
 fn create_secret() -> ClusterSecret {
     ClusterSecret::generate([7; 32])

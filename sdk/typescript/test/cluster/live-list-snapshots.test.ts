@@ -97,7 +97,7 @@ function openLists(client: CurlewClient) {
   );
 }
 
-test("every snapshot equals its query, under writes, deploys, reconnects and failovers", async () => {
+test("every snapshot equals its query, under writes, deploys, access changes, reconnects and failovers", async () => {
   const { cluster, createClient, deployApp } = await startListCluster(3);
   const sourceDirectory = await mkdtemp(join(tmpdir(), "curlew-lists-"));
   onTestFinished(() => rm(sourceDirectory, { recursive: true }));
@@ -126,9 +126,10 @@ test("every snapshot equals its query, under writes, deploys, reconnects and fai
   const FailingSocket = createFailingSocketClass(
     () => failureRandom.drawInteger(40) === 0 && ++failureCount > 0,
   );
-  const lists = [{}, { codec: msgpackCodec }].flatMap((options) =>
-    openLists(createClient({ ...options, WebSocket: FailingSocket })),
+  const listClients = [{}, { codec: msgpackCodec }].map((options) =>
+    createClient({ ...options, WebSocket: FailingSocket }),
   );
+  const lists = listClients.flatMap(openLists);
 
   let revision = 0;
   const drawKey = () => ({ id: drawItem(BIGINTS), part: drawItem(BYTES.slice(3, 6)) });
@@ -154,6 +155,18 @@ test("every snapshot equals its query, under writes, deploys, reconnects and fai
     }
   };
 
+  /** Only the lists of all shelves are in the room of shelf 2, and the others must stay as they are. */
+  const withdrawAndRestoreAccess = async () => {
+    const affectedLists = lists.filter(({ isTop }) => !isTop).map(({ list }) => list);
+    await writer.mutate("setShelfClosed", { id: 2, isClosed: true });
+    const failure = { status: "failed", error: { code: "access_denied" } };
+    for (const list of affectedLists)
+      await expect.poll(list.getSnapshot, WAIT_OPTIONS).toMatchObject(failure);
+    // Each client restores it, because a join is only sure to read its own client's writes.
+    for (const client of listClients) await client.mutate("setShelfClosed", { id: 2, isClosed: false });
+    for (const list of affectedLists) list.reload();
+  };
+
   await waitForLists();
   for (let round = 1; round <= 12; round++) {
     const actions: Promise<unknown>[] = [writeItems(), writeItems()];
@@ -162,6 +175,7 @@ test("every snapshot equals its query, under writes, deploys, reconnects and fai
       actions.push(deployApp(sourceDirectory), writeItems().then(writeItems));
     }
     if (round === 4 || round === 9) cluster.killNode((await cluster.waitForLeader(3)).name);
+    if (round === 5 || round === 9) actions.push(withdrawAndRestoreAccess());
     await Promise.all(actions);
     await waitForLists();
   }
