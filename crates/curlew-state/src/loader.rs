@@ -79,3 +79,61 @@ fn upgrade_counts(trees: &mut Forest, mut metadata: Metadata) -> (Metadata, u128
     trees.insert(METADATA_TREE, &[], &encode_value(&metadata));
     (metadata, stored_hash.wrapping_sub(hash_counts(trees)))
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_btree::Direction;
+    use curlew_types::{CallId, Epoch, Payload, SessionCall, SessionId, Term};
+
+    use super::*;
+    use crate::{BatchId, CallOrigin, Overlay, StateConfig, Version};
+
+    /// Returns a state with small and large outcomes of keys and sessions, some of them spilled.
+    fn create_version() -> Version {
+        let mut state = State::new();
+        state.set_epoch(Epoch(1), StateConfig::default());
+        let mut overlay = Overlay::new(state.publish());
+        for number in 1..=30 {
+            let call_id = match number % 3 {
+                0 => CallId::Generated(number.into()),
+                session => CallId::Session { session: SessionId(session.into()), number },
+            };
+            let (subject, order) =
+                ((number % 2 == 0).then(|| "ann".into()), Some(SessionCall { previous: 0, lowest: 1 }));
+            let call = CallOrigin {
+                subject,
+                call_id,
+                order,
+                first_sent_ms: 0,
+                procedure: "run".into(),
+                fingerprint: 0,
+            };
+            overlay
+                .begin(0)
+                .commit_call(call, Ok(Payload::from_value(&"x".repeat(number as usize % 5 * 500)).unwrap()));
+        }
+        state.apply_batch(&overlay.take_batch(BatchId { term: Term(1), number: 1 }).unwrap().bytes).unwrap();
+        state.publish()
+    }
+
+    #[test]
+    fn format_version_2_loads_with_the_counts_of_a_replay() {
+        let (version, loader) = (create_version(), StateLoader::new());
+        for (id, tree) in version.trees().filter(|(id, _)| ![METADATA_TREE, SUBJECT_BYTES_TREE].contains(id))
+        {
+            let mut entries = Vec::new();
+            tree.range(KeyRange::ALL, Direction::Ascending)
+                .for_each(|key, value| entries.push((key.to_vec(), value)));
+            loader.add_run(id, entries).unwrap();
+        }
+        let Metadata { epoch, seq, time_ms, last_batch_id, history, .. } = *version.metadata();
+        let config = [10_000u64, 30_000, 600_000, 3_600_000, 2 << 30, 1 << 30, 600_000, 1 << 30, 512];
+        let metadata = encode_value(&(2u32, epoch, config, seq, time_ms, last_batch_id, 12_345u64, history));
+        loader.add_run(METADATA_TREE, [([0u8; 0], metadata)]).unwrap();
+        loader.add_run(SUBJECT_BYTES_TREE, [(encode_value(&Some("ann")), encode_value(&12_345u64))]).unwrap();
+
+        let loaded = loader.finish().unwrap().publish();
+        assert!((1..loaded.outcome_bytes()).contains(&loaded.large_outcome_bytes()));
+        assert_eq!(loaded.compute_hash(), version.compute_hash());
+    }
+}
