@@ -6,13 +6,14 @@ use std::path::Path;
 use procfs::process::{LimitValue, MountInfo, Process};
 use procfs::{Current, Meminfo, ProcessCGroup};
 
-/// Returns the least of the machine's memory, the limits of the process's cgroups and its `RLIMIT_DATA`,
+/// Returns the least of the machine's memory, the limits of the process's cgroups and half of its `RLIMIT_DATA`,
 /// or `None` if none of them can be read.
 pub(crate) fn read_memory_limit_bytes() -> Option<u64> {
     let process = Process::myself().ok()?;
     let machine_bytes = Meminfo::current().ok().map(|info| info.mem_total);
     let rlimit_bytes = process.limits().ok().and_then(|limits| match limits.max_data_size.soft_limit {
-        LimitValue::Value(size_bytes) => Some(size_bytes),
+        // It also counts the address space that interpreters and stacks reserve and never touch.
+        LimitValue::Value(size_bytes) => Some(size_bytes / 2),
         LimitValue::Unlimited => None,
     });
     let cgroup_bytes = (process.mountinfo().ok().zip(process.cgroups().ok()))

@@ -83,6 +83,10 @@ async fn large_mutation_survives_a_lost_connection_and_a_dropped_client() {
     let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
     peer.echo_mutation().await;
     assert!(reply.await.result == Ok(args));
+    let frame = peer.receive_frame().await;
+    assert!(
+        matches!(frame, Some(ClientFrame::Mutate { id: 2, lowest: 2, name, .. }) if &*name == "$acknowledge")
+    );
     assert_eq!(peer.receive_frame().await, None);
 }
 
