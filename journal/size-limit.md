@@ -37,4 +37,7 @@ otherwise kill a small node that holds no row.
 Three nodes of a development build ran with default settings, two cores each and `RLIMIT_DATA` at 4 GiB, while one client inserted rows of about 1 KB.
 At first a node took that value for its memory. The cluster refused growth at 1.5 GiB of data, with at most 2.5 GB resident. After all three were killed and restarted,
 deletes and then inserts committed. But queries failed, because a new interpreter could not map its heap: `RLIMIT_DATA` also counts 1.6 GB of
-address space that is never touched. A node now takes half of that value. A cgroup counts only touched pages. Its files are covered by unit tests, and no run had a real cgroup limit.
+address space that is never touched. A node now takes half of that value. With 6 GiB, the cluster then refused growth at 1 GiB of data and at most 1.9 GB resident,
+and queries, deletes and inserts all worked after a restart. Under the 4 GiB cap, a node of the previous release aborted after 41 s.
+
+A cgroup counts only touched pages. Its files are covered by unit tests, and no run had a real cgroup limit.
