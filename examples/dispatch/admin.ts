@@ -5,7 +5,7 @@ import { isLive, scheduleTimeout } from "./jobs";
 import { archive } from "./rooms";
 import { driverFields, drivers, jobFields, jobs, zoneFields, zones } from "./tables";
 
-const DELETION_INTERVAL_MS = 100;
+const DEFAULT_DELETION_INTERVAL_MS = 100;
 
 export const seedZones = mutation({
   args: { rows: t.array(t.object(zoneFields)) },
@@ -60,10 +60,10 @@ export const deleteOldJobs = task({
   },
 });
 
-/** Starts deleting old jobs, or changes how. */
+/** Starts deleting a batch of old jobs every `intervalMs`, or changes how. */
 export const setRetention = mutation({
-  args: retentionArgs,
-  handler(ctx, args) {
-    ctx.tasks.schedule(deleteOldJobs, args, { key: "retention", everyMs: DELETION_INTERVAL_MS });
+  args: { ...retentionArgs, intervalMs: t.int().default(DEFAULT_DELETION_INTERVAL_MS) },
+  handler(ctx, { intervalMs, ...args }) {
+    ctx.tasks.schedule(deleteOldJobs, args, { key: "retention", everyMs: intervalMs });
   },
 });

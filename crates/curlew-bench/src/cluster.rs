@@ -1,5 +1,6 @@
 //! The cluster under test, as its clients and its administrator reach it.
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use crate::{BenchError, app};
 pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const SOURCE_ADDRESSES_PER_WORKER: usize = 16;
 const TOKEN_TTL: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 /// A cluster's addresses, and the means to act as any of its users.
@@ -61,6 +63,21 @@ impl ClusterAccess {
 
     pub(crate) fn list_urls(&self) -> Vec<String> {
         self.endpoints.urls().iter().map(ToString::to_string).collect()
+    }
+
+    /// Returns the endpoints of a worker's client. Clients of a loopback cluster share many source addresses,
+    /// because Linux's search for a free port is slow past 14,000 connections from one.
+    pub(crate) fn build_client_endpoints(&self, worker_index: u32, client_index: usize) -> Endpoints {
+        let is_loopback = |host: &str| host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback());
+        let endpoints = self.endpoints.clone();
+        // Other systems have only one loopback address by default.
+        if !cfg!(target_os = "linux")
+            || !endpoints.urls().iter().all(|url| url.host_str().is_some_and(is_loopback))
+        {
+            return endpoints;
+        }
+        let host_number = 1 + client_index / endpoints.urls().len() % SOURCE_ADDRESSES_PER_WORKER;
+        endpoints.with_source_address(Ipv4Addr::new(127, 1, worker_index as u8, host_number as u8))
     }
 
     pub(crate) fn mint_token(&self, subject: &str, role: &str) -> String {

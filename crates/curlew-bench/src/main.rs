@@ -11,7 +11,7 @@ use clap::{Parser, ValueEnum};
 use curlew_bench::{
     Action, BroadcastSpec, BunOptions, Clock, FanOut, LoadShape, LocalOptions, PoolOptions, Profile,
     Transfers, Transport, ValkeyOptions, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields,
-    read_secret, run_on_urls, run_on_valkey, serve_worker,
+    read_secret, run_on_urls, run_on_valkey, search_capacity, serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -71,7 +71,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 30 for fan-out and transfer, else 60].
+    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 120 for capacity, 30 for fan-out and transfer, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -92,6 +92,9 @@ struct Arguments {
     /// The calls a second, a fifth of them writes [default: 25,000 x scale].
     #[arg(long, value_name = "N", value_parser = parse_positive)]
     calls_per_s: Option<f64>,
+    /// Multiplies the call rate alone [default: 1, but capacity searches for the highest that passes].
+    #[arg(long, value_name = "F", value_parser = parse_positive)]
+    multiple: Option<f64>,
     /// Makes max-writes hold this rate instead of searching.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     writes_per_s: Option<u32>,
@@ -134,6 +137,9 @@ struct Arguments {
     /// The secret of the cluster at --url.
     #[arg(long, value_name = "FILE", requires = "url")]
     secret_file: Option<PathBuf>,
+    /// Is read after the load, for the Unix times in seconds of the faults at --url [default: each election's].
+    #[arg(long, value_name = "FILE", requires = "url")]
+    fault_times_file: Option<PathBuf>,
     /// The curlew binary [default: $CURLEW_BIN, or the one beside this program].
     #[arg(long, value_name = "FILE")]
     curlew_binary: Option<PathBuf>,
@@ -315,6 +321,11 @@ impl Arguments {
                 self.action.is_some() || self.restart || self.seed_cache.is_some(),
                 profile.is_some(),
             ),
+            (
+                "--multiple or --fault-times-file",
+                self.multiple.is_some() || self.fault_times_file.is_some(),
+                profile.is_some(),
+            ),
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
@@ -379,6 +390,8 @@ impl Arguments {
             calls_per_s: self.calls_per_s.unwrap_or(scaled.calls_per_s),
             duration: self.duration_s.map_or(scaled.duration, Duration::from_secs_f64),
             shape: self.writes_per_s.map_or(scaled.shape, LoadShape::Writes),
+            multiple: self.multiple.unwrap_or(1.0),
+            fault_times_file: self.fault_times_file.clone(),
             has_table_access: self.table_access,
             worker_count: self.workers,
             host_addresses: self.remote_workers.clone(),
@@ -458,7 +471,12 @@ impl Arguments {
             return Ok((summary.fields, summary.violations));
         };
         let workload = self.build_workload(profile)?;
+        let is_capacity_search = profile == Profile::Capacity && self.multiple.is_none();
         let summary = match &self.secret_file {
+            Some(_) if is_capacity_search => {
+                anyhow::bail!("capacity needs --multiple with --url, because each run needs an empty cluster")
+            }
+            None if is_capacity_search => search_capacity(&workload, &binary, options).await?,
             Some(secret_file) => run_on_urls(&workload, &self.url, secret_file, &binary).await?,
             None => profile.run_locally(&workload, &binary, options).await?,
         };

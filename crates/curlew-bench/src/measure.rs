@@ -228,15 +228,20 @@ impl<'a> Measurer<'a> {
         latencies
     }
 
-    /// Returns the longest time without an answer from a newer record in `interval_us`, and after each crash.
-    pub fn measure_stalls_us(&self, interval_us: &Range<u64>, crashes_us: &[u64]) -> (u64, Vec<u64>) {
+    /// Returns the ascending times at which a write was answered from a newer record than all earlier ones.
+    pub fn list_progress_times_us(&self) -> Vec<u64> {
         let writes = self.history.writes.iter();
         let mut answers: Vec<_> =
             writes.filter_map(|write| Some((write.received_us, write.outcome.get_seq()?))).collect();
         answers.par_sort_unstable();
         // A lagging node's answers to older writes must not hide that nothing new commits.
         answers.dedup_by(|later, newest| later.1 <= newest.1);
-        let mut times_us: Vec<u64> = answers.into_iter().map(|(received_us, _)| received_us).collect();
+        answers.into_iter().map(|(received_us, _)| received_us).collect()
+    }
+
+    /// Returns the longest time without an answer from a newer record in `interval_us`, and after each crash.
+    pub fn measure_stalls_us(&self, interval_us: &Range<u64>, crashes_us: &[u64]) -> (u64, Vec<u64>) {
+        let mut times_us = self.list_progress_times_us();
         if times_us.first().is_none_or(|first_us| *first_us > interval_us.start) {
             times_us.insert(0, interval_us.start);
         }

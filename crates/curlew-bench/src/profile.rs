@@ -39,6 +39,8 @@ const CHECKPOINT_INSTALL_MESSAGE: &str = "installing a checkpoint";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Profile {
+    /// A multiple of the peak load, with the leader killed midway and left down.
+    Capacity,
     /// The peak load, without faults.
     Peak,
     /// The peak load while the leader is killed, and then a fifth of the clients are disconnected.
@@ -115,6 +117,7 @@ impl Profile {
     /// Returns the profile's workload at `scale`, for its default duration.
     pub fn build_workload(self, scale: f64) -> Workload {
         let (shape, duration_s) = match self {
+            Self::Capacity => (LoadShape::Capacity, 120),
             Self::Peak => (LoadShape::Steady, 60),
             Self::Failover => (LoadShape::MassDisconnect, 600),
             Self::MaxWrites => (LoadShape::WriteSearch, 60),
@@ -139,8 +142,10 @@ impl Profile {
         options: &LocalOptions,
     ) -> Result<Summary, BenchError> {
         workload.build_dataset_spec(0)?;
-        let has_own_faults =
-            matches!(self, Self::CatchUp | Self::TimerBurst | Self::Gps | Self::RollingRestart);
+        let has_own_faults = matches!(
+            self,
+            Self::Capacity | Self::CatchUp | Self::TimerBurst | Self::Gps | Self::RollingRestart
+        );
         require_option(
             options.kill_count.is_none() || !has_own_faults,
             "the profile schedules its own faults, so it takes no number of kills".to_owned(),
@@ -182,6 +187,7 @@ impl Profile {
         run_on_cluster(workload, &mut cluster, async |cluster, timeline| {
             let faults = async {
                 match self {
+                    Self::Capacity => keep_leader_down(cluster, timeline).await,
                     Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
                     Self::TimerBurst => {
                         kill_leader_during_burst(cluster, timeline, workload.task_count).await
@@ -269,6 +275,17 @@ async fn find_follower(
     Ok((leader_index + offset) % cluster.nodes().len())
 }
 
+/// Kills the leader midway, and restarts it only after the load, so that its state can be compared.
+async fn keep_leader_down(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+    timeline.sleep_until_fraction(0.5).await;
+    let (index, _) = timeline.access.wait_for_leader().await?;
+    timeline.record_crash();
+    cluster.nodes_mut()[index].kill()?;
+    timeline.sleep_until_fraction(1.0).await;
+    tokio::time::sleep(LAST_ANSWER_DELAY).await;
+    start_and_catch_up(cluster, timeline, index).await
+}
+
 /// Kills a follower as the warm-up starts, and restarts it after the load.
 async fn keep_follower_down(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
     let index = find_follower(cluster, timeline, 1).await?;
@@ -321,6 +338,7 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     timeline.sleep_until_fraction(PAUSE_FRACTIONS[0]).await;
     let index = find_follower(cluster, timeline, 1).await?;
     let install_count = count_checkpoint_installs(cluster, index)?;
+    timeline.record_crash();
     cluster.nodes_mut()[index].pause()?;
     // The follower's socket still takes some records, but not those of several seconds.
     tokio::time::sleep(MIN_PAUSE / 3).await;
@@ -335,6 +353,7 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     timeline.sleep_until_fraction(WIPE_FRACTION).await;
     let index = find_follower(cluster, timeline, 2).await?;
     let install_count = count_checkpoint_installs(cluster, index)?;
+    timeline.record_crash();
     cluster.wipe_node(index)?;
     start_and_catch_up(cluster, timeline, index).await?;
     require_checkpoint_install(cluster, timeline, index, install_count)

@@ -16,6 +16,7 @@ use crate::caller::Caller;
 use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
+use crate::fault_cost::read_fault_times;
 use crate::pool::{PoolOptions, WorkerPool};
 use crate::search::{RateSearch, STEP_COUNT};
 use crate::timeline::{Observations, Timeline};
@@ -30,10 +31,11 @@ pub(crate) const START_DELAY_US: u64 = 100_000;
 /// each live job this multiple of the time that a finished one took, and at least the minimum.
 const LIVE_SEEDING_COST_FACTOR: u64 = 3;
 const MIN_LIVE_SEEDING_COST_US: u64 = 60;
-/// The application deletes one batch of old jobs ten times a second. This many seconds' worth of new
-/// jobs per batch lets it catch up at twice their rate.
-const DELETION_BATCH_S: f64 = 0.2;
-const MAX_DELETION_BATCH_SIZE: f64 = 1_000.0;
+/// The application deletes old jobs in batches, which can catch up at this multiple of the rate of creation.
+const DELETION_RATE_FACTOR: f64 = 2.0;
+const MAX_DELETION_INTERVAL_MS: f64 = 100.0;
+/// Above the peak's rate, batches become more frequent instead of larger.
+const MAX_DELETION_BATCH_SIZE: f64 = 200.0;
 
 /// Runs `workload` on `cluster`, which must be empty, while `inject_faults` runs.
 ///
@@ -81,7 +83,11 @@ pub async fn run_on_urls(
     workload.build_dataset_spec(0)?;
     access.deploy_sources(curlew_binary, &edit_sources(workload.get_source_edits())).await?;
     let mut run = Run::prepare(workload, access, urls.to_vec(), Vec::new()).await?;
-    let observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
+    let mut observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
+    if let Some(path) = &workload.fault_times_file {
+        observations.crashes_us = read_fault_times(path)?;
+    }
+    observations.detects_faults = observations.crashes_us.is_empty();
     run.finish(observations).await
 }
 
@@ -227,9 +233,13 @@ impl<'a> Run<'a> {
         workers.run_phase("seeding live jobs", Command::SeedLiveJobs { live_origin_ms }).await?;
         let dataset = Dataset::new(DatasetSpec { live_origin_ms, ..spec });
 
+        let deletions_per_ms = workload.get_creation_rate() * DELETION_RATE_FACTOR / 1_000.0;
+        let interval_ms =
+            (MAX_DELETION_BATCH_SIZE / deletions_per_ms).round().clamp(1.0, MAX_DELETION_INTERVAL_MS);
         let retention = json!({
             "retentionMs": dataset.compute_history_span_ms() + clock.read_ms() - spec.seeded_at_ms,
-            "batchSize": (workload.get_creation_rate() * DELETION_BATCH_S).ceil().min(MAX_DELETION_BATCH_SIZE) as u32,
+            "batchSize": (deletions_per_ms * interval_ms).ceil() as u32,
+            "intervalMs": interval_ms as u32,
         });
         require_success("setRetention", admin.mutate("setRetention", encode_arguments(&retention)).await)?;
 
@@ -257,6 +267,11 @@ impl<'a> Run<'a> {
             burst_us: spec.has_timer_burst.then_some(spec.live_origin_ms * 1_000),
             observations: Default::default(),
         };
+        if self.workload.shows_progress {
+            let [start_s, end_s] =
+                [timeline.measured_us.start, timeline.measured_us.end].map(|time_us| time_us as f64 / 1e6);
+            eprintln!("the measured time is from Unix time {start_s:.3} to {end_s:.3}");
+        }
         let hot_process_ids = self.hot_room.iter().flat_map(|hot_room| hot_room.workers.list_process_ids());
         timeline.observations.borrow_mut().generator.process_ids =
             hot_process_ids.chain(self.workers.list_process_ids()).collect();

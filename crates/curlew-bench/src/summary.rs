@@ -1,29 +1,33 @@
 //! The summary of a run. Its field names are stable, because versions are compared by them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use crate::Workload;
 use crate::broadcast::{BroadcastResults, ListenerResults};
+use crate::capacity::{CapacityAttempt, meets_capacity_rule};
 use crate::check::{Verdict, Violations};
+use crate::fault_cost::{compute_fault_costs, detect_leader_failures};
 use crate::latency::Latencies;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
 use crate::search::MAX_WRITE_P99_US;
 use crate::series::Series;
+use crate::threads::{ProcessClass, ThreadCores};
 use crate::timeline::Observations;
-use crate::usage::compute_trend;
+use crate::usage::{compute_trend, round_cores};
 use crate::worker::traffic::LoadStep;
 use crate::worker::{LoadPlan, WorkerResults};
+use crate::{LoadShape, Workload};
 
 /// How long after an action the `around_action_delivery` percentiles go on.
 const AFTER_ACTION_US: u64 = 1_000_000;
 
 /// The p99 of the generator's own delay in sending, past which it counts as saturated.
 const MAX_SEND_LAG_P99_MS: f64 = 5.0;
-/// The same for its delay in reading a broadcast: a tenth of the time that a delivery may take.
+/// The same for its delay in reading its sockets: a tenth of the time that a delivery may take.
 const MAX_READ_LAG_P99_MS: f64 = 10.0;
 
 /// What `fan-out` and `hot-room` report of their listeners. `docs/benchmark.md` defines each field.
@@ -78,12 +82,15 @@ pub struct StepSummary {
 pub struct Summary {
     /// It comes first, so that the end of a printed summary has the other figures.
     pub series: Option<Series>,
+    pub thread_cores: Vec<ThreadCores>,
     pub seed: u64,
+    pub start_unix_s: f64,
     pub duration_s: f64,
     pub row_count: u32,
     pub task_count: u32,
     pub connection_count: u32,
     pub worker_count: u32,
+    pub multiple: Option<f64>,
     pub violation_count: u64,
     pub unchecked_count: u64,
     pub late_share: Option<f64>,
@@ -91,6 +98,11 @@ pub struct Summary {
     pub late_share_driver: Option<f64>,
     pub late_share_hot: Option<f64>,
     pub late_share_surviving: Option<f64>,
+    pub late_seconds: Vec<f64>,
+    pub remaining_late_share: Option<f64>,
+    pub capacity_passed: Option<bool>,
+    pub capacity_multiple: Option<f64>,
+    pub attempts: Vec<CapacityAttempt>,
     pub writes_per_s: f64,
     pub commits_per_s: f64,
     pub reads_per_s: f64,
@@ -117,6 +129,7 @@ pub struct Summary {
     pub election_count: usize,
     pub gap_count: usize,
     pub server_cores: Option<f64>,
+    pub class_cores: BTreeMap<ProcessClass, f64>,
     pub max_rss_bytes: Option<u64>,
     pub steady_rss_bytes: Option<u64>,
     pub checkpoint_rss_bytes: Option<u64>,
@@ -131,6 +144,8 @@ pub struct Summary {
     #[serde(flatten)]
     pub hot_room: Option<BroadcastSummary>,
     pub generator_cores: Option<f64>,
+    pub worker_cores: f64,
+    pub max_worker_cores: f64,
     pub generator_saturated: bool,
     pub clock_error_bound_ms: Option<f64>,
     pub steps: Vec<StepSummary>,
@@ -164,7 +179,7 @@ fn summarize_search(measurer: &Measurer<'_>, observations: &Observations) -> (Ve
             failed_write_count: writes.failed_count,
             admitted_write_p99_ms: writes.answered_latencies.get_quantile_ms(0.99),
             send_lag_p99_ms: writes.send_lags.get_quantile_ms(0.99)?,
-            server_cores: observations.servers.compute_core_count(&interval_us),
+            server_cores: observations.compute_server_cores(&interval_us),
             is_sustained: !has_aborted && write_p99_ms <= convert_to_ms(MAX_WRITE_P99_US),
         };
         Some((summary, interval_us))
@@ -197,18 +212,25 @@ impl Summary {
         let task_lateness = measurer.measure_task_lateness(&interval_us);
         let mut read_latencies = results.read_latencies.clone();
         read_latencies.record_failures(results.failed_read_count);
-        let (max_stall_us, crash_stalls_us) =
-            measurer.measure_stalls_us(&interval_us, &observations.crashes_us);
+        let crashes_us = if observations.detects_faults {
+            detect_leader_failures(
+                &measurer,
+                &Vec::from_iter(observations.leader_terms.values().skip(1).copied()),
+            )
+        } else {
+            observations.crashes_us.clone()
+        };
+        let costs = compute_fault_costs(&deliveries, &interval_us, &crashes_us);
+        let is_capacity = workload.shape == LoadShape::Capacity;
+        let (max_stall_us, crash_stalls_us) = measurer.measure_stalls_us(&interval_us, &crashes_us);
         let mut sorted_stalls_us = crash_stalls_us.clone();
         sorted_stalls_us.sort_unstable();
         let checkpoints_us = &observations.checkpoints_us;
         let is_in_checkpoint =
             |time_us| checkpoints_us.iter().any(|checkpoint_us| checkpoint_us.contains(&time_us));
         let mut summary = Self {
-            series: (!plan.is_search)
-                .then(|| Series::new(&measurer, &deliveries, &interval_us, &observations.crashes_us)),
-            crash_times_s: observations
-                .crashes_us
+            series: (!plan.is_search).then(|| Series::new(&measurer, &deliveries, &interval_us, &crashes_us)),
+            crash_times_s: crashes_us
                 .iter()
                 .map(|time_us| (*time_us as f64 - interval_us.start as f64) / 1e6)
                 .collect(),
@@ -224,6 +246,18 @@ impl Summary {
                 .max()
                 .map(convert_to_ms),
             seed: workload.seed,
+            start_unix_s: plan.measured_us.start as f64 / 1e6,
+            multiple: (is_capacity || workload.multiple != 1.0).then_some(workload.multiple),
+            late_seconds: costs.late_seconds,
+            remaining_late_share: costs.remaining_late_share.filter(|_| !crashes_us.is_empty()),
+            capacity_passed: is_capacity.then(|| {
+                verdict.violations.count_all() == 0
+                    && meets_capacity_rule(&deliveries, &interval_us, &crashes_us)
+            }),
+            class_cores: observations.threads.sum_class_cores(&interval_us),
+            thread_cores: observations.threads.list_busy_threads(&interval_us),
+            worker_cores: round_cores(results.worker_cores.iter().sum()),
+            max_worker_cores: round_cores(results.worker_cores.iter().copied().fold(0.0, f64::max)),
             duration_s: workload.duration.as_secs_f64(),
             row_count: workload.row_count,
             task_count: workload.task_count,
@@ -248,9 +282,10 @@ impl Summary {
                 ("delivery", &deliveries.latencies),
                 ("task_lateness", &task_lateness),
                 ("send_lag", &writes.send_lags),
+                ("read_lag", &results.read_lags),
             ]),
             max_write_stall_ms: convert_to_ms(max_stall_us),
-            crash_count: observations.crashes_us.len(),
+            crash_count: crashes_us.len(),
             crash_write_stalls_ms: crash_stalls_us.into_iter().map(convert_to_ms).collect(),
             median_crash_write_stall_ms: sorted_stalls_us
                 .get(sorted_stalls_us.len() / 2)
@@ -261,7 +296,7 @@ impl Summary {
             mass_resume_ms: measurer.measure_mass_resume_us().map(convert_to_ms),
             election_count: observations.leader_terms.len().saturating_sub(1),
             gap_count: results.history.listeners.iter().map(|listener| listener.gaps.len()).sum(),
-            server_cores: observations.servers.compute_core_count(&interval_us),
+            server_cores: observations.compute_server_cores(&interval_us),
             max_rss_bytes: observations.servers.max_rss_bytes,
             rss_bytes_per_connection: observations.rss_bytes_per_connection,
             gateway_rss_bytes_per_connection: observations
@@ -270,7 +305,10 @@ impl Summary {
             memory_trends: list_memory_trends(observations, &interval_us),
             hot_listener_count: workload.hot_room.as_ref().map(|spec| spec.listener_count),
             generator_cores: observations.generator.compute_core_count(&interval_us),
-            generator_saturated: is_generator_saturated(&writes.send_lags, None),
+            generator_saturated: is_generator_saturated(
+                &writes.send_lags,
+                Some(&results.read_lags).filter(|_| !plan.is_search),
+            ),
             clock_error_bound_ms: results.history.clock_error_us.map(convert_to_ms),
             steps,
             violations: verdict.violations.clone(),

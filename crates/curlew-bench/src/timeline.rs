@@ -2,7 +2,7 @@
 //! the machine.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_launcher::{LocalCluster, ServerProcess};
@@ -10,9 +10,10 @@ use curlew_protocol::link::NodeStatus;
 
 use crate::Clock;
 use crate::checkpoints::CheckpointWatcher;
-use crate::cluster::ClusterAccess;
+use crate::cluster::{ClusterAccess, find_leader};
 use crate::history::{Isolation, NodeIndex};
-use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes};
+use crate::threads::{ProcessClass, THREAD_SAMPLE_INTERVAL, ThreadUsage, read_threads};
+use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes, round_cores};
 use crate::worker::traffic::LoadStep;
 
 #[derive(Default)]
@@ -20,8 +21,14 @@ pub(crate) struct Observations {
     pub crashes_us: Vec<u64>,
     pub catch_ups_us: Vec<u64>,
     pub isolations: Vec<Isolation>,
-    /// The terms in which some node knew a leader.
-    pub leader_terms: BTreeSet<u64>,
+    /// Whether faults come from outside at unknown times, so that the elections must reveal them.
+    pub detects_faults: bool,
+    /// The terms in which some node knew a leader, each with when that was first seen.
+    pub leader_terms: BTreeMap<u64, u64>,
+    pub leader_index: Option<usize>,
+    /// In the order of the nodes.
+    pub node_process_ids: Vec<Option<u32>>,
+    pub threads: ThreadUsage,
     pub servers: ProcessUsage,
     pub generator: ProcessUsage,
     /// The times and sizes of the samples of the kernel's TCP memory.
@@ -40,6 +47,27 @@ pub(crate) struct Observations {
     pub checkpoints_us: Vec<Range<u64>>,
     /// The steps of a search, each with whether it ended early.
     pub search_steps: Vec<(LoadStep, bool)>,
+}
+
+impl Observations {
+    /// Returns the cores that the local servers and the kernel's threads used in `interval_us`.
+    pub fn compute_server_cores(&self, interval_us: &Range<u64>) -> Option<f64> {
+        let kernel_cores = self.threads.sum_class_cores(interval_us).remove(&ProcessClass::Kernel);
+        Some(round_cores(self.servers.compute_core_count(interval_us)? + kernel_cores.unwrap_or(0.0)))
+    }
+
+    fn list_classified_processes(&self) -> Vec<(ProcessClass, u32)> {
+        let classify_server =
+            |id: &u32| match self.node_process_ids.iter().position(|node| *node == Some(*id)) {
+                Some(index) if self.leader_index == Some(index) => (ProcessClass::Leader, *id),
+                Some(_) => (ProcessClass::Follower, *id),
+                None => (ProcessClass::Gateway, *id),
+            };
+        // The peer's servers are neither nodes nor gateways.
+        let servers = self.servers.process_ids.iter().filter(|_| !self.node_process_ids.is_empty());
+        let generators = self.generator.process_ids.iter().map(|id| (ProcessClass::Generator, *id));
+        servers.map(classify_server).chain(generators).collect()
+    }
 }
 
 /// Tells a fault injector when the load runs, and records what the injector does.
@@ -92,11 +120,30 @@ impl Timeline {
     /// after starting one.
     pub fn watch_processes(&self, cluster: &LocalCluster) {
         let servers = cluster.nodes().iter().chain(cluster.gateways());
-        self.observations.borrow_mut().servers.process_ids = servers.filter_map(ServerProcess::pid).collect();
+        let mut observations = self.observations.borrow_mut();
+        observations.servers.process_ids = servers.filter_map(ServerProcess::pid).collect();
+        observations.node_process_ids = cluster.nodes().iter().map(ServerProcess::pid).collect();
     }
 
     /// Samples the statuses and the watched processes. Never returns.
     pub(crate) async fn monitor_cluster(&self) -> std::convert::Infallible {
+        tokio::select! {
+            never = self.monitor_statuses() => never,
+            never = self.monitor_threads() => never,
+        }
+    }
+
+    async fn monitor_threads(&self) -> std::convert::Infallible {
+        loop {
+            let processes = self.observations.borrow().list_classified_processes();
+            let readings = tokio::task::spawn_blocking(move || read_threads(&processes)).await;
+            let time_us = self.clock.read_us();
+            self.observations.borrow_mut().threads.record_sample(time_us, readings.unwrap_or_default());
+            tokio::time::sleep(THREAD_SAMPLE_INTERVAL).await;
+        }
+    }
+
+    async fn monitor_statuses(&self) -> std::convert::Infallible {
         loop {
             let statuses = self.access.list_statuses().await;
             self.record_sample(&statuses);
@@ -107,7 +154,11 @@ impl Timeline {
     fn record_sample(&self, statuses: &[Option<NodeStatus>]) {
         let mut observations = self.observations.borrow_mut();
         let with_leader = statuses.iter().flatten().filter(|status| status.leader.is_some());
-        observations.leader_terms.extend(with_leader.map(|status| status.term));
+        for status in with_leader {
+            observations.leader_terms.entry(status.term).or_insert(self.clock.read_us());
+        }
+        observations.leader_index =
+            find_leader(statuses).map(|(index, _)| index).or(observations.leader_index);
         observations.servers.record_sample(self.clock.read_us());
         observations
             .tcp_memory_samples

@@ -54,7 +54,7 @@ impl ProcessUsage {
         let mut samples = self.samples.iter().filter(|sample| interval_us.contains(&sample.time_us));
         let (first, last) = (samples.next()?, samples.next_back()?);
         let core_count = (last.cpu_time_s - first.cpu_time_s) * 1e6 / (last.time_us - first.time_us) as f64;
-        self.max_rss_bytes.map(|_| (core_count * 100.0).round() / 100.0)
+        self.max_rss_bytes.map(|_| round_cores(core_count))
     }
 
     /// Returns the most that one process held at a time that `is_included`.
@@ -96,15 +96,39 @@ pub(crate) fn sum_rss_bytes(process_ids: &[u32]) -> Option<u64> {
     sizes.sum::<Option<u64>>().filter(|rss_bytes| *rss_bytes > 0)
 }
 
+/// Rounds `core_count` to two decimals.
+pub(crate) fn round_cores(core_count: f64) -> f64 {
+    (core_count * 100.0).round() / 100.0
+}
+
+/// Fields of a process's or thread's `stat` file in `/proc`.
+pub(crate) struct ProcessStat {
+    pub name: String,
+    pub parent_id: u32,
+    pub cpu_time_s: f64,
+    rss_bytes: u64,
+}
+
+impl ProcessStat {
+    pub fn read(path: &str) -> Option<Self> {
+        let text = std::fs::read_to_string(path).ok()?;
+        let (name, fields) = text.split_once('(')?.1.rsplit_once(')')?;
+        let fields: Vec<&str> = fields.split_whitespace().collect();
+        // proc_pid_stat(5) numbers the fields from 1, and the name is the second.
+        let parse_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let tick_count = parse_field(14)? + parse_field(15)?;
+        Some(Self {
+            name: name.to_owned(),
+            parent_id: parse_field(4)? as u32,
+            cpu_time_s: tick_count as f64 / rustix::param::clock_ticks_per_second() as f64,
+            rss_bytes: parse_field(24)? * rustix::param::page_size() as u64,
+        })
+    }
+}
+
 /// Returns a process's CPU time in seconds and its resident bytes, where `/proc` has them.
 fn read_process_usage(process_id: u32) -> Option<(f64, u64)> {
-    let text = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
-    // proc_pid_stat(5) numbers the fields from 1, and the command name, which ends at `)`, is the second.
-    let parse_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    let cpu_time_s =
-        (parse_field(14)? + parse_field(15)?) as f64 / rustix::param::clock_ticks_per_second() as f64;
-    Some((cpu_time_s, parse_field(24)? * rustix::param::page_size() as u64))
+    ProcessStat::read(&format!("/proc/{process_id}/stat")).map(|stat| (stat.cpu_time_s, stat.rss_bytes))
 }
 
 /// Returns the memory of all TCP sockets of the machine, the clients' and other programs' included.

@@ -55,6 +55,8 @@ pub enum LoadShape {
     Writes(u32),
     /// Ten times the calls. The added writes are location updates.
     Gps,
+    /// Nothing, but the summary says whether the run meets the rule of the capacity.
+    Capacity,
     /// There is no warm-up, and the load ends when the fault injector returns, or else after the duration.
     UntilFaultsEnd,
 }
@@ -72,6 +74,8 @@ pub struct Workload {
     pub connection_count: u32,
     /// The calls a second, a fifth of them writes. A search starts at those writes.
     pub calls_per_s: f64,
+    /// Multiplies `calls_per_s`. Jobs live that much shorter, so that as many are live.
+    pub multiple: f64,
     /// The measured time, which follows a warm-up of 3 s.
     pub duration: Duration,
     /// How the load varies.
@@ -88,6 +92,8 @@ pub struct Workload {
     pub host_addresses: Vec<String>,
     /// If the cluster already holds the zones, drivers and finished jobs, their `seeded_at_ms`.
     pub preseeded_at_ms: Option<u64>,
+    /// With a cluster that others disturb, a file that holds the Unix times of the faults once the load has ended.
+    pub fault_times_file: Option<PathBuf>,
     /// Whether to print progress to standard error.
     pub shows_progress: bool,
 }
@@ -102,6 +108,8 @@ impl Workload {
             task_count: scale_count(FULL_TASK_COUNT),
             connection_count: scale_count(FULL_CONNECTION_COUNT),
             calls_per_s: FULL_CALLS_PER_S * scale,
+            multiple: 1.0,
+            fault_times_file: None,
             duration,
             shape: LoadShape::Steady,
             hot_room: None,
@@ -125,7 +133,7 @@ impl Workload {
 
     /// Returns the peak's writes a second.
     pub(crate) fn get_write_rate(&self) -> f64 {
-        self.calls_per_s * WRITE_SHARE
+        self.calls_per_s * self.multiple * WRITE_SHARE
     }
 
     /// Returns the jobs that the peak creates each second.
@@ -135,9 +143,8 @@ impl Workload {
 
     /// Returns the number of workers. Each needs a dashboard, through which it creates jobs.
     pub(crate) fn count_workers(&self) -> u32 {
-        let LoadStep { writes_per_s, extra_moves_per_s, reads_per_s, .. } = self.build_step(0..0);
         let factor = if self.shape == LoadShape::WriteSearch { SEARCH_CAPACITY_FACTOR } else { 1.0 };
-        let peak_calls_per_s = (writes_per_s + extra_moves_per_s + reads_per_s) * factor;
+        let peak_calls_per_s = self.build_step(0..0).sum_call_rates() * factor;
         let for_rate =
             ((peak_calls_per_s / WORKER_RATE_UNIT_PER_S).sqrt().ceil() as u32).min(MAX_WORKERS_FOR_RATE);
         let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
@@ -163,7 +170,8 @@ impl Workload {
 
     /// Checks the parameters, and returns the dataset's for a run that is seeded at `now_ms`.
     pub(crate) fn build_dataset_spec(&self, now_ms: u64) -> Result<DatasetSpec, BenchError> {
-        let Self { row_count, task_count, connection_count, calls_per_s, .. } = *self;
+        let Self { row_count, task_count, connection_count, .. } = *self;
+        let calls_per_s = self.calls_per_s * self.multiple;
         require_option(
             (MIN_CONNECTION_COUNT..=MAX_CONNECTION_COUNT).contains(&connection_count),
             format!(
@@ -213,7 +221,8 @@ impl Workload {
 
     /// Returns the load during `interval_us`, or that of a search's first step.
     fn build_step(&self, interval_us: Range<u64>) -> LoadStep {
-        let (writes, reads) = (self.get_write_rate(), self.calls_per_s - self.get_write_rate());
+        let (writes, reads) =
+            (self.get_write_rate(), self.calls_per_s * self.multiple - self.get_write_rate());
         let (writes_per_s, extra_moves_per_s, reads_per_s) = match self.shape {
             LoadShape::WriteSearch => (writes, 0.0, 0.0),
             LoadShape::Writes(writes_per_s) => (writes_per_s.into(), 0.0, 0.0),

@@ -125,6 +125,24 @@ fn max_writes_searches_or_holds_a_rate() {
 }
 
 #[test]
+fn capacity_multiplies_the_calls_and_charges_the_leaders_death() {
+    let summary = run_benchmark(&format!(
+        "capacity {SMALL_SIZE} --calls-per-s 100 --multiple 5 --duration-s 4 --nodes 3 --gateways 1"
+    ));
+    assert!(summary["reads_per_s"].as_f64() > Some(300.0), "{summary}");
+    assert_eq!(summary["late_seconds"].as_array().map(Vec::len), Some(1), "{summary}");
+    assert!(
+        summary["capacity_passed"].is_boolean() && summary["remaining_late_share"].is_number(),
+        "{summary}"
+    );
+    if cfg!(target_os = "linux") {
+        for class in ["leader", "follower", "gateway", "generator"] {
+            assert!(summary["class_cores"][class].is_number(), "{class} is missing from {summary}");
+        }
+    }
+}
+
+#[test]
 fn gps_multiplies_the_calls_while_a_node_is_down() {
     let summary = run_benchmark(&format!("gps {SMALL_SIZE} --calls-per-s 100 --duration-s 3 --nodes 3"));
     assert!(summary["writes_per_s"].as_f64() > Some(120.0), "{summary}");

@@ -1,5 +1,6 @@
 //! The base URLs of a cluster's nodes or gateways, and the TLS settings for reaching them.
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,6 +37,7 @@ pub struct Endpoints {
     /// Each has the scheme `http` or `https`.
     urls: Arc<[Url]>,
     tls_config: Arc<ClientConfig>,
+    pub(crate) source_address: Option<Ipv4Addr>,
 }
 
 impl Endpoints {
@@ -50,7 +52,7 @@ impl Endpoints {
                 return Err(EndpointsError::NoRootCertificates);
             }
         }
-        Ok(Self { urls, tls_config: build_tls_config(roots) })
+        Ok(Self { urls, tls_config: build_tls_config(roots), source_address: None })
     }
 
     /// As [`parse`](Self::parse), but TLS trusts only `roots`.
@@ -58,7 +60,7 @@ impl Endpoints {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         roots: RootCertStore,
     ) -> Result<Self, EndpointsError> {
-        Ok(Self { urls: parse_urls(urls)?, tls_config: build_tls_config(roots) })
+        Ok(Self { urls: parse_urls(urls)?, tls_config: build_tls_config(roots), source_address: None })
     }
 
     /// As [`parse`](Self::parse), but with a `ca_file`, TLS trusts only the PEM certificates in it.
@@ -72,6 +74,12 @@ impl Endpoints {
             reason: error.to_string(),
         })?;
         Self::parse_with_roots(urls, roots)
+    }
+
+    /// Makes WebSockets to URLs with an IPv4 address connect from the local `address`. One local address
+    /// has ports for only about 28,000 connections to one destination.
+    pub fn with_source_address(self, address: Ipv4Addr) -> Self {
+        Self { source_address: Some(address), ..self }
     }
 
     /// Returns the base URLs, with the scheme `http` or `https`. There is at least one.

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::net::Ipv4Addr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -10,7 +11,7 @@ use curlew_protocol::parts::FrameAssembler;
 use curlew_protocol::{CodecError, Encoding};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tungstenite::client::IntoClientRequest;
@@ -81,7 +82,14 @@ impl Socket {
         let mut url = endpoints.build_url(index, &["v1", "ws"]);
         let host = url.host_str().expect("an HTTP URL has a host").trim_matches(['[', ']']);
         let port = url.port_or_known_default().expect("HTTP has a default port");
-        let tcp_stream = TcpStream::connect((host, port)).await?;
+        let tcp_stream = match endpoints.source_address.zip(host.parse::<Ipv4Addr>().ok()) {
+            Some((source_address, address)) => {
+                let socket = TcpSocket::new_v4()?;
+                socket.bind((source_address, 0).into())?;
+                socket.connect((address, port).into()).await?
+            }
+            None => TcpStream::connect((host, port)).await?,
+        };
         tcp_stream.set_nodelay(true)?;
         let (stream, scheme) = if is_tls(&url) {
             let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;

@@ -188,7 +188,8 @@ impl Clients {
             Some(pool) => Link::Valkey(ValkeyLink::new(pool.clone(), index, subject, waker.clone())),
             None => {
                 let token = TokenSource::Fixed(self.access.mint_token(&subject, role));
-                Link::Curlew(Driver::new(self.access.endpoints.clone(), token, config))
+                let endpoints = self.access.build_client_endpoints(self.partition.index, index);
+                Link::Curlew(Driver::new(endpoints, token, config))
             }
         };
         let mut connection = Connection {

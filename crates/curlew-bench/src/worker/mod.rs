@@ -7,6 +7,7 @@ pub(crate) mod calls;
 mod clients;
 mod link;
 pub(crate) mod tables;
+mod ticks;
 pub(crate) mod traffic;
 
 use std::cmp::Reverse;
@@ -17,11 +18,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::{ADMIN_ROLE, Seq};
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use self::clients::Clients;
 use self::tables::Tables;
+use self::ticks::{CpuMeter, MIN_TICKED_CALLS_PER_S, Ticker};
 use self::traffic::{Action, LoadStep, ScheduledAction, Traffic};
 use crate::BenchError;
 use crate::app::{DriverId, JobId, Room};
@@ -31,6 +34,7 @@ use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::{ClientId, History, Outcome};
 use crate::latency::Latencies;
 use crate::pool::{Assignment, PROGRESS_INTERVAL_US, Report, WorkerContext, WorkerKind};
+use crate::workload::MAX_SOCKETS_PER_PROCESS;
 
 /// The most arrivals or connections that are handled in one turn, so that neither starves the other.
 const TURN_SIZE: usize = 64;
@@ -141,6 +145,10 @@ pub(crate) struct WorkerResults {
     pub history: History,
     pub read_latencies: Latencies,
     pub failed_read_count: u64,
+    /// For each socket that was read, how long the worker's turn had lasted by its end.
+    pub read_lags: Latencies,
+    /// Each worker's CPU use in the measured time.
+    pub worker_cores: Vec<f64>,
 }
 
 impl WorkerResults {
@@ -148,6 +156,8 @@ impl WorkerResults {
         self.history.merge(other.history);
         self.read_latencies.merge(&other.read_latencies);
         self.failed_read_count += other.failed_read_count;
+        self.read_lags.merge(&other.read_lags);
+        self.worker_cores.extend(other.worker_cores);
         self
     }
 }
@@ -167,6 +177,8 @@ pub(crate) struct Worker {
     has_aborted: bool,
     next_progress_us: u64,
     timer: SendTimer,
+    ticker: Ticker,
+    cpu_meter: CpuMeter,
     send_report: Box<dyn Fn(Report<WorkerResults>)>,
     action_buffer: Vec<ScheduledAction>,
 }
@@ -196,6 +208,7 @@ impl WorkerKind for Worker {
                     _ = commands.recv() => break,
                 }
                 if is_last {
+                    worker.clients.results.worker_cores.extend(worker.cpu_meter.compute_core_count());
                     send_report(Report::Results(Box::new(worker.clients.finish())));
                     break;
                 }
@@ -204,7 +217,11 @@ impl WorkerKind for Worker {
             }
             Ok::<(), BenchError>(())
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        // One poll reports every readable socket, so that a turn's length bounds the delay in reading.
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_io_events_per_tick(MAX_SOCKETS_PER_PROCESS as usize)
+            .enable_all()
+            .build();
         // The worker bounds its own turns. Tokio's budget would only cause spurious polls of its connections.
         runtime?.block_on(tokio::task::unconstrained(run))
     }
@@ -241,6 +258,8 @@ impl Worker {
             has_aborted: false,
             next_progress_us: 0,
             timer: SendTimer::new(clock)?,
+            ticker: Ticker::default(),
+            cpu_meter: CpuMeter::default(),
             send_report,
             action_buffer: Vec::new(),
         })
@@ -410,6 +429,19 @@ impl Worker {
         let mut future = std::pin::pin!(future);
         let mut indexes = Vec::with_capacity(TURN_SIZE);
         loop {
+            if self.traffic.as_ref().is_some_and(|traffic| traffic.get_call_rate() >= MIN_TICKED_CALLS_PER_S)
+            {
+                if let Some(output) = future.as_mut().now_or_never() {
+                    return Ok(output);
+                }
+                let start_us = self.ticker.wait_for_tick(self.clock);
+                self.perform_due_actions();
+                // Makes the runtime poll the sockets and timers, without waiting.
+                tokio::task::yield_now().await;
+                indexes.extend(std::iter::from_fn(|| self.ready_indexes.try_recv().ok()));
+                self.poll_connections(&mut indexes, start_us, TURN_SIZE);
+                continue;
+            }
             let next_us = self.perform_due_actions();
             if next_us <= self.clock.read_us() {
                 // Behind schedule, the timer below is ready at once, so the runtime would never poll sockets.
@@ -418,15 +450,26 @@ impl Worker {
             tokio::select! {
                 biased;
                 output = &mut future => return Ok(output),
-                _ = self.ready_indexes.recv_many(&mut indexes, 4 * TURN_SIZE) => {}
+                _ = self.ready_indexes.recv_many(&mut indexes, usize::MAX) => {}
                 result = self.timer.sleep_until(next_us) => result?,
             }
-            for index in indexes.drain(..) {
-                self.clients.poll_connection(index);
-                // A due call does not wait for the rest of the turn.
-                self.send_due_calls(self.clock.read_us(), 1);
+            self.poll_connections(&mut indexes, self.clock.read_us(), 1);
+        }
+    }
+
+    /// Polls and removes `indexes`, in a turn that began at `start_us`. A due call waits for at most
+    /// `batch_size` of them.
+    fn poll_connections(&mut self, indexes: &mut Vec<usize>, start_us: u64, batch_size: usize) {
+        for batch in indexes.chunks(batch_size) {
+            batch.iter().for_each(|index| self.clients.poll_connection(*index));
+            if batch.len() == batch_size {
+                self.send_due_calls(self.clock.read_us(), batch_size);
             }
         }
+        if self.clients.measured_us.contains(&start_us) {
+            self.clients.results.read_lags.record_many(self.clock.read_us() - start_us, indexes.len() as u64);
+        }
+        indexes.clear();
     }
 
     fn report_progress(&self) {
@@ -440,6 +483,9 @@ impl Worker {
         if now_us >= self.next_progress_us {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
             self.report_progress();
+            if self.clients.measured_us.contains(&now_us) {
+                self.cpu_meter.record_sample(now_us);
+            }
         }
         if self.mass_disconnect_us.take_if(|time_us| *time_us <= now_us).is_some() {
             self.clients.drop_connections(DROPPED_CLIENT_STRIDE);

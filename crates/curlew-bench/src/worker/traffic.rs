@@ -50,6 +50,13 @@ pub struct LoadStep {
     pub reads_per_s: f64,
 }
 
+impl LoadStep {
+    /// Returns all calls a second, outside a burst.
+    pub fn sum_call_rates(&self) -> f64 {
+        self.writes_per_s + self.extra_moves_per_s + self.reads_per_s
+    }
+}
+
 /// Something that a client does.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
@@ -163,6 +170,11 @@ impl Traffic {
 
     pub fn stop_load(&mut self) {
         self.step = None;
+    }
+
+    /// Returns this worker's calls a second, which are 0 without a load.
+    pub fn get_call_rate(&self) -> f64 {
+        self.step.map_or(0.0, |step| step.sum_call_rates() / f64::from(self.partition.count))
     }
 
     /// Returns an id above that of every job that this worker created.
