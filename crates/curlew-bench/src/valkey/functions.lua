@@ -8,7 +8,6 @@
 local NULL = '\192'
 local PAGE_SIZE = 20
 local TASK_BATCH_SIZE = 100
-local DELETION_INTERVAL_MS = 100
 local ARRAY_OF_2, ARRAY_OF_4, ARRAY_OF_7, ARRAY_OF_13 = '\146', '\148', '\151', '\157'
 
 local FIELD_COUNT = 13
@@ -181,7 +180,7 @@ local function delete_old_jobs(now_ms)
     if job[DRIVER_ID] then server.call('ZREM', 'byDriver:' .. job[DRIVER_ID], id) end
     retention.nextId = id + 1
   end
-  retention.dueMs = now_ms + DELETION_INTERVAL_MS
+  retention.dueMs = now_ms + retention.intervalMs
   server.call('SET', 'retention', cmsgpack.pack(retention))
   if retention.nextId > first_id then
     local data = ARRAY_OF_2 .. cmsgpack.pack(retention.nextId - 1, now_ms)
