@@ -38,10 +38,30 @@ Not patched:
 
 - Leaks, and a reference count on the failure path of `JS_NewObjectFrom`, which Curlew does not call. The snapshot resets the heap.
 - A greedy quantifier's 24 bytes for each matched character. It can pass the memory limit, but gives no wrong result.
-- Parameters that a default value's closure shares with the body. The proposed correction changes variable resolution in six places.
-- Several labels on one loop, which is a syntax error and so refuses the deploy.
-- The order of getters and traps, and missing exceptions, in `Object.defineProperties`, `Object.isFrozen`, `groupBy`,
-  `Set.prototype.difference`, `Array.from`, `sort` and the typed array constructors. These were read about and not reproduced.
+- `for await` closes an iterator whose `next` has rejected. A correction needs a new opcode, and procedures cannot await.
+- In sloppy code, `with (o) f?.()` fails, and `eval("var a")` assigns to a parameter `a` of a function with default values in
+  place of shadowing it. Bundles are strict.
+- A few invalid programs are accepted, such as `1 + [a] = [1]`. The bundler's parser refuses them first.
+
+## The second set of patches
+
+The first set left parameters, labels and the order of getters as documented deviations. About 95 one-line probes, chosen from the
+titles of quickjs-ng's pull requests, ran in the engine (under AddressSanitizer) and in Node 20. The patches follow the specification's
+steps. Three probes were wrong in code that an application could well contain, and reading the source found the last one:
+
+| Code | Before | Correct |
+|---|---|---|
+| `(function (a, read = () => a) { a = 2; return read() })(1)` | 1 | 2 |
+| `proxy.length = 1`, for an array's proxy that forwards `defineProperty` | `TypeError` | It truncates |
+| `Object.freeze([1, 2]).sort()` | No error | `TypeError` |
+| `words.set(bytes)`, for views of one buffer | It read what it had overwritten | A copy |
+
+The first patch for parameters kept the body's copy of a destructured parameter and redirected the lookup by name. That failed,
+because the scope chain finds the copy earlier. The copy now exists only if the body declares it.
+
+Every added line of the first set was compared with the 400 newest upstream commits and pull requests that change `quickjs.c`. No patch
+was a copy. One two-line hunk of `array-length.patch` was the same as upstream's, and was rewritten. `array-buffer.patch` shares two
+one-word corrections with upstream (`memmove`, `RangeError`), and three other patches share a single statement.
 
 ## The comparison with Node
 

@@ -130,3 +130,192 @@ fn json_source_text() {
         r#""1""#,
     )]);
 }
+
+#[test]
+fn parameter_scope() {
+    check_scripts(&[
+        ("(function (a, read = () => a) { a = 2; return read() })(1)", "2"),
+        ("(function (a, add = () => a++) { add(); return [a, (() => a)()] })(1)", "[2,2]"),
+        ("(function (a, b = (a = 5)) { return a })(1)", "5"),
+        ("(({ a }, read = () => a) => { a = 2; return read() })({ a: 1 })", "2"),
+        ("(function (a, b = (a = 5), read = () => a) { var a; return [a++, a, read()] })(1)", "[5,6,5]"),
+        (
+            "(function (a, read = () => a) { function a() {} return [typeof a, read()] })(1)",
+            r#"["function",1]"#,
+        ),
+        ("(function (a, read = () => a) { eval('a = 2'); (() => eval('a++'))(); return read() })(1)", "3"),
+        ("(function* (a, read = () => a) { a = 2; yield read() })(1).next().value", "2"),
+        ("(function (a = b, b) {})()", "!procedure_failed: ReferenceError"),
+        ("Function('{ a }', 'b = 1', 'let a')", "!procedure_failed: SyntaxError"),
+    ]);
+}
+
+#[test]
+fn loop_labels() {
+    check_scripts(&[
+        (
+            "const log = []; a: b: c: for (const i of [1, 2]) { d: e: for (;;) { log.push(i); continue a } } log",
+            "[1,2]",
+        ),
+        ("Function('a: b: { for (;;) continue a }')", "!procedure_failed: SyntaxError"),
+    ]);
+}
+
+#[test]
+fn object_reflection() {
+    check_scripts(&[
+        (
+            "const o = {}; try { Object.defineProperties(o, { a: { value: 1 }, b: 2 }) } catch {} 'a' in o",
+            "false",
+        ),
+        (
+            "Reflect.ownKeys(Object.defineProperties({}, { get a() { delete this.b; return {} }, b: {}, c: {} }))",
+            r#"["a","c"]"#,
+        ),
+        (
+            "[Object.isFrozen(new Proxy({}, { ownKeys() { throw 1 } })), Object.isSealed(Object.seal([1]))]",
+            "[false,true]",
+        ),
+    ]);
+}
+
+#[test]
+fn group_by() {
+    check_scripts(&[
+        ("Object.groupBy([1, 2], function () { return typeof this })", r#"{"undefined":[1,2]}"#),
+        ("let count = 0; Object.groupBy([1], () => ({ toString: () => count++ })); count", "1"),
+        (
+            "let isClosed = false; function* generate() { try { yield 1 } finally { isClosed = true } }
+             try { Map.groupBy(generate(), () => { throw 1 }) } catch {} isClosed",
+            "true",
+        ),
+    ]);
+}
+
+#[test]
+fn array_from() {
+    check_scripts(&[
+        (
+            "let count = 0; Array.from({ get [Symbol.iterator]() { count++; return () => [].values() } }); count",
+            "1",
+        ),
+        ("Array.from({ [Symbol.iterator]: null, length: 1, 0: 7 })", "[7]"),
+    ]);
+}
+
+#[test]
+fn array_sort() {
+    check_scripts(&[
+        ("Object.freeze([1, 2]).sort()", "!procedure_failed: TypeError"),
+        ("const items = [1, 2]; items.sort((a, b) => { items[0] = 9; return a - b })", "[1,2]"),
+    ]);
+}
+
+#[test]
+fn set_difference() {
+    check_scripts(&[
+        (
+            "const set = new Set([1, 2]); [...set.difference({ size: 9, has: (item) => set.delete(2) && item == 1, keys() {} })]",
+            "[2]",
+        ),
+        (
+            "const set = new Set([1, 2]); set[Symbol.iterator] = null; [...set.difference(new Set([1]))]",
+            "[2]",
+        ),
+    ]);
+}
+
+#[test]
+fn typed_array_constructor() {
+    check_scripts(&[
+        (
+            "new Int16Array(new ArrayBuffer(2), 4, { valueOf() { throw new EvalError() } })",
+            "!procedure_failed: EvalError",
+        ),
+        (
+            "[new Int16Array(new ArrayBuffer(8), 2), new Int16Array(new ArrayBuffer(8), 2, 1)].map((a) => a.length)",
+            "[3,1]",
+        ),
+        ("new Int16Array(new ArrayBuffer(8), 2, 4)", "!procedure_failed: RangeError"),
+    ]);
+}
+
+#[test]
+fn typed_array_elements() {
+    check_scripts(&[
+        (
+            "const bytes = Uint8Array.of(1, 2, 3, 0, 0, 0); new Uint16Array(bytes.buffer).set(bytes.subarray(0, 3)); [...bytes]",
+            "[1,0,2,0,3,0]",
+        ),
+        ("new BigInt64Array(1).set(new Int8Array(0))", "!procedure_failed: TypeError"),
+        (
+            "const buffer = new ArrayBuffer(4, { maxByteLength: 8 });
+             new Int8Array(buffer).indexOf(0, { valueOf: () => buffer.resize(2) })",
+            "0",
+        ),
+        (
+            "const buffer = new ArrayBuffer(8, { maxByteLength: 8 });
+             new Float32Array(buffer).with(0, { valueOf: () => buffer.resize(4) ?? 9 }).join()",
+            r#""9,NaN""#,
+        ),
+        ("Reflect.defineProperty(new BigInt64Array(1), 0, { value: 1 })", "!procedure_failed: TypeError"),
+        ("const bytes = new Int8Array(1); bytes.NaN = 1; 'NaN' in bytes", "false"),
+    ]);
+}
+
+#[test]
+fn evaluation_order() {
+    check_scripts(&[
+        ("let value = 1; ({ [{ toString: () => (value = 2) }]: value })", r#"{"2":2}"#),
+        ("let count = 0; [...{ get [Symbol.iterator]() { count++; return () => [].values() } }]; count", "1"),
+        (
+            "({}).propertyIsEnumerable.call(null, { toString() { throw new EvalError() } })",
+            "!procedure_failed: EvalError",
+        ),
+        (
+            "const log = []; 'a'.matchAll(new Proxy({}, { get(_, key) { log.push(key.description);
+             if (key == Symbol.toPrimitive) return () => 'a' } })); log",
+            r#"["Symbol.match","Symbol.matchAll","Symbol.toPrimitive"]"#,
+        ),
+    ]);
+}
+
+#[test]
+fn length_conversion() {
+    check_scripts(&[
+        ("Array.of.apply(null, { length: -1 })", "[]"),
+        ("Array.of.apply(null, { length: 2 ** 32 + 1 })", "!procedure_failed: RangeError"),
+        ("new Set().isSubsetOf({ size: -0.5, has() {}, keys() {} })", "true"),
+    ]);
+}
+
+#[test]
+fn proxy_invariants() {
+    check_scripts(&[
+        (
+            "const proxy = new Proxy([1, 2], { defineProperty: Reflect.defineProperty }); proxy.length = 1; proxy.length",
+            "1",
+        ),
+        (
+            "const getOwnPropertyDescriptor = () => ({ value: 2, enumerable: true });
+             Object.keys(new Proxy(Object.freeze({ x: 1 }), { getOwnPropertyDescriptor }))",
+            "!procedure_failed: TypeError",
+        ),
+    ]);
+}
+
+#[test]
+fn source_text() {
+    check_scripts(&[
+        (r"[new RegExp('\u2028').source, new RegExp('\\\n').source]", r#"["\\u2028","\\n"]"#),
+        (
+            "Function.prototype.toString.call(new Proxy(() => {}, { get() { throw 1 } })).includes('native code')",
+            "true",
+        ),
+        (
+            "Object.keys(new (class { get
+ *generate() {} })())",
+            r#"["get"]"#,
+        ),
+    ]);
+}
