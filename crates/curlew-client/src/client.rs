@@ -10,7 +10,9 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::driver::{Driver, TokenSource};
 use crate::endpoint::Endpoints;
-use crate::sans_io::{ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, SubscriptionItem};
+use crate::sans_io::{
+    ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions, SubscriptionItem,
+};
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -43,8 +45,18 @@ pub struct Client {
 }
 
 enum Request {
-    Call { is_mutation: bool, name: Arc<str>, args: Payload, reply: oneshot::Sender<Reply> },
-    Join { rooms: Vec<RoomAddress>, query: Option<JoinQuery>, join: PendingJoin },
+    Call {
+        is_mutation: bool,
+        name: Arc<str>,
+        args: Payload,
+        options: RequestOptions,
+        reply: oneshot::Sender<Reply>,
+    },
+    Join {
+        rooms: Vec<RoomAddress>,
+        query: Option<JoinQuery>,
+        join: PendingJoin,
+    },
 }
 
 struct PendingJoin {
@@ -72,12 +84,32 @@ impl Client {
 
     /// Calls a query. It sees every write and event that this client has seen.
     pub fn query(&self, name: &str, args: Payload) -> impl Future<Output = Reply> + Send + use<> {
-        self.submit_call(false, name, args)
+        self.query_with_options(name, args, RequestOptions::default())
+    }
+
+    /// As [`query`](Self::query), with `options`.
+    pub fn query_with_options(
+        &self,
+        name: &str,
+        args: Payload,
+        options: RequestOptions,
+    ) -> impl Future<Output = Reply> + Send + use<> {
+        self.submit_call(false, name, args, options)
     }
 
     /// Calls a mutation, which runs at most once and never before this client's earlier ones.
     pub fn mutate(&self, name: &str, args: Payload) -> impl Future<Output = Reply> + Send + use<> {
-        self.submit_call(true, name, args)
+        self.mutate_with_options(name, args, RequestOptions::default())
+    }
+
+    /// As [`mutate`](Self::mutate), with `options`.
+    pub fn mutate_with_options(
+        &self,
+        name: &str,
+        args: Payload,
+        options: RequestOptions,
+    ) -> impl Future<Output = Reply> + Send + use<> {
+        self.submit_call(true, name, args, options)
     }
 
     /// Subscribes to all of `rooms` or none. `query` is read exactly where their events start.
@@ -105,9 +137,11 @@ impl Client {
         is_mutation: bool,
         name: &str,
         args: Payload,
+        options: RequestOptions,
     ) -> impl Future<Output = Reply> + use<> {
         let (reply, receiver) = oneshot::channel();
-        let submission = self.submit_request(Request::Call { is_mutation, name: name.into(), args, reply });
+        let submission =
+            self.submit_request(Request::Call { is_mutation, name: name.into(), args, options, reply });
         async move {
             match submission {
                 Ok(()) => {
@@ -226,8 +260,13 @@ impl ClientTask {
         let now = self.driver.now();
         let core = self.driver.core_mut();
         match request {
-            Request::Call { is_mutation, name, args, reply } => {
-                match if is_mutation { core.mutate(now, name, args) } else { core.query(now, name, args) } {
+            Request::Call { is_mutation, name, args, options, reply } => {
+                let result = if is_mutation {
+                    core.mutate_with_options(now, name, args, options)
+                } else {
+                    core.query_with_options(now, name, args, options)
+                };
+                match result {
                     Ok(id) => drop(self.calls.insert(id, reply)),
                     Err(error) => drop(reply.send(error.into())),
                 }

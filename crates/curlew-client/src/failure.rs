@@ -8,6 +8,78 @@ use rand::Rng;
 
 const FIRST_CEILING: Duration = Duration::from_millis(50);
 const MAX_CEILING: Duration = Duration::from_secs(3);
+/// Keeps the backoff that a procedure's calls share below a second, unless a node names a longer one.
+const MAX_CALL_DOUBLINGS: u32 = 4;
+/// The longest `retryAfterMs` that is honoured.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
+/// The `retryAfterMs` of a caller's own rate limit. That of an overload is random.
+const RATE_LIMIT_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A full retry budget, which outlasts a burst.
+const MAX_BUDGET: Duration = Duration::from_secs(5);
+/// What each call that ran adds to it. In a lasting overload, the calls that all clients together hold back
+/// are therefore about what the cluster runs in this time.
+const BUDGET_PER_ADMISSION: Duration = Duration::from_millis(250);
+/// A budget that no call has needed for this long is full again.
+const BUDGET_RESET_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BackoffCause {
+    /// The cluster has more calls than it can run. Only this cause spends the retry budget.
+    Overload,
+    RateLimit,
+    /// An error without `retryAfterMs`, as during a failover.
+    Failure,
+}
+
+/// The time for which a client may hold back calls that have not run, because of an overload.
+#[derive(Debug, Default)]
+pub(crate) struct RetryBudget {
+    spent: Duration,
+    last_needed_at: Duration,
+}
+
+impl RetryBudget {
+    /// Takes `delay` from the budget, or returns `false` if less is left.
+    pub(crate) fn spend(&mut self, now: Duration, delay: Duration) -> bool {
+        if now >= std::mem::replace(&mut self.last_needed_at, now) + BUDGET_RESET_DELAY {
+            self.spent = Duration::ZERO;
+        }
+        let is_affordable = self.spent + delay <= MAX_BUDGET;
+        if is_affordable {
+            self.spent += delay;
+        }
+        is_affordable
+    }
+
+    pub(crate) fn record_admission(&mut self) {
+        self.spent = self.spent.saturating_sub(BUDGET_PER_ADMISSION);
+    }
+}
+
+/// Returns the delay that an `overloaded` error names, and why it is needed.
+pub(crate) fn read_retry_hint(error: &CallError) -> Option<(Duration, BackoffCause)> {
+    #[derive(serde::Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Hint {
+        retry_after_ms: u64,
+    }
+    let data = error.data.as_ref().filter(|_| error.system_code() == Some(SystemCode::Overloaded))?;
+    let delay = Duration::from_millis(data.to_value::<Hint>().ok()?.retry_after_ms).min(MAX_RETRY_AFTER);
+    Some((
+        delay,
+        if delay == RATE_LIMIT_RETRY_AFTER { BackoffCause::RateLimit } else { BackoffCause::Overload },
+    ))
+}
+
+/// Returns the backoff of a request that has got the transient `error`, after `failure_count` earlier ones.
+pub(crate) fn choose_backoff(
+    rng: &mut impl Rng,
+    error: &CallError,
+    failure_count: u32,
+) -> (Duration, BackoffCause) {
+    read_retry_hint(error)
+        .unwrap_or_else(|| (draw_backoff(rng, failure_count.min(MAX_CALL_DOUBLINGS)), BackoffCause::Failure))
+}
 
 /// Draws the delay that follows `failure_count` earlier failures. It is uniform up to a ceiling
 /// that doubles, so that clients that failed together do not retry together.
@@ -27,6 +99,13 @@ pub(crate) fn is_transient(error: &CallError) -> bool {
         error.system_code(),
         Some(SystemCode::Overloaded | SystemCode::Unavailable | SystemCode::OutcomeUnknown)
     )
+}
+
+/// Returns whether the leader runs a session's next mutation without the one that ended with `error`.
+pub(crate) fn is_skipped_by_leader(error: &CallError) -> bool {
+    error.outcome == ErrorOutcome::NotExecuted
+        && !is_transient(error)
+        && error.system_code() != Some(SystemCode::RequestTooLarge)
 }
 
 /// Returns the error to report for a call that ends without a stored outcome because of `cause`.

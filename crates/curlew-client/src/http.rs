@@ -18,7 +18,10 @@ use tokio::time::Instant;
 use url::Url;
 
 use crate::endpoint::{Endpoints, is_loopback};
-use crate::failure::{convert_error_body, draw_backoff, is_transient, report_unstored};
+use crate::failure::{
+    BackoffCause, RetryBudget, convert_error_body, draw_backoff, is_transient, read_retry_hint,
+    report_unstored,
+};
 use crate::sans_io::Reply;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -254,6 +257,7 @@ impl HttpClient {
         let (mut attempt_count, mut has_connected, mut may_have_run) = (0, false, false);
         // The last result from a node that was reached says more than a refused connection does.
         let mut last_failure = None;
+        let mut budget = RetryBudget::default();
         loop {
             let timeout = request.attempt_timeout.min(deadline.saturating_duration_since(Instant::now()));
             let result = self.send_attempt(index, request, timeout).await;
@@ -269,12 +273,17 @@ impl HttpClient {
                     true
                 }
             };
+            let hint =
+                if let Ok(Response::Failure(error, _)) = &result { read_retry_hint(error) } else { None };
+            let is_budget_spent = matches!(hint, Some((delay, BackoffCause::Overload)) if !may_have_run && !budget.spend(start.elapsed(), delay));
             attempt_count += 1;
             has_connected |= !is_unreachable;
             let failure = last_failure.take().filter(|_| is_unreachable).unwrap_or(result);
             let round_count = attempt_count / endpoint_count;
-            let delay = draw_backoff(&mut rand::rng(), round_count as u32);
+            let delay =
+                hint.map_or_else(|| draw_backoff(&mut rand::rng(), round_count as u32), |(delay, _)| delay);
             if !is_transient
+                || is_budget_spent
                 || (may_have_run && !request.is_idempotent)
                 || (!has_connected && round_count > 0)
                 || Instant::now() + delay >= deadline

@@ -21,6 +21,6 @@ pub use driver::{Driver, TokenSource};
 pub use endpoint::{Endpoints, EndpointsError};
 pub use http::{CallOptions, HttpClient, HttpError};
 pub use sans_io::{
-    ClientCore, Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RoomEvent,
-    SubscriptionItem,
+    ClientCore, Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions,
+    RoomEvent, SubscriptionItem,
 };

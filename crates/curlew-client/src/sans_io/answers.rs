@@ -15,13 +15,10 @@ use super::requests::Body;
 use super::{
     ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, SubscriptionItem,
 };
-use crate::failure::{convert_error_body, draw_backoff, is_transient};
+use crate::failure::{choose_backoff, convert_error_body, draw_backoff, is_transient, read_retry_hint};
 
 /// How often one node may refuse one request as `unavailable` before the client tries another.
 const MAX_REFUSALS_PER_NODE: u32 = 3;
-
-/// Keeps the backoff that a session's mutations share below the one second of a rate limit.
-const MAX_MUTATION_DOUBLINGS: u32 = 4;
 
 impl ClientCore {
     /// Reports a frame from the open WebSocket.
@@ -151,6 +148,11 @@ impl ClientCore {
         if error.outcome != ErrorOutcome::Unknown {
             request.unrefused_attempt_count = request.unrefused_attempt_count.saturating_sub(1);
         }
+        request.unanswered_attempt_count = request.unanswered_attempt_count.saturating_sub(1);
+        if request.unanswered_attempt_count > 0 {
+            // The answer to its other attempt on this connection decides.
+            return;
+        }
         // After an attempt that may have run, only a retry can find the outcome.
         let is_shed = !self.config.retries_overloaded
             && error.system_code() == Some(SystemCode::Overloaded)
@@ -158,16 +160,17 @@ impl ClientCore {
         if is_shed || (!can_refresh_token && !is_transient(&error)) {
             return self.abandon_request(id, error);
         }
-        let failure_count = request.failure_count;
-        request.failure_count += 1;
-        let is_mutation = matches!(request.body, Body::Mutation { .. });
-        let doubling_count =
-            if is_mutation { failure_count.min(MAX_MUTATION_DOUBLINGS) } else { failure_count };
         request.last_error = Some(Box::new(error.clone()));
+        let (failure_count, can_retry) = (request.failure_count, request.can_retry);
         if can_refresh_token || self.should_switch_node(&error, failure_count) {
-            self.handle_connection_error(now, error);
-        } else {
-            self.requests.schedule_retry(id, now + draw_backoff(&mut self.rng, doubling_count));
+            if !can_retry {
+                self.abandon_request(id, error.clone());
+            }
+            return self.handle_connection_error(now, error);
+        }
+        let backoff = choose_backoff(&mut self.rng, &error, failure_count);
+        if !self.requests.schedule_retry(now, id, backoff) {
+            self.abandon_request(id, error);
         }
     }
 
@@ -186,7 +189,8 @@ impl ClientCore {
             }
             self.finish_resume();
         } else if let Phase::Open(connection) = &mut self.phase {
-            let retry_at = now + draw_backoff(&mut self.rng, failure_count);
+            let hint = read_retry_hint(&error).map(|(delay, _)| delay);
+            let retry_at = now + hint.unwrap_or_else(|| draw_backoff(&mut self.rng, failure_count));
             connection.resume = Resume::Waiting { retry_at, failure_count: failure_count + 1 };
         }
     }

@@ -16,10 +16,11 @@ pub struct CoreConfig {
     pub first_endpoint_index: Option<usize>,
     /// The user to whom the client's calls belong, or `None` for the `sub` claim of its first token.
     pub subject: Option<Arc<str>>,
-    /// How long a call or join is retried before it fails.
+    /// How long a call or join is retried before it fails. With `Duration::MAX`, the retry budget does
+    /// not fail it either.
     pub call_timeout: Duration,
-    /// Whether a request that a node refuses as `overloaded` is retried. Retries queue the excess in the
-    /// client, ahead of its later mutations. Without them it fails at once, and the rest keep their latency.
+    /// Whether a request that a node refuses as `overloaded` is retried, within the retry budget. Otherwise
+    /// it fails at once and starts no backoff.
     pub retries_overloaded: bool,
     /// The number of pending requests past which new ones fail with `overloaded`.
     pub max_pending_requests: usize,
@@ -37,6 +38,21 @@ impl Default for CoreConfig {
             max_pending_requests: 16_384,
             max_pending_bytes: 64 << 20,
         }
+    }
+}
+
+/// The settings of one query or mutation.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestOptions {
+    /// With `false`, the call is sent at most once, and fails at once during a backoff. Such a mutation
+    /// still runs after the client's earlier ones, but later ones do not wait for it, and it never runs after
+    /// one of them. That suits a value that the next call replaces.
+    pub retry: bool,
+}
+
+impl Default for RequestOptions {
+    fn default() -> Self {
+        Self { retry: true }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod acknowledgement;
 mod answers;
+mod backoffs;
 mod interface;
 mod liveness;
 mod records;
@@ -20,13 +21,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::interface::{
-    Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RoomEvent, SubscriptionItem,
+    Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions, RoomEvent,
+    SubscriptionItem,
 };
 use self::liveness::{Liveness, Verdict};
 use self::requests::{Body, Requests, SendContext};
 use self::rooms::Rooms;
 use self::token::{Token, read_subject};
-use crate::failure::{draw_backoff, report_unstored};
+use crate::failure::{draw_backoff, is_skipped_by_leader, report_unstored};
 
 /// How long a connection may take to reach `welcome`. Each failure in a row adds a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -152,15 +154,37 @@ impl ClientCore {
 
     /// Calls a query. It ends with [`Notification::Reply`].
     pub fn query(&mut self, now: Duration, name: Arc<str>, args: Payload) -> Result<RequestId, CallError> {
+        self.query_with_options(now, name, args, RequestOptions::default())
+    }
+
+    /// As [`query`](Self::query), with `options`.
+    pub fn query_with_options(
+        &mut self,
+        now: Duration,
+        name: Arc<str>,
+        args: Payload,
+        options: RequestOptions,
+    ) -> Result<RequestId, CallError> {
         check_call(&name, &args)?;
-        self.submit_request(now, Body::Query { name, args })
+        self.submit_request(now, Body::Query { name, args }, options)
     }
 
     /// Calls a mutation, which runs at most once and never before this client's earlier ones. It
     /// ends with [`Notification::Reply`].
     pub fn mutate(&mut self, now: Duration, name: Arc<str>, args: Payload) -> Result<RequestId, CallError> {
+        self.mutate_with_options(now, name, args, RequestOptions::default())
+    }
+
+    /// As [`mutate`](Self::mutate), with `options`.
+    pub fn mutate_with_options(
+        &mut self,
+        now: Duration,
+        name: Arc<str>,
+        args: Payload,
+        options: RequestOptions,
+    ) -> Result<RequestId, CallError> {
         check_call(&name, &args)?;
-        self.submit_request(now, Body::Mutation { name, args, first_sent_ms: None })
+        self.submit_request(now, Body::Mutation { name, args, first_sent_ms: None }, options)
     }
 
     /// Subscribes to all of `rooms` or none. It ends with [`Notification::Joined`].
@@ -183,7 +207,7 @@ impl ClientCore {
                 format!("the join makes {room_count} rooms, and the limit is {MAX_ROOMS_PER_CONNECTION}");
             return Err(CallError::system(SystemCode::RequestTooLarge, message));
         }
-        self.submit_request(now, Body::Join { rooms, query })
+        self.submit_request(now, Body::Join { rooms, query }, RequestOptions::default())
     }
 
     /// Ends a subscription, or cancels its join. No notification for `id` is queued afterwards.
@@ -222,6 +246,10 @@ impl ClientCore {
             Phase::Open(_) | Phase::Connecting { .. } => {}
         }
         if let Phase::Open(_) = self.phase {
+            for id in self.requests.list_sent_without_retry() {
+                let message = "the connection was lost, and the call has retry: false";
+                self.abandon_request(id, CallError::system(SystemCode::Unavailable, message));
+            }
             self.requests.reset_connection();
             self.rooms.reset_connection();
             self.open_record.clear();
@@ -342,11 +370,16 @@ impl ClientCore {
         is_same
     }
 
-    fn submit_request(&mut self, now: Duration, body: Body) -> Result<RequestId, CallError> {
+    fn submit_request(
+        &mut self,
+        now: Duration,
+        body: Body,
+        options: RequestOptions,
+    ) -> Result<RequestId, CallError> {
         if let Phase::Closed(error) = &self.phase {
             return Err(error.clone());
         }
-        let id = self.requests.insert_request(now, body, &self.config)?;
+        let id = self.requests.insert_request(now, body, options, &self.config)?;
         self.flush_requests(now);
         Ok(id)
     }
@@ -431,10 +464,10 @@ impl ClientCore {
     /// Ends a request that has no stored outcome.
     fn abandon_request(&mut self, id: RequestId, cause: CallError) {
         let Some(request) = self.requests.remove_request(id) else { return };
-        let error = report_unstored(cause, request.may_have_run());
-        if let Body::Mutation { .. } = request.body {
+        if request.is_awaited_by_successor() && !is_skipped_by_leader(&cause) {
             self.requests.resend_successor(id);
         }
+        let error = report_unstored(cause, request.may_have_run());
         self.notifications.push_back(match request.body {
             Body::Join { .. } => Notification::Joined { id, result: Err(error) },
             Body::Query { .. } | Body::Mutation { .. } => Notification::Reply { id, reply: error.into() },

@@ -11,7 +11,9 @@ use curlew_types::{
 };
 
 use super::acknowledgement::Acknowledgement;
-use super::{CoreConfig, RequestId};
+use super::backoffs::Backoffs;
+use super::{CoreConfig, RequestId, RequestOptions};
+use crate::failure::BackoffCause;
 
 /// An upper bound on a MessagePack frame's bytes apart from its names, rooms and arguments.
 const FRAME_OVERHEAD_BYTES: usize = 256;
@@ -19,8 +21,6 @@ const FRAME_OVERHEAD_BYTES: usize = 256;
 const STRING_OVERHEAD_BYTES: usize = 5;
 /// One of the connection's requests is reserved for the resume.
 const WINDOW_SIZE: usize = MAX_REQUESTS_PER_CONNECTION - 1;
-/// The mutations that are sent after a backoff. Each one that ends allows two more.
-const RETRY_CREDIT: usize = 8;
 
 pub(super) enum Body {
     Query { name: Arc<str>, args: Payload },
@@ -29,6 +29,14 @@ pub(super) enum Body {
 }
 
 impl Body {
+    /// Returns the name of its backoff. The joins without a query share one.
+    fn get_procedure(&self) -> &str {
+        match self {
+            Self::Query { name, .. } | Self::Mutation { name, .. } => name,
+            Self::Join { query, .. } => query.as_ref().map_or("", |query| &query.name),
+        }
+    }
+
     fn estimate_frame_bytes(&self) -> usize {
         FRAME_OVERHEAD_BYTES
             + match self {
@@ -45,7 +53,11 @@ pub(super) struct Request {
     pub(super) body: Body,
     /// Its deadline less the `transfer_time` of [`Requests`].
     base_deadline: Duration,
-    retry_at: Option<Duration>,
+    pub(super) can_retry: bool,
+    /// Whether it fails when the retry budget is spent, unless it may have run.
+    needs_budget: bool,
+    /// The attempts that the current connection has yet to answer.
+    pub(super) unanswered_attempt_count: u32,
     /// The attempts, on any connection, that were not refused as `not_executed`.
     pub(super) unrefused_attempt_count: u32,
     /// The transient errors on the current connection.
@@ -56,6 +68,11 @@ pub(super) struct Request {
 impl Request {
     pub(super) fn may_have_run(&self) -> bool {
         matches!(self.body, Body::Mutation { .. }) && self.unrefused_attempt_count > 0
+    }
+
+    /// Returns whether the next mutation names this one as its `previous`.
+    pub(super) fn is_awaited_by_successor(&self) -> bool {
+        matches!(self.body, Body::Mutation { .. }) && self.can_retry
     }
 
     fn is_sent_mutation(&self) -> bool {
@@ -80,15 +97,13 @@ pub(super) struct Requests {
     pending: BTreeMap<RequestId, Box<Request>>,
     pending_bytes: usize,
     mutation_ids: BTreeSet<RequestId>,
+    /// Those of them that can be retried. Only these are named as `previous`.
+    ordered_ids: BTreeSet<RequestId>,
     ready_queries: BTreeSet<RequestId>,
+    /// They run only in order, so the backoff of the first holds all of them.
     ready_mutations: BTreeSet<RequestId>,
     ready_joins: BTreeSet<RequestId>,
-    retries: BTreeSet<(Duration, RequestId)>,
-    /// When the refused mutations are retried. They run only in order, so they share one backoff, and no
-    /// mutation is sent during it. Otherwise a node would get more attempts the more it refused.
-    mutation_retry_at: Option<Duration>,
-    /// The mutations that may be sent, once this connection has refused one.
-    mutation_credit: Option<usize>,
+    backoffs: Backoffs,
     /// The frames that the current connection has yet to answer, those of ended requests included.
     unanswered_count: usize,
     acknowledgement: Acknowledgement,
@@ -106,6 +121,7 @@ impl Requests {
         &mut self,
         now: Duration,
         body: Body,
+        options: RequestOptions,
         config: &CoreConfig,
     ) -> Result<RequestId, CallError> {
         let frame_bytes = body.estimate_frame_bytes();
@@ -123,22 +139,49 @@ impl Requests {
             );
             return Err(CallError::system(SystemCode::Overloaded, message));
         }
-        let id = self.allocate_id();
-        if let Body::Mutation { .. } = body {
-            self.mutation_ids.insert(id);
-        }
         let request = Request {
+            needs_budget: !matches!(body, Body::Join { .. }) && config.call_timeout < Duration::MAX,
             body,
             base_deadline: now.saturating_add(config.call_timeout).saturating_sub(self.transfer_time),
-            retry_at: None,
+            can_retry: options.retry,
+            unanswered_attempt_count: 0,
             unrefused_attempt_count: 0,
             failure_count: 0,
             last_error: None,
         };
+        self.check_backoff(now, &request)?;
+        let id = self.allocate_id();
+        if let Body::Mutation { .. } = request.body {
+            self.mutation_ids.insert(id);
+        }
+        if request.is_awaited_by_successor() {
+            self.ordered_ids.insert(id);
+        }
         self.pending_bytes += frame_bytes;
         self.pending.insert(id, Box::new(request));
         self.mark_ready(id);
         Ok(id)
+    }
+
+    /// Refuses a new request that would have to wait for a backoff, and may not.
+    fn check_backoff(&mut self, now: Duration, request: &Request) -> Result<(), CallError> {
+        let procedure = request.body.get_procedure();
+        let message = if request.can_retry {
+            if !request.needs_budget || self.backoffs.pay_for_wait(now, procedure) {
+                return Ok(());
+            }
+            "the procedure is in a backoff, and the client's retry budget is spent"
+        } else {
+            let first_id =
+                self.ready_mutations.first().filter(|_| matches!(request.body, Body::Mutation { .. }));
+            let is_queue_held =
+                first_id.is_some_and(|id| self.backoffs.is_running(self.pending[id].body.get_procedure()));
+            if !is_queue_held && !self.backoffs.is_running(procedure) {
+                return Ok(());
+            }
+            "the call would wait for a backoff, and has retry: false"
+        };
+        Err(CallError::system(SystemCode::Overloaded, message))
     }
 
     pub(super) fn get_mut(&mut self, id: RequestId) -> Option<&mut Request> {
@@ -152,55 +195,61 @@ impl Requests {
     pub(super) fn remove_request(&mut self, id: RequestId) -> Option<Box<Request>> {
         let request = self.pending.remove(&id)?;
         self.pending_bytes -= request.body.estimate_frame_bytes();
-        if self.mutation_ids.remove(&id)
-            && let Some(credit) = &mut self.mutation_credit
-        {
-            *credit = credit.saturating_add(2);
-            // The next one was refused behind this one, so its own backoff starts now.
-            if let Some(next) = self.mutation_ids.first().and_then(|id| self.pending.get_mut(id)) {
-                next.failure_count = 0;
-            }
-        }
+        self.mutation_ids.remove(&id);
+        self.ordered_ids.remove(&id);
         self.ready_queries.remove(&id);
         self.ready_mutations.remove(&id);
         self.ready_joins.remove(&id);
-        if let Some(retry_at) = request.retry_at {
-            self.retries.remove(&(retry_at, id));
-        }
+        self.backoffs.forget_request(request.body.get_procedure(), id);
         Some(request)
     }
 
     /// Ends the query or mutation that has got `result`.
     pub(super) fn finish_call(&mut self, now: Duration, id: RequestId, result: &CallResult) {
-        if self.remove_request(id).is_some_and(|request| request.is_sent_mutation()) {
+        let Some(request) = self.remove_request(id) else { return };
+        if request.is_sent_mutation() {
             self.acknowledgement.record_result(now, result);
+        }
+        if let Some(held_id) = self.backoffs.record_admission(request.body.get_procedure()) {
+            self.mark_ready(held_id);
         }
     }
 
     /// Resends the mutation that named `abandoned_id` as its `previous`, and so still waits for it.
     pub(super) fn resend_successor(&mut self, abandoned_id: RequestId) {
-        if let Some(&id) = self.mutation_ids.range(abandoned_id..).next() {
+        if let Some(&id) = self.ordered_ids.range(abandoned_id..).next() {
             self.mark_ready(id);
         }
     }
 
-    pub(super) fn schedule_retry(&mut self, id: RequestId, retry_at: Duration) {
-        if let Some(request) = self.pending.get_mut(&id).filter(|request| request.retry_at.is_none()) {
-            let is_mutation = matches!(request.body, Body::Mutation { .. });
-            let retry_at =
-                if is_mutation { *self.mutation_retry_at.get_or_insert(retry_at) } else { retry_at };
-            request.retry_at = Some(retry_at);
-            self.retries.insert((retry_at, id));
+    /// Starts the backoff of the refused request `id`. Returns whether it waits for that, or must fail.
+    pub(super) fn schedule_retry(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        (delay, cause): (Duration, BackoffCause),
+    ) -> bool {
+        let request = self.pending.get_mut(&id).expect("a refused request is pending");
+        // A mutation behind a refused one is refused for that reason, which says nothing of its procedure.
+        let is_behind_refusal = matches!(request.body, Body::Mutation { .. })
+            && self.ready_mutations.first().is_some_and(|&first_id| first_id < id);
+        let procedure = request.body.get_procedure();
+        if !is_behind_refusal {
+            request.failure_count += 1;
+            self.backoffs.start_backoff(now, procedure, delay, cause);
         }
+        let is_free = is_behind_refusal || !request.needs_budget || request.may_have_run();
+        let is_retried = request.can_retry && (is_free || self.backoffs.pay_for_wait(now, procedure));
+        if is_retried {
+            self.mark_ready(id);
+        }
+        is_retried
     }
 
     pub(super) fn release_due_retries(&mut self, now: Duration) {
         self.acknowledgement.handle_timeout(now);
-        while let Some(&(_, id)) = self.retries.first().filter(|(retry_at, _)| now >= *retry_at) {
+        for id in self.backoffs.end_due_backoffs(now) {
             self.mark_ready(id);
-        }
-        if self.mutation_retry_at.take_if(|retry_at| now >= *retry_at).is_some() {
-            self.mutation_credit = Some(RETRY_CREDIT);
         }
     }
 
@@ -225,12 +274,20 @@ impl Requests {
         self.mutation_ids.iter().copied().filter(|id| self.pending[id].is_sent_mutation()).collect()
     }
 
+    pub(super) fn list_sent_without_retry(&self) -> Vec<RequestId> {
+        let requests = self
+            .pending
+            .iter()
+            .filter(|(_, request)| !request.can_retry && request.unanswered_attempt_count > 0);
+        requests.map(|(&id, _)| id).collect()
+    }
+
     pub(super) fn next_timeout(&self) -> Option<Duration> {
         let deadline = self.get_first_deadline().map(|(_, deadline)| deadline);
-        let retry_times =
-            self.retries.first().map(|(retry_at, _)| *retry_at).into_iter().chain(self.mutation_retry_at);
-        let timeout = deadline.map(|deadline| retry_times.fold(deadline, Duration::min));
-        timeout.into_iter().chain(self.acknowledgement.next_timeout()).min()
+        [deadline, self.backoffs.next_timeout(), self.acknowledgement.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub(super) fn record_answer(&mut self) {
@@ -243,33 +300,45 @@ impl Requests {
 
     /// Queues every pending request for the next connection.
     pub(super) fn reset_connection(&mut self) {
-        (self.unanswered_count, self.mutation_retry_at, self.mutation_credit) = (0, None, None);
+        self.unanswered_count = 0;
+        self.backoffs.reset_connection();
         for id in self.list_ids() {
             self.mark_ready(id);
         }
-        self.pending.values_mut().for_each(|request| request.failure_count = 0);
+        for request in self.pending.values_mut() {
+            (request.failure_count, request.unanswered_attempt_count) = (0, 0);
+        }
+    }
+
+    /// Removes the lowest ready request that no backoff holds.
+    fn pop_ready_id(&mut self, is_resuming: bool) -> Option<RequestId> {
+        let mut mutation_id = self.ready_mutations.first().copied();
+        loop {
+            let join_id = self.ready_joins.first().copied().filter(|_| !is_resuming);
+            let id =
+                [join_id, mutation_id, self.ready_queries.first().copied()].into_iter().flatten().min()?;
+            let procedure = self.pending[&id].body.get_procedure();
+            self.ready_joins.remove(&id);
+            self.ready_queries.remove(&id);
+            if self.backoffs.take_permit(procedure) {
+                self.ready_mutations.remove(&id);
+                return Some(id);
+            }
+            if mutation_id.take_if(|mutation_id| *mutation_id == id).is_none() {
+                self.backoffs.hold_request(procedure, id);
+            }
+        }
     }
 
     /// Returns the frame of the lowest ready request, if the window has room.
-    ///
-    /// A request that waits for its retry keeps its slot. Otherwise later mutations, which cannot
-    /// run before it, could fill the window and block the retry.
     pub(super) fn pop_frame(&mut self, context: &SendContext) -> Option<ClientFrame> {
-        if self.unanswered_count + self.retries.len() >= WINDOW_SIZE {
+        if self.unanswered_count >= WINDOW_SIZE {
             return None;
         }
         if self.acknowledgement == Acknowledgement::Due && self.mutation_ids.is_empty() {
             return Some(self.take_acknowledgement(context));
         }
-        let join_id = self.ready_joins.first().filter(|_| !context.is_resuming);
-        let may_mutate = self.mutation_retry_at.is_none() && self.mutation_credit != Some(0);
-        let mutation_id = self.ready_mutations.first().filter(|_| may_mutate);
-        let id = *[join_id, mutation_id, self.ready_queries.first()].into_iter().flatten().min()?;
-        self.ready_joins.remove(&id);
-        self.ready_queries.remove(&id);
-        if self.ready_mutations.remove(&id) {
-            self.mutation_credit = self.mutation_credit.map(|credit| credit - 1);
-        }
+        let id = self.pop_ready_id(context.is_resuming)?;
         if self.mutation_ids.first() == Some(&id) {
             // Its `lowest` frees every earlier outcome.
             self.acknowledgement = Acknowledgement::None;
@@ -277,6 +346,7 @@ impl Requests {
         self.unanswered_count += 1;
         let request = self.pending.get_mut(&id).expect("a ready request is pending");
         request.unrefused_attempt_count += 1;
+        request.unanswered_attempt_count += 1;
         let after = context.after;
         Some(match &mut request.body {
             Body::Query { name, args } => {
@@ -292,7 +362,7 @@ impl Requests {
                 session: context.session,
                 epoch: context.epoch,
                 first_sent_ms: *first_sent_ms.get_or_insert(context.cluster_time_ms),
-                previous: self.mutation_ids.range(..id).next_back().copied().unwrap_or(0),
+                previous: self.ordered_ids.range(..id).next_back().copied().unwrap_or(0),
                 lowest: self.mutation_ids.first().copied().unwrap_or(id),
             },
         })
@@ -316,10 +386,8 @@ impl Requests {
     }
 
     fn mark_ready(&mut self, id: RequestId) {
-        let request = self.pending.get_mut(&id).expect("only a pending request becomes ready");
-        if let Some(retry_at) = request.retry_at.take() {
-            self.retries.remove(&(retry_at, id));
-        }
+        let request = &self.pending[&id];
+        self.backoffs.forget_request(request.body.get_procedure(), id);
         match request.body {
             Body::Join { .. } => self.ready_joins.insert(id),
             Body::Query { .. } => self.ready_queries.insert(id),

@@ -135,24 +135,7 @@ fn query_passes_the_newest_cursor() {
 }
 
 #[test]
-fn mutations_share_the_backoff_of_the_first_refused_one() {
-    let mut harness = Harness::connect();
-    let mut sent_count = 0;
-    for _ in 0..500 {
-        harness.start_mutation();
-        for [id, ..] in harness.take_mutations() {
-            sent_count += 1;
-            harness.refuse_request(id, SystemCode::Overloaded);
-        }
-        harness.advance_time(1);
-        harness.deliver_frame(create_heartbeat(None));
-    }
-    // Even the shortest backoffs allow only seven rounds of eight in 500 ms.
-    assert!((2..=1 + 7 * 8).contains(&sent_count), "{sent_count} attempts were sent");
-}
-
-#[test]
-fn retry_keeps_its_slot_in_a_full_window() {
+fn retry_precedes_later_mutations_in_a_full_window() {
     let mut harness = Harness::connect();
     for _ in 0..2 * MAX_REQUESTS_PER_CONNECTION {
         harness.start_mutation();

@@ -1,5 +1,6 @@
 //! Tests of the sans-IO core: scripted scenarios, and a seeded run against a faulty model of a cluster.
 
+mod backoffs;
 mod calls;
 mod connection;
 mod harness;
