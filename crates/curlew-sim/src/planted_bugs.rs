@@ -24,6 +24,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "omit-previous-without-retry",
+        edits: &[(
+            "curlew-client/src/sans_io/requests.rs",
+            "self.ordered_ids.range(..id)",
+            "self.ordered_ids.range(..if request.can_retry { id } else { 0 })",
+        )],
+    },
+    Bug {
         name: "keep-overlay",
         edits: &[(
             "curlew-replica/src/executor/mod.rs",

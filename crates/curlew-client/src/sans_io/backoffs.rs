@@ -28,7 +28,8 @@ pub(super) struct Backoffs {
 }
 
 impl Backoffs {
-    /// Starts the backoff of `procedure`. Only a delay that a node has named prolongs a running one.
+    /// Starts the backoff of `procedure`. A delay that a node has named prolongs a running backoff of
+    /// the same cause, and replaces one of another cause.
     pub(super) fn start_backoff(
         &mut self,
         now: Duration,
@@ -44,7 +45,8 @@ impl Backoffs {
             held_ids: BTreeSet::new(),
         });
         if cause != BackoffCause::Failure {
-            (backoff.ends_at, backoff.cause) = (backoff.ends_at.max(now + delay), cause);
+            let min_end = if cause == backoff.cause { backoff.ends_at } else { now };
+            (backoff.ends_at, backoff.cause) = (min_end.max(now + delay), cause);
         }
     }
 

@@ -21,6 +21,8 @@ struct Call {
     live_attempt_count: u32,
     /// Whether its client has reported a final result.
     is_finished: bool,
+    /// Whether later calls of its session may run without it, after which it has expired.
+    is_skippable: bool,
 }
 
 #[derive(Default)]
@@ -31,7 +33,13 @@ pub(crate) struct CallTable {
 
 impl CallTable {
     pub fn add_call(&mut self, mutation: Mutation) -> CallIndex {
-        self.calls.push(Call { mutation, id: None, live_attempt_count: 0, is_finished: false });
+        self.calls.push(Call {
+            mutation,
+            id: None,
+            live_attempt_count: 0,
+            is_finished: false,
+            is_skippable: false,
+        });
         self.calls.len() - 1
     }
 
@@ -47,6 +55,10 @@ impl CallTable {
 
     pub fn begin_attempt(&mut self, call: CallIndex) {
         self.calls[call].live_attempt_count += 1;
+    }
+
+    pub fn allow_skipping(&mut self, call: CallIndex) {
+        self.calls[call].is_skippable = true;
     }
 
     pub fn get_mutation(&self, call: CallIndex) -> &Mutation {
@@ -73,7 +85,9 @@ impl CallTable {
         for (id, other) in self.by_id.range(create_id(0)..=create_id(u64::MAX)) {
             let is_committed = committed.contains_key(other);
             let is_in_order = match id.cmp(&create_id(number)) {
-                std::cmp::Ordering::Less => is_committed || self.calls[*other].is_finished,
+                std::cmp::Ordering::Less => {
+                    is_committed || self.calls[*other].is_finished || self.calls[*other].is_skippable
+                }
                 _ => !is_committed,
             };
             assert!(is_in_order, "call {call} committed out of its session's order with call {other}");
@@ -103,7 +117,7 @@ impl Checker {
         if code == Some(SystemCode::CallExpired) {
             let has_short_retention = self.state_config.session_retention_ms < SESSION_RETENTION_MS;
             assert!(
-                has_short_retention || self.may_change_epoch,
+                has_short_retention || self.may_change_epoch || self.calls.calls[call].is_skippable,
                 "call {call} has expired within its retention"
             );
             self.coverage.record(Path::ExpiredCall);

@@ -9,6 +9,7 @@ mod session;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_client::RequestOptions;
 use curlew_types::Auth;
 use rand::Rng;
 
@@ -96,8 +97,9 @@ impl World {
 
     fn make_session_request(&mut self, index: usize) {
         let subscription_count = self.clients.sessions[index].count_subscriptions();
+        let options = RequestOptions { retry: self.random.random_bool(0.8) };
         match self.random.random_range(0..20) {
-            0..4 => self.query_in_session(index),
+            0..4 => self.query_in_session(index, options),
             4..7 if subscription_count < 2 => {
                 let (rooms, has_query) = (draw_rooms(&mut self.random), self.random.random_bool(0.7));
                 self.join_rooms(index, rooms, has_query);
@@ -105,7 +107,7 @@ impl World {
             7 if subscription_count > 1 => self.leave_subscription(index),
             _ => {
                 let mutation = Mutation::draw(&mut self.random);
-                self.mutate_in_session(index, mutation);
+                self.mutate_in_session_with(index, mutation, options);
             }
         }
     }

@@ -5,14 +5,14 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use curlew_client::{
-    ClientCore, Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId,
+    ClientCore, Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions,
     SubscriptionItem,
 };
 use curlew_gateway::FrameDecoder;
 use curlew_gateway::token::TokenKey;
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ClientFrame, JoinQuery, ServerFrame};
-use curlew_types::{CallId, Payload, RoomAddress, SystemCode};
+use curlew_types::{CallError, CallId, Payload, RoomAddress, SystemCode};
 use rand::Rng;
 
 use crate::application::{Mutation, QUERY_NAME, USER_ROLE};
@@ -79,11 +79,25 @@ impl World {
         index
     }
 
+    #[cfg(test)]
     pub fn mutate_in_session(&mut self, index: usize, mutation: Mutation) -> CallIndex {
+        self.mutate_in_session_with(index, mutation, RequestOptions::default())
+    }
+
+    pub fn mutate_in_session_with(
+        &mut self,
+        index: usize,
+        mutation: Mutation,
+        options: RequestOptions,
+    ) -> CallIndex {
         let (name, arguments) = mutation.encode();
         let call = self.checker.calls.add_call(mutation);
         self.checker.calls.begin_attempt(call);
-        let result = self.clients.sessions[index].core.mutate(self.now, name.into(), arguments);
+        if !options.retry {
+            self.checker.calls.allow_skipping(call);
+        }
+        let result =
+            self.clients.sessions[index].core.mutate_with_options(self.now, name.into(), arguments, options);
         trace!(
             self,
             "session {index} makes call {call} as {result:?}: {:?}",
@@ -93,9 +107,10 @@ impl World {
         call
     }
 
-    pub fn query_in_session(&mut self, index: usize) {
+    pub fn query_in_session(&mut self, index: usize, options: RequestOptions) {
         let session = &mut self.clients.sessions[index];
-        let result = session.core.query(self.now, QUERY_NAME.into(), Payload::EMPTY_OBJECT);
+        let result =
+            session.core.query_with_options(self.now, QUERY_NAME.into(), Payload::EMPTY_OBJECT, options);
         let request = Request::Query(session.floor);
         self.track_request(index, result, request);
     }
@@ -119,13 +134,18 @@ impl World {
         }
     }
 
-    fn track_request(
-        &mut self,
-        index: usize,
-        id: Result<RequestId, curlew_types::CallError>,
-        request: Request,
-    ) {
-        self.clients.sessions[index].requests.insert(id.expect("the client takes the request"), request);
+    fn track_request(&mut self, index: usize, id: Result<RequestId, CallError>, request: Request) {
+        match id {
+            Ok(id) => drop(self.clients.sessions[index].requests.insert(id, request)),
+            Err(error) => {
+                assert_eq!(
+                    error.system_code(),
+                    Some(SystemCode::Overloaded),
+                    "only a backoff refuses a call"
+                );
+                self.check_reply(index, request, error.into());
+            }
+        }
         self.drive_session(index);
     }
 
@@ -243,21 +263,25 @@ impl World {
         self.drive_session(index);
     }
 
+    fn check_reply(&mut self, index: usize, request: Request, reply: Reply) {
+        let (session, checker) = (&mut self.clients.sessions[index], &mut self.checker);
+        checker.raise_floor(&mut session.floor, reply.cursor);
+        match request {
+            Request::Mutation(call) => {
+                checker.check_mutation_reply(call, &reply.result, reply.cursor);
+                session.replies.insert(call, reply);
+            }
+            Request::Query(floor) => checker.check_read(floor, Some(&reply.result), reply.cursor),
+            Request::Join(..) => panic!("session {index} got a call's reply to a join"),
+        }
+    }
+
     fn check_notification(&mut self, index: usize, notification: Notification) {
         let (session, checker) = (&mut self.clients.sessions[index], &mut self.checker);
         match notification {
             Notification::Reply { id, reply } => {
-                checker.raise_floor(&mut session.floor, reply.cursor);
-                match session.requests.remove(&id) {
-                    Some(Request::Mutation(call)) => {
-                        checker.check_mutation_reply(call, &reply.result, reply.cursor);
-                        session.replies.insert(call, reply);
-                    }
-                    Some(Request::Query(floor)) => {
-                        checker.check_read(floor, Some(&reply.result), reply.cursor)
-                    }
-                    _ => panic!("session {index} got a reply to {id}, which is not a pending call"),
-                }
+                let request = session.requests.remove(&id).expect("a reply is for a pending request");
+                self.check_reply(index, request, reply);
             }
             Notification::Joined { id, result } => {
                 let Some(Request::Join(floor, rooms)) = session.requests.remove(&id) else {

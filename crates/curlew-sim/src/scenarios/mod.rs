@@ -10,6 +10,7 @@ mod cluster_power_loss;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
 mod move_after_member_change;
+mod mutation_without_retry;
 mod power_loss_after_promotion;
 mod recovery_ahead_of_reports;
 mod retry_with_expired_token;
