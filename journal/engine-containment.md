@@ -93,3 +93,23 @@ still crash several nodes.
 The first tests of uninterruptible code advanced the fake clock at every reading. They passed, but the engine's interrupt
 stopped most of them while they were still building their input. Now the code logs a line when it reaches the slow
 operation, and only that advances the clock.
+
+## A second reading of the unsafe code
+
+This review is model-labelled. It covered `containment.rs`, `signals.rs`, `timer.rs`, `layout.rs` and the wrapped calls into the engine, the
+changes to `curlew-btree` since 4f74857, and the gateway's `send_ring.rs`. It found three defects, all in the handling of signals.
+
+- A tick could abandon the handler of another signal, such as `SIGTERM`, that had interrupted the engine. The jump skipped that
+  handler's frames, lost the signal, and left it blocked. The tick now waits if the interrupted context blocks more signals than usual.
+- A process that inherited a mask with `SIGURG` never abandoned anything. A runtime now unblocks its signals on its thread.
+- Another signal could arrive during our handlers, on an alternate stack of 8 KiB that barely holds two AVX-512 frames. The handlers now
+  block all signals but faults. This one has no test.
+
+| Question | Finding |
+|---|---|
+| Does a jump skip a destructor, a lock or a borrow? | No. Only `Copy` closures and the callbacks' entry and exit run with a jump point set. |
+| Is a lock of the C library held? | Only that of `abort`, for a few instructions before it raises its signal. The other imports are as listed above, with `strtod` and `vsnprintf`, which neither lock nor allocate for the engine's formats. |
+| Is an abandoned heap used? | Rust frames that return still lower reference counts and read live objects. That memory stays mapped until they have returned, and no engine code runs. |
+| Does a tick break a system call? | A tick can arrive just after a call ends. The shard's poll, its sockets and its ring all retry after `EINTR`, and the other calls restart. |
+| The tree | The changes add no `unsafe` block. The new read of a value's length comes before its blob is retired. |
+| The ring | It waits for every completion before its borrows end. A panic would unwind past entries that are queued, but nothing submits them before the process aborts. |

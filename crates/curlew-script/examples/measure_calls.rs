@@ -3,6 +3,8 @@
 //! Run it with `cargo run --release -p curlew-script --example measure_calls`. The times include the transaction
 //! on an in-memory store of 1,000 jobs, but no commit: each write is rolled back.
 //!
+//! It also times the dispatch example and the transfer of `curlew-bench`.
+//!
 //! The arguments `[WORKLOAD] [MODULE]` select one workload (or `all`), and the absolute path of a module that the
 //! large application also imports, for example to add an npm package to its bundle.
 
@@ -11,11 +13,16 @@
 mod fixture;
 
 use std::fmt::Write;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use curlew_script::CallContext;
-use curlew_types::{Payload, Procedure};
-use fixture::Fixture;
+use curlew_types::{Dialect, Payload, Procedure, check_payload};
+use fixture::{Fixture, START_TIME_MS};
+use serde_json::{Value, json};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const JOB_COUNT: usize = 1_000;
 const RUN_TIME: Duration = Duration::from_millis(40);
@@ -95,10 +102,22 @@ export const write_N = mutation({
 export const reject_N = mutation({ args: { id: t.int() }, handler: () => checkJob_N(null) });
 "#;
 
-/// Returns the nanoseconds per call of each run, sorted. Calls rotate through `procedures`.
-fn measure_calls(fixture: &mut Fixture, procedures: &[&Procedure]) -> [u128; RUN_COUNT] {
-    let arguments: Vec<_> =
-        (0..JOB_COUNT).map(|id| Payload::from_json(format!(r#"{{"id":{id}}}"#)).unwrap()).collect();
+/// Prints the nanoseconds per call of `workload`. Calls rotate through `procedures`, and `create_arguments` returns the
+/// JSON for an id.
+fn measure_calls(
+    fixture: &mut Fixture,
+    workload: &str,
+    procedures: &[&Procedure],
+    create_arguments: fn(usize) -> Value,
+) {
+    if std::env::args().nth(1).is_some_and(|selected| selected != "all" && selected != workload) {
+        return;
+    }
+    let check_arguments = |id| {
+        let json = Payload::from_json(create_arguments(id).to_string()).unwrap();
+        check_payload(&procedures[0].args, &json.0, Dialect::Json).unwrap()
+    };
+    let arguments: Vec<_> = (0..JOB_COUNT).map(check_arguments).collect();
     let context = CallContext { auth: &fixture.auth, random_seed: [0; 32] };
     let mut calls = procedures.iter().cycle().zip(arguments.iter().cycle());
     let mut times_ns = [(); RUN_COUNT].map(|()| {
@@ -113,12 +132,64 @@ fn measure_calls(fixture: &mut Fixture, procedures: &[&Procedure]) -> [u128; RUN
         start.elapsed().as_nanos() / call_count as u128
     });
     times_ns.sort_unstable();
-    times_ns
+    let (best, median, worst) = (times_ns[0], times_ns[RUN_COUNT / 2], times_ns[RUN_COUNT - 1]);
+    let procedure_count = fixture.overlay.base().catalog().procedures().count();
+    println!("{procedure_count:>10}  {workload:<14}  {median:>7} ({best}, {worst})");
+}
+
+fn measure_procedure(fixture: &mut Fixture, name: &str, create_arguments: fn(usize) -> Value) {
+    let catalog = fixture.overlay.base().catalog().clone();
+    measure_calls(fixture, name, &[catalog.get_procedure(name).unwrap()], create_arguments);
+}
+
+fn deploy_application(relative_path: &str) -> Fixture {
+    let mut fixture = Fixture::create_empty();
+    fixture.deploy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join(relative_path)).unwrap();
+    fixture
+}
+
+fn measure_dispatch() {
+    let mut fixture = deploy_application("../../examples/dispatch");
+    let create_job = |id: usize| {
+        json!({
+            "id": id, "zone": id % 40, "state": "open", "driverId": null, "revision": 1,
+            "address": format!("{id} Rue de Rivoli"), "note": "Ring twice", "lat": 48.1, "lng": 2.3, "feeCents": 750,
+            "createdAtMs": START_TIME_MS, "updatedAtMs": START_TIME_MS, "deadlineMs": START_TIME_MS + 900_000,
+        })
+    };
+    let driver = json!({
+        "id": "ann", "name": "Ann", "zone": 1, "revision": 1, "lat": 48.1, "lng": 2.3, "headingDegrees": 0, "speedKph": 0,
+        "sampledAtMs": 0, "acceptedCount": 0, "completedCount": 0, "expiredCount": 0, "updatedAtMs": START_TIME_MS,
+    });
+    let jobs: Vec<_> = (0..JOB_COUNT).map(create_job).collect();
+    fixture.call("seedJobs", &json!({ "rows": jobs }).to_string()).unwrap();
+    fixture.call("seedDrivers", &json!({ "rows": [driver] }).to_string()).unwrap();
+    measure_procedure(&mut fixture, "getJob", |id| json!({ "jobId": id }));
+    measure_procedure(&mut fixture, "listOpenJobs", |id| json!({ "zone": id % 40 }));
+    measure_procedure(&mut fixture, "acceptJob", |id| json!({ "jobId": id }));
+    measure_procedure(
+        &mut fixture,
+        "updateLocation",
+        |id| json!({ "lat": 48.2, "lng": 2.4, "headingDegrees": id % 360, "speedKph": 20, "sampledAtMs": START_TIME_MS }),
+    );
+}
+
+fn measure_transfer() {
+    let mut fixture = deploy_application("../curlew-bench/src/transfer");
+    fixture
+        .call("openAccounts", &json!({ "fromId": 0, "toId": JOB_COUNT, "balance": 1000 }).to_string())
+        .unwrap();
+    measure_procedure(
+        &mut fixture,
+        "transfer",
+        |id| json!({ "payerId": id, "payeeId": (id + 77) % JOB_COUNT, "amount": 5 }),
+    );
 }
 
 fn main() {
-    let selected_workload = std::env::args().nth(1).filter(|name| name != "all");
-    println!("procedures  workload    ns/call: median (best, worst)");
+    println!("procedures  workload        ns/call: median (best, worst)");
+    measure_dispatch();
+    measure_transfer();
     for copy_count in [1, 60] {
         let mut source = SCHEMA.to_owned();
         (0..copy_count)
@@ -130,10 +201,7 @@ fn main() {
         fixture.call("seed", &format!(r#"{{"count":{JOB_COUNT}}}"#)).unwrap();
         let catalog = fixture.overlay.base().catalog().clone();
 
-        let workloads = WORKLOADS.into_iter().chain([MIXED_WORKLOAD]).chain(SINGLE_WORKLOADS);
-        for workload in
-            workloads.filter(|name| selected_workload.as_ref().is_none_or(|selected| selected == name))
-        {
+        for workload in WORKLOADS.into_iter().chain([MIXED_WORKLOAD]).chain(SINGLE_WORKLOADS) {
             let procedures: Vec<_> = catalog
                 .procedures()
                 .filter(|procedure| {
@@ -142,9 +210,7 @@ fn main() {
                             && WORKLOADS.iter().any(|name| procedure.name.starts_with(name)))
                 })
                 .collect();
-            let times_ns = measure_calls(&mut fixture, &procedures);
-            let (best, median, worst) = (times_ns[0], times_ns[RUN_COUNT / 2], times_ns[RUN_COUNT - 1]);
-            println!("{:>10}  {workload:<10}  {median:>7} ({best}, {worst})", copy_count * WORKLOADS.len());
+            measure_calls(&mut fixture, workload, &procedures, |id| json!({ "id": id }));
         }
     }
 }

@@ -141,11 +141,12 @@ impl Engine {
 #[cfg(test)]
 mod tests {
     use std::rc::Rc;
+    use std::sync::atomic::AtomicBool;
     use std::time::Duration;
 
     use super::*;
     use crate::engine::{Arguments, Natives, Runtime, Scope, Value};
-    use crate::{Host, LogLevel};
+    use crate::{Host, LogLevel, read_running_time};
 
     struct SilentHost;
 
@@ -170,6 +171,49 @@ mod tests {
             let _ = scope.engine.call_engine(self.fault);
             Ok(scope.create_null())
         }
+    }
+
+    /// Runs `code` as the engine's code after a limit was passed, and checks that it is abandoned.
+    fn check_abandonment(code: fn()) {
+        let natives = FaultingNative { fault: code, resource: Rc::default() };
+        Runtime::new(Rc::new(SilentHost)).unwrap().enter(&natives, Duration::MAX, |scope| {
+            scope.engine.stop(Limit::Time);
+            assert!(scope.engine.call_engine(code).is_err());
+        });
+    }
+
+    /// Spins for about `duration_ms` of the timer's time.
+    fn spin_for(duration_ms: u64) {
+        let end = read_running_time() + Duration::from_millis(duration_ms);
+        while read_running_time() < end {}
+    }
+
+    #[test]
+    fn a_thread_that_inherits_a_full_signal_mask_is_still_interrupted() {
+        // SAFETY: the set is initialized before it is read.
+        unsafe {
+            let mut signals = std::mem::zeroed();
+            libc::sigfillset(&mut signals);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
+        }
+        check_abandonment(|| spin_for(30_000));
+    }
+
+    #[test]
+    fn a_tick_does_not_abandon_the_handler_of_another_signal() {
+        static HAS_HANDLER_RETURNED: AtomicBool = AtomicBool::new(false);
+        extern "C" fn handle_signal(_: libc::c_int) {
+            spin_for(250);
+            HAS_HANDLER_RETURNED.store(true, Ordering::Relaxed);
+        }
+        // SAFETY: the handler uses only atomics.
+        unsafe { libc::signal(libc::SIGUSR1, handle_signal as *const () as usize) };
+        check_abandonment(|| {
+            // SAFETY: the signal has a handler.
+            unsafe { libc::raise(libc::SIGUSR1) };
+            spin_for(30_000);
+        });
+        assert!(HAS_HANDLER_RETURNED.load(Ordering::Relaxed));
     }
 
     #[test]

@@ -17,6 +17,7 @@ use super::arenas::CallArena;
 use super::budget::{Budget, MAX_USED_BYTES};
 use super::containment::Containment;
 use super::memory::Memory;
+use super::signals::SignalMask;
 use super::timer::Timer;
 use super::{Limit, Natives, Thrown, Value, callbacks, signals};
 use crate::Host;
@@ -39,6 +40,8 @@ pub(super) struct Engine {
     pub(super) natives: Cell<Option<NonNull<dyn Natives>>>,
     pub(super) containment: Containment,
     timer: Timer,
+    /// The thread's mask outside any signal handler.
+    pub(super) signal_mask: SignalMask,
     pub(super) plain_class: Cell<qjs::JSClassID>,
     /// The addresses of `Object.prototype` and `Array.prototype`.
     pub(super) plain_prototypes: Cell<[usize; 2]>,
@@ -114,6 +117,7 @@ impl Runtime {
             natives: Cell::new(None),
             containment,
             timer: Timer::new()?,
+            signal_mask: SignalMask::prepare_thread(),
             plain_class: Cell::new(0),
             plain_prototypes: Cell::new([0; 2]),
             has_rejected_promise: Cell::new(false),

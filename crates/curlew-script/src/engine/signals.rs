@@ -40,6 +40,37 @@ pub(super) fn install_handlers() {
     });
 }
 
+/// The standard signals that a thread blocks, one bit for each.
+#[derive(Clone, Copy)]
+pub(super) struct SignalMask(u32);
+
+impl SignalMask {
+    /// Unblocks the signals of this module, because a process inherits its parent's mask. Returns the thread's mask.
+    pub(super) fn prepare_thread() -> Self {
+        // SAFETY: all zeros are the empty set, and the calls only read and write these two sets.
+        unsafe {
+            let mut signals: libc::sigset_t = MaybeUninit::zeroed().assume_init();
+            for signal in FAULT_SIGNALS.into_iter().chain([TIMER_SIGNAL]) {
+                libc::sigaddset(&mut signals, signal);
+            }
+            libc::pthread_sigmask(libc::SIG_UNBLOCK, &signals, ptr::null_mut());
+            libc::pthread_sigmask(libc::SIG_BLOCK, ptr::null(), &mut signals);
+            Self::from_set(&signals)
+        }
+    }
+
+    fn from_set(signals: &libc::sigset_t) -> Self {
+        // SAFETY: `sigismember` only reads the set.
+        let is_member = |signal: &c_int| unsafe { libc::sigismember(signals, *signal) } == 1;
+        Self((1..32).filter(is_member).map(|signal| 1 << signal).sum())
+    }
+
+    /// Returns whether `context` is inside the handler of another signal, which blocks that signal while it runs.
+    fn is_inside_handler(self, context: &libc::ucontext_t) -> bool {
+        Self::from_set(&context.uc_sigmask).0 & !self.0 != 0
+    }
+}
+
 /// Runs `run`, during which a signal to this thread may abandon `engine`.
 #[inline]
 pub(super) fn run_with_active_engine<T>(engine: &Engine, run: impl FnOnce() -> T) -> T {
@@ -64,8 +95,10 @@ fn install_handler(
         let mut previous_action = action;
         action.sa_sigaction = handler as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
-        // A tick must not abandon the handler that is saving a page.
-        libc::sigaddset(&mut action.sa_mask, TIMER_SIGNAL);
+        // A tick must not abandon the handler that is saving a page, and the alternate stack may have no room for a
+        // second signal's frame.
+        libc::sigfillset(&mut action.sa_mask);
+        FAULT_SIGNALS.into_iter().for_each(|signal| _ = libc::sigdelset(&mut action.sa_mask, signal));
         assert_eq!(
             libc::sigaction(signal, &action, &mut previous_action),
             0,
@@ -97,12 +130,16 @@ unsafe fn abandon_from_handler(engine: &Engine, limit: Limit, context: *mut c_vo
     }
 }
 
-/// Outside the engine's code the tick stays pending, and the running callback handles it when it returns.
+/// Outside the engine's code the tick stays pending, and the running callback handles it when it returns. So it does
+/// when another signal's handler has interrupted the engine, because a jump would skip the rest of that handler.
 unsafe extern "C" fn handle_timer_signal(_: c_int, _: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: this is a signal handler. The interrupted code is the engine's, which holds no lock and no borrow of the
     // host's, so the host's clock can be read.
     unsafe {
-        if let Some(engine) = find_interrupted_engine().filter(|engine| engine.handle_timer_tick()) {
+        if let Some(engine) = find_interrupted_engine()
+            && !engine.signal_mask.is_inside_handler(&*context.cast())
+            && engine.handle_timer_tick()
+        {
             abandon_from_handler(engine, Limit::Time, context);
         }
     }
