@@ -9,9 +9,9 @@ use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Parser, ValueEnum};
 use curlew_bench::{
-    Action, BroadcastSpec, BunOptions, Clock, FanOut, LoadShape, LocalOptions, PoolOptions, Profile,
-    Transfers, Transport, ValkeyOptions, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload, format_fields,
-    read_secret, run_on_urls, run_on_valkey, search_capacity, serve_worker,
+    Action, BroadcastSpec, BunOptions, Clock, ClosedLoop, FanOut, LoadShape, LocalOptions, LoopApplication,
+    PoolOptions, Profile, Transport, ValkeyOptions, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload,
+    format_fields, read_secret, run_on_urls, run_on_valkey, search_capacity, serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -26,18 +26,19 @@ const FAN_OUT_NAME: &str = "fan-out";
 const FAN_OUT_LISTENER_COUNT: f64 = 10_000.0;
 const FAN_OUT_DURATION_S: f64 = 30.0;
 const TRANSFER_NAME: &str = "transfer";
-const TRANSFER_ACCOUNT_COUNT: f64 = 100_000.0;
-const TRANSFER_DURATION_S: f64 = 30.0;
-const TRANSFER_CONNECTION_COUNT: u32 = 40;
-const TRANSFER_IN_FLIGHT_COUNT: u32 = 100;
-const TRANSFER_WORKER_COUNT: u32 = 4;
+const FORUM_NAME: &str = "forum";
+const LOOP_ROW_COUNT: f64 = 100_000.0;
+const LOOP_DURATION_S: f64 = 30.0;
+const LOOP_CONNECTION_COUNT: u32 = 40;
+const LOOP_IN_FLIGHT_COUNT: u32 = 100;
+const LOOP_WORKER_COUNT: u32 = 4;
 
 /// A profile of the dispatch workload, or one that has none of it.
 #[derive(Clone, Copy)]
 enum ProfileName {
     Dispatch(Profile),
     FanOut,
-    Transfer,
+    ClosedLoop(LoopApplication),
 }
 
 fn build_profile_parser() -> impl TypedValueParser<Value = ProfileName> {
@@ -45,11 +46,16 @@ fn build_profile_parser() -> impl TypedValueParser<Value = ProfileName> {
         .help("One server process, and 10,000 listeners of 500 events a second");
     let transfer =
         PossibleValue::new(TRANSFER_NAME).help("Transfers between 100,000 accounts, uniform and then Zipf");
-    let names =
-        Profile::value_variants().iter().filter_map(Profile::to_possible_value).chain([fan_out, transfer]);
+    let forum =
+        PossibleValue::new(FORUM_NAME).help("Posts and votes in 100,000 threads, uniform and then Zipf");
+    let names = Profile::value_variants()
+        .iter()
+        .filter_map(Profile::to_possible_value)
+        .chain([fan_out, transfer, forum]);
     PossibleValuesParser::new(names).map(|name| match Profile::from_str(&name, false) {
         Ok(profile) => ProfileName::Dispatch(profile),
-        Err(_) if name == TRANSFER_NAME => ProfileName::Transfer,
+        Err(_) if name == TRANSFER_NAME => ProfileName::ClosedLoop(LoopApplication::Transfer),
+        Err(_) if name == FORUM_NAME => ProfileName::ClosedLoop(LoopApplication::Forum),
         Err(_) => ProfileName::FanOut,
     })
 }
@@ -71,7 +77,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 120 for capacity, 30 for fan-out and transfer, else 60].
+    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 120 for capacity, 30 for fan-out, transfer and forum, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -162,7 +168,7 @@ struct Arguments {
     #[command(flatten)]
     fan_out: FanOutArguments,
     #[command(flatten)]
-    transfer: TransferArguments,
+    closed_loop: LoopArguments,
 }
 
 #[derive(clap::Args)]
@@ -186,9 +192,11 @@ struct ValkeyArguments {
 }
 
 #[derive(clap::Args, Default, PartialEq)]
-#[command(next_help_heading = "Options of transfer, which has 100,000 x scale --rows and 40 --connections")]
-struct TransferArguments {
-    /// The unanswered transfers of each connection [default: 100].
+#[command(
+    next_help_heading = "Options of transfer and forum, which have 100,000 x scale --rows and 40 --connections"
+)]
+struct LoopArguments {
+    /// The unanswered calls of each connection [default: 100].
     #[arg(long, value_name = "N")]
     in_flight: Option<u32>,
     /// The skew of the second half [default: 1].
@@ -303,7 +311,8 @@ impl Arguments {
     fn check_flags(&self) -> anyhow::Result<()> {
         let profile = if let ProfileName::Dispatch(profile) = self.profile { Some(profile) } else { None };
         let is_fan_out = matches!(self.profile, ProfileName::FanOut);
-        let is_transfer = matches!(self.profile, ProfileName::Transfer);
+        let is_transfer = matches!(self.profile, ProfileName::ClosedLoop(LoopApplication::Transfer));
+        let is_closed_loop = matches!(self.profile, ProfileName::ClosedLoop(_));
         let uses_processes = self.worker_processes || !self.remote_workers.is_empty();
         for (flags, is_given, is_used) in [
             (
@@ -329,8 +338,8 @@ impl Arguments {
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
-            ("--worker-processes or --remote-workers", uses_processes, !is_transfer),
-            ("--in-flight or --zipf-exponent", self.transfer != TransferArguments::default(), is_transfer),
+            ("--worker-processes or --remote-workers", uses_processes, !is_closed_loop),
+            ("--in-flight or --zipf-exponent", self.closed_loop != LoopArguments::default(), is_closed_loop),
             ("--tls or --peer bun", self.fan_out.tls || self.peer == Some(Peer::Bun), is_fan_out),
             (
                 "--peer valkey",
@@ -348,15 +357,16 @@ impl Arguments {
         Ok(())
     }
 
-    fn build_transfers(&self) -> Transfers {
-        Transfers {
+    fn build_closed_loop(&self, application: LoopApplication) -> ClosedLoop {
+        ClosedLoop {
+            application,
             seed: self.seed,
-            duration: Duration::from_secs_f64(self.duration_s.unwrap_or(TRANSFER_DURATION_S)),
-            account_count: self.rows.unwrap_or((TRANSFER_ACCOUNT_COUNT * self.scale).round() as u32),
-            zipf_exponent: self.transfer.zipf_exponent.unwrap_or(1.0),
-            connection_count: self.connections.unwrap_or(TRANSFER_CONNECTION_COUNT),
-            in_flight_count: self.transfer.in_flight.unwrap_or(TRANSFER_IN_FLIGHT_COUNT),
-            worker_count: self.workers.unwrap_or(TRANSFER_WORKER_COUNT),
+            duration: Duration::from_secs_f64(self.duration_s.unwrap_or(LOOP_DURATION_S)),
+            row_count: self.rows.unwrap_or((LOOP_ROW_COUNT * self.scale).round() as u32),
+            zipf_exponent: self.closed_loop.zipf_exponent.unwrap_or(1.0),
+            connection_count: self.connections.unwrap_or(LOOP_CONNECTION_COUNT),
+            in_flight_count: self.closed_loop.in_flight.unwrap_or(LOOP_IN_FLIGHT_COUNT),
+            worker_count: self.workers.unwrap_or(LOOP_WORKER_COUNT),
         }
     }
 
@@ -406,7 +416,8 @@ impl Arguments {
         match self.profile {
             ProfileName::Dispatch(profile) => serde_json::json!(profile),
             ProfileName::FanOut => FAN_OUT_NAME.into(),
-            ProfileName::Transfer => TRANSFER_NAME.into(),
+            ProfileName::ClosedLoop(LoopApplication::Transfer) => TRANSFER_NAME.into(),
+            ProfileName::ClosedLoop(LoopApplication::Forum) => FORUM_NAME.into(),
         }
     }
 
@@ -444,7 +455,7 @@ impl Arguments {
                 let summary = run_on_valkey(&workload, &valkey).await?;
                 (summary.list_fields(), summary.violations)
             }
-            _ => self.build_transfers().run_on_valkey(&valkey).await?,
+            _ => self.build_closed_loop(LoopApplication::Transfer).run_on_valkey(&valkey).await?,
         };
         let counts = ("violation_counts".to_owned(), serde_json::json!(peer_violations.counts));
         let peer_fields =
@@ -454,12 +465,12 @@ impl Arguments {
 
     async fn run_curlew(&self, options: &LocalOptions) -> anyhow::Result<(Map<String, Value>, Violations)> {
         let binary = self.curlew_binary.clone().map_or_else(curlew_launcher::find_curlew_binary, Ok)?;
-        if let ProfileName::Transfer = self.profile {
+        if let ProfileName::ClosedLoop(application) = self.profile {
             return Ok(match &self.secret_file {
                 Some(secret_file) => {
-                    self.build_transfers().run_on_urls(&self.url, secret_file, &binary).await?
+                    self.build_closed_loop(application).run_on_urls(&self.url, secret_file, &binary).await?
                 }
-                None => self.build_transfers().run_locally(&binary, options).await?,
+                None => self.build_closed_loop(application).run_locally(&binary, options).await?,
             });
         }
         let ProfileName::Dispatch(profile) = self.profile else {

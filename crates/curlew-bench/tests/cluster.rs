@@ -116,6 +116,12 @@ fn transfers_commit_in_both_distributions() {
 }
 
 #[test]
+fn the_forum_answers_as_its_model_does() {
+    let summary = run_benchmark("forum --rows 200 --connections 3 --in-flight 32 --duration-s 2 --nodes 1");
+    assert!(summary["commits_per_s"].as_f64() > Some(0.0), "{summary}");
+}
+
+#[test]
 fn max_writes_searches_or_holds_a_rate() {
     let arguments = format!("max-writes {SMALL_SIZE} --calls-per-s 1000 --duration-s 2 --nodes 1");
     let summary = run_benchmark(&arguments);

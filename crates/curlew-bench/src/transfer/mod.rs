@@ -1,59 +1,22 @@
-//! The `transfer` profile: as many two-account transfers as the cluster commits, uniform and then Zipf.
+//! The `transfer` profile: transfers between two accounts.
 
 mod check;
-mod load;
 
-use std::ops::Range;
-use std::path::Path;
-use std::time::Duration;
-
-use curlew_launcher::{LocalCluster, ServerProcess};
-use curlew_types::ADMIN_ROLE;
+use curlew_types::Payload;
+use rand::Rng;
+use rand::rngs::SmallRng;
 use serde::Deserialize;
-use serde_json::{Map, Value, json};
+use serde_json::json;
 
-use self::check::{OPENING_BALANCE, check_transfers};
-use self::load::{Load, Records};
+use self::check::{OPENING_BALANCE, Order, TransferAnswer, check_transfers};
 use crate::app::encode_arguments;
 use crate::caller::Caller;
-use crate::check::check_state_hashes;
-use crate::cluster::{ClusterAccess, require_success};
-use crate::error::require_option;
-use crate::latency::Latencies;
-use crate::run::{list_client_servers, read_secret, watch_for_exits};
-use crate::summary::{compute_rate, list_percentiles};
-use crate::usage::{ProcessUsage, SAMPLE_INTERVAL};
-use crate::worker::Partition;
-use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
-use crate::{BenchError, Clock, LocalOptions, ValkeyOptions, Violations};
+use crate::closed_loop::{Application, list_batches, read_query};
+use crate::cluster::require_success;
+use crate::{BenchError, Violations};
 
-const SOURCES: &[(&str, &str)] = &[("app.ts", include_str!("app.ts"))];
 const BATCH_ACCOUNT_COUNT: u32 = 1_000;
-const MAX_ACCOUNT_COUNT: u32 = 100_000_000;
-/// With more skew, nearly every draw of a payee is the payer.
-const MAX_ZIPF_EXPONENT: f64 = 4.0;
-
-/// The parameters of a `transfer` run.
-#[derive(Clone, Debug)]
-pub struct Transfers {
-    /// The seed of the accounts' ranks and of the transfers.
-    pub seed: u64,
-    /// The measured time, half of it for each distribution. It follows a warm-up of 3 s.
-    pub duration: Duration,
-    /// The accounts.
-    pub account_count: u32,
-    /// The skew of the second half.
-    pub zipf_exponent: f64,
-    /// The connections, which are spread over the servers.
-    pub connection_count: u32,
-    /// The unanswered transfers of each connection.
-    pub in_flight_count: u32,
-    /// The threads that share the connections.
-    pub worker_count: u32,
-}
-
-/// The fields that `docs/benchmark.md` defines, and the violations.
-type Findings = (Map<String, Value>, Violations);
+const MAX_AMOUNT: u32 = 1_000;
 
 #[derive(Deserialize)]
 struct Account {
@@ -61,176 +24,54 @@ struct Account {
     balance: i64,
 }
 
-impl Transfers {
-    fn check_options(&self) -> Result<(), BenchError> {
-        let max_in_flight_count = curlew_types::limits::MAX_REQUESTS_PER_CONNECTION as u32;
-        for (name, count, range) in [
-            ("rows", self.account_count, 2..=MAX_ACCOUNT_COUNT),
-            ("connections", self.connection_count, 1..=MAX_SOCKETS_PER_PROCESS),
-            ("in-flight", self.in_flight_count, 1..=max_in_flight_count),
-        ] {
-            require_option(range.contains(&count), format!("{name} is {count}, expected {range:?}"))?;
-        }
-        require_option(
-            (0.0..=MAX_ZIPF_EXPONENT).contains(&self.zipf_exponent),
-            format!("zipf-exponent is {}, expected 0 to {MAX_ZIPF_EXPONENT}", self.zipf_exponent),
-        )
-    }
+/// The application of the `transfer` profile.
+pub struct Transfers;
 
-    /// Starts nodes of `curlew_binary`, and runs the transfers on them.
-    pub async fn run_locally(
-        &self,
-        curlew_binary: &Path,
-        options: &LocalOptions,
-    ) -> Result<Findings, BenchError> {
-        self.check_options()?;
-        let mut cluster = LocalCluster::start(options.build_cluster_config(curlew_binary))?;
-        options.start_gateways(&mut cluster, self.connection_count)?;
-        let urls: Vec<String> = list_client_servers(&cluster).iter().map(ServerProcess::url).collect();
-        let access = ClusterAccess::new(&urls, &read_secret(cluster.secret_file())?)?;
-        let process_ids =
-            cluster.nodes().iter().chain(cluster.gateways()).filter_map(ServerProcess::pid).collect();
-        access.deploy_sources(curlew_binary, SOURCES).await?;
-        watch_for_exits(&mut cluster, self.run_and_check(&access, process_ids)).await
-    }
+impl Application for Transfers {
+    type Call = Order;
+    type Result = [i64; 2];
 
-    /// Runs the transfers on the empty cluster at `urls`.
-    pub async fn run_on_urls(
-        &self,
-        urls: &[String],
-        secret_file: &Path,
-        curlew_binary: &Path,
-    ) -> Result<Findings, BenchError> {
-        self.check_options()?;
-        let access = ClusterAccess::new(urls, &read_secret(secret_file)?)?;
-        access.deploy_sources(curlew_binary, SOURCES).await?;
-        self.run_and_check(&access, Vec::new()).await
-    }
+    const SOURCE: &str = include_str!("app.ts");
+    const ROLE: &str = "teller";
+    const REJECTION_CODE: Option<&str> = Some("insufficient_funds");
 
-    /// Starts the peer, and runs the transfers on it.
-    pub async fn run_on_valkey(&self, options: &ValkeyOptions) -> Result<Findings, BenchError> {
-        self.check_options()?;
-        let cluster = options.start_cluster().await?;
-        self.run_and_check(&cluster.access, cluster.list_process_ids()).await
-    }
-
-    fn list_batches(&self) -> impl Iterator<Item = Range<u32>> {
-        let starts = (0..self.account_count).step_by(BATCH_ACCOUNT_COUNT as usize);
-        starts.map(|start| start..self.account_count.min(start + BATCH_ACCOUNT_COUNT))
-    }
-
-    async fn run_and_check(
-        &self,
-        access: &ClusterAccess,
-        process_ids: Vec<u32>,
-    ) -> Result<Findings, BenchError> {
-        let admin = Caller::connect(access, None, "bench", ADMIN_ROLE);
-        for ids in self.list_batches() {
+    async fn seed_rows(admin: &Caller, row_count: u32) -> Result<(), BenchError> {
+        for ids in list_batches(row_count, BATCH_ACCOUNT_COUNT) {
             let arguments = json!({"fromId": ids.start, "toId": ids.end, "balance": OPENING_BALANCE});
             require_success(
                 "openAccounts",
                 admin.mutate("openAccounts", encode_arguments(&arguments)).await,
             )?;
         }
-
-        let clock = Clock::start();
-        let start_us = clock.read_us() + WARM_UP_US;
-        let measured_us = start_us..start_us + self.duration.as_micros() as u64;
-        let middle_us = measured_us.start.midpoint(measured_us.end);
-        let usages = [process_ids, vec![std::process::id()]].map(ProcessUsage::new);
-        let (transfers, load_access, zipf_us) = (self.clone(), access.clone(), middle_us..measured_us.end);
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        std::thread::spawn(move || {
-            drop(sender.send(transfers.run_threads(&load_access, clock, zipf_us, usages)))
-        });
-        let (mut records, [servers, generator]) =
-            receiver.await.map_err(|_| BenchError::Worker("it panicked".to_owned()))??;
-
-        let mut violations = Violations::default();
-        check_transfers(&mut records.answers, &self.read_balances(access).await?, &mut violations);
-        check_state_hashes(&access.read_state_hashes().await?, &mut violations);
-
-        let Value::Object(mut fields) = json!({
-            "seed": self.seed,
-            "duration_s": self.duration.as_secs_f64(),
-            "row_count": self.account_count,
-            "zipf_exponent": self.zipf_exponent,
-            "connection_count": self.connection_count,
-            "in_flight_count": self.in_flight_count,
-            "violation_count": violations.count_all(),
-            "server_cores": servers.compute_core_count(&measured_us),
-            "max_rss_bytes": servers.max_rss_bytes,
-            "generator_cores": generator.compute_core_count(&measured_us),
-        }) else {
-            unreachable!("the literal is an object")
-        };
-        fields.retain(|_, value| !value.is_null());
-        for (prefix, interval_us) in
-            [("uniform_", start_us..middle_us), ("zipf_", middle_us..measured_us.end), ("", measured_us)]
-        {
-            let measurements = measure_interval(&records, &interval_us).into_iter();
-            fields.extend(measurements.map(|(name, value)| (format!("{prefix}{name}"), value)));
-        }
-        Ok((fields, violations))
+        Ok(())
     }
 
-    /// Runs the load, and samples `usages` meanwhile.
-    fn run_threads(
-        &self,
-        access: &ClusterAccess,
-        clock: Clock,
-        zipf_us: Range<u64>,
-        mut usages: [ProcessUsage; 2],
-    ) -> Result<(Records, [ProcessUsage; 2]), BenchError> {
-        let (load, count) = (&Load::new(self, clock, zipf_us), self.worker_count);
-        std::thread::scope(|scope| {
-            let spawn_worker =
-                |index| scope.spawn(move || load.run_connections(access, Partition { index, count }));
-            let threads: Vec<_> = (0..count).map(spawn_worker).collect();
-            while !threads.iter().all(|thread| thread.is_finished()) {
-                usages.iter_mut().for_each(|usage| usage.record_sample(clock.read_us()));
-                std::thread::sleep(SAMPLE_INTERVAL);
-            }
-            let mut results =
-                threads.into_iter().map(|thread| thread.join().expect("a worker does not panic"));
-            let records =
-                results.try_fold(Records::default(), |all, records| records.map(|new| all.merge(new)))?;
-            Ok((records, usages))
-        })
+    fn draw_call(rng: &mut SmallRng, draw_row: impl Fn(&mut SmallRng) -> u32) -> Order {
+        let payer_id = draw_row(rng);
+        let payee_id =
+            std::iter::repeat_with(|| draw_row(rng)).find(|id| *id != payer_id).expect("draws never end");
+        Order { payer_id, payee_id, amount: rng.random_range(1..=MAX_AMOUNT) }
     }
 
-    /// Reads on a new connection, and so behind a read barrier.
-    async fn read_balances(&self, access: &ClusterAccess) -> Result<Vec<Option<i64>>, BenchError> {
-        let admin = Caller::connect(access, None, "bench", ADMIN_ROLE);
-        let mut balances = vec![None; self.account_count as usize];
-        for ids in self.list_batches() {
-            let arguments = encode_arguments(&json!({"fromId": ids.start, "toId": ids.end}));
-            let (payload, _) =
-                require_success("exportAccounts", admin.query("exportAccounts", arguments).await)?;
+    fn encode_call(order: &Order) -> (&'static str, Payload) {
+        ("transfer", encode_arguments(order))
+    }
+
+    async fn check_answers(
+        admin: &Caller,
+        row_count: u32,
+        answers: &[TransferAnswer],
+        violations: &mut Violations,
+    ) -> Result<(), BenchError> {
+        let mut balances = vec![None; row_count as usize];
+        for ids in list_batches(row_count, BATCH_ACCOUNT_COUNT) {
             let accounts: Vec<Account> =
-                payload.to_value().map_err(|error| BenchError::Worker(format!("exportAccounts: {error}")))?;
+                read_query(admin, "exportAccounts", json!({"fromId": ids.start, "toId": ids.end})).await?;
             for account in accounts.into_iter().filter(|account| ids.contains(&account.id)) {
                 balances[account.id as usize] = Some(account.balance);
             }
         }
-        Ok(balances)
+        check_transfers(answers, &balances, violations);
+        Ok(())
     }
-}
-
-/// Returns the rates of the answers that arrived in `interval_us`, and their latencies.
-fn measure_interval(records: &Records, interval_us: &Range<u64>) -> Map<String, Value> {
-    let (mut latencies, mut commit_count) = (Latencies::default(), 0);
-    for answer in records.answers.iter().filter(|answer| interval_us.contains(&answer.received_us)) {
-        latencies.record_duration(answer.received_us - answer.sent_us);
-        commit_count += u64::from(answer.balances.is_some());
-    }
-    let failed_count =
-        records.refusals_us.iter().filter(|sent_us| interval_us.contains(sent_us)).count() as u64;
-    let mut fields = Map::new();
-    fields.insert("writes_per_s".into(), compute_rate(latencies.count_samples(), interval_us).into());
-    fields.insert("commits_per_s".into(), compute_rate(commit_count, interval_us).into());
-    fields.insert("failed_write_count".into(), failed_count.into());
-    latencies.record_failures(failed_count);
-    fields.extend(list_percentiles([("write", &latencies)]));
-    fields
 }
