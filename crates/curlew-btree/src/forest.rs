@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::editor::{Editor, Scratch};
-use crate::memory::Memory;
+use crate::memory::{Memory, check_pin_limits};
 use crate::prefetch::LeafQueue;
 use crate::view::{Root, find_root};
 use crate::{Change, KeyRange, MemoryConfig, MemoryUsage, TreeId, TreeView};
@@ -38,10 +39,16 @@ pub struct Forest {
     compaction_position: Option<(TreeId, Vec<u8>)>,
 }
 
-/// The contents of a [`Forest`] at one moment. It may outlive the forest. Dropping it takes constant
+/// The contents of one [`Forest`], or of several, at one moment. It may outlive the forest. Dropping it takes constant
 /// time on any thread, unless it is the last thing that is left of its forest.
 pub struct Snapshot {
     roots: Box<[Root]>,
+    /// One for each forest. The first has the flags for the pin limits.
+    pins: SmallVec<[Pin; 6]>,
+}
+
+/// Keeps one version of one forest.
+struct Pin {
     version: u64,
     shared: Arc<Shared>,
 }
@@ -146,15 +153,40 @@ impl Forest {
         }
     }
 
-    /// Returns the current contents. Later writes copy the nodes that the snapshot shares.
-    ///
-    /// It also reclaims the nodes of dropped snapshots and compacts the slab, both in steps whose size is
-    /// proportional to the writes since the previous call.
+    /// Returns the current contents. Later writes copy the nodes that the snapshot shares. It also calls
+    /// [`Self::reclaim_memory`].
     pub fn take_snapshot(&mut self) -> Snapshot {
+        Self::take_joint_snapshot(std::slice::from_mut(self))
+    }
+
+    /// Returns one snapshot of all `forests`, which then share the first one's pin limit. Different threads can
+    /// thus write to the trees of one snapshot.
+    ///
+    /// # Panics
+    /// If there is no forest, or if two have written to the same tree.
+    pub fn take_joint_snapshot(forests: &mut [Self]) -> Snapshot {
+        forests.iter_mut().for_each(Self::reclaim_memory);
+        let (first, memories) = (&forests[0], forests.iter().map(|forest| &forest.memory));
+        let (is_exceeded, is_pin_cap_reached) = check_pin_limits(memories, first.memory.config);
+        first.shared.is_pin_limit_exceeded.store(is_exceeded, Ordering::Relaxed);
+        first.shared.is_pin_cap_reached.store(is_pin_cap_reached, Ordering::Relaxed);
+
+        let mut roots = Vec::with_capacity(forests.iter().map(|forest| forest.roots.len()).sum());
+        forests.iter().for_each(|forest| roots.extend_from_slice(&forest.roots));
+        roots.sort_unstable_by_key(|root| root.id);
+        assert!(roots.is_sorted_by(|left, right| left.id < right.id), "a tree belongs to one forest");
+        let pin_version =
+            |forest: &mut Self| Pin { version: forest.memory.pin_version(), shared: forest.shared.clone() };
+        Snapshot { roots: roots.into(), pins: forests.iter_mut().map(pin_version).collect() }
+    }
+
+    /// Reclaims the nodes of dropped snapshots and compacts the slab, both in steps whose size is
+    /// proportional to the writes since the previous call.
+    pub fn reclaim_memory(&mut self) {
         // The writer never waits for a thread that was preempted while it dropped a snapshot.
         if let Some(mut versions) = self.shared.released_versions.try_lock() {
             for version in versions.drain(..) {
-                // SAFETY: Only the `Drop` of the version's one snapshot adds it to the list.
+                // SAFETY: Only the `Drop` of the version's one pin adds it to the list.
                 unsafe { self.memory.release_version(version) };
             }
         }
@@ -166,15 +198,6 @@ impl Forest {
             self.compaction_position = Some((0, Vec::new()));
         }
         self.compact_slab(compaction_step_count);
-
-        let (is_exceeded, is_pin_cap_reached) = self.memory.check_pin_limits();
-        self.shared.is_pin_limit_exceeded.store(is_exceeded, Ordering::Relaxed);
-        self.shared.is_pin_cap_reached.store(is_pin_cap_reached, Ordering::Relaxed);
-        Snapshot {
-            roots: self.roots.as_slice().into(),
-            version: self.memory.pin_version(),
-            shared: self.shared.clone(),
-        }
     }
 
     fn compact_slab(&mut self, step_count: usize) {
@@ -213,8 +236,8 @@ impl Snapshot {
     /// Returns a reader of tree `id`.
     #[inline]
     pub fn get_tree(&self, id: TreeId) -> TreeView<'_> {
-        // SAFETY: The nodes were born no later than `version`, so the writer does not modify them. It frees
-        // them only after this snapshot is dropped, and `shared` keeps them if the forest is dropped first.
+        // SAFETY: The nodes were born no later than their forest's pin, so the writer does not modify them. It
+        // frees them only after the pin is dropped, and its `shared` keeps them if the forest is dropped first.
         unsafe { TreeView::find(&self.roots, id) }
     }
 
@@ -225,23 +248,24 @@ impl Snapshot {
 
     /// Returns the number to pass to [`TreeView::is_range_unchanged`]. A later snapshot has a greater one.
     pub fn version(&self) -> u64 {
-        self.version
+        // Each forest has since moved to a version that is greater than all of these.
+        self.pins.iter().map(|pin| pin.version).max().expect("a snapshot has a forest")
     }
 
     /// Returns whether the forest's snapshots pin more than [`MemoryConfig::min_pin_limit_bytes`] allows.
     /// A snapshot cannot be revoked, so whoever has held one for long must then finish with it.
     pub fn is_pin_limit_exceeded(&self) -> bool {
-        self.shared.is_pin_limit_exceeded.load(Ordering::Relaxed)
+        self.pins[0].shared.is_pin_limit_exceeded.load(Ordering::Relaxed)
     }
 
     /// Returns whether the forest's snapshots pinned twice that limit when its newest was taken. To hold the cap,
     /// the writer must write nothing until it takes a snapshot for which this is false.
     pub fn is_pin_cap_reached(&self) -> bool {
-        self.shared.is_pin_cap_reached.load(Ordering::Relaxed)
+        self.pins[0].shared.is_pin_cap_reached.load(Ordering::Relaxed)
     }
 }
 
-impl Drop for Snapshot {
+impl Drop for Pin {
     fn drop(&mut self) {
         self.shared.released_versions.lock().push(self.version);
     }

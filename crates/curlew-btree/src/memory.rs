@@ -62,6 +62,16 @@ pub struct MemoryUsage {
     pub reserved_bytes: usize,
 }
 
+impl std::iter::Sum for MemoryUsage {
+    fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
+        usages.fold(Self::default(), |total, usage| Self {
+            live_bytes: total.live_bytes + usage.live_bytes,
+            pinned_bytes: total.pinned_bytes + usage.pinned_bytes,
+            reserved_bytes: total.reserved_bytes + usage.reserved_bytes,
+        })
+    }
+}
+
 /// A retired node. Part of its header is copied, so that reclaiming it does not read it.
 #[derive(Clone, Copy)]
 pub(crate) struct DeadNode {
@@ -107,6 +117,8 @@ pub(crate) struct Memory {
     pub(crate) removed_subtrees: Vec<NodePointer>,
     /// The nodes that joined a dead list since the last reclamation.
     pub(crate) retired_count: usize,
+    /// What reclamation has left of its budget in the current version.
+    unspent_budget: usize,
 }
 
 /// Returns the bytes that the node with `header` counts for.
@@ -118,6 +130,27 @@ pub(crate) fn compute_allocated_bytes(header: &Header) -> usize {
 fn compute_heap_layout(size_bytes: usize) -> Layout {
     Layout::from_size_align(size_bytes, align_of::<Header>())
         .expect("a node is smaller than the address space")
+}
+
+/// Returns whether snapshots have added more than their limit to `memories` together, and more than their cap.
+pub(crate) fn check_pin_limits<'a>(
+    memories: impl Iterator<Item = &'a Memory>,
+    config: MemoryConfig,
+) -> (bool, bool) {
+    let (mut live_bytes, mut pinned_bytes, mut oldest_live_bytes, mut is_reclaimed) = (0, 0, 0, true);
+    for memory in memories {
+        let usage = memory.get_usage();
+        live_bytes += usage.live_bytes;
+        pinned_bytes += usage.pinned_bytes;
+        oldest_live_bytes += memory.pinned_versions.front().map_or(0, |oldest| oldest.live_bytes);
+        is_reclaimed &= memory.released_chunks.is_empty();
+    }
+    // Deleting what a snapshot holds pins it, but takes no more memory than before.
+    let base_bytes = oldest_live_bytes.max(live_bytes);
+    let added_bytes = (live_bytes + pinned_bytes).saturating_sub(base_bytes);
+    let limit_bytes = config.min_pin_limit_bytes.max(base_bytes / 4);
+    // Reclamation outpaces the writes, so while it has work the memory does not grow.
+    (added_bytes > limit_bytes, added_bytes / 2 > limit_bytes && is_reclaimed)
 }
 
 impl Memory {
@@ -147,17 +180,6 @@ impl Memory {
             pinned_bytes: self.pinned_bytes,
             reserved_bytes: self.heap_bytes + self.slab.mapped_bytes,
         }
-    }
-
-    /// Returns whether snapshots have added more than their limit to the memory, and more than their cap.
-    pub(crate) fn check_pin_limits(&self) -> (bool, bool) {
-        let MemoryUsage { live_bytes, pinned_bytes, .. } = self.get_usage();
-        // Deleting what a snapshot holds pins it, but takes no more memory than before.
-        let base_bytes = self.pinned_versions.front().map_or(0, |oldest| oldest.live_bytes).max(live_bytes);
-        let added_bytes = (live_bytes + pinned_bytes).saturating_sub(base_bytes);
-        let limit_bytes = self.config.min_pin_limit_bytes.max(base_bytes / 4);
-        // Reclamation outpaces the writes, so while it has work the memory does not grow.
-        (added_bytes > limit_bytes, added_bytes / 2 > limit_bytes && self.released_chunks.is_empty())
     }
 
     /// Allocates a node of the current version.
@@ -258,6 +280,7 @@ impl Memory {
     /// Ends the current version, and keeps its nodes until it is passed to `release_version`.
     pub(crate) fn pin_version(&mut self) -> u64 {
         let version = std::mem::replace(&mut self.version, NEXT_VERSION.fetch_add(1, Ordering::Relaxed));
+        self.unspent_budget = 0;
         let last_chunk = self.spare_chunks.pop().unwrap_or_default();
         let live_bytes = self.get_usage().live_bytes;
         self.pinned_versions.push_back(PinnedVersion {
@@ -281,7 +304,8 @@ impl Memory {
 
     /// Does a bounded amount of reclamation, which outpaces the writes. Returns whether none is left.
     pub(crate) fn reclaim_nodes(&mut self) -> bool {
-        let mut budget = BASE_RECLAIM_BUDGET + 2 * std::mem::take(&mut self.retired_count);
+        let mut budget =
+            BASE_RECLAIM_BUDGET + 2 * std::mem::take(&mut self.retired_count) + self.unspent_budget;
         while budget > 0
             && let Some((version, mut chunk)) = self.released_chunks.pop()
         {
@@ -314,6 +338,7 @@ impl Memory {
                 self.retire_node(pointer);
             }
         }
+        self.unspent_budget = budget;
         self.released_chunks.is_empty() && self.removed_subtrees.is_empty()
     }
 

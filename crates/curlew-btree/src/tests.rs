@@ -227,6 +227,24 @@ fn only_ranges_near_a_change_are_reported_as_changed() {
 }
 
 #[test]
+fn joint_snapshot_has_one_version_and_one_pin_limit() {
+    let config = MemoryConfig { min_pin_limit_bytes: 3_000, ..MemoryConfig::default() };
+    let mut forests = [Forest::new(config), Forest::new(config)];
+    let write_tree = |forest: &mut Forest, tree, byte| _ = forest.insert(tree, b"key", &[byte; 2_000]);
+    (0..2).for_each(|tree| write_tree(&mut forests[tree as usize], tree, 0));
+    let first = Forest::take_joint_snapshot(&mut forests);
+    for changed_tree in 0..2 {
+        write_tree(&mut forests[changed_tree as usize], changed_tree, 1);
+        let snapshot = Forest::take_joint_snapshot(&mut forests);
+        for (tree, view) in snapshot.list_trees() {
+            assert_eq!(view.is_range_unchanged(KeyRange::ALL, first.version()), tree > changed_tree);
+            assert_eq!(first.get_tree(tree).get(b"key"), Some(&[0; 2_000][..]));
+        }
+        assert_eq!((snapshot.list_trees().count(), snapshot.is_pin_limit_exceeded()), (2, changed_tree == 1));
+    }
+}
+
+#[test]
 fn get_many_agrees_with_get() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for (row_count, key_count) in [(0, 3), (1, 5), (20_000, 0), (20_000, 100)] {

@@ -250,6 +250,10 @@ fn start_storage_machines(
         dispatcher,
     );
     spawn_machine("applier", machines.applier, |mailboxes| &mailboxes.applier, dispatcher);
+    // Half of the cores stay free for queries and replication while a batch is applied.
+    for index in 0..(count_cores() / 2).saturating_sub(1).min(curlew_state::MAX_APPLY_HELPER_COUNT) {
+        spawn_thread("apply-helper", move || curlew_state::run_apply_helper(index));
+    }
     spawn_thread("tree-memory", || curlew_btree::supply_tree_memory(|| std::thread::sleep(UNMAP_INTERVAL)));
     spawn_machine("checkpointer", machines.checkpointer, |mailboxes| &mailboxes.checkpointer, dispatcher);
     let dispatcher = Arc::clone(dispatcher);

@@ -1,11 +1,12 @@
-//! Prints the time per record to execute, apply and publish the dispatch write mix, and the memory.
+//! Prints the time per record to execute, apply and publish the dispatch write mix and location updates alone,
+//! and the memory.
 //!
-//! `cargo run --release -p curlew-state --example apply_cost -- [ROW_COUNT [RECORD_COUNT]]`
+//! `cargo run --release -p curlew-state --example apply_cost -- [ROW_COUNT [RECORD_COUNT [HELPER_COUNT]]]`
 //!
 //! One thread plays the executor, without the interpreter, and then the applier. It executes many batches
 //! before it applies any, so that the applier finds cold caches, as on a follower. Record time advances as
 //! at 100,000 records a second. The history's limit is scaled with `ROW_COUNT`, and is reached before
-//! the first measurement.
+//! the first measurement. With `HELPER_COUNT` threads helping, the applier's time is no longer its CPU time.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -82,6 +83,12 @@ fn create_manifest() -> Value {
             "retry": { "maxAttempts": 3, "backoffMs": 100 },
         }],
     })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mix {
+    Dispatch,
+    Locations,
 }
 
 #[derive(Default)]
@@ -267,16 +274,16 @@ impl Leader {
         (encode(&json!(self.draw_zone())), encode(&event))
     }
 
-    /// Executes the next call: 20% create a job, 20% accept one, 20% lose the race for one, 20% complete
+    /// Executes the next call. In the dispatch mix, 20% create a job, 20% accept one, 20% lose the race for one, 20% complete
     /// one, and 20% update a driver's location.
-    fn execute_next_call(&mut self) {
+    fn execute_next_call(&mut self, mix: Mix) {
         let catalog = self.overlay.base().catalog().clone();
         let [jobs, drivers] = ["jobs", "drivers"].map(|name| catalog.get_table(name).unwrap());
         let (time_ms, revision) = (self.time_ms, self.overlay.last_seq().0);
         let deadline_ms = time_ms + self.random.random_range(0..TIMEOUT_MS);
         let mut driver = self.random.random_range(0..DRIVER_COUNT);
         let driver_patch = encode(&json!({ "revision": revision % 1_000, "updatedAtMs": time_ms }));
-        if revision.is_multiple_of(5 * DELETED_JOBS_PER_RECORD) {
+        if mix == Mix::Dispatch && revision.is_multiple_of(5 * DELETED_JOBS_PER_RECORD) {
             let ids = self.job_ids.by_ref().take(DELETED_JOBS_PER_RECORD as usize);
             let keys = Vec::from_iter(ids.map(|id| encode(&json!(id))));
             return self.execute_call(|transaction| {
@@ -284,7 +291,7 @@ impl Leader {
                 Ok(Payload::NULL)
             });
         }
-        let (job_id, state) = match self.random.random_range(0..5) {
+        let (job_id, state) = match if mix == Mix::Locations { 2 } else { self.random.random_range(0..5) } {
             0 => {
                 let job_id = self.job_ids.end;
                 let (row, (zone, event)) = (encode(&self.create_job(job_id)), self.create_event(job_id));
@@ -348,11 +355,11 @@ impl Leader {
     }
 
     /// Executes and then applies [`RECORDS_PER_ROUND`] records, and returns the times.
-    fn run_round(&mut self, batch_length: u64) -> Timings {
+    fn run_round(&mut self, mix: Mix, batch_length: u64) -> Timings {
         self.timings = Timings::default();
         let mut batches = Vec::new();
         for index in 1..=RECORDS_PER_ROUND {
-            self.execute_next_call();
+            self.execute_next_call(mix);
             self.time_ms += u64::from(index.is_multiple_of(RECORDS_PER_MS));
             if index.is_multiple_of(batch_length) {
                 self.take_batches(&mut batches);
@@ -388,6 +395,9 @@ fn main() {
     let get_argument =
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
     let (row_count, record_count): (u64, u64) = (get_argument(1, 2_000_000), get_argument(2, 160_000));
+    for index in 0..get_argument(3, 0) as usize {
+        std::thread::spawn(move || curlew_state::run_apply_helper(index));
+    }
     let max_history_bytes = MAX_HISTORY_BYTES * row_count / FULL_ROW_COUNT;
     let mut leader = Leader::new(StateConfig { max_history_bytes, ..StateConfig::default() });
     leader.job_ids = 0..row_count;
@@ -395,13 +405,15 @@ fn main() {
     leader.seed_table("jobs", row_count, LIVE_JOB_COUNT, Leader::create_job);
     leader.print_memory("seeded");
     while leader.overlay.base().history_bytes() < max_history_bytes / 100 * 99 {
-        leader.run_round(128);
+        leader.run_round(Mix::Dispatch, 128);
     }
     leader.print_memory("history full");
 
-    for batch_length in [1, 8, 128] {
+    for (mix, batch_length) in
+        [(Mix::Dispatch, 1), (Mix::Dispatch, 8), (Mix::Dispatch, 128), (Mix::Locations, 512)]
+    {
         let rounds = Vec::from_iter(
-            (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(batch_length)),
+            (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(mix, batch_length)),
         );
         let format_times = |select: fn(&Timings) -> Duration| {
             let mut times_ns = Vec::from_iter(
@@ -413,7 +425,7 @@ fn main() {
         let execute = format_times(|timings| timings.execute);
         let apply = format_times(|timings| timings.apply);
         println!(
-            "batches of {batch_length:3}, median ns per record: execute {execute}, apply and publish {apply}"
+            "{mix:?}, batches of {batch_length:3}, median ns per record: execute {execute}, apply and publish {apply}"
         );
         leader.print_memory("afterwards");
     }

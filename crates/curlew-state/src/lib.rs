@@ -6,6 +6,7 @@
 //!
 //! All of the state is in the trees that `store` lists. Anything else is a cache of them.
 
+mod apply;
 mod batch;
 mod blocked_tasks;
 mod config;
@@ -32,6 +33,7 @@ mod transaction;
 mod version;
 mod watch;
 
+pub use apply::{Applied, AppliedCall, AppliedRecord, AppliedTask, MAX_APPLY_HELPER_COUNT, run_apply_helper};
 pub use batch::{Batch, BatchError, BatchId};
 pub use config::StateConfig;
 pub use deploy::{Bundle, DeployAdvance, DeployStep, PreparedDeploy};
@@ -43,7 +45,7 @@ pub use overlay::{EncodedBatch, Overlay, TaskPosition};
 pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence};
 pub use size_limit::SizeLimit;
 pub use speculation::{Speculation, Speculator};
-pub use state::{Applied, AppliedCall, AppliedRecord, AppliedTask, State};
+pub use state::State;
 pub use store::{PAUSES_TREE, TreeId};
 pub use tasks::{DueTask, Recurrence, Task, TaskBacklog, TaskKey};
 pub use transaction::{MissingTarget, ScanOptions, ScheduleOptions, Transaction};

@@ -1,13 +1,13 @@
 //! Rebuilds the state from the pieces of a checkpoint.
 
-use curlew_btree::{Forest, ForestLoader, KeyRange};
+use curlew_btree::KeyRange;
 
 use crate::State;
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
 use crate::metadata::{Metadata, MetadataV2, STATE_FORMAT_VERSION};
 use crate::outcomes::OutcomeAccounting;
-use crate::store::{METADATA_TREE, ReadStore, SUBJECT_BYTES_TREE, TreeId};
+use crate::store::{METADATA_TREE, ReadStore, SUBJECT_BYTES_TREE, TreeId, Trees, TreesLoader, WriteStore};
 use crate::version::sum_entry_hashes;
 
 /// Why pieces are not a state.
@@ -29,7 +29,7 @@ pub enum LoadError {
 /// Collects the entries of [`Version::trees`](crate::Version::trees), in any order of runs.
 #[derive(Default)]
 pub struct StateLoader {
-    trees: ForestLoader,
+    trees: TreesLoader,
 }
 
 impl StateLoader {
@@ -44,7 +44,7 @@ impl StateLoader {
         tree: TreeId,
         entries: impl IntoIterator<Item = (K, V)>,
     ) -> Result<(), LoadError> {
-        Ok(self.trees.add_run(tree, entries)?)
+        Ok(self.trees.get_loader(tree).add_run(tree, entries)?)
     }
 
     /// Builds the state. The caller must have added every run, and verified its checksum.
@@ -68,15 +68,16 @@ impl StateLoader {
 
 /// Counts the outcomes of a state of format version 2 by budget. Returns the new metadata, and the stored
 /// state's hash less the upgraded one's.
-fn upgrade_counts(trees: &mut Forest, mut metadata: Metadata) -> (Metadata, u128) {
-    let hash_counts = |trees: &Forest| {
+fn upgrade_counts(trees: &mut Trees, mut metadata: Metadata) -> (Metadata, u128) {
+    let hash_counts = |trees: &Trees| {
         let [first, second] = [METADATA_TREE, SUBJECT_BYTES_TREE]
             .map(|id| sum_entry_hashes(id, trees.get_tree(id), KeyRange::ALL));
         first.wrapping_add(second)
     };
     let stored_hash = hash_counts(trees);
-    OutcomeAccounting { trees, total_bytes: &mut metadata.outcome_bytes }.count_entries();
-    trees.insert(METADATA_TREE, &[], &encode_value(&metadata));
+    OutcomeAccounting { trees: trees.split_partitions().outcomes, total_bytes: &mut metadata.outcome_bytes }
+        .count_entries();
+    trees.put(METADATA_TREE, &[], &encode_value(&metadata));
     (metadata, stored_hash.wrapping_sub(hash_counts(trees)))
 }
 

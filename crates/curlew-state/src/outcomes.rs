@@ -15,6 +15,7 @@ use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall};
 use serde::{Deserialize, Serialize};
 
 use crate::StateConfig;
+use crate::batch::{OriginView, RecordView};
 use crate::encoding::{
     Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
@@ -203,14 +204,19 @@ pub(crate) fn admit_call(
     if is_too_old_or_early { Admission::Expired } else { admission }
 }
 
-/// Adds the keys that storing the outcome of `call` searches for first.
-pub(crate) fn list_outcome_keys(call: &CallOrigin, keys: &mut KeyList) {
-    keys.push_key(OUTCOMES_TREE, &build_root_key(call.subject.as_deref(), &call.call_id), ());
+/// What the outcome table keeps of a call's record.
+struct CallRecord<'a> {
+    call_id: &'a CallId,
+    order: Option<SessionCall>,
+    fingerprint: u128,
+    seq: Seq,
+    time_ms: u64,
+    /// The encoded [`CallResult`].
+    result: &'a [u8],
 }
 
-/// What [`store_outcome`] changed, for [`OutcomeAccounting::add_outcome`].
-pub(crate) struct OutcomeWrite {
-    root_key: Key,
+/// What [`write_outcome`] changed, for [`OutcomeAccounting::add_outcome`].
+struct OutcomeWrite {
     is_root_new: bool,
     expires_ms: u64,
     added_bytes: OutcomeBytes,
@@ -242,15 +248,26 @@ pub(crate) fn store_outcome(
     call: &CallOrigin,
     (seq, time_ms): (Seq, u64),
     result: &CallResult,
+) {
+    let CallOrigin { ref call_id, order, fingerprint, .. } = *call;
+    let record = CallRecord { call_id, order, fingerprint, seq, time_ms, result: &encode_value(result) };
+    write_outcome(store, config, &build_root_key(call.subject.as_deref(), call_id), &record);
+}
+
+fn write_outcome(
+    store: &mut impl WriteStore,
+    config: &StateConfig,
+    root_key: &[u8],
+    call: &CallRecord<'_>,
 ) -> OutcomeWrite {
-    let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
-    let expires_ms = compute_expiry_ms(config, &call.call_id, time_ms);
+    let time_ms = call.time_ms;
+    let expires_ms = compute_expiry_ms(config, call.call_id, time_ms);
     let (mut is_root_new, mut added_bytes, mut low_mark, mut spilled) =
         (false, OutcomeBytes::ZERO, None, None);
     let mut value = Value::new();
     append_encoded(&mut value, &expires_ms);
-    store.update(OUTCOMES_TREE, &root_key, |old_root| {
-        if let CallId::Session { number, .. } = call.call_id {
+    store.update(OUTCOMES_TREE, root_key, |old_root| {
+        if let CallId::Session { number, .. } = *call.call_id {
             // A mark above the call itself would free the outcome before the client can get it.
             let mark = call.order.map_or(0, |order| order.lowest.min(number));
             let mut session = Session { highest_executed: number, low_mark: mark, spill_count: 0 };
@@ -269,15 +286,16 @@ pub(crate) fn store_outcome(
             }
             append_encoded(&mut value, &session);
         }
-        let outcome: StoredOutcome<_> = (seq, call.fingerprint.to_le_bytes(), result);
-        append_encoded(&mut value, &outcome);
+        let outcome_head: StoredOutcome<()> = (call.seq, call.fingerprint.to_le_bytes(), ());
+        append_encoded(&mut value, &outcome_head);
+        value.extend_from_slice(call.result);
         is_root_new = old_root.is_none();
-        added_bytes = compute_root_bytes(&root_key, &value)
-            - old_root.map_or(OutcomeBytes::ZERO, |old| compute_root_bytes(&root_key, old));
+        added_bytes = compute_root_bytes(root_key, &value)
+            - old_root.map_or(OutcomeBytes::ZERO, |old| compute_root_bytes(root_key, old));
         Change::Put(&value)
     });
     if let Some((number, value)) = spilled {
-        let key = build_spilled_key(&root_key, number);
+        let key = build_spilled_key(root_key, number);
         // A session that once expired may still hold an outcome with this number.
         store.update(OUTCOMES_TREE, &key, |old_value| {
             added_bytes += compute_entry_bytes(&key, &value)
@@ -285,7 +303,7 @@ pub(crate) fn store_outcome(
             Change::Put(&value)
         });
     }
-    OutcomeWrite { root_key, is_root_new, expires_ms, added_bytes, low_mark }
+    OutcomeWrite { is_root_new, expires_ms, added_bytes, low_mark }
 }
 
 /// Tracks the table's size and removes entries. Only the committed trees need it.
@@ -295,21 +313,49 @@ pub(crate) struct OutcomeAccounting<'a> {
 }
 
 impl OutcomeAccounting<'_> {
+    /// Stores the outcome of each call among `records`.
+    pub(crate) fn store_outcomes(&mut self, config: &StateConfig, records: &[RecordView<'_>]) {
+        let mut calls = KeyList::default();
+        for record in records {
+            if let OriginView::Call(call) = &record.origin {
+                let (RecordView { seq, time_ms, result, .. }, order, fingerprint) =
+                    (record, call.order, call.fingerprint);
+                let record = CallRecord {
+                    call_id: &call.call_id,
+                    order,
+                    fingerprint,
+                    seq: *seq,
+                    time_ms: *time_ms,
+                    result,
+                };
+                calls.push_key(OUTCOMES_TREE, &build_root_key(call.subject, &call.call_id), record);
+            }
+        }
+        calls.visit_prefetched(self.trees, |trees, _, root_key, call| {
+            let write = write_outcome(trees, config, root_key, call);
+            OutcomeAccounting { trees, total_bytes: self.total_bytes }.add_outcome(
+                root_key,
+                write,
+                call.time_ms,
+            );
+        });
+    }
+
     /// Counts a stored outcome, schedules its expiry, and frees what its session no longer needs.
-    pub(crate) fn add_outcome(&mut self, write: OutcomeWrite, time_ms: u64) {
-        let OutcomeWrite { root_key, is_root_new, expires_ms, mut added_bytes, low_mark } = write;
+    fn add_outcome(&mut self, root_key: &[u8], write: OutcomeWrite, time_ms: u64) {
+        let OutcomeWrite { is_root_new, expires_ms, mut added_bytes, low_mark } = write;
         // An existing root keeps its earlier index entry, which `remove_expired` moves when it is due.
         if is_root_new {
-            self.trees.put(OUTCOME_EXPIRY_TREE, &build_numbered_key(expires_ms, &root_key), &[]);
+            self.trees.put(OUTCOME_EXPIRY_TREE, &build_numbered_key(expires_ms, root_key), &[]);
         }
         if let Some(low_mark) = low_mark {
             // A client that awaits no more calls than it may send has all of them freed at once.
             let mut budget = 2 * MAX_REQUESTS_PER_CONNECTION;
-            added_bytes -= self.remove_session_outcomes(&root_key, &mut budget, |number, expires_ms| {
+            added_bytes -= self.remove_session_outcomes(root_key, &mut budget, |number, expires_ms| {
                 number < low_mark || expires_ms <= time_ms
             });
         }
-        self.add_subject_bytes(&root_key, added_bytes);
+        self.add_subject_bytes(root_key, added_bytes);
     }
 
     /// Removes entries that have expired by `time_ms`, in about `budget` steps.

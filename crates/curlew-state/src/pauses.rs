@@ -3,11 +3,11 @@
 //! A pause is stored by name, so it outlasts any deploy. The tasks of a paused declaration stay as they are, and
 //! the overlay steps over them when it searches for a due task.
 
-use curlew_btree::{Direction, Forest, KeyRange};
+use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Catalog, TaskId};
 
 use crate::encoding::{Key, decode_value, split_numbered_key};
-use crate::store::{PAUSES_TREE, PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
+use crate::store::{PAUSES_TREE, PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, Trees, WriteStore};
 
 /// The paused tasks that one search for the first due task steps over. The next search continues from there, so a
 /// large backlog does not hold up calls.
@@ -37,7 +37,7 @@ pub(crate) fn list_paused_names(store: &impl ReadStore) -> Vec<String> {
 }
 
 /// Moves the pause of each task that a deploy renames to its new name.
-pub(crate) fn rename_paused_tasks(trees: &mut Forest, old: &Catalog, new: &Catalog) {
+pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalog) {
     let names: Vec<_> = (old.tasks().filter(|task| is_paused(trees, &task.name)))
         .filter_map(|task| Some((&task.name, &new.get_task_by_id(task.id)?.name)))
         .collect();

@@ -95,11 +95,13 @@ impl IndexChanges {
         new_bytes - old_bytes + self.changes.iter().map(count_growth).sum::<i64>()
     }
 
-    /// Returns each removed or added key, with its index's tree.
-    pub(crate) fn list_keys(&self) -> impl Iterator<Item = (TreeId, &[u8])> {
+    /// Returns each removed or added key, with its index's tree and whether it is added.
+    pub(crate) fn list_writes(&self) -> impl Iterator<Item = (TreeId, &[u8], bool)> {
         self.changes.iter().flat_map(|change| {
-            let keys = [&change.removed_key, &change.added_key].into_iter();
-            keys.filter_map(|range| Some((get_index_tree(change.index), self.get_key(range)?)))
+            let keys = [(&change.removed_key, false), (&change.added_key, true)].into_iter();
+            keys.filter_map(|(range, is_added)| {
+                Some((get_index_tree(change.index), self.get_key(range)?, is_added))
+            })
         })
     }
 
@@ -124,32 +126,8 @@ pub(crate) fn write_row(
         Some(row) => store.put(get_table_tree(table), key, row),
         None => store.delete(get_table_tree(table), key),
     }
-    write_index_changes(store, index_changes);
-}
-
-/// Like [`write_row`], but computes `index_changes` from the row that the write itself finds.
-pub(crate) fn replace_row(
-    store: &mut impl WriteStore,
-    schema: &TableSchema,
-    key: &[u8],
-    row: Option<&[u8]>,
-    index_changes: &mut IndexChanges,
-) {
-    store.update(get_table_tree(schema.id), key, |old_row| {
-        index_changes.compute(schema, old_row, row).expect("the executor checked the row's keys");
-        row.into()
-    });
-    write_index_changes(store, index_changes);
-}
-
-fn write_index_changes(store: &mut impl WriteStore, index_changes: &IndexChanges) {
-    for change in &index_changes.changes {
-        if let Some(removed_key) = index_changes.get_key(&change.removed_key) {
-            store.write_index_key(get_index_tree(change.index), removed_key, false);
-        }
-        if let Some(added_key) = index_changes.get_key(&change.added_key) {
-            store.write_index_key(get_index_tree(change.index), added_key, true);
-        }
+    for (tree, key, is_added) in index_changes.list_writes() {
+        store.write_index_key(tree, key, is_added);
     }
 }
 

@@ -193,26 +193,30 @@ pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_k
 
 /// Replaces or removes a task and its time index entry. Returns by how much that grows the data, at most.
 pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) -> i64 {
-    let (is_unkeyed, key) = (key.as_str().is_none(), encode_value(key));
+    write_encoded_task(store, &encode_value(key), task.map(encode_value).as_deref())
+}
+
+/// Like [`write_task`], with the encodings of the key and the task.
+pub(crate) fn write_encoded_task(store: &mut impl WriteStore, key: &[u8], task: Option<&[u8]>) -> i64 {
+    let run_at_ms: Option<u64> = task.and_then(decode_value);
     let mut old_run_at_ms: Option<u64> = None;
     let count_bytes = |value: Option<&[u8]>, run_at_ms: Option<u64>| {
         count_entry_bytes(value.map(|value| key.len() + value.len()))
             + count_entry_bytes(run_at_ms.map(|_| size_of::<u64>() + key.len()))
     };
-    let value = task.map(encode_value);
-    let mut growth_bytes = count_bytes(value.as_deref(), task.and_then(|task| task.run_at_ms));
-    store.update(TASKS_TREE, &key, |old_task| {
+    let mut growth_bytes = count_bytes(task, run_at_ms);
+    store.update(TASKS_TREE, key, |old_task| {
         old_run_at_ms = old_task.and_then(decode_value);
         growth_bytes -= count_bytes(old_task, old_run_at_ms);
-        value.as_deref().into()
+        task.into()
     });
     if let Some(run_at_ms) = old_run_at_ms {
-        store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), false);
+        store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, key), false);
     }
-    if let Some(run_at_ms) = task.and_then(|task| task.run_at_ms) {
-        store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, &key), true);
-    } else if is_unkeyed && task.is_some() && old_run_at_ms.is_some() {
-        replace_oldest_failure(store, &key);
+    if let Some(run_at_ms) = run_at_ms {
+        store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, key), true);
+    } else if task.is_some() && old_run_at_ms.is_some() && decode_value::<TaskKey>(key).as_str().is_none() {
+        replace_oldest_failure(store, key);
     }
     growth_bytes
 }

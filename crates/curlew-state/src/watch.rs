@@ -70,6 +70,16 @@ impl WrittenKeys {
         }
     }
 
+    /// Adds the keys of `other`.
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.unlisted_trees.insert_all(other.unlisted_trees);
+        if self.bytes.is_empty() {
+            self.bytes = other.bytes;
+        } else {
+            self.bytes.extend_from_slice(&other.bytes);
+        }
+    }
+
     /// Returns the size of the listed keys, which is 0 if there are none.
     pub fn get_size_bytes(&self) -> usize {
         self.bytes.len()

@@ -4,10 +4,12 @@
 //! 64-bit integers, and then the postcard encodings of the records until the end of the input.
 
 mod compression;
+mod view;
 
 use curlew_types::{CallResult, Seq, Term};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, decode_view};
 use crate::encoding::append_encoded;
 use crate::record::{Effect, Origin, Record};
 

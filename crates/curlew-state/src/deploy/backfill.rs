@@ -5,7 +5,7 @@
 //! conflict, the one that enters an index later therefore finds the other. A violation fails the deploy,
 //! and never the write.
 
-use curlew_btree::{Direction, Forest, KeyRange};
+use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Catalog, DeployProgress, IndexId, IndexSchema, Reference, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ use super::{STAGED_PROGRESS_KEY, list_indexes_missing_from};
 use crate::encoding::{decode_value, encode_value};
 use crate::references::{DanglingReference, get_linked_table};
 use crate::rows::{get_index_tree, get_table_tree, read_row};
-use crate::store::{BUNDLE_TREE, KeyList, ReadStore, TreeId, WriteStore};
+use crate::store::{BUNDLE_TREE, KeyList, ReadStore, TreeId, Trees, WriteStore};
 use crate::{Effect, Record};
 
 /// A row counts as one more for each this many bytes, so that a record's time is bounded for any size.
@@ -102,7 +102,7 @@ fn build_index_key(
 
 /// Fails if the index has another row with the first `unique_length` bytes of `index_key`.
 fn check_unique(
-    trees: &Forest,
+    trees: &impl ReadStore,
     (table, index_tree): (&TableSchema, TreeId),
     index_key: &[u8],
     unique_length: Option<usize>,
@@ -120,7 +120,7 @@ fn check_unique(
 }
 
 impl StagedDeploy {
-    pub(super) fn start_backfill(&self, trees: &mut Forest) {
+    pub(super) fn start_backfill(&self, trees: &mut Trees) {
         let summary = DeployProgress {
             step: self.jobs[0].describe(&self.plan.catalog),
             read_row_count: 0,
@@ -132,7 +132,7 @@ impl StagedDeploy {
     }
 
     /// Does the deploy's work for `records`, which are a batch that `trees` holds in full.
-    pub(super) fn finish_batch(&self, trees: &mut Forest, records: &[Record<'_>]) {
+    pub(super) fn finish_batch(&self, trees: &mut Trees, records: &[Record<'_>]) {
         let mut progress = read_progress(trees).expect("a staged deploy has its progress");
         let mut is_changed = false;
         for effect in records.iter().flat_map(|record| &record.effects) {
@@ -155,7 +155,7 @@ impl StagedDeploy {
         }
     }
 
-    fn check_written_row(&self, trees: &Forest, table: TableId, key: &[u8]) -> Result<(), String> {
+    fn check_written_row(&self, trees: &Trees, table: TableId, key: &[u8]) -> Result<(), String> {
         let catalog = &self.plan.catalog;
         let Some(table) = catalog.get_table_by_id(table) else { return Ok(()) };
         for &job in &self.jobs {
@@ -181,7 +181,7 @@ impl StagedDeploy {
         Ok(())
     }
 
-    fn read_rows(&self, trees: &mut Forest, progress: &mut Progress, row_count: usize) -> Result<(), String> {
+    fn read_rows(&self, trees: &mut Trees, progress: &mut Progress, row_count: usize) -> Result<(), String> {
         let BackfillState::Running { job_index, next_key } = &mut progress.state else { return Ok(()) };
         let (catalog, job) = (&self.plan.catalog, self.jobs[*job_index]);
         let table = get_linked_table(catalog, job.get_table_id());
@@ -206,14 +206,17 @@ impl StagedDeploy {
             progress.summary.read_row_count += 1;
             cursor.advance();
         }
-        let mut result = Ok(());
-        index_keys.drain_prefetched(trees, |trees, tree, index_key, &unique_length| {
-            if result.is_ok() {
-                result = check_unique(trees, (table, tree), index_key, unique_length);
-                trees.put(tree, index_key, &[]);
-            }
-        });
-        result.map_err(|reason| job.describe_failure(catalog, &reason))?;
+        if let BackfillJob::BuildIndex(_, index) = job {
+            let mut result = Ok(());
+            let forest = trees.get_forest(get_index_tree(index));
+            index_keys.drain_prefetched(forest, |forest, tree, index_key, &unique_length| {
+                if result.is_ok() {
+                    result = check_unique(forest, (table, tree), index_key, unique_length);
+                    forest.put(tree, index_key, &[]);
+                }
+            });
+            result.map_err(|reason| job.describe_failure(catalog, &reason))?;
+        }
         progress.state = match (cursor.get_entry(), self.jobs.get(*job_index + 1)) {
             (Some((key, _)), _) => BackfillState::Running { job_index: *job_index, next_key: key.to_vec() },
             (None, Some(next_job)) => {

@@ -6,7 +6,7 @@ mod tasks;
 
 use std::sync::Arc;
 
-use curlew_btree::{Direction, Forest, KeyRange};
+use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::MAX_CATALOG_BYTES;
 use curlew_types::{
     CallError, Catalog, DEPLOY_EVENT, DeployPlan, IndexSchema, Manifest, Payload, Seq, SystemCode,
@@ -21,7 +21,7 @@ use self::tasks::{check_tasks, list_cron_effects, migrate_tasks};
 use crate::encoding::{encode_value, split_numbered_key};
 use crate::pauses::rename_paused_tasks;
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
-use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, WriteStore};
+use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
 
 /// The keys of `BUNDLE_TREE`. The staged ones exist only while a deploy is in progress.
@@ -183,7 +183,7 @@ pub(crate) fn find_catalog(store: &impl ReadStore, seq: Seq) -> Option<(Seq, &[u
 }
 
 impl Deployment {
-    pub(crate) fn load(trees: &Forest) -> Result<Self, LoadError> {
+    pub(crate) fn load(trees: &Trees) -> Result<Self, LoadError> {
         let cursor = trees.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
         let Some((_, catalog)) = cursor.get_entry() else { return Ok(Self::default()) };
         let catalog = postcard::from_bytes(catalog).map_err(|_| LoadError::Malformed("catalog"))?;
@@ -197,7 +197,7 @@ impl Deployment {
     /// Applies the deploy of record `seq`, which also ends any deploy in progress.
     pub(crate) fn apply_deploy(
         &mut self,
-        trees: &mut Forest,
+        trees: &mut Trees,
         seq: Seq,
         encoded_catalog: &[u8],
         code: &str,
@@ -212,7 +212,7 @@ impl Deployment {
     }
 
     /// Applies `step` of record `seq`, as far as it does not wait for [`Self::finish_batch`].
-    pub(crate) fn apply_step(&mut self, trees: &mut Forest, seq: Seq, step: &DeployStep<'_>) {
+    pub(crate) fn apply_step(&mut self, trees: &mut Trees, seq: Seq, step: &DeployStep<'_>) {
         let DeployStep::Stage { deploy, code, source_map } = *step else { return };
         trees.put(BUNDLE_TREE, STAGED_DEPLOY_KEY, deploy);
         trees.put(BUNDLE_TREE, STAGED_CODE_KEY, code.as_bytes());
@@ -226,14 +226,14 @@ impl Deployment {
     /// Does the work of the deploy in progress for the encoded batch whose writes are all in `trees`.
     /// Decoding it again keeps that work out of the loop that applies every record.
     #[inline]
-    pub(crate) fn finish_batch(&self, trees: &mut Forest, batch: &[u8]) {
+    pub(crate) fn finish_batch(&self, trees: &mut Trees, batch: &[u8]) {
         if let Some(staged) = &self.staged {
             staged.finish_batch(trees, &Batch::decode(batch).expect("the batch has been applied").records);
         }
     }
 
     /// The work follows from comparing the two catalogs. Removing a tree takes constant time.
-    fn replace_catalog(&mut self, trees: &mut Forest, seq: Seq, encoded_catalog: &[u8]) {
+    fn replace_catalog(&mut self, trees: &mut Trees, seq: Seq, encoded_catalog: &[u8]) {
         if find_catalog(trees, seq).is_none_or(|(_, current)| current != encoded_catalog) {
             trees.put(CATALOGS_TREE, &seq.0.to_be_bytes(), encoded_catalog);
         }

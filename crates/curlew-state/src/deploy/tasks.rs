@@ -1,11 +1,11 @@
 //! What a deploy does to scheduled tasks.
 
-use curlew_btree::{Direction, Forest, KeyRange};
+use curlew_btree::{Direction, KeyRange};
 use curlew_types::{CallError, Catalog, DeployPlan, Dialect, Payload, check_payload};
 
 use super::refuse_deploy;
 use crate::encoding::decode_value;
-use crate::store::{ReadStore, TASKS_TREE};
+use crate::store::{ReadStore, TASKS_TREE, Trees};
 use crate::tasks::{read_task, write_task};
 use crate::{Effect, Recurrence, Task, TaskKey};
 
@@ -44,7 +44,7 @@ pub(super) fn check_tasks(store: &impl ReadStore, plan: &DeployPlan) -> Result<(
 }
 
 /// Rewrites the tasks whose declarations changed, and removes those that could no longer run.
-pub(super) fn migrate_tasks(trees: &mut Forest, old: &Catalog, new: &Catalog) {
+pub(super) fn migrate_tasks(trees: &mut Trees, old: &Catalog, new: &Catalog) {
     let changed_ids: Vec<_> = old
         .tasks()
         .filter(|task| new.get_task_by_id(task.id).is_none_or(|new_task| new_task.args != task.args))

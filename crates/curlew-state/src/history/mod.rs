@@ -14,7 +14,7 @@ use curlew_types::{Position, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use read::HistoryPage;
-pub(crate) use write::{HistoryWriter, UnwrittenEvents, list_event_keys};
+pub(crate) use write::HistoryWriter;
 
 use crate::StateConfig;
 use crate::encoding::{Key, decode_value};

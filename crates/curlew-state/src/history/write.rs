@@ -6,16 +6,17 @@ use curlew_types::{Position, Seq};
 
 use super::rooms::{Room, build_chunk_key, list_sealed_chunks};
 use super::{
-    EXPIRY_STEP_COUNT, HistoryEntry, HistorySummary, POSITION_BYTES, decode_position, encode_exclusive_start,
+    EXPIRY_STEP_COUNT, HistoryEntry, HistorySummary, decode_position, encode_exclusive_start,
     encode_position, get_oldest_entry,
 };
 use crate::StateConfig;
+use crate::batch::EventView;
 use crate::encoding::{
     Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
 use crate::store::{
     EVICTION_MARKERS_TREE, HISTORY_TREE, HOT_ROOMS_TREE, KeyList, ROOM_CHUNKS_TREE, ROOM_SWEEP_TREE,
-    ROOMS_TREE, ReadStore, WriteStore,
+    ROOMS_TREE, ReadStore, WriteStore, write_prefetched,
 };
 
 /// Rooms are ranked by size in this many steps of the size limit. A room is hot from the first step on.
@@ -26,39 +27,37 @@ const MAX_CHUNK_BYTES: usize = 48;
 /// With this many markers, the oldest events leave instead of a hot room's. A page reads all markers.
 const MAX_MARKER_COUNT: usize = 4096;
 
-/// The events of the batch that is being applied, which are appended to `HISTORY_TREE` together.
-#[derive(Default)]
-pub(crate) struct UnwrittenEvents {
-    values: Vec<u8>,
-    /// Each key, with the range of its value.
-    entries: Vec<([u8; POSITION_BYTES], std::ops::Range<usize>)>,
-}
-
 pub(crate) struct HistoryWriter<'a> {
     pub(crate) trees: &'a mut Forest,
     pub(crate) summary: &'a mut HistorySummary,
-    pub(crate) unwritten: &'a mut UnwrittenEvents,
     /// The epoch's. The rooms' size classes depend on it, so it must not change while there is a history.
     pub(crate) config: &'a StateConfig,
     /// The size that the size limit leaves for the history.
     pub(crate) max_bytes: u64,
 }
 
-/// Adds the keys that appending an event to `room` searches for.
-pub(crate) fn list_event_keys(room: &str, keys: &mut KeyList) {
-    keys.push_key(ROOMS_TREE, room.as_bytes(), ());
-}
-
 impl HistoryWriter<'_> {
-    /// Adds an event, which is readable after [`Self::finish_batch`].
-    pub(crate) fn append_event(
-        &mut self,
-        position: Position,
-        time_ms: u64,
-        room: &str,
-        name: &str,
-        data: &[u8],
-    ) {
+    /// Adds `events`, which follow all earlier ones.
+    pub(crate) fn append_events(&mut self, events: &[EventView<'_>]) {
+        if events.is_empty() {
+            return;
+        }
+        let (mut values, mut entries) = (Vec::new(), Vec::with_capacity(events.len()));
+        let Self { config, max_bytes, .. } = *self;
+        let rooms = events.iter().map(|event| (ROOMS_TREE, event.room.as_bytes(), event));
+        write_prefetched(self.trees, rooms, |trees, _, _, event| {
+            let entry = HistoryWriter { trees, summary: self.summary, config, max_bytes }.index_event(event);
+            let start = values.len();
+            append_encoded(&mut values, &entry);
+            entries.push((encode_position(event.position), start..values.len()));
+        });
+        let entries = entries.iter().map(|(key, value)| (key.as_slice(), &values[value.clone()]));
+        self.trees.append_entries(HISTORY_TREE, entries);
+    }
+
+    /// Adds `event` to its room, and returns its entry.
+    fn index_event<'e>(&mut self, event: &EventView<'e>) -> HistoryEntry<'e> {
+        let EventView { position, time_ms, room, name, data } = *event;
         let (key, room) = (encode_position(position), room.as_bytes());
         let mut entry = HistoryEntry { time_ms, is_chunk_end: false, room, name: name.as_bytes(), data };
         let (size_bytes, class_bytes) = (entry.compute_size_bytes(), self.get_class_bytes());
@@ -82,22 +81,12 @@ impl HistoryWriter<'_> {
         }
         self.rank_room(room, old_room_bytes, old_room_bytes + size_bytes);
         self.summary.total_bytes += size_bytes;
-        let UnwrittenEvents { values, entries } = self.unwritten;
-        let start = values.len();
-        append_encoded(values, &entry);
-        entries.push((key, start..values.len()));
+        entry
     }
 
-    /// Stores the appended events. Then removes at most `budget` events that have expired by `time_ms`,
-    /// and then enough to meet the size limit. That last part is bounded by what was appended.
-    pub(crate) fn finish_batch(&mut self, time_ms: u64, mut budget: usize) {
-        let UnwrittenEvents { values, entries } = self.unwritten;
-        if !entries.is_empty() {
-            let appended = entries.iter().map(|(key, value)| (key.as_slice(), &values[value.clone()]));
-            self.trees.append_entries(HISTORY_TREE, appended);
-            values.clear();
-            entries.clear();
-        }
+    /// Removes at most `budget` events that have expired by `time_ms`, and then enough to meet the size limit.
+    /// That last part is bounded by what was appended.
+    pub(crate) fn enforce_limits(&mut self, time_ms: u64, mut budget: usize) {
         let (history_retention_ms, max_history_bytes) = (self.config.history_retention_ms, self.max_bytes);
         if get_oldest_entry(self.trees, self.config).is_some_and(|(_, due_ms)| due_ms <= time_ms) {
             self.expire_events(|entry, _| {
@@ -163,10 +152,9 @@ impl HistoryWriter<'_> {
         for tree in [HISTORY_TREE, EVICTION_MARKERS_TREE] {
             self.trees.remove_range(tree, KeyRange::between(&[], &end));
         }
-        let (summary, unwritten, config) = (&mut *self.summary, &mut *self.unwritten, self.config);
+        let (summary, config) = (&mut *self.summary, self.config);
         chunk_keys.drain_prefetched(self.trees, |trees, _, key, ()| {
-            HistoryWriter { max_bytes: self.max_bytes, trees, summary, unwritten, config }
-                .remove_chunk(key, None);
+            HistoryWriter { max_bytes: self.max_bytes, trees, summary, config }.remove_chunk(key, None);
         });
         self.sweep_rooms(floor, 2 * expired_count);
     }

@@ -2,7 +2,7 @@
 
 use curlew_btree::{Change, Direction, Forest, KeyRange, Snapshot};
 
-use super::{ReadStore, StoreCursor, TreeId, WriteStore};
+use super::{ReadStore, StoreCursor, TreeId, Trees, WriteStore};
 
 macro_rules! implement_read_store {
     ($store:ty) => {
@@ -25,6 +25,7 @@ macro_rules! implement_read_store {
 }
 
 implement_read_store!(Forest);
+implement_read_store!(Trees);
 implement_read_store!(Snapshot);
 
 impl WriteStore for Forest {
@@ -43,5 +44,15 @@ impl WriteStore for Forest {
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) {
         Forest::update(self, tree, key, decide);
+    }
+}
+
+impl WriteStore for Trees {
+    fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) {
+        self.get_forest(tree).put(tree, key, value);
+    }
+
+    fn delete(&mut self, tree: TreeId, key: &[u8]) {
+        self.get_forest(tree).delete(tree, key);
     }
 }

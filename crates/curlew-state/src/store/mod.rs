@@ -2,6 +2,7 @@
 
 mod committed;
 mod footprint;
+mod partitions;
 mod pending;
 mod prefetch;
 mod write_log;
@@ -10,8 +11,9 @@ pub use curlew_btree::TreeId;
 use curlew_btree::{Change, Cursor, Direction, KeyRange};
 
 pub(crate) use footprint::{Footprint, append_access, list_accesses};
+pub(crate) use partitions::{APPLICATION_PARTITION_COUNT, Partitions, Trees, TreesLoader, find_partition};
 pub(crate) use pending::PendingStore;
-pub(crate) use prefetch::{DeferringStore, KeyList};
+pub(crate) use prefetch::{DeferringStore, KeyList, write_prefetched};
 use write_log::PendingCursor;
 
 use crate::encoding::Key;

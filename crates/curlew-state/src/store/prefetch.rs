@@ -7,10 +7,15 @@ use curlew_btree::{Change, Direction, Forest, KeyRange};
 use super::{ReadStore, StoreCursor, TreeId, WriteStore};
 
 /// Keys of any trees, each with a `T`. Its buffers are reused.
-#[derive(Default)]
 pub(crate) struct KeyList<T = ()> {
     bytes: Vec<u8>,
     keys: Vec<(TreeId, Range<usize>, T)>,
+}
+
+impl<T> Default for KeyList<T> {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), keys: Vec::new() }
+    }
 }
 
 impl<T> KeyList<T> {
@@ -24,22 +29,42 @@ impl<T> KeyList<T> {
         self.keys.iter().map(|(_, key, _)| &self.bytes[key.clone()]).collect()
     }
 
-    /// Prefetches the keys' leaves, calls `visit` with each key in order, and empties the list.
+    /// Calls [`write_prefetched`] with the keys in order.
+    pub(crate) fn visit_prefetched(
+        &self,
+        trees: &mut Forest,
+        visit: impl FnMut(&mut Forest, TreeId, &[u8], &T),
+    ) {
+        let keys = self.keys.iter().map(|(tree, key, item)| (*tree, &self.bytes[key.clone()], item));
+        write_prefetched(trees, keys, visit);
+    }
+
+    /// Like [`Self::visit_prefetched`], and empties the list.
     pub(crate) fn drain_prefetched(
         &mut self,
         trees: &mut Forest,
-        mut visit: impl FnMut(&mut Forest, TreeId, &[u8], &T),
+        visit: impl FnMut(&mut Forest, TreeId, &[u8], &T),
     ) {
-        // The inner nodes of more keys would evict each other from the cache before they are used.
-        const CHUNK_LENGTH: usize = 128;
-        for chunk in self.keys.chunks(CHUNK_LENGTH) {
-            trees.prefetch_writes(chunk.iter().map(|(tree, key, _)| (*tree, &self.bytes[key.clone()])));
-            for (tree, key, item) in chunk {
-                visit(trees, *tree, &self.bytes[key.clone()], item);
-            }
-        }
+        self.visit_prefetched(trees, visit);
         self.bytes.clear();
         self.keys.clear();
+    }
+}
+
+/// Calls `write` with each of `keys` and its item, while the leaves of the following keys load.
+pub(crate) fn write_prefetched<'a, T>(
+    trees: &mut Forest,
+    keys: impl Iterator<Item = (TreeId, &'a [u8], T)> + Clone,
+    mut write: impl FnMut(&mut Forest, TreeId, &[u8], T),
+) {
+    // The inner nodes of more keys would evict each other from the cache before they are used.
+    const CHUNK_LENGTH: usize = 64;
+    let mut upcoming_keys = keys.clone().map(|(tree, key, _)| (tree, key));
+    for (index, (tree, key, item)) in keys.enumerate() {
+        if index % CHUNK_LENGTH == 0 {
+            trees.prefetch_writes(upcoming_keys.by_ref().take(CHUNK_LENGTH));
+        }
+        write(trees, tree, key, item);
     }
 }
 

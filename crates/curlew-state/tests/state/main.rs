@@ -11,4 +11,5 @@ mod outcomes;
 mod size_limit;
 mod speculation;
 mod tasks;
+mod threads;
 mod transactions;

@@ -1,0 +1,108 @@
+//! Applies the rows, tasks, outcomes and events of a batch.
+//!
+//! Each kind has its own partition of the trees, and its own job. No job reads what another writes, except as
+//! `tables` describes, so the result is the same on any number of threads. See `journal/parallel-apply.md`.
+
+mod pool;
+mod report;
+mod tables;
+
+use curlew_btree::Forest;
+use curlew_types::Catalog;
+use parking_lot::Mutex;
+
+use self::pool::JOB_POOL;
+pub use self::pool::{MAX_APPLY_HELPER_COUNT, run_apply_helper};
+use self::report::list_applied_records;
+pub use self::report::{Applied, AppliedCall, AppliedRecord, AppliedTask};
+use self::tables::TableWriter;
+use crate::batch::{BatchView, OriginView};
+use crate::history::HistoryWriter;
+use crate::metadata::Metadata;
+use crate::outcomes::OutcomeAccounting;
+use crate::store::{DeferringStore, KeyList, Partitions, TASKS_TREE, Trees, write_prefetched};
+use crate::tasks::write_encoded_task;
+use crate::watch::TreeSet;
+
+/// The expired outcomes, and the expired events, that each record and each event may remove. Each
+/// adds at most two entries, so removal keeps up even when the load drops.
+const EXPIRY_STEPS_PER_ITEM: usize = 16;
+/// The same for a time record, which an idle leader commits for no other purpose.
+const EXPIRY_STEPS_PER_TIME_RECORD: usize = 2048;
+/// A batch with fewer records, rows, tasks and events is applied in about the time that waking the helpers takes.
+const MIN_SHARED_ITEM_COUNT: usize = 96;
+
+/// Returns how many expired outcomes, and how many expired events, `batch` may remove. Batches are the same on
+/// every node, so their records can pool that work.
+fn compute_expiry_budget(batch: &BatchView<'_>) -> usize {
+    let time_records = batch.records.iter().filter(|record| matches!(record.origin, OriginView::Time));
+    (batch.records.len() + batch.events.len()) * EXPIRY_STEPS_PER_ITEM
+        + time_records.count() * EXPIRY_STEPS_PER_TIME_RECORD
+}
+
+/// Applies all of `batch` but its `other_effects`, which `metadata` and `catalog` must already reflect.
+pub(crate) fn apply_writes(
+    batch: &BatchView<'_>,
+    trees: &mut Trees,
+    metadata: &mut Metadata,
+    catalog: &Catalog,
+    watched_trees: TreeSet,
+) -> Vec<AppliedRecord> {
+    let Partitions { application, history, outcomes, system } = trees.split_partitions();
+    let (config, time_ms, expiry_budget) = (metadata.config, metadata.time_ms, compute_expiry_budget(batch));
+    let mut history = HistoryWriter {
+        trees: history,
+        summary: &mut metadata.history,
+        config: &metadata.epoch_config,
+        max_bytes: config.max_history_bytes,
+    };
+    let mut outcomes = OutcomeAccounting { trees: outcomes, total_bytes: &mut metadata.outcome_bytes };
+    let tables = TableWriter::new(batch, catalog, watched_trees, application);
+    let mut records = Vec::new();
+    let item_count =
+        batch.records.len() + batch.row_writes.len() + batch.task_writes.len() + batch.events.len();
+    // The longest jobs come first, so that each has a thread that prefers it.
+    run_jobs(
+        [
+            &mut || tables.write_partition(0),
+            &mut || tables.write_partition(1),
+            &mut || {
+                history.append_events(&batch.events);
+                history.enforce_limits(time_ms, expiry_budget);
+                history.trees.reclaim_memory();
+            },
+            &mut || {
+                outcomes.store_outcomes(&config, &batch.records);
+                outcomes.remove_expired(time_ms, expiry_budget);
+                outcomes.trees.reclaim_memory();
+            },
+            &mut || records = list_applied_records(batch, watched_trees),
+            &mut || write_tasks(system, batch),
+        ],
+        item_count >= MIN_SHARED_ITEM_COUNT,
+    );
+    tables.add_written_keys(&mut records);
+    records
+}
+
+fn run_jobs<const COUNT: usize>(jobs: [&mut (dyn FnMut() + Send); COUNT], should_share: bool) {
+    if should_share {
+        let jobs = jobs.map(Mutex::new);
+        JOB_POOL.run_jobs(COUNT, &|index| jobs[index].lock()());
+    } else {
+        jobs.into_iter().for_each(|job| job());
+    }
+}
+
+fn write_tasks(trees: &mut Forest, batch: &BatchView<'_>) {
+    if batch.task_writes.is_empty() {
+        return;
+    }
+    let mut index_writes = KeyList::default();
+    let writes = batch.task_writes.iter().map(|write| (TASKS_TREE, write.key, write.task));
+    write_prefetched(trees, writes, |trees, _, key, task| {
+        write_encoded_task(&mut DeferringStore { trees, index_writes: &mut index_writes }, key, task);
+    });
+    DeferringStore { trees, index_writes: &mut index_writes }.flush_index_writes();
+    trees.reclaim_memory();
+}

@@ -1,0 +1,109 @@
+//! Applies a batch's row writes, with one job for each partition of the application's trees.
+//!
+//! A row's old value gives the index keys to remove, and its indexes may be in any partition. So each job
+//! writes its partition's rows and lists their index writes, and then takes its own from every list.
+
+use std::sync::{Mutex, OnceLock};
+
+use curlew_btree::Forest;
+use curlew_types::Catalog;
+
+use super::report::AppliedRecord;
+use crate::batch::BatchView;
+use crate::rows::{IndexChanges, get_table_tree};
+use crate::store::{APPLICATION_PARTITION_COUNT, KeyList, WriteStore, find_partition, write_prefetched};
+use crate::watch::{TreeSet, WrittenKeys};
+
+/// What follows from the row writes of one partition.
+#[derive(Default)]
+struct RowChanges {
+    /// For each partition, its index keys, each with whether it is added.
+    index_writes: [KeyList<bool>; APPLICATION_PARTITION_COUNT],
+    /// Each with the index of its record.
+    written_keys: Vec<(usize, WrittenKeys)>,
+}
+
+pub(super) struct TableWriter<'a> {
+    batch: &'a BatchView<'a>,
+    catalog: &'a Catalog,
+    watched_trees: TreeSet,
+    /// A job's panic poisons its lock, so that no other job continues with a half-changed tree.
+    forests: [Mutex<&'a mut Forest>; APPLICATION_PARTITION_COUNT],
+    row_changes: [OnceLock<RowChanges>; APPLICATION_PARTITION_COUNT],
+}
+
+impl<'a> TableWriter<'a> {
+    pub(super) fn new(
+        batch: &'a BatchView<'a>,
+        catalog: &'a Catalog,
+        watched_trees: TreeSet,
+        forests: &'a mut [Forest; APPLICATION_PARTITION_COUNT],
+    ) -> Self {
+        Self {
+            batch,
+            catalog,
+            watched_trees,
+            forests: forests.each_mut().map(Mutex::new),
+            row_changes: Default::default(),
+        }
+    }
+
+    /// Writes the rows and the index keys of `partition`. It also writes the rows of another partition whose job
+    /// has not started, and waits for those of one that has.
+    pub(super) fn write_partition(&self, partition: usize) {
+        if self.batch.row_writes.is_empty() {
+            return;
+        }
+        // Each index has one table, so all writes to one key are in the same list, in their order.
+        for source in
+            (0..APPLICATION_PARTITION_COUNT).map(|offset| (partition + offset) % APPLICATION_PARTITION_COUNT)
+        {
+            let changes = self.row_changes[source].get_or_init(|| self.write_rows(source));
+            let mut forest = self.forests[partition].lock().expect("no other job has panicked");
+            changes.index_writes[partition].visit_prefetched(&mut forest, |forest, tree, key, is_added| {
+                forest.write_index_key(tree, key, *is_added);
+            });
+        }
+        self.forests[partition].lock().expect("no other job has panicked").reclaim_memory();
+    }
+
+    fn write_rows(&self, partition: usize) -> RowChanges {
+        let mut forest = self.forests[partition].lock().expect("no other job has panicked");
+        let (mut changes, mut index_changes) = (RowChanges::default(), IndexChanges::default());
+        let writes = (self.batch.row_writes.iter())
+            .filter(|write| find_partition(get_table_tree(write.table)) == partition);
+        write_prefetched(
+            &mut forest,
+            writes.map(|write| (get_table_tree(write.table), write.key, write)),
+            |forest, tree, key, write| {
+                let schema =
+                    self.catalog.get_table_by_id(write.table).expect("a record writes only existing tables");
+                forest.update(tree, key, |old_row| {
+                    index_changes
+                        .compute(schema, old_row, write.row)
+                        .expect("the executor checked the row's keys");
+                    write.row.into()
+                });
+                if changes.written_keys.last().is_none_or(|(index, _)| *index != write.record_index) {
+                    changes.written_keys.push((write.record_index, WrittenKeys::default()));
+                }
+                let (_, written_keys) = changes.written_keys.last_mut().expect("the record has an entry");
+                written_keys.add_key(self.watched_trees, tree, || key);
+                for (tree, key, is_added) in index_changes.list_writes() {
+                    written_keys.add_key(self.watched_trees, tree, || key);
+                    changes.index_writes[find_partition(tree)].push_key(tree, key, is_added);
+                }
+            },
+        );
+        changes
+    }
+
+    /// Adds the keys of rows and indexes to the batch's `records`, after every job has run.
+    pub(super) fn add_written_keys(self, records: &mut [AppliedRecord]) {
+        for changes in self.row_changes.into_iter().filter_map(OnceLock::into_inner) {
+            for (record_index, written_keys) in changes.written_keys {
+                records[record_index].written_keys.merge(written_keys);
+            }
+        }
+    }
+}
