@@ -47,6 +47,9 @@ the React hooks and the saved cursor. A client discards an unfinished record whe
 Reloading is not enough after a table is renamed: the query still works, and the changes no longer match. So each published table has
 its own room, which exists only while the table is published, and the new join fails.
 
+Failing the first join too broke programs whose list names a table that was never published. Such a list now falls back to `$deploys`,
+and reloads after any other table's change in its rooms. It requires its table only once a load has found it.
+
 Lists of the released client stay wrong after such a deploy until they reload. That is the cost of rejecting the first option.
 
 Each list waits a random part of a window of 0.5 s plus 5 ms a row, up to 5 s. Lists of 900 rows or more on 3,000 pages then make

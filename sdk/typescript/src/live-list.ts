@@ -1,6 +1,7 @@
 // A query's rows, kept current and in order by the changes that their rooms get.
 
 import { type CurlewClient, checkPositive } from "./client.ts";
+import { CurlewError, hasSystemCode } from "./errors.ts";
 import { Timer } from "./platform.ts";
 import type { FieldTypes } from "./protocol.ts";
 import type { Gap, RoomEvent, Subscription } from "./rooms.ts";
@@ -8,7 +9,8 @@ import { encodeKey, type RowOrder, SortedRows } from "./sorted-rows.ts";
 import type { AnyEvents, QueryCall, RoomAddresses, RowChange } from "./typed.ts";
 
 const CHANGE_EVENT = "$change";
-/** Each deploy sends an event to this room, and to one that has each published table's name as its key. */
+const DEPLOY_EVENT = "$deploy";
+/** Each deploy sends that event to this room, and to one that has each published table's name as its key. */
 const DEPLOYS_ROOM = "$deploys";
 /**
  * After a deploy, every open list reloads. Each waits a random part of a window that grows with its rows, and
@@ -25,7 +27,7 @@ export interface LiveListOptions<Row, Events = AnyEvents> extends RowOrder<Row> 
   rooms: RoomAddresses<Events>;
   /** Returns the rows that are in `rooms`, in the form in which they are published. */
   query: QueryCall<readonly Row[]>;
-  /** The published table whose changes apply. The list fails if the application does not publish it. */
+  /** The published table whose changes apply. The list fails if a deploy stops publishing it. */
   table?: PublishedTable<Events>;
   /** For rows that are not published: returns the change that an event stands for, if any. */
   mapEvent?(event: RoomEvent<Events>, getRow: (key: unknown) => Row | undefined): Change<Row> | undefined;
@@ -54,7 +56,8 @@ export interface LiveListSnapshot<Row> {
 export class LiveList<Row, Events = AnyEvents> {
   private readonly rows: SortedRows<Row>;
   private readonly limit: number;
-  private readonly deployRoom: string;
+  /** Whether `table` was published at any load. From then on, the list fails without it. */
+  private wasTablePublished = false;
   private readonly listeners = new Set<() => void>();
   private state: Omit<LiveListSnapshot<Row>, "rows"> = { status: "loading", seq: 0 };
   private snapshot: LiveListSnapshot<Row> | undefined;
@@ -80,7 +83,6 @@ export class LiveList<Row, Events = AnyEvents> {
     if (options.table === undefined && options.mapEvent === undefined)
       throw new TypeError("a live list needs the option table or mapEvent");
     this.limit = checkPositive("limit", options.limit ?? Infinity);
-    this.deployRoom = options.table === undefined ? DEPLOYS_ROOM : `${DEPLOYS_ROOM}:${options.table}`;
     this.rows = new SortedRows(options);
   }
 
@@ -116,8 +118,9 @@ export class LiveList<Row, Events = AnyEvents> {
   }
 
   /** A pending join's result follows every frame so far in the stream, so one at a time is enough. */
-  private joinRooms(): void {
+  private joinRooms(expectsTable = this.options.table !== undefined): void {
     if (this.leavePending) return;
+    const deployRoom = expectsTable ? `${DEPLOYS_ROOM}:${this.options.table}` : DEPLOYS_ROOM;
     let hasLeft = false;
     const leave = () => {
       hasLeft = true;
@@ -135,19 +138,29 @@ export class LiveList<Row, Events = AnyEvents> {
       };
     this.leavePending = leave;
     const subscription: Promise<Subscription | undefined> = this.client
-      .join([this.options.rooms, this.deployRoom].flat() as RoomAddresses<Events>, {
+      .join([this.options.rooms, deployRoom].flat() as RoomAddresses<Events>, {
         query: this.options.query,
         timeoutMs: Infinity,
-        onJoined: guardListener((rows, seq, fieldTypes) => this.loadRows(rows, seq, fieldTypes)),
+        onJoined: guardListener((rows, seq, fieldTypes) => {
+          this.wasTablePublished ||= expectsTable;
+          this.loadRows(rows, seq, fieldTypes);
+        }),
         onEvent: guardListener((event) => this.recordEvents.push(event)),
         onRecordEnd: guardListener((seq) => this.handleRecord(seq)),
         onGap: guardListener((gap) => {
-          this.options.onGap?.({ ...gap, rooms: gap.rooms.filter((room) => room !== this.deployRoom) });
+          this.options.onGap?.({ ...gap, rooms: gap.rooms.filter((room) => room !== deployRoom) });
           this.reload();
         }),
         onRemoved: guardListener(({ error }) => this.failWith(error)),
       })
-      .catch(guardListener((error: unknown) => this.failWith(error)));
+      .catch(
+        guardListener((error: unknown) => {
+          const isUnknownRoom = error instanceof CurlewError && hasSystemCode(error, "unknown_room");
+          if (!isUnknownRoom || !expectsTable || this.wasTablePublished) throw error;
+          this.leavePending = undefined;
+          this.joinRooms(false);
+        }),
+      );
   }
 
   private loadRows(rows: readonly Row[], seq: number, fieldTypes: FieldTypes | undefined): void {
@@ -166,12 +179,17 @@ export class LiveList<Row, Events = AnyEvents> {
   private handleRecord(seq: number): void {
     const changes: [Change<Row>, RoomEvent<Events>][] = [];
     for (const event of this.recordEvents.splice(0)) {
-      if (event.room === this.deployRoom) {
+      if (event.name === DEPLOY_EVENT) {
         this.scheduleReload();
         continue;
       }
       const change = this.convertEvent(event);
-      if (change === undefined) continue;
+      if (change === undefined) {
+        // A `table` that was never published may be this table's earlier name, so only the query knows the rows.
+        const isTableUnknown = this.options.table !== undefined && !this.wasTablePublished;
+        if (isTableUnknown && event.name === CHANGE_EVENT) this.scheduleReload();
+        continue;
+      }
       const { key, row } = change;
       this.stagedRows.set(encodeKey(key), row !== null && this.isIncluded(row) ? row : null);
       changes.push([change, event]);

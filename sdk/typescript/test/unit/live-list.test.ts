@@ -129,3 +129,34 @@ test.each([
   await answerJoin(3, []);
   expect(list.getSnapshot()).toEqual({ status: "live", seq: 3, rows: [] });
 });
+
+test("a table that was never published loads, reloads upon other changes, and is required once it is", async () => {
+  const { socket, list, answerJoin, deliverChange } = await openList();
+  const random = vi.spyOn(Math, "random").mockReturnValue(0);
+  onTestFinished(() => random.mockRestore());
+  const refuseJoin = async () => {
+    const [join] = socket.takeFrames("join");
+    expect(join?.rooms).toEqual(["a", "$deploys:jobs"]);
+    socket.refuseRequest(join?.id ?? 0, "unknown_room");
+    await vi.advanceTimersByTimeAsync(0);
+  };
+  const deliverDeploy = async (room: string, seq: number) => {
+    socket.deliverFrame({ events: { room, items: [[seq, 0, "$deploy", null]] } });
+    await vi.advanceTimersByTimeAsync(1);
+  };
+  await refuseJoin();
+  await answerJoin(1, [{ id: 1 }]);
+  expect(list.getSnapshot()).toMatchObject({ status: "live", rows: [{ id: 1 }] });
+
+  deliverChange(2, { id: 2 }, "renamedJobs");
+  await vi.advanceTimersByTimeAsync(1);
+  await refuseJoin();
+  await answerJoin(2, [{ id: 1 }, { id: 2 }]);
+  expect(list.getSnapshot()).toMatchObject({ status: "live", rows: [{ id: 1 }, { id: 2 }] });
+
+  await deliverDeploy("$deploys", 3);
+  await answerJoin(3, []);
+  await deliverDeploy("$deploys:jobs", 4);
+  await refuseJoin();
+  expect(list.getSnapshot()).toMatchObject({ status: "failed", error: { code: "unknown_room" } });
+});
