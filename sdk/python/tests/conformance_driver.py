@@ -107,7 +107,9 @@ class Driver:
             case "leave":
                 self.subscriptions[request_id].leave()
             case "query" | "mutate" as method:
-                result = await getattr(client, method)(command["name"], command["args"])
+                result = await getattr(client, method)(
+                    command["name"], command["args"], retry=command.get("retry", True)
+                )
                 print_output("result", id=request_id, result=self.write_value(result))
             case "echo":
                 args = {"big": int(command["big"]), "bytes": bytes(command["bytes"]), "count": command["count"]}

@@ -127,30 +127,3 @@ def test_a_refusal_as_overloaded_is_final_without_retries_overloaded() -> None:
             assert failure.value.outcome == "not_executed"
 
     asyncio.run(run_test())
-
-
-def test_a_backoff_is_followed_by_eight_mutations_and_two_for_each_that_ends() -> None:
-    async def run_test() -> None:
-        async with connect_client() as (client, node):
-
-            async def receive_mutation_ids(count: int) -> list[int]:
-                ids = [(await node.receive_frame("mutate"))["id"] for _ in range(count)]
-                # A further mutation would precede this query.
-                client.query("marker").cancel()
-                await node.receive_frame("query")
-                return ids
-
-            for _ in range(20):
-                client.mutate("save").cancel()
-            ids = await receive_mutation_ids(20)
-            error = {"source": "system", "code": "overloaded", "message": "busy", "outcome": "not_executed"}
-            refusals = [{"reply": {"id": request_id, "error": error}} for request_id in ids]
-            # One write, so that the client reads every refusal before its backoff can end.
-            for refusal in refusals:
-                node.connection.protocol.send_binary(msgpack.packb(refusal))
-            node.connection.transport.write(b"".join(node.connection.protocol.data_to_send()))
-            assert await receive_mutation_ids(8) == ids[:8]
-            await node.send_frame("reply", id=1, result=None, seq=1, cursor="e-1")
-            assert await receive_mutation_ids(2) == ids[8:10]
-
-    asyncio.run(run_test())

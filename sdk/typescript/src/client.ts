@@ -1,5 +1,6 @@
 // The client's API, and what it does with each frame about a request or a room.
 
+import { readRetryAfterMs } from "./backoffs.ts";
 import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
 import { CurlewError, createSystemError, isTransient } from "./errors.ts";
 import {
@@ -22,16 +23,13 @@ import {
   type WelcomeFrame,
 } from "./protocol.ts";
 import { RecordAssembler, type StreamEvent } from "./records.ts";
-import { type Request, type RequestBody, Requests } from "./requests.ts";
+import { mayHaveRun, type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
 import type { SavedState } from "./stored-value.ts";
 import { readSubject, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
 import { checkIdentifier, copyValue } from "./values.ts";
-
-/** Keeps the backoff that a session's mutations share below the one second of a rate limit. */
-const MAX_MUTATION_DOUBLINGS = 4;
 
 export interface ClientOptions {
   /** The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`. */
@@ -42,7 +40,7 @@ export interface ClientOptions {
   subject?: string | undefined;
   /** How long a call or join is retried before it fails. The default is 30,000. */
   timeoutMs?: number;
-  /** With `false`, a request that a node refuses as `overloaded` fails at once, so the rest keep their latency. */
+  /** With `false`, a request that a node refuses as `overloaded` fails at once, and starts no backoff. */
   retriesOverloaded?: boolean;
   /** The number of pending requests past which new ones fail with `overloaded`. The default is 16,384. */
   maxPendingRequests?: number;
@@ -59,8 +57,14 @@ export interface ClientOptions {
 }
 
 export interface CallOptions {
-  /** Overrides the client's `timeoutMs`. */
+  /** Overrides the client's `timeoutMs`. With `Infinity`, the retry budget does not fail the call either. */
   timeoutMs?: number;
+  /**
+   * With `false`, the call is not saved, is sent at most once, and fails at once during a backoff. Such a
+   * mutation still runs after the client's earlier ones, but later ones do not wait for it, and it never
+   * runs after one of them. That suits a value that the next call replaces.
+   */
+  retry?: boolean;
 }
 
 export type ConnectionState =
@@ -259,7 +263,7 @@ export class CurlewClient {
       const byteCount = measureEncodedBytes(this.codec, body.call);
       const resolve = (result: unknown) => reportOutcome({ result });
       const reject = (error: CurlewError) => reportOutcome({ error });
-      this.requests.restoreMutation({ body, byteCount, timeoutMs, resolve, reject }, id);
+      this.requests.restoreMutation({ body, byteCount, timeoutMs, canRetry: true, resolve, reject }, id);
     }
     const savedRooms = new Set(state.rooms);
     for (const subscription of subscriptions) this.restoreSubscription(subscription, savedRooms);
@@ -308,10 +312,11 @@ export class CurlewClient {
     const byteCount = measureEncodedBytes(this.codec, [body.call, body.kind === "join" && body.rooms]);
     return new Promise((resolve, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
-      const persistence = body.kind === "mutation" ? this.persistence : undefined;
+      const canRetry = body.kind === "join" || options.retry !== false;
+      const persistence = body.kind === "mutation" && canRetry ? this.persistence : undefined;
       const reject = (error: CurlewError) =>
         persistence ? persistence.reportFailure(id, error, rejectPromise) : rejectPromise(error);
-      const { id } = this.requests.insertRequest({ body, byteCount, timeoutMs, resolve, reject });
+      const { id } = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
       this.transport.checkForSuspension();
       this.flushRequests();
     });
@@ -464,34 +469,33 @@ export class CurlewClient {
       this.handleUnstoredError(request, error);
       return;
     }
-    this.requests.removeRequest(request);
-    if (request.body.kind === "mutation")
-      this.requests.acknowledgement.recordResult(request.body.session, messageLength);
+    this.requests.finishCall(request, messageLength);
     if (error) request.reject(error);
     else request.resolve(reply.result ?? null);
   }
 
   private handleUnstoredError(request: Request, error: CurlewError): void {
     if (error.outcome !== "unknown") request.unrefusedAttemptCount--;
+    // The answer to its other attempt on this connection decides.
+    if (--request.unansweredAttemptCount > 0) return;
     request.lastError = error;
     // After an attempt that may have run, only a retry can find the outcome.
     const isShed =
-      this.options.retriesOverloaded === false &&
-      error.code === "overloaded" &&
-      (request.body.kind !== "mutation" || request.unrefusedAttemptCount === 0);
-    if (this.transport.shouldReconnect(error, request.failureCount))
+      this.options.retriesOverloaded === false && error.code === "overloaded" && !mayHaveRun(request);
+    if (this.transport.shouldReconnect(error, request.failureCount)) {
+      if (!request.canRetry) this.requests.abandonRequest(request, error);
       this.transport.handleConnectionError(error);
-    else if (isTransient(error) && !isShed) {
-      const maxDoublings = request.body.kind === "mutation" ? MAX_MUTATION_DOUBLINGS : Infinity;
-      this.requests.scheduleRetry(request, drawBackoffMs(Math.min(request.failureCount++, maxDoublings)));
-    } else this.requests.abandonRequest(request, error);
+    } else if (!isTransient(error) || isShed || !this.requests.scheduleRetry(request, error)) {
+      this.requests.abandonRequest(request, error);
+    }
   }
 
   private handleRefusedResume(error: CurlewError, failureCount: number): void {
     if (this.transport.shouldReconnect(error, failureCount)) {
       this.transport.handleConnectionError(error);
     } else if (isTransient(error)) {
-      this.resumeTimer.start(drawBackoffMs(failureCount), () => this.startResume(failureCount + 1));
+      const delayMs = readRetryAfterMs(error) ?? drawBackoffMs(failureCount);
+      this.resumeTimer.start(delayMs, () => this.startResume(failureCount + 1));
     } else {
       this.evictRooms(this.rooms.listAddresses(), error);
       this.finishResume();
@@ -561,7 +565,7 @@ export class CurlewClient {
     if (this.currentState.status === "closed") return;
     this.transport.close();
     this.resumeTimer.cancel();
-    this.requests.resetConnection();
+    this.requests.cancelTimers();
     this.persistence?.close();
     this.currentState = { status: "closed", error };
     for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);

@@ -59,6 +59,13 @@ export function isTransient(error: CurlewError): boolean {
   return hasSystemCode(error, "overloaded", "unavailable", "outcome_unknown");
 }
 
+/** Returns whether the leader runs a session's next mutation without the one that ended with `error`. */
+export function isSkippedByLeader(error: CurlewError): boolean {
+  return (
+    error.outcome === "not_executed" && !isTransient(error) && !hasSystemCode(error, "request_too_large")
+  );
+}
+
 export function describeError(error: unknown): string {
   if (error instanceof CurlewError) return `${error.code}: ${error.message}`;
   return error instanceof Error ? error.message : String(error);

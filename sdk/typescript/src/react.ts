@@ -13,7 +13,7 @@ import {
   useState,
   useSyncExternalStore,
 } from "react";
-import type { ConnectionState, CurlewClient } from "./client.ts";
+import type { CallOptions, ConnectionState, CurlewClient } from "./client.ts";
 import { jsonCodec } from "./codec.ts";
 import { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
 import type { AnyEvents, MutationCall, QueryCall } from "./typed.ts";
@@ -99,7 +99,7 @@ export function useQuery<Result>(call: QueryCall<Result>): QueryState<Result> & 
 
 export interface MutationState {
   /** As `CurlewClient.mutate`. A failure is also kept in `error`, so the promise may be ignored. */
-  mutate<Result>(call: MutationCall<Result>): Promise<Result>;
+  mutate<Result>(call: MutationCall<Result>, options?: CallOptions): Promise<Result>;
   isPending: boolean;
   /** The latest failure since the last call began. */
   error: unknown;
@@ -110,10 +110,10 @@ export function useMutation(): MutationState {
   const [pendingCount, setPendingCount] = useState(0);
   const [error, setError] = useState<unknown>();
   const mutate = useCallback(
-    <Result>(call: MutationCall<Result>) => {
+    <Result>(call: MutationCall<Result>, options?: CallOptions) => {
       setError(undefined);
       setPendingCount((count) => count + 1);
-      const result = client.mutate(call);
+      const result = client.mutate(call, options);
       result.catch(setError).finally(() => setPendingCount((count) => count - 1));
       return result;
     },

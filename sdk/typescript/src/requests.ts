@@ -1,7 +1,8 @@
 // The pending queries, mutations and joins, and the order in which they are sent.
 
 import { ACKNOWLEDGE_CALL, Acknowledgement } from "./acknowledgement.ts";
-import { type CurlewError, createSystemError, describeError } from "./errors.ts";
+import { Backoffs } from "./backoffs.ts";
+import { type CurlewError, createSystemError, describeError, isSkippedByLeader } from "./errors.ts";
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
@@ -11,8 +12,6 @@ import type { SavedState, Takeover } from "./stored-value.ts";
 const FRAME_OVERHEAD_BYTES = 256;
 /** One of the connection's requests is reserved for the resume. */
 const WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1;
-/** The mutations that are sent after a backoff. Each one that ends allows two more. */
-const RETRY_CREDIT = 8;
 
 export interface MutationBody {
   kind: "mutation";
@@ -32,6 +31,7 @@ export interface Submission {
   /** The encoded size of the call and the rooms. */
   byteCount: number;
   timeoutMs: number;
+  canRetry: boolean;
   resolve(result: unknown): void;
   reject(error: CurlewError): void;
 }
@@ -44,11 +44,31 @@ export interface Request extends Submission {
   isUnsaved: boolean;
   /** The attempts, on any connection, that were not refused as `not_executed`. */
   unrefusedAttemptCount: number;
+  /** The attempts that the current connection has yet to answer. */
+  unansweredAttemptCount: number;
   /** The transient errors on the current connection. */
   failureCount: number;
   lastError?: CurlewError;
   deadlineTimer: Timer;
-  retryTimer: Timer;
+}
+
+export function mayHaveRun({ body, unrefusedAttemptCount }: Request): boolean {
+  return body.kind === "mutation" && unrefusedAttemptCount > 0;
+}
+
+/** Returns whether it is a mutation that is saved, and that the next one names as its `previous`. */
+function isRetriedMutation({ body, canRetry }: Submission): boolean {
+  return body.kind === "mutation" && canRetry;
+}
+
+/** Returns whether it fails when the retry budget is spent, unless it may have run. */
+function needsBudget({ body, timeoutMs }: Submission): boolean {
+  return body.kind !== "join" && timeoutMs < Infinity;
+}
+
+/** Returns the name of its backoff. The joins without a query share one. */
+function getProcedure({ body }: Submission): string {
+  return body.call?.name ?? "";
 }
 
 /** What a frame takes from the connection and the session at the moment of its send. */
@@ -72,15 +92,14 @@ export class Requests {
   /** In order of id. */
   private readonly pending = new Map<number, Request>();
   private pendingBytes = 0;
-  private readyCount = 0;
-  private readonly retrying = new Set<Request>();
-  /**
-   * Mutations run only in order, so the refused ones share one backoff, and none is sent during it.
-   * Otherwise a node would get more attempts the more it refused.
-   */
-  private readonly mutationRetryTimer = new Timer();
-  /** The mutations that may be sent. It is finite once this connection has refused one. */
-  private mutationCredit = Infinity;
+  /** The ready queries and joins. */
+  private readyReadCount = 0;
+  /** They run only in order, so the backoff of the first holds all of them. */
+  private readyMutationCount = 0;
+  private readonly backoffs = new Backoffs<Request>((heldRequests) => {
+    for (const request of heldRequests) this.setReady(request, true);
+    this.onReady();
+  });
   /** The frames that the current connection has yet to answer, those of ended requests included. */
   unansweredCount = 0;
   readonly acknowledgement = new Acknowledgement(() => this.onReady());
@@ -123,7 +142,28 @@ export class Requests {
       const limits = `maxPendingRequests is ${maxPendingRequests}, maxPendingBytes is ${maxPendingBytes}`;
       throw createSystemError("overloaded", `the client's queue is full (${limits})`);
     }
+    this.checkBackoff(submission);
     return this.addRequest(submission, this.allocateId(), 0);
+  }
+
+  /** Refuses a new request that would have to wait for a backoff, and may not. */
+  private checkBackoff(submission: Submission): void {
+    if (submission.canRetry) {
+      if (!needsBudget(submission) || this.backoffs.payForWait(getProcedure(submission))) return;
+      throw createSystemError(
+        "overloaded",
+        "the procedure is in a backoff, and the client's retry budget is spent",
+      );
+    }
+    const first = submission.body.kind === "mutation" ? this.findFirstReadyMutation() : undefined;
+    if ([submission, first].some((each) => each && this.backoffs.isRunning(getProcedure(each))))
+      throw createSystemError("overloaded", "the call would wait for a backoff, and has retry: false");
+  }
+
+  private findFirstReadyMutation(): Request | undefined {
+    for (const request of this.readyMutationCount > 0 ? this.pending.values() : [])
+      if (request.isReady && request.body.kind === "mutation") return request;
+    return undefined;
   }
 
   /** Adds a saved mutation before any new request. The saved state may be old, so the mutation may have run. */
@@ -134,10 +174,10 @@ export class Requests {
     this.addRequest(submission, id, 1).isUnsaved = true;
   }
 
-  /** Returns copies of the pending mutations. */
+  /** Returns copies of the pending mutations that are saved. */
   captureMutations(): SavedState["mutations"] {
-    return this.listRequests().flatMap(({ id, timeoutMs, body }) =>
-      body.kind === "mutation"
+    return this.listRequests().flatMap(({ id, timeoutMs, body, canRetry }) =>
+      body.kind === "mutation" && canRetry
         ? { id, timeoutMs: Math.min(timeoutMs, MAX_TIMER_DELAY_MS), body: { ...body } }
         : [],
     );
@@ -168,14 +208,14 @@ export class Requests {
       isReady: false,
       isUnsaved: false,
       unrefusedAttemptCount,
+      unansweredAttemptCount: 0,
       failureCount: 0,
       deadlineTimer: new Timer(),
-      retryTimer: new Timer(),
     };
     this.startDeadlineTimer(request, timeoutMs);
     this.pending.set(request.id, request);
     this.pendingBytes += byteCount;
-    if (request.body.kind === "mutation") this.scheduleSave?.();
+    if (isRetriedMutation(request)) this.scheduleSave?.();
     this.setReady(request, true);
     return request;
   }
@@ -199,24 +239,24 @@ export class Requests {
     request.deadlineTimer.cancel();
     this.pending.delete(request.id);
     this.pendingBytes -= request.byteCount;
-    if (request.body.kind !== "mutation") return;
-    this.mutationCredit += 2;
-    for (const next of this.mutationCredit < Infinity ? this.pending.values() : []) {
-      if (next.body.kind !== "mutation") continue;
-      // It was refused behind this one, so its own backoff starts now.
-      next.failureCount = 0;
-      break;
-    }
-    this.scheduleSave?.();
+    if (isRetriedMutation(request)) this.scheduleSave?.();
+  }
+
+  /** Removes the query or mutation that has run, and whose reply has `messageLength`. */
+  finishCall(request: Request, messageLength: number): void {
+    this.removeRequest(request);
+    if (request.body.kind === "mutation")
+      this.acknowledgement.recordResult(request.body.session, messageLength);
+    const heldRequest = this.backoffs.recordAdmission(getProcedure(request));
+    if (heldRequest) this.setReady(heldRequest, true);
   }
 
   /** Fails a request that has no stored outcome. */
   abandonRequest(request: Request, cause: CurlewError): void {
     this.removeRequest(request);
-    const isMutation = request.body.kind === "mutation";
-    if (isMutation) this.resendSuccessor(request.id);
+    if (isRetriedMutation(request) && !isSkippedByLeader(cause)) this.resendSuccessor(request.id);
     // A refusal covers one attempt only, so it stands for the call only if no attempt may have run.
-    if (isMutation && request.unrefusedAttemptCount > 0 && cause.outcome !== "unknown") {
+    if (mayHaveRun(request) && cause.outcome !== "unknown") {
       const message = `the call may have committed (${describeError(cause)})`;
       request.reject(createSystemError("outcome_unknown", message, "unknown"));
     } else {
@@ -224,88 +264,100 @@ export class Requests {
     }
   }
 
-  scheduleRetry(request: Request, delayMs: number): void {
-    this.setReady(request, false);
-    this.retrying.add(request);
-    if (request.body.kind !== "mutation") {
-      request.retryTimer.start(delayMs, () => {
-        this.setReady(request, true);
-        this.onReady();
-      });
-    } else if (!this.mutationRetryTimer.isRunning) {
-      this.mutationRetryTimer.start(delayMs, () => {
-        this.mutationCredit = RETRY_CREDIT;
-        for (const other of this.retrying) if (other.body.kind === "mutation") this.setReady(other, true);
-        this.onReady();
-      });
-    }
+  /** Starts the backoff of a request that has got `error`. Returns whether it waits for that, or must fail. */
+  scheduleRetry(request: Request, error: CurlewError): boolean {
+    // A mutation behind a refused one is refused for that reason, which says nothing of its procedure.
+    const first = request.body.kind === "mutation" ? this.findFirstReadyMutation() : undefined;
+    const isBehindRefusal = first !== undefined && first.id < request.id;
+    if (!isBehindRefusal) this.backoffs.startBackoff(getProcedure(request), error, request.failureCount++);
+    const isFree = isBehindRefusal || !needsBudget(request) || mayHaveRun(request);
+    const isRetried = request.canRetry && (isFree || this.backoffs.payForWait(getProcedure(request)));
+    if (isRetried) this.setReady(request, true);
+    return isRetried;
   }
 
-  /** Queues every pending request for the next connection. */
+  /** Queues every pending request for the next connection, or fails it if it cannot be sent again. */
   resetConnection(): void {
     this.unansweredCount = 0;
     this.acknowledgement.skipDelay();
-    this.mutationRetryTimer.cancel();
-    this.mutationCredit = Infinity;
+    this.backoffs.cancelBackoffs(true);
     for (const request of this.pending.values()) {
-      request.failureCount = 0;
-      this.setReady(request, true);
+      if (request.canRetry || request.unansweredAttemptCount === 0) {
+        request.failureCount = request.unansweredAttemptCount = 0;
+        this.setReady(request, true);
+      } else {
+        const message = "the connection was lost, and the call has retry: false";
+        this.abandonRequest(request, createSystemError("unavailable", message));
+      }
     }
   }
 
-  /**
-   * Returns the frames of the ready requests that fit the window, in order of id.
-   *
-   * A request that waits for its retry keeps its slot. Otherwise later mutations, which cannot run
-   * before it, could fill the window and block the retry.
-   */
+  cancelTimers(): void {
+    this.acknowledgement.clear();
+    this.backoffs.cancelBackoffs(false);
+  }
+
+  /** Returns the frames of the ready requests that no backoff holds and that fit the window, in order of id. */
   takeFrames(context: SendContext): ClientFrame[] {
-    const { after, isResuming } = context;
     const frames: ClientFrame[] = [];
     let previous = 0;
     let oldest: { id: number; session: string } | undefined;
-    let heldCount = 0;
+    let unsavedCount = 0;
+    let isMutationHeld = false;
     for (const request of this.pending.values()) {
-      const slotCount = this.unansweredCount + this.retrying.size + heldCount;
-      if (this.readyCount === heldCount || slotCount >= WINDOW_SIZE) break;
+      const sendableCount =
+        this.readyReadCount + (isMutationHeld ? 0 : this.readyMutationCount - unsavedCount);
+      if (sendableCount === 0 || this.unansweredCount + unsavedCount >= WINDOW_SIZE) break;
       const { id, body } = request;
       let frame: ClientFrame | undefined;
-      if (body.kind === "mutation") {
+      if (body.kind !== "mutation") {
+        if (request.isReady) frame = this.takeReadFrame(request, context);
+      } else if (!isMutationHeld) {
         oldest ??= { id, session: body.session };
-        const hasCredit = this.mutationCredit > 0 && !this.mutationRetryTimer.isRunning;
         // The cluster orders mutations within a session only, so those of an earlier run finish first.
-        if (request.isReady && hasCredit && body.session === oldest.session) {
+        isMutationHeld = body.session !== oldest.session;
+        if (request.isReady && !isMutationHeld) {
           const fields = {
             ...this.prepareFirstSend(request, body, context),
             session: body.session,
             previous,
           };
           const lowest = Math.min(oldest.id, this.lowestSavedId);
-          if (!request.isUnsaved) frame = { mutate: { id, ...body.call, ...fields, lowest } };
+          if (request.isUnsaved || unsavedCount > 0) unsavedCount++;
+          else if (!this.backoffs.takePermit(getProcedure(request))) isMutationHeld = true;
+          else frame = { mutate: { id, ...body.call, ...fields, lowest } };
         }
         // The frame's `lowest` frees every earlier outcome.
         if (frame && id === oldest.id && id <= this.lowestSavedId) this.acknowledgement.clear();
-        if (frame) this.mutationCredit--;
-        else if (request.isReady) heldCount++;
-        previous = id;
-      } else if (request.isReady && body.kind === "query") {
-        frame = { query: { id, ...body.call, after } };
-      } else if (request.isReady && body.kind === "join" && !isResuming) {
-        frame = { join: { id, rooms: body.rooms, query: body.call, after } };
+        if (request.canRetry) previous = id;
       }
       if (frame === undefined) continue;
       this.setReady(request, false);
       this.unansweredCount++;
       request.unrefusedAttemptCount++;
+      request.unansweredAttemptCount++;
       frames.push(frame);
     }
     if (this.acknowledgement.isDue(context.session)) frames.push(...this.takeAcknowledgement(context));
     return frames;
   }
 
+  /** Returns the frame of a ready query or join, unless it must wait. */
+  private takeReadFrame(request: Request, { after, isResuming }: SendContext): ClientFrame | undefined {
+    const { id, body } = request;
+    if (body.kind === "join" && isResuming) return undefined;
+    if (this.backoffs.takePermit(getProcedure(request)))
+      return body.kind === "join"
+        ? { join: { id, rooms: body.rooms, query: body.call, after } }
+        : { query: { id, ...body.call, after } };
+    this.setReady(request, false);
+    this.backoffs.holdRequest(getProcedure(request), request);
+    return undefined;
+  }
+
   /** Returns a mutation that awaits no earlier one, if none is awaited. Its reply finds no request. */
   private takeAcknowledgement({ session, epoch, clusterTimeMs }: SendContext): ClientFrame[] {
-    if (this.lowestSavedId < Infinity || this.unansweredCount + this.retrying.size >= WINDOW_SIZE) return [];
+    if (this.lowestSavedId < Infinity || this.unansweredCount >= WINDOW_SIZE) return [];
     for (const { body } of this.pending.values()) if (body.kind === "mutation") return [];
     this.acknowledgement.clear();
     this.unansweredCount++;
@@ -317,8 +369,8 @@ export class Requests {
   private prepareFirstSend(request: Request, body: MutationBody, { epoch, clusterTimeMs }: SendContext) {
     if (body.firstSend === undefined) {
       body.firstSend = { epoch, firstSentMs: clusterTimeMs };
-      request.isUnsaved = this.scheduleSave !== undefined;
-      this.scheduleSave?.();
+      request.isUnsaved = request.canRetry && this.scheduleSave !== undefined;
+      if (request.isUnsaved) this.scheduleSave?.();
     }
     return body.firstSend;
   }
@@ -326,7 +378,7 @@ export class Requests {
   /** Resends the mutation that named `abandonedId` as its `previous`, and so still waits for it. */
   private resendSuccessor(abandonedId: number): void {
     for (const request of this.pending.values()) {
-      if (request.id > abandonedId && request.body.kind === "mutation") {
+      if (request.id > abandonedId && isRetriedMutation(request)) {
         this.setReady(request, true);
         break;
       }
@@ -334,9 +386,10 @@ export class Requests {
   }
 
   private setReady(request: Request, isReady: boolean): void {
-    request.retryTimer.cancel();
-    this.retrying.delete(request);
-    this.readyCount += Number(isReady) - Number(request.isReady);
+    this.backoffs.forgetRequest(getProcedure(request), request);
+    const change = Number(isReady) - Number(request.isReady);
+    if (request.body.kind === "mutation") this.readyMutationCount += change;
+    else this.readyReadCount += change;
     request.isReady = isReady;
   }
 }

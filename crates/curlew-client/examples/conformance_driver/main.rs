@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_client::{
-    Client, ClientOptions, ConnectionState, CoreConfig, Endpoints, Reply, Subscription, SubscriptionItem,
-    TokenSource,
+    Client, ClientOptions, ConnectionState, CoreConfig, Endpoints, Reply, RequestOptions, Subscription,
+    SubscriptionItem, TokenSource,
 };
 use curlew_protocol::frame::JoinQuery;
 use curlew_types::{CallError, Payload, ValueError};
@@ -40,8 +40,8 @@ struct Config {
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "lowercase")]
 enum Command {
-    Query { id: u64, name: String, args: Value },
-    Mutate { id: u64, name: String, args: Value },
+    Query { id: u64, name: String, args: Value, retry: Option<bool> },
+    Mutate { id: u64, name: String, args: Value, retry: Option<bool> },
     Echo { id: u64, big: String, bytes: Vec<u8>, count: i64 },
     Join { id: u64, rooms: Vec<String>, name: String, args: Value },
     Leave { id: u64 },
@@ -57,6 +57,10 @@ struct EchoArguments {
 
 fn read_arguments(args: &Value) -> Result<Payload, ValueError> {
     if CONFIG.has_tagged_values { Payload::from_value(&TaggedInput(args)) } else { Payload::from_value(args) }
+}
+
+fn create_options(retry: Option<bool>) -> RequestOptions {
+    RequestOptions { retry: retry.unwrap_or(true) }
 }
 
 fn convert_payload(payload: &Payload) -> Value {
@@ -134,10 +138,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         match serde_json::from_str(&line)? {
-            Command::Query { id, name, args } => spawn_call(id, client.query(&name, read_arguments(&args)?)),
-            Command::Mutate { id, name, args } => {
-                spawn_call(id, client.mutate(&name, read_arguments(&args)?))
-            }
+            Command::Query { id, name, args, retry } => spawn_call(
+                id,
+                client.query_with_options(&name, read_arguments(&args)?, create_options(retry)),
+            ),
+            Command::Mutate { id, name, args, retry } => spawn_call(
+                id,
+                client.mutate_with_options(&name, read_arguments(&args)?, create_options(retry)),
+            ),
             Command::Echo { id, big, bytes, count } => {
                 let args = EchoArguments { big: big.parse()?, bytes: bytes.into(), count };
                 spawn_call(id, client.query("echo", Payload::from_value(&args)?));

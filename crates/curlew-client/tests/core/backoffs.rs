@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_client::{CoreConfig, RequestId, RequestOptions};
-use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_types::{CallError, Payload, SystemCode};
 
 use crate::harness::*;
@@ -12,22 +11,6 @@ use crate::harness::*;
 const NO_RETRY: RequestOptions = RequestOptions { retry: false };
 
 impl Harness {
-    fn shed_request(&mut self, id: RequestId, retry_after_ms: u64) {
-        let mut frame = create_reply(id, Some(SystemCode::Overloaded), None);
-        if let ServerFrame::Reply { error: Some(error), .. } = &mut frame {
-            error.data = Payload::from_json(format!(r#"{{"retryAfterMs": {retry_after_ms}}}"#)).ok();
-        }
-        self.deliver_frame(frame);
-    }
-
-    fn take_call_ids(&mut self) -> Vec<RequestId> {
-        let get_id = |frame| match frame {
-            ClientFrame::Mutate { id, .. } | ClientFrame::Query { id, .. } => Some(id),
-            _ => None,
-        };
-        self.take_frames().into_iter().filter_map(get_id).collect()
-    }
-
     fn mutate_once(&mut self) -> Result<RequestId, CallError> {
         self.core.mutate_with_options(self.now, "move".into(), Payload::EMPTY_OBJECT, NO_RETRY)
     }

@@ -104,6 +104,22 @@ impl Harness {
         self.deliver_frame(create_reply(id, Some(code), None));
     }
 
+    pub fn shed_request(&mut self, id: RequestId, retry_after_ms: u64) {
+        let mut frame = create_reply(id, Some(SystemCode::Overloaded), None);
+        if let ServerFrame::Reply { error: Some(error), .. } = &mut frame {
+            error.data = Payload::from_json(format!(r#"{{"retryAfterMs": {retry_after_ms}}}"#)).ok();
+        }
+        self.deliver_frame(frame);
+    }
+
+    pub fn take_call_ids(&mut self) -> Vec<RequestId> {
+        let get_id = |frame| match frame {
+            ClientFrame::Mutate { id, .. } | ClientFrame::Query { id, .. } => Some(id),
+            _ => None,
+        };
+        self.take_frames().into_iter().filter_map(get_id).collect()
+    }
+
     pub fn start_mutation(&mut self) -> RequestId {
         self.core.mutate(self.now, "add".into(), Payload::EMPTY_OBJECT).unwrap()
     }

@@ -4,5 +4,6 @@ mod backoffs;
 mod calls;
 mod connection;
 mod harness;
+mod overload;
 mod rooms;
 mod simulation;

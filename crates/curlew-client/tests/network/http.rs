@@ -19,6 +19,10 @@ enum Behaviour {
     Refuse(SystemCode),
     /// Answers with the code as the stored outcome.
     Store(SystemCode),
+    /// Refuses with `overloaded` and this `retryAfterMs`.
+    Shed(u64),
+    /// Answers with status 401 and the outcome `unknown`.
+    RefuseRetry,
     DropConnection,
 }
 
@@ -28,6 +32,13 @@ fn format_response(behaviour: Behaviour) -> Vec<u8> {
         Behaviour::Succeed => (Ok(Payload::NULL), cursor),
         Behaviour::Refuse(code) => (Err(CallError::system(code, "scripted")), None),
         Behaviour::Store(code) => (Err(CallError::system(code, "scripted")), cursor),
+        Behaviour::Shed(retry_after_ms) => {
+            let data = Payload::from_value(&serde_json::json!({ "retryAfterMs": retry_after_ms })).ok();
+            (Err(CallError { data, ..CallError::system(SystemCode::Overloaded, "scripted") }), None)
+        }
+        Behaviour::RefuseRetry => {
+            (Err(CallError::system(SystemCode::TokenExpired, "scripted").into_unknown()), None)
+        }
         Behaviour::DropConnection => return Vec::new(),
     };
     let status = result.as_ref().map_or_else(CallError::http_status, |_| 200);
@@ -80,10 +91,20 @@ async fn refusal_after_a_lost_response_is_unknown_unless_it_is_stored() {
     for (behaviours, expected) in [
         ([Behaviour::Refuse(SystemCode::Overloaded), Behaviour::Refuse(code)], ErrorOutcome::NotExecuted),
         ([lost, Behaviour::Refuse(code)], ErrorOutcome::Unknown),
+        ([Behaviour::RefuseRetry, Behaviour::Refuse(code)], ErrorOutcome::Unknown),
         ([lost, Behaviour::Store(code)], ErrorOutcome::NotExecuted),
     ] {
         assert_eq!(call_procedure(&behaviours).await.0.result.unwrap_err().outcome, expected);
     }
+}
+
+#[tokio::test]
+async fn retry_hint_is_honoured_within_the_budget() {
+    let start = std::time::Instant::now();
+    let (reply, requests) =
+        call_procedure(&[Behaviour::Shed(300), Behaviour::Shed(4_800), Behaviour::Succeed]).await;
+    assert!(start.elapsed() >= Duration::from_millis(300));
+    assert_eq!((reply.result.unwrap_err().system_code(), requests.len()), (Some(SystemCode::Overloaded), 2));
 }
 
 #[tokio::test]

@@ -38,7 +38,8 @@ class Client:
         urls: The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`.
         token: A token, or an `async` function that is called at the start and before each expiry.
         subject: The user to whom the client's calls belong. The default is the `sub` claim of its first token.
-        timeout_s: How long a call or join is retried before it fails.
+        timeout_s: How long a call or join is retried before it fails. With `math.inf`, the retry budget does not
+            fail it either.
         retries_overloaded: With `False`, a request that a node refuses as `overloaded` fails at once.
         max_pending_requests: The number of pending requests past which new ones fail with `overloaded`.
         max_pending_bytes: The same for their total size.
@@ -87,34 +88,57 @@ class Client:
         return lambda: self._session.state_listeners.remove(listener)
 
     @overload
-    def query(self, call: QueryCall[Result], /, *, timeout_s: float | None = None) -> asyncio.Future[Result]: ...
+    def query(
+        self, call: QueryCall[Result], /, *, timeout_s: float | None = None, retry: bool = True
+    ) -> asyncio.Future[Result]: ...
 
     @overload
     def query(
-        self, name: str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+        self, name: str, /, args: Arguments | None = None, *, timeout_s: float | None = None, retry: bool = True
     ) -> asyncio.Future[Any]: ...
 
     def query(
-        self, call: QueryCall[Any] | str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+        self,
+        call: QueryCall[Any] | str,
+        /,
+        args: Arguments | None = None,
+        *,
+        timeout_s: float | None = None,
+        retry: bool = True,
     ) -> asyncio.Future[Any]:
-        """Calls a query. It sees every write and event that this client has seen."""
-        name, args = (call, args) if isinstance(call, str) else (call.name, call.args)
-        return self._submit_request("query", lambda: copy_call(name, args), timeout_s)
+        """Calls a query. It sees every write and event that this client has seen.
 
-    @overload
-    def mutate(self, call: MutationCall[Result], /, *, timeout_s: float | None = None) -> asyncio.Future[Result]: ...
+        With `retry=False`, it is sent at most once, and fails at once during a backoff.
+        """
+        name, args = (call, args) if isinstance(call, str) else (call.name, call.args)
+        return self._submit_request("query", lambda: copy_call(name, args), timeout_s, can_retry=retry)
 
     @overload
     def mutate(
-        self, name: str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+        self, call: MutationCall[Result], /, *, timeout_s: float | None = None, retry: bool = True
+    ) -> asyncio.Future[Result]: ...
+
+    @overload
+    def mutate(
+        self, name: str, /, args: Arguments | None = None, *, timeout_s: float | None = None, retry: bool = True
     ) -> asyncio.Future[Any]: ...
 
     def mutate(
-        self, call: MutationCall[Any] | str, /, args: Arguments | None = None, *, timeout_s: float | None = None
+        self,
+        call: MutationCall[Any] | str,
+        /,
+        args: Arguments | None = None,
+        *,
+        timeout_s: float | None = None,
+        retry: bool = True,
     ) -> asyncio.Future[Any]:
-        """Calls a mutation, which runs at most once and never before this client's earlier ones."""
+        """Calls a mutation, which runs at most once and never before this client's earlier ones.
+
+        With `retry=False`, it is sent at most once, and fails at once during a backoff. Later mutations do not wait
+        for it, and it never runs after one of them. That suits a value that the next call replaces.
+        """
         name, args = (call, args) if isinstance(call, str) else (call.name, call.args)
-        return self._submit_request("mutate", lambda: copy_call(name, args), timeout_s)
+        return self._submit_request("mutate", lambda: copy_call(name, args), timeout_s, can_retry=retry)
 
     @overload
     def join(
@@ -163,14 +187,14 @@ class Client:
         return {"rooms": addresses, "query": query and copy_call(query.name, query.args)}
 
     def _submit_request(
-        self, kind: RequestKind, build_fields: Callable[[], Fields], timeout_s: float | None
+        self, kind: RequestKind, build_fields: Callable[[], Fields], timeout_s: float | None, *, can_retry: bool = True
     ) -> asyncio.Future[Any]:
         timeout_s = self._timeout_s if timeout_s is None else check_positive("timeout_s", timeout_s)
         future = asyncio.get_running_loop().create_future()
         try:
             if isinstance(self.state, Closed):
                 raise self.state.error.with_traceback(None)
-            self._session.requests.insert_request(kind, build_fields(), timeout_s, future)
+            self._session.requests.insert_request(kind, build_fields(), timeout_s, future, can_retry=can_retry)
         except CurlewError as error:
             future.set_exception(error)
         return future

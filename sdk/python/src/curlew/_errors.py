@@ -51,3 +51,8 @@ def has_system_code(error: CurlewError, *codes: str) -> bool:
 def is_transient(error: CurlewError) -> bool:
     """Returns whether another attempt may succeed, given that `error` is not a stored outcome."""
     return has_system_code(error, "overloaded", "unavailable", "outcome_unknown")
+
+
+def is_skipped_by_leader(error: CurlewError) -> bool:
+    """Returns whether the leader runs a session's next mutation without the one that ended with `error`."""
+    return error.outcome == "not_executed" and not (is_transient(error) or has_system_code(error, "request_too_large"))

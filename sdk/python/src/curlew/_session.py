@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from ._backoffs import read_retry_after_s
 from ._errors import CurlewError, has_system_code, is_transient, parse_error
 from ._protocol import Fields, encode_value
 from ._requests import Request, Requests, SendContext
@@ -13,9 +14,6 @@ from ._state import Closed, Connected, Connecting, ConnectionState, Reconnecting
 from ._subscription import Event, Gap, Subscriber, Subscription
 from ._timing import Timer, draw_backoff_s
 from ._transport import Transport, TransportListener
-
-# Keeps the backoff that a session's mutations share below the one second of a rate limit.
-MAX_MUTATION_DOUBLINGS = 4
 
 
 @dataclass(frozen=True)
@@ -71,6 +69,7 @@ class Session:
             return
         self._transport.close()
         self._resume_timer.cancel()
+        self.requests.backoffs.cancel_backoffs(keeps_overload=False)
         for request in self.requests.list_requests():
             self.requests.abandon_request(request, error)
         self.rooms.evict_rooms(self.rooms.list_addresses(), error)
@@ -200,29 +199,31 @@ class Session:
             if request.kind == "mutate":
                 self.requests.acknowledgement.record_result(len(encode_value(reply)))
             self.requests.finish_request(request, reply.get("result"), error)
+            self.requests.record_admission(request)
 
     def _handle_unstored_error(self, request: Request, error: CurlewError) -> None:
         if error.outcome != "unknown":
             request.unrefused_attempt_count -= 1
+        request.unanswered_attempt_count -= 1
+        if request.unanswered_attempt_count > 0:
+            # The answer to its other attempt on this connection decides.
+            return
         request.last_error = error
         # After an attempt that may have run, only a retry can find the outcome.
         is_shed = not (self._retries_overloaded or request.may_have_committed) and has_system_code(error, "overloaded")
         if self._transport.should_reconnect(error, request.failure_count):
+            if not request.can_retry:
+                self.requests.abandon_request(request, error)
             self._transport.handle_connection_error(error)
-        elif is_transient(error) and not is_shed:
-            doubling_count = request.failure_count
-            if request.kind == "mutate":
-                doubling_count = min(doubling_count, MAX_MUTATION_DOUBLINGS)
-            self.requests.schedule_retry(request, draw_backoff_s(doubling_count))
-            request.failure_count += 1
-        else:
+        elif not is_transient(error) or is_shed or not self.requests.schedule_retry(request, error):
             self.requests.abandon_request(request, error)
 
     def _handle_refused_resume(self, error: CurlewError, failure_count: int) -> None:
         if self._transport.should_reconnect(error, failure_count):
             self._transport.handle_connection_error(error)
         elif is_transient(error):
-            self._resume_timer.start(draw_backoff_s(failure_count), lambda: self._start_resume(failure_count + 1))
+            delay_s = read_retry_after_s(error) or draw_backoff_s(failure_count)
+            self._resume_timer.start(delay_s, lambda: self._start_resume(failure_count + 1))
         else:
             self.rooms.evict_rooms(self.rooms.list_addresses(), error)
             self._finish_resume()

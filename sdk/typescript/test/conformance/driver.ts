@@ -22,7 +22,7 @@ export interface DriverConfig {
 }
 
 export type Command =
-  | { op: "query" | "mutate"; id: number; name: string; args: object }
+  | { op: "query" | "mutate"; id: number; name: string; args: object; retry?: boolean }
   /** Queries `echo` with the language's own 64-bit integer and bytes, and prints the result's `big` as text. */
   | { op: "echo"; id: number; big: string; bytes: number[]; count: number }
   | { op: "join"; id: number; rooms: string[]; name: string; args: object }

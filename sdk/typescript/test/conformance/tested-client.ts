@@ -15,6 +15,8 @@ import { type Link, NodeProxy } from "./proxy.ts";
 
 type Request = Command extends infer Each ? (Each extends { id: number } ? Omit<Each, "id"> : never) : never;
 
+type TestedCluster = Pick<DevCluster, "urls" | "mintToken">;
+
 export class TestedClient {
   readonly key = randomUUID();
   readonly states: { status: string; detail: string }[] = [];
@@ -29,7 +31,7 @@ export class TestedClient {
     readonly name: DriverName,
     config: DriverConfig,
     readonly proxies: NodeProxy[],
-    private readonly cluster: DevCluster,
+    private readonly cluster: TestedCluster,
     /** Answers the client's token provider. With `null`, the provider fails. */
     public fetchToken: () => Promise<string | null>,
   ) {
@@ -39,7 +41,7 @@ export class TestedClient {
   /** `options.urls` are the nodes that the client may use. */
   static async start(
     name: DriverName,
-    cluster: DevCluster,
+    cluster: TestedCluster,
     { onTestFinished }: TestContext,
     options: Partial<DriverConfig> & {
       fetchToken?: () => Promise<string | null>;

@@ -45,7 +45,9 @@ export function startTypeScriptDriver(
       const text = typeof bytes === "string" ? bytes : Buffer.from(bytes).toString("base64");
       emit({ type: "result", id, result: { big: String(big), bytes: text, count } });
     } else {
-      const result = await client[command.op](command.name, readArguments(command.args));
+      const result = await client[command.op](command.name, readArguments(command.args), {
+        retry: command.retry ?? true,
+      });
       emit({ type: "result", id, result: writeValue(result) });
     }
   }

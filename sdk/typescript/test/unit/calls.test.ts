@@ -145,7 +145,7 @@ test("queries pass the newest cursor of any frame", async () => {
   expect(socket.takeFrames("query")).toMatchObject([{ after: null }, { after: "cursor-10" }]);
 });
 
-test("the window holds back requests, and a retry keeps its slot", async () => {
+test("the window holds back requests, and a retry precedes them", async () => {
   const harness = new Harness();
   const socket = await harness.acceptConnection();
   for (let index = 0; index < 2_000; index++) harness.client.mutate("add");
@@ -184,21 +184,4 @@ test("another subject closes the client before anything is resent", async () => 
   expect(socket.takeFrames("mutate")).toEqual([]);
   expect(await call).toMatchObject({ outcome: "unknown" });
   expect(harness.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
-});
-
-test("refused mutations share a backoff, which eight follow and two more for each that ends", async () => {
-  const harness = new Harness();
-  const socket = await harness.acceptConnection();
-  const takeIds = () => socket.takeFrames("mutate").map(({ id }) => id);
-  for (let count = 0; count < 20; count++) settleCall(harness.client.mutate("save"));
-  const ids = takeIds();
-  for (const id of ids) socket.refuseRequest(id, "overloaded");
-  settleCall(harness.client.mutate("save"));
-  settleCall(harness.client.query("read"));
-  expect(takeIds()).toEqual([]);
-  expect(socket.takeFrames("query")).toHaveLength(1);
-  await vi.advanceTimersByTimeAsync(50);
-  expect(takeIds()).toEqual(ids.slice(0, 8));
-  socket.deliverFrame({ reply: { id: 1, result: null, ...createPosition(1) } });
-  expect(takeIds()).toEqual(ids.slice(8, 10));
 });

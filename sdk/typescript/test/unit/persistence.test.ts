@@ -124,3 +124,19 @@ test.for(["fixed", "provider"])(
 test("a value of another format is refused", async () => {
   await expect(ClientStore.open(new TestStorage('{"version":2}'), "key")).rejects.toThrow("version 2");
 });
+
+test("a mutation with retry: false is not saved, but follows an earlier one that is being saved", async () => {
+  const storage = new TestStorage();
+  const harness = await startClient(storage);
+  const socket = await harness.acceptConnection();
+  storage.isFailing = true;
+  settleCall(harness.client.mutate("moveFirst", {}, { retry: false }));
+  settleCall(harness.client.mutate("accept"));
+  settleCall(harness.client.mutate("moveLast", {}, { retry: false }));
+  expect(socket.takeFrames("mutate")).toMatchObject([{ name: "moveFirst" }]);
+  storage.isFailing = false;
+  await vi.advanceTimersByTimeAsync(10);
+  expect(socket.takeFrames("mutate")).toMatchObject([{ previous: 0 }, { name: "moveLast", previous: 2 }]);
+  expect(storage.text).toContain("accept");
+  expect(storage.text).not.toContain("move");
+});

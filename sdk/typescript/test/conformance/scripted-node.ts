@@ -1,0 +1,73 @@
+// A node that welcomes one client at a time, and whose replies a scenario scripts call by call.
+
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { decode, encode } from "@msgpack/msgpack";
+import { vi } from "vitest";
+import { type WebSocket, WebSocketServer } from "ws";
+import { WAIT_OPTIONS } from "../cluster/local-cluster.ts";
+
+export interface ReceivedCall {
+  id: number;
+  name: string;
+  previous?: number;
+  receivedAtMs: number;
+}
+
+export class ScriptedNode {
+  private readonly server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  private readonly calls: ReceivedCall[] = [];
+  private socket: WebSocket | undefined;
+  private isBinary = false;
+
+  /** Returns the URL for the client. */
+  async listen(): Promise<string> {
+    this.server.on("connection", (socket) => {
+      this.socket = socket;
+      socket.on("message", (bytes: Buffer, isBinary) => {
+        this.isBinary = isBinary;
+        const { hello, ping, query, mutate } = isBinary ? decode(bytes) : JSON.parse(bytes.toString());
+        if (hello) this.sendFrame({ welcome: { name: "n1", epoch: "e", timeMs: 0, heartbeatMs: 60_000 } });
+        if (ping) this.sendFrame({ heartbeat: { timeMs: 0 } });
+        if (query || mutate) this.calls.push({ ...(query ?? mutate), receivedAtMs: performance.now() });
+      });
+    });
+    await once(this.server, "listening");
+    return `http://127.0.0.1:${(this.server.address() as AddressInfo).port}`;
+  }
+
+  /** Removes and returns the next call. */
+  receiveCall(): Promise<ReceivedCall> {
+    return vi.waitUntil(() => this.calls.shift(), { ...WAIT_OPTIONS, interval: 2 });
+  }
+
+  async receiveCalls(count: number): Promise<ReceivedCall[]> {
+    await vi.waitUntil(() => this.calls.length >= count, WAIT_OPTIONS);
+    return this.calls.splice(0, count);
+  }
+
+  answerCall({ id }: ReceivedCall): void {
+    this.sendFrame({ reply: { id, result: "done", seq: 1, cursor: "e-1" } });
+  }
+
+  failCall({ id }: ReceivedCall, code: string, outcome: string, fields: object = {}): void {
+    this.sendFrame({ reply: { id, error: { source: "system", code, message: code, outcome, ...fields } } });
+  }
+
+  shedCall(call: ReceivedCall, retryAfterMs: number): void {
+    this.failCall(call, "overloaded", "not_executed", { data: { retryAfterMs } });
+  }
+
+  dropConnection(): void {
+    this.socket?.terminate();
+  }
+
+  close(): void {
+    this.dropConnection();
+    this.server.close();
+  }
+
+  private sendFrame(frame: object): void {
+    this.socket?.send(this.isBinary ? encode(frame) : JSON.stringify(frame));
+  }
+}
