@@ -171,6 +171,31 @@ pub struct ObservedEvent {
     pub hash: u32,
 }
 
+/// A direct-mapped cache that lets the deliveries of one event share its record. A miss only repeats a record.
+pub(crate) struct EventCache {
+    event_indexes: Vec<u32>,
+}
+
+impl EventCache {
+    /// Creates a cache that holds the events of at least `record_count` consecutive records.
+    pub fn new(record_count: usize) -> Self {
+        Self { event_indexes: vec![0; (2 * record_count).next_power_of_two()] }
+    }
+
+    /// Returns the index of `event` in `events`, to which it is added unless the cache finds it there.
+    pub fn intern_event(&mut self, events: &mut Vec<ObservedEvent>, event: ObservedEvent) -> u32 {
+        let slot =
+            (event.position.seq.0 as usize).wrapping_mul(2).wrapping_add(event.position.index as usize);
+        let mask = self.event_indexes.len() - 1;
+        let index = &mut self.event_indexes[slot & mask];
+        if events.get(*index as usize) != Some(&event) {
+            *index = events.len() as u32;
+            events.push(event);
+        }
+        *index
+    }
+}
+
 /// One `event` frame.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Delivery {
@@ -329,15 +354,16 @@ impl History {
         writes.chain(listeners).chain(pages).for_each(|time_us| *time_us = convert_us(*time_us));
     }
 
-    /// Adds another worker's records.
-    pub fn merge(&mut self, mut other: Self) {
-        let event_offset = self.events.len() as u32;
+    /// Adds another worker's records, without the events that `event_cache` finds in this history.
+    pub(crate) fn merge(&mut self, mut other: Self, event_cache: &mut EventCache) {
+        let indexes = Vec::from_iter(
+            other.events.into_iter().map(|event| event_cache.intern_event(&mut self.events, event)),
+        );
         for delivery in other.listeners.iter_mut().flat_map(|listener| &mut listener.deliveries) {
-            delivery.event_index += event_offset;
+            delivery.event_index = indexes[delivery.event_index as usize];
         }
         self.writes.append(&mut other.writes);
         self.reads.append(&mut other.reads);
-        self.events.append(&mut other.events);
         self.listeners.append(&mut other.listeners);
         self.final_pages.append(&mut other.final_pages);
         self.anomalies.append(&mut other.anomalies);

@@ -5,6 +5,7 @@
 //! [`History`](history::History), which [`check_history`] checks. `docs/benchmark.md` describes the method.
 
 mod action;
+mod affinity;
 pub mod app;
 mod broadcast;
 mod caller;
@@ -20,9 +21,11 @@ mod error;
 mod fan_out;
 mod fault_cost;
 mod forum;
+mod goodput;
 pub mod history;
 mod latency;
 mod measure;
+mod overload;
 mod pool;
 mod profile;
 mod run;
@@ -48,6 +51,7 @@ pub use cluster::ClusterAccess;
 pub use dataset::{Dataset, DatasetSpec};
 pub use error::BenchError;
 pub use fan_out::{BunOptions, FanOut, FanOutSummary};
+pub use overload::{Overload, OverloadStepSummary, OverloadSummary};
 pub use pool::{PoolOptions, WORKER_SUBCOMMAND, WorkerHost, serve_worker};
 pub use profile::{LocalOptions, Profile, kill_and_restart_leader};
 pub use run::{read_secret, run_on_cluster, run_on_urls, run_on_valkey};

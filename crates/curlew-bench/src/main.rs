@@ -10,8 +10,8 @@ use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Parser, ValueEnum};
 use curlew_bench::{
     Action, BroadcastSpec, BunOptions, Clock, ClosedLoop, FanOut, LoadShape, LocalOptions, LoopApplication,
-    PoolOptions, Profile, Transport, ValkeyOptions, Violations, WORKER_SUBCOMMAND, WorkerHost, Workload,
-    format_fields, read_secret, run_on_urls, run_on_valkey, search_capacity, serve_worker,
+    Overload, PoolOptions, Profile, Transport, ValkeyOptions, Violations, WORKER_SUBCOMMAND, WorkerHost,
+    Workload, format_fields, read_secret, run_on_urls, run_on_valkey, search_capacity, serve_worker,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Map, Value};
@@ -77,7 +77,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 120 for capacity, 30 for fan-out, transfer and forum, else 60].
+    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 180 for gps, 120 for capacity, 90 for overload, 30 for fan-out, transfer and forum, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -164,6 +164,8 @@ struct Arguments {
     #[command(flatten)]
     valkey: ValkeyArguments,
     #[command(flatten)]
+    overload: OverloadArguments,
+    #[command(flatten)]
     broadcast: BroadcastArguments,
     #[command(flatten)]
     fan_out: FanOutArguments,
@@ -189,6 +191,20 @@ struct ValkeyArguments {
     /// Runs only the peer.
     #[arg(long, requires = "peer")]
     peer_only: bool,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Options of overload")]
+struct OverloadArguments {
+    /// The calls a second that the servers sustain [default: a search finds them].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    sustained_calls_per_s: Option<u32>,
+    /// Retries the extra calls too, instead of sending them with `retry: false`.
+    #[arg(long)]
+    retry_all: bool,
+    /// The cores that all nodes share during the load, on Linux [default: 4].
+    #[arg(long, value_name = "N", conflicts_with = "url")]
+    node_cores: Option<std::num::NonZeroUsize>,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
@@ -335,6 +351,11 @@ impl Arguments {
                 self.multiple.is_some() || self.fault_times_file.is_some(),
                 profile.is_some(),
             ),
+            (
+                "--sustained-calls-per-s, --retry-all or --node-cores",
+                self.overload != OverloadArguments::default(),
+                profile == Some(Profile::Overload),
+            ),
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
@@ -399,7 +420,13 @@ impl Arguments {
             connection_count: self.connections.unwrap_or(scaled.connection_count),
             calls_per_s: self.calls_per_s.unwrap_or(scaled.calls_per_s),
             duration: self.duration_s.map_or(scaled.duration, Duration::from_secs_f64),
-            shape: self.writes_per_s.map_or(scaled.shape, LoadShape::Writes),
+            shape: match scaled.shape {
+                LoadShape::Overload(_) => LoadShape::Overload(Overload {
+                    sustained_calls_per_s: self.overload.sustained_calls_per_s,
+                    retries_all: self.overload.retry_all,
+                }),
+                shape => self.writes_per_s.map_or(shape, LoadShape::Writes),
+            },
             multiple: self.multiple.unwrap_or(1.0),
             fault_times_file: self.fault_times_file.clone(),
             has_table_access: self.table_access,
@@ -427,6 +454,7 @@ impl Arguments {
         let options = LocalOptions {
             kill_count: self.kills,
             kills_followers: self.kill_followers,
+            node_core_count: self.overload.node_cores.map(usize::from),
             node_count: self.nodes.map(usize::from),
             node_arguments: self.node_argument.clone(),
             action: self.action.clone().map(|action| (action, Duration::from_secs_f64(self.action_at_s))),

@@ -49,6 +49,8 @@ pub struct DeliveryMetrics {
     pub all: LateCount,
     pub zone: LateCount,
     pub driver: LateCount,
+    /// Those of `acceptJob`.
+    pub accept: LateCount,
     /// Those whose caller and listener both kept their connections.
     pub surviving: LateCount,
     pub latencies: Latencies,
@@ -63,6 +65,7 @@ impl DeliveryMetrics {
         self.all.merge(other.all);
         self.zone.merge(other.zone);
         self.driver.merge(other.driver);
+        self.accept.merge(other.accept);
         self.surviving.merge(other.surviving);
         self.latencies.merge(&other.latencies);
         self.delivered_count += other.delivered_count;
@@ -82,6 +85,14 @@ pub struct WriteMetrics {
     pub committed_count: u64,
     pub rejected_count: u64,
     pub failed_count: u64,
+}
+
+/// The call or timeout that owes a delivery.
+#[derive(Clone, Copy)]
+struct Cause {
+    caller: Option<ClientId>,
+    scheduled_us: u64,
+    is_accept: bool,
 }
 
 /// A checked history, indexed for measuring.
@@ -147,8 +158,11 @@ impl<'a> Measurer<'a> {
                         &mut metrics,
                         listener,
                         room,
-                        event.caller,
-                        event.scheduled_us,
+                        Cause {
+                            caller: event.caller,
+                            scheduled_us: event.scheduled_us,
+                            is_accept: event.is_accept,
+                        },
                         received_us,
                     );
                 }
@@ -163,20 +177,15 @@ impl<'a> Measurer<'a> {
             write.outcome.get_seq().is_none() && !self.log.unanswered_commits.contains(&write.change)
         };
         for write in self.list_writes(interval_us).filter(has_failed) {
+            let is_accept = matches!(write.change, Change::Accept(..));
+            let cause = Cause { caller: Some(write.client), scheduled_us: write.scheduled_us, is_accept };
             let driver_room = match write.change {
                 Change::Accept(_, driver) | Change::Complete(_, driver) => Some(Room::Driver(driver)),
                 _ => None,
             };
             for room in [Some(Room::Zone(write.zone)), driver_room].into_iter().flatten() {
                 for listener in listeners_by_room.get(&room).into_iter().flatten() {
-                    self.count_delivery(
-                        &mut metrics,
-                        listener,
-                        room,
-                        Some(write.client),
-                        write.scheduled_us,
-                        None,
-                    );
+                    self.count_delivery(&mut metrics, listener, room, cause, None);
                 }
             }
         }
@@ -188,8 +197,7 @@ impl<'a> Measurer<'a> {
         metrics: &mut DeliveryMetrics,
         listener: &Listener,
         room: Room,
-        caller: Option<ClientId>,
-        scheduled_us: u64,
+        Cause { caller, scheduled_us, is_accept }: Cause,
         received_us: Option<u64>,
     ) {
         let class_count = match room {
@@ -207,6 +215,9 @@ impl<'a> Measurer<'a> {
         let is_late = latency_us.is_none_or(|latency_us| latency_us > LATE_THRESHOLD_US);
         class_count.add(is_late);
         metrics.all.add(is_late);
+        if is_accept {
+            metrics.accept.add(is_late);
+        }
         metrics.slots.entry((scheduled_us - metrics.start_us) / SLOT_US).or_default().add(is_late);
         if ends.iter().flatten().all(|client| client.stayed_connected(owed_us.clone())) {
             metrics.surviving.add(is_late);

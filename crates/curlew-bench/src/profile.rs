@@ -4,15 +4,18 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use curlew_launcher::{ClusterConfig, LocalCluster};
+use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
 use futures_util::future::OptionFuture;
 
+use crate::affinity::Confinement;
 use crate::cluster::{RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
 use crate::run::watch_for_exits;
 use crate::seed_cache::start_seeded_cluster;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
-use crate::{Action, BenchError, BroadcastSpec, LoadShape, Summary, Timeline, Workload, run_on_cluster};
+use crate::{
+    Action, BenchError, BroadcastSpec, LoadShape, Overload, Summary, Timeline, Workload, run_on_cluster,
+};
 
 const CLUSTER_SIZE: usize = 5;
 const MIN_FAULT_TOLERANT_SIZE: usize = 3;
@@ -30,6 +33,11 @@ const MIN_PAUSE: Duration = Duration::from_secs(15);
 const WIPE_FRACTION: f64 = 0.6;
 /// Far below the size of a write's record, so that the pause outlasts a log of this much per write.
 const RETAINED_BYTES_PER_PAUSED_WRITE: f64 = 40.0;
+/// The part of `gps`'s duration for which a follower is down.
+const GPS_RESTART_FRACTION: f64 = 1.0 / 3.0;
+const OVERLOAD_NODE_CORE_COUNT: usize = 4;
+/// Gateways within the nodes would share their confinement.
+const MIN_OVERLOAD_GATEWAY_COUNT: u32 = 2;
 const HOT_LISTENER_COUNT: f64 = 50_000.0;
 const HOT_STALLED_SHARE: f64 = 0.1;
 /// What a node logs when it has fetched a checkpoint from another.
@@ -47,8 +55,12 @@ pub enum Profile {
     Failover,
     /// The writes alone. Searches for the highest rate with a write p99 within 25 ms.
     MaxWrites,
-    /// Ten times the peak's calls, the added writes being location updates, while a follower is down.
+    /// Ten times the peak's calls, the added writes being location updates, while a follower is down and then catches up.
     Gps,
+    /// The peak load, and a location update from every driver each second.
+    Locations,
+    /// Twice and four times the calls that nodes on a few cores sustain, and then the peak load.
+    Overload,
     /// The peak load while each node in turn gets SIGTERM and is restarted.
     RollingRestart,
     /// The peak load while one follower is paused past log retention, and then one is wiped.
@@ -68,6 +80,8 @@ pub struct LocalOptions {
     pub kills_followers: bool,
     /// The nodes: five unless given.
     pub node_count: Option<usize>,
+    /// The cores that all nodes share in `overload`: four unless given.
+    pub node_core_count: Option<usize>,
     /// The standalone gateways. There are none while the nodes can hold all connections.
     pub gateway_count: Option<u32>,
     /// A new directory for the nodes' data and logs, which is kept. Otherwise a temporary one.
@@ -121,7 +135,9 @@ impl Profile {
             Self::Peak => (LoadShape::Steady, 60),
             Self::Failover => (LoadShape::MassDisconnect, 600),
             Self::MaxWrites => (LoadShape::WriteSearch, 60),
-            Self::Gps => (LoadShape::Gps, 60),
+            Self::Gps => (LoadShape::Gps, 180),
+            Self::Locations => (LoadShape::Locations, 60),
+            Self::Overload => (LoadShape::Overload(Overload::default()), 90),
             Self::RollingRestart => (LoadShape::Steady, 300),
             Self::CatchUp | Self::HotRoom => (LoadShape::Steady, 600),
             Self::TimerBurst => (LoadShape::TimerBurst, 60),
@@ -147,7 +163,7 @@ impl Profile {
             Self::Capacity | Self::CatchUp | Self::TimerBurst | Self::Gps | Self::RollingRestart
         );
         require_option(
-            options.kill_count.is_none() || !has_own_faults,
+            options.kill_count.is_none() || !(has_own_faults || self == Self::Overload),
             "the profile schedules its own faults, so it takes no number of kills".to_owned(),
         )?;
         require_option(
@@ -176,6 +192,10 @@ impl Profile {
             None => (LocalCluster::start(config)?, None),
         };
         let workload = &Workload { preseeded_at_ms, ..workload.clone() };
+        let needed_count = count_needed_gateways(workload.count_sockets(), cluster.nodes().len());
+        let overload_count = (self == Self::Overload).then_some(needed_count.max(MIN_OVERLOAD_GATEWAY_COUNT));
+        let options =
+            &LocalOptions { gateway_count: options.gateway_count.or(overload_count), ..options.clone() };
         options.start_gateways(&mut cluster, workload.count_sockets())?;
         let kill_count = options.kill_count.unwrap_or((self == Self::Failover).into());
         let mut action = match &options.action {
@@ -191,6 +211,14 @@ impl Profile {
                     Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
                     Self::TimerBurst => {
                         kill_leader_during_burst(cluster, timeline, workload.task_count).await
+                    }
+                    Self::Overload => {
+                        confine_nodes(
+                            cluster,
+                            timeline,
+                            options.node_core_count.unwrap_or(OVERLOAD_NODE_CORE_COUNT),
+                        )
+                        .await
                     }
                     Self::Gps => keep_follower_down(cluster, timeline).await,
                     Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
@@ -286,12 +314,26 @@ async fn keep_leader_down(cluster: &mut LocalCluster, timeline: &Timeline) -> Re
     start_and_catch_up(cluster, timeline, index).await
 }
 
-/// Kills a follower as the warm-up starts, and restarts it after the load.
+/// Kills a follower as the warm-up starts, and restarts it during the load.
 async fn keep_follower_down(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
     let index = find_follower(cluster, timeline, 1).await?;
     cluster.nodes_mut()[index].kill()?;
-    timeline.sleep_until_fraction(1.0).await;
+    timeline.sleep_until_fraction(GPS_RESTART_FRACTION).await;
     start_and_catch_up(cluster, timeline, index).await
+}
+
+/// Gives the nodes `core_count` cores together, and the other processes the rest, until the load ends.
+async fn confine_nodes(
+    cluster: &LocalCluster,
+    timeline: &Timeline,
+    core_count: usize,
+) -> Result<(), BenchError> {
+    let [node_ids, mut other_ids] = [cluster.nodes(), cluster.gateways()]
+        .map(|servers| Vec::from_iter(servers.iter().filter_map(ServerProcess::pid)));
+    other_ids.extend(&timeline.observations.borrow().generator.process_ids);
+    let _confinement = Confinement::start(&node_ids, &other_ids, core_count)?;
+    timeline.load_end.notified().await;
+    Ok(())
 }
 
 /// After the load, kills a follower or the only node, and times its start from disk. The final read follows it.

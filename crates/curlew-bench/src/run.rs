@@ -17,11 +17,11 @@ use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::fault_cost::read_fault_times;
-use crate::pool::{PoolOptions, WorkerPool};
-use crate::search::{RateSearch, STEP_COUNT};
+use crate::history::EventCache;
+use crate::pool::{ClockDrift, PoolOptions, WorkerPool};
+use crate::search::search_max_writes;
 use crate::timeline::{Observations, Timeline};
 use crate::usage::{MemoryGrowth, sum_rss_bytes};
-use crate::worker::traffic::LoadStep;
 use crate::worker::{Command, LoadPlan, Worker, WorkerResults};
 use crate::{BenchError, Clock, LoadShape, Summary, ValkeyOptions, Workload, check_history};
 
@@ -153,32 +153,6 @@ async fn connect_hot_room(
     Ok(Some(Broadcast::connect_listeners(clock, access, urls, setup, &options).await?))
 }
 
-/// Runs steps until the plan's measured time has passed, and returns each with whether it ended early.
-async fn search_maximum(
-    clock: Clock,
-    workers: &mut WorkerPool<Worker>,
-    plan: &LoadPlan,
-) -> Result<Vec<(LoadStep, bool)>, BenchError> {
-    let step_us = (plan.measured_us.end - plan.measured_us.start) / STEP_COUNT;
-    let (mut search, mut steps) = (RateSearch::new(plan.step.writes_per_s), Vec::new());
-    while steps.is_empty() || clock.read_us() < plan.measured_us.end {
-        let writes_per_s = search.writes_per_s;
-        let estimate = LoadStep { start_us: 0, end_us: step_us, writes_per_s, ..plan.step };
-        workers.run_phase("reserving memory", Command::ReserveHistory(estimate)).await?;
-        let start_us = clock.read_us() + START_DELAY_US;
-        let step = LoadStep { start_us, end_us: start_us + step_us, writes_per_s, ..plan.step };
-        let before = workers.sum_counters();
-        let command = Command::RunLoad(LoadPlan { step, ..plan.clone() });
-        let has_aborted =
-            workers.run_phase(&format!("{writes_per_s:.0} writes/s"), command).await?.has_aborted;
-        let after = workers.sum_counters();
-        let slow_count = after.slow_write_count - before.slow_write_count;
-        search.record_step(!has_aborted && slow_count * 100 <= after.write_count - before.write_count);
-        steps.push((LoadStep { end_us: step.end_us.min(clock.read_us()), ..step }, has_aborted));
-    }
-    Ok(steps)
-}
-
 struct Run<'a> {
     workload: &'a Workload,
     access: ClusterAccess,
@@ -265,9 +239,10 @@ impl<'a> Run<'a> {
             access: self.access.clone(),
             measured_us: self.plan.measured_us.clone(),
             burst_us: spec.has_timer_burst.then_some(spec.live_origin_ms * 1_000),
+            load_end: Default::default(),
             observations: Default::default(),
         };
-        if self.workload.shows_progress {
+        if self.workload.shows_progress && !self.plan.is_search {
             let [start_s, end_s] =
                 [timeline.measured_us.start, timeline.measured_us.end].map(|time_us| time_us as f64 / 1e6);
             eprintln!("the measured time is from Unix time {start_s:.3} to {end_s:.3}");
@@ -278,15 +253,19 @@ impl<'a> Run<'a> {
         let broadcast = async {
             let Some(hot_room) = &mut self.hot_room else { return Ok(()) };
             Ok(hot_room
-                .run_load(Destination::Cluster(self.access.clone()), self.plan.measured_us.start)
+                .run_load(Destination::Cluster(self.access.clone()), timeline.measured_us.start)
                 .await?)
         };
         let load = async {
             self.workers.run_phase("load", Command::RunLoad(self.plan.clone())).await?;
-            if self.plan.is_search {
-                let steps = search_maximum(self.clock, &mut self.workers, &self.plan).await?;
+            if let LoadShape::Overload(overload) = self.workload.shape {
+                let schedule = overload.run_load(self.clock, &mut self.workers, &mut self.plan).await?;
+                timeline.observations.borrow_mut().overload_schedule = Some(schedule);
+            } else if self.plan.is_search {
+                let steps = search_max_writes(self.clock, &mut self.workers, &self.plan).await?;
                 timeline.observations.borrow_mut().search_steps = steps;
             }
+            timeline.load_end.notify_one();
             Ok(())
         };
         tokio::select! {
@@ -307,16 +286,25 @@ impl<'a> Run<'a> {
         let end_job_id = self.workers.run_phase("draining", Command::Drain).await?.next_job_id;
         let read_command = Command::ReadFinalState { end_job_id };
         let final_seq = self.workers.run_phase("reading the final state", read_command).await?.final_seq;
-        self.workers.run_phase("collecting the histories", Command::Finish { final_seq }).await?;
+        self.workers.run_phase("reading the streams", Command::Finish { final_seq }).await?;
         let mut clock_error_us = hot_results.as_ref().and_then(|hot| hot.clock_error_us);
         let mut results = WorkerResults::default();
-        for (mut worker_results, drift) in self.workers.into_results()? {
+        // Growing a vector would need its memory twice. The part of a reservation that stays unused costs none.
+        let counters = self.workers.sum_counters();
+        let write_count = counters.write_count as usize * 9 / 8;
+        results.history.reads.reserve(counters.read_count as usize);
+        results.history.writes.reserve(write_count);
+        results.history.events.reserve(write_count * 3 / 2);
+        let mut event_cache = EventCache::new(write_count);
+        let merge_results = |mut worker_results: WorkerResults, drift: Option<&ClockDrift>| {
             if let Some(drift) = drift {
                 worker_results.history.convert_times(|time_us| drift.correct_time_us(time_us));
                 clock_error_us = clock_error_us.max(Some(drift.compute_corrected_error_us()));
             }
-            results = results.merge(worker_results);
-        }
+            results.merge(worker_results, &mut event_cache);
+        };
+        self.workers.collect_results(Command::SendResults, merge_results).await?;
+        drop(event_cache);
         results.history.clock_error_us = clock_error_us;
         results.history.isolations.clone_from(&observations.isolations);
         if self.workload.shows_progress {

@@ -13,12 +13,12 @@ use crate::check::{Verdict, Violations};
 use crate::fault_cost::{compute_fault_costs, detect_leader_failures};
 use crate::latency::Latencies;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
-use crate::search::MAX_WRITE_P99_US;
+use crate::overload::OverloadSummary;
+use crate::search::SearchStep;
 use crate::series::Series;
 use crate::threads::{ProcessClass, ThreadCores};
 use crate::timeline::Observations;
 use crate::usage::{compute_trend, round_cores};
-use crate::worker::traffic::LoadStep;
 use crate::worker::{LoadPlan, WorkerResults};
 use crate::{LoadShape, Workload};
 
@@ -74,6 +74,10 @@ pub struct StepSummary {
     pub server_cores: Option<f64>,
     /// Whether the step ran to its end, with a write p99 within the limit.
     pub is_sustained: bool,
+    /// Whether the step held a rate for the whole duration, after the search.
+    pub is_confirmation: bool,
+    /// The checkpoints that local nodes completed in it.
+    pub checkpoint_count: usize,
 }
 
 /// The result of a run. `docs/benchmark.md` defines each field. Those that do not apply are omitted.
@@ -97,6 +101,7 @@ pub struct Summary {
     pub late_share_zone: Option<f64>,
     pub late_share_driver: Option<f64>,
     pub late_share_hot: Option<f64>,
+    pub late_share_accept: Option<f64>,
     pub late_share_surviving: Option<f64>,
     pub late_seconds: Vec<f64>,
     pub remaining_late_share: Option<f64>,
@@ -119,6 +124,7 @@ pub struct Summary {
     pub crash_write_stalls_ms: Vec<f64>,
     pub median_crash_write_stall_ms: Option<f64>,
     pub catch_up_times_ms: Vec<f64>,
+    pub caught_up_during_load: Option<bool>,
     pub checkpoint_install_counts: Vec<usize>,
     pub restart_ms: Option<f64>,
     pub action_ms: Option<f64>,
@@ -149,6 +155,8 @@ pub struct Summary {
     pub generator_saturated: bool,
     pub clock_error_bound_ms: Option<f64>,
     pub steps: Vec<StepSummary>,
+    #[serde(flatten)]
+    pub overload: Option<OverloadSummary>,
     #[serde(skip)]
     pub violations: Violations,
 }
@@ -165,9 +173,9 @@ fn compute_write_rate(writes: &WriteMetrics, interval_us: &Range<u64>) -> f64 {
     compute_rate(writes.committed_count + writes.rejected_count, interval_us)
 }
 
-/// Returns the steps of a search, and the interval of the best sustained one.
+/// Returns the steps of a search, and the interval of the confirmed one.
 fn summarize_search(measurer: &Measurer<'_>, observations: &Observations) -> (Vec<StepSummary>, Range<u64>) {
-    let summarize_step = |(step, has_aborted): &(LoadStep, bool)| {
+    let summarize_step = |&SearchStep { step, is_sustained, is_confirmation }: &SearchStep| {
         let interval_us = step.start_us..step.end_us;
         let writes = measurer.measure_writes(&interval_us);
         let write_p99_ms = writes.latencies.get_quantile_ms(0.99)?;
@@ -180,14 +188,19 @@ fn summarize_search(measurer: &Measurer<'_>, observations: &Observations) -> (Ve
             admitted_write_p99_ms: writes.answered_latencies.get_quantile_ms(0.99),
             send_lag_p99_ms: writes.send_lags.get_quantile_ms(0.99)?,
             server_cores: observations.compute_server_cores(&interval_us),
-            is_sustained: !has_aborted && write_p99_ms <= convert_to_ms(MAX_WRITE_P99_US),
+            is_sustained,
+            is_confirmation,
+            checkpoint_count: observations
+                .checkpoints_us
+                .iter()
+                .filter(|times_us| interval_us.contains(&times_us.end))
+                .count(),
         };
         Some((summary, interval_us))
     };
     let steps: Vec<_> = observations.search_steps.iter().filter_map(summarize_step).collect();
-    let sustained = steps.iter().filter(|(step, _)| step.is_sustained);
-    let best = sustained.max_by(|(left, _), (right, _)| left.writes_per_s.total_cmp(&right.writes_per_s));
-    // Without a sustained step, the empty interval makes every rate 0.
+    let best = steps.iter().find(|(step, _)| step.is_sustained && step.is_confirmation);
+    // Without a confirmed step, the empty interval makes every rate 0.
     let interval_us = best.map_or(0..0, |(_, interval_us)| interval_us.clone());
     (steps.into_iter().map(|(step, _)| step).collect(), interval_us)
 }
@@ -268,6 +281,7 @@ impl Summary {
             late_share: deliveries.all.compute_share(),
             late_share_zone: deliveries.zone.compute_share(),
             late_share_driver: deliveries.driver.compute_share(),
+            late_share_accept: deliveries.accept.compute_share(),
             late_share_surviving: deliveries.surviving.compute_share(),
             writes_per_s: compute_write_rate(&writes, &interval_us),
             commits_per_s: compute_rate(writes.committed_count, &interval_us),
@@ -291,7 +305,20 @@ impl Summary {
                 .get(sorted_stalls_us.len() / 2)
                 .copied()
                 .map(convert_to_ms),
-            catch_up_times_ms: observations.catch_ups_us.iter().copied().map(convert_to_ms).collect(),
+            catch_up_times_ms: observations
+                .catch_ups_us
+                .iter()
+                .map(|times_us| convert_to_ms(times_us.end - times_us.start))
+                .collect(),
+            caught_up_during_load: observations
+                .catch_ups_us
+                .last()
+                .filter(|times_us| times_us.start < plan.measured_us.end)
+                .map(|times_us| times_us.end <= plan.measured_us.end),
+            overload: observations
+                .overload_schedule
+                .as_ref()
+                .map(|schedule| schedule.build_summary(&measurer, &results.goodput, observations)),
             checkpoint_install_counts: observations.checkpoint_install_counts.clone(),
             mass_resume_ms: measurer.measure_mass_resume_us().map(convert_to_ms),
             election_count: observations.leader_terms.len().saturating_sub(1),

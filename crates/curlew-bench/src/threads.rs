@@ -58,16 +58,20 @@ pub(crate) struct ThreadUsage {
     samples: Vec<(Range<u64>, CpuTimes)>,
 }
 
+/// Returns the ids of the processes or threads in a `directory` of `/proc`.
+pub(crate) fn list_numeric_entries(directory: &str) -> Vec<u32> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+}
+
 /// Reads the threads of `processes`, and all kernel threads. The kernel does not say for whom one works.
 pub(crate) fn read_threads(processes: &[(ProcessClass, u32)]) -> Vec<ThreadReading> {
-    let list_ids = |directory: &str| {
-        let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect::<Vec<u32>>()
-    };
     let user_threads = processes.iter().flat_map(|&(class, process_id)| {
-        list_ids(&format!("/proc/{process_id}/task")).into_iter().map(move |id| (class, process_id, id))
+        list_numeric_entries(&format!("/proc/{process_id}/task"))
+            .into_iter()
+            .map(move |id| (class, process_id, id))
     });
-    let kernel_threads = list_ids("/proc").into_iter().map(|id| (ProcessClass::Kernel, id, id));
+    let kernel_threads = list_numeric_entries("/proc").into_iter().map(|id| (ProcessClass::Kernel, id, id));
     let read_thread =
         |(class, process_id, thread_id)| {
             let stat = ProcessStat::read(&format!("/proc/{process_id}/task/{thread_id}/stat"))?;

@@ -12,14 +12,15 @@ use crate::Clock;
 use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, find_leader};
 use crate::history::{Isolation, NodeIndex};
+use crate::overload::OverloadSchedule;
+use crate::search::SearchStep;
 use crate::threads::{ProcessClass, THREAD_SAMPLE_INTERVAL, ThreadUsage, read_threads};
 use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes, round_cores};
-use crate::worker::traffic::LoadStep;
 
 #[derive(Default)]
 pub(crate) struct Observations {
     pub crashes_us: Vec<u64>,
-    pub catch_ups_us: Vec<u64>,
+    pub catch_ups_us: Vec<Range<u64>>,
     pub isolations: Vec<Isolation>,
     /// Whether faults come from outside at unknown times, so that the elections must reveal them.
     pub detects_faults: bool,
@@ -45,8 +46,8 @@ pub(crate) struct Observations {
     pub checkpoint_watchers: Vec<CheckpointWatcher>,
     /// When some node was writing a checkpoint.
     pub checkpoints_us: Vec<Range<u64>>,
-    /// The steps of a search, each with whether it ended early.
-    pub search_steps: Vec<(LoadStep, bool)>,
+    pub search_steps: Vec<SearchStep>,
+    pub overload_schedule: Option<OverloadSchedule>,
 }
 
 impl Observations {
@@ -80,6 +81,8 @@ pub struct Timeline {
     pub measured_us: Range<u64>,
     /// When the timeouts of a timer burst are due.
     pub burst_us: Option<u64>,
+    /// Is notified once when the load has ended, which a search does after `measured_us`.
+    pub(crate) load_end: tokio::sync::Notify,
     pub(crate) observations: RefCell<Observations>,
 }
 
@@ -112,7 +115,7 @@ impl Timeline {
     pub async fn measure_catch_up(&self, node_index: usize) -> Result<(), crate::BenchError> {
         let start_us = self.clock.read_us();
         self.access.wait_for_catch_up(node_index).await?;
-        self.observations.borrow_mut().catch_ups_us.push(self.clock.read_us() - start_us);
+        self.observations.borrow_mut().catch_ups_us.push(start_us..self.clock.read_us());
         Ok(())
     }
 

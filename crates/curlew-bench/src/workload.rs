@@ -1,16 +1,16 @@
 //! The sizes and rates of a run, and the dataset and load schedule that follow from them.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::app::{SourceEdit, TABLE_ACCESS_EDITS};
 use crate::dataset::DatasetSpec;
 use crate::error::require_option;
+use crate::overload::OVERLOAD_FACTORS;
 use crate::pool::PoolOptions;
 use crate::worker::LoadPlan;
 use crate::worker::traffic::{CREATE_SHARE, LoadStep};
-use crate::{BenchError, BroadcastSpec};
+use crate::{BenchError, BroadcastSpec, Overload};
 
 const FULL_ROW_COUNT: f64 = 60e6;
 const FULL_TASK_COUNT: f64 = 400e3;
@@ -37,6 +37,8 @@ const MAX_BASELINE_US: u64 = 60_000_000;
 const GPS_FACTOR: f64 = 10.0;
 /// The rate for which a search has workers, as a multiple of the rate at which it starts.
 const SEARCH_CAPACITY_FACTOR: f64 = 60.0;
+/// The same for the sustained rate that `overload` finds, as a multiple of the peak's.
+const OVERLOAD_CAPACITY_FACTOR: f64 = 3.0;
 /// The share of the duration after which a mass disconnection happens.
 pub(crate) const MASS_DISCONNECT_FRACTION: f64 = 0.85;
 
@@ -55,6 +57,10 @@ pub enum LoadShape {
     Writes(u32),
     /// Ten times the calls. The added writes are location updates.
     Gps,
+    /// Every driver also sends a location update each second.
+    Locations,
+    /// Extra reads and location updates bring twice and then four times what the servers sustain.
+    Overload(Overload),
     /// Nothing, but the summary says whether the run meets the rule of the capacity.
     Capacity,
     /// There is no warm-up, and the load ends when the fault injector returns, or else after the duration.
@@ -143,8 +149,15 @@ impl Workload {
 
     /// Returns the number of workers. Each needs a dashboard, through which it creates jobs.
     pub(crate) fn count_workers(&self) -> u32 {
-        let factor = if self.shape == LoadShape::WriteSearch { SEARCH_CAPACITY_FACTOR } else { 1.0 };
-        let peak_calls_per_s = self.build_step(0..0).sum_call_rates() * factor;
+        let calls_per_s = self.build_step().sum_call_rates();
+        let peak_calls_per_s = match self.shape {
+            LoadShape::WriteSearch => calls_per_s * SEARCH_CAPACITY_FACTOR,
+            LoadShape::Overload(Overload { sustained_calls_per_s, .. }) => {
+                sustained_calls_per_s.map_or(calls_per_s * OVERLOAD_CAPACITY_FACTOR, f64::from)
+                    * OVERLOAD_FACTORS[1]
+            }
+            _ => calls_per_s,
+        };
         let for_rate =
             ((peak_calls_per_s / WORKER_RATE_UNIT_PER_S).sqrt().ceil() as u32).min(MAX_WORKERS_FOR_RATE);
         let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
@@ -181,6 +194,14 @@ impl Workload {
         self.build_pool_options().check_socket_count(connection_count)?;
         self.hot_room.iter().try_for_each(|spec| spec.check_limits(self.duration))?;
         require_option(!self.duration.is_zero(), "the duration is 0, expected more".to_owned())?;
+        if let LoadShape::Overload(Overload { sustained_calls_per_s: Some(sustained), .. }) = self.shape {
+            require_option(
+                f64::from(sustained) >= calls_per_s,
+                format!(
+                    "the sustained rate is {sustained} calls/s, expected at least the peak's {calls_per_s}"
+                ),
+            )?;
+        }
         let lifetime_ms = f64::from(task_count) / self.get_creation_rate() * 1_000.0;
         require_option(
             (1.0..=MAX_LIFETIME_MS).contains(&lifetime_ms),
@@ -216,25 +237,22 @@ impl Workload {
     pub(crate) fn estimate_load(&self) -> LoadStep {
         let plan = self.plan_load(0);
         // Such a load nearly always ends long before its duration.
-        self.build_step(0..if plan.ends_with_faults { WARM_UP_US } else { plan.step.end_us })
+        self.build_step().move_to(0, if plan.ends_with_faults { WARM_UP_US } else { plan.step.end_us })
     }
 
-    /// Returns the load during `interval_us`, or that of a search's first step.
-    fn build_step(&self, interval_us: Range<u64>) -> LoadStep {
-        let (writes, reads) =
-            (self.get_write_rate(), self.calls_per_s * self.multiple - self.get_write_rate());
-        let (writes_per_s, extra_moves_per_s, reads_per_s) = match self.shape {
-            LoadShape::WriteSearch => (writes, 0.0, 0.0),
-            LoadShape::Writes(writes_per_s) => (writes_per_s.into(), 0.0, 0.0),
-            LoadShape::Gps => (writes, writes * (GPS_FACTOR - 1.0), reads * GPS_FACTOR),
-            _ => (writes, 0.0, reads),
-        };
-        LoadStep {
-            start_us: interval_us.start,
-            end_us: interval_us.end,
-            writes_per_s,
-            extra_moves_per_s,
-            reads_per_s,
+    /// Returns the rates of the load, or of a search's first step.
+    fn build_step(&self) -> LoadStep {
+        let (calls_per_s, writes_per_s) = (self.calls_per_s * self.multiple, self.get_write_rate());
+        let peak = LoadStep::new(writes_per_s, calls_per_s - writes_per_s);
+        let driver_count = self.connection_count - self.count_dashboards();
+        match self.shape {
+            LoadShape::WriteSearch => LoadStep::new(writes_per_s, 0.0),
+            LoadShape::Writes(writes_per_s) => LoadStep::new(writes_per_s.into(), 0.0),
+            LoadShape::Gps => peak.add_extra_calls(calls_per_s * GPS_FACTOR),
+            LoadShape::Locations => LoadStep { extra_moves_per_s: driver_count.into(), ..peak },
+            // Retries would let one failed step of the search spoil the next.
+            LoadShape::Overload(_) => LoadStep { retries_extra_calls: false, ..peak },
+            _ => peak,
         }
     }
 
@@ -252,12 +270,14 @@ impl Workload {
             self.hot_room.as_ref().map(|_| start_us..start_us + duration_us.min(MAX_BASELINE_US));
         // The hot room has a warm-up of its own.
         let start_us = baseline_us.as_ref().map_or(start_us, |baseline_us| baseline_us.end + WARM_UP_US);
-        let is_search = self.shape == LoadShape::WriteSearch;
+        let is_search = matches!(self.shape, LoadShape::WriteSearch | LoadShape::Overload(_));
         // A search plans only its warm-up. Each further step depends on the last one's result.
         let end_us = if is_search { start_us } else { start_us + duration_us };
         let disconnect_us = start_us + (duration_us as f64 * MASS_DISCONNECT_FRACTION) as u64;
         LoadPlan {
-            step: self.build_step(warm_up_start_us..end_us),
+            step: self.build_step().move_to(warm_up_start_us, end_us - warm_up_start_us),
+            later_steps: Vec::new(),
+            records_goodput: false,
             measured_us: start_us..start_us + duration_us,
             baseline_us,
             is_search,

@@ -126,6 +126,15 @@ fn max_writes_searches_or_holds_a_rate() {
     let arguments = format!("max-writes {SMALL_SIZE} --calls-per-s 1000 --duration-s 2 --nodes 1");
     let summary = run_benchmark(&arguments);
     assert_eq!(summary["steps"][0]["target_writes_per_s"], 200.0, "{summary}");
+    let steps = summary["steps"].as_array().unwrap();
+    let has_step = |name: &str| steps.iter().any(|step| step[name] == true);
+    assert_eq!(has_step("is_confirmation"), has_step("is_sustained"), "{summary}");
+    let confirmed = steps.iter().find(|step| step["is_confirmation"] == true && step["is_sustained"] == true);
+    assert_eq!(
+        summary["writes_per_s"],
+        *confirmed.map_or(&0.0.into(), |step| &step["writes_per_s"]),
+        "{summary}"
+    );
     let summary = run_benchmark(&format!("{arguments} --writes-per-s 500"));
     assert!(summary["writes_per_s"].as_f64() > Some(300.0) && summary["reads_per_s"] == 0.0, "{summary}");
 }
@@ -154,6 +163,42 @@ fn gps_multiplies_the_calls_while_a_node_is_down() {
     assert!(summary["writes_per_s"].as_f64() > Some(120.0), "{summary}");
     assert!(summary["reads_per_s"].as_f64() > Some(600.0), "{summary}");
     assert_eq!(summary["catch_up_times_ms"].as_array().map(Vec::len), Some(1), "{summary}");
+    assert!(summary["caught_up_during_load"].is_boolean(), "{summary}");
+}
+
+#[test]
+fn locations_adds_a_write_a_second_for_each_driver() {
+    let summary =
+        run_benchmark(&format!("locations {SMALL_SIZE} --calls-per-s 100 --duration-s 3 --nodes 1"));
+    assert!((130.0..210.0).contains(&summary["writes_per_s"].as_f64().unwrap()), "{summary}");
+}
+
+#[test]
+fn overload_offers_multiples_of_the_sustained_rate_in_both_modes() {
+    for (flag, retries_all) in [("", false), ("--retry-all", true)] {
+        let summary = run_benchmark(&format!(
+            "overload {SMALL_SIZE} --calls-per-s 100 --sustained-calls-per-s 200 --duration-s 3 --nodes 1 \
+             --gateways 1 --node-cores 1 {flag}"
+        ));
+        assert_eq!(summary["retries_all"], retries_all, "{summary}");
+        let steps = &summary["overload_steps"];
+        assert_eq!(
+            [0, 1].map(|index| steps[index]["offered_calls_per_s"].as_f64()),
+            [Some(400.0), Some(800.0)]
+        );
+        // The mean of 400, 800 and 100 calls a second has 347 reads.
+        let read_count =
+            summary["reads_per_s"].as_f64().unwrap() * 3.0 + summary["failed_read_count"].as_f64().unwrap();
+        assert!((850.0..1_250.0).contains(&read_count), "{summary}");
+        assert!(
+            steps[1]["late_share_accept"].is_number() || steps[0]["late_share_accept"].is_number(),
+            "{summary}"
+        );
+        assert!(
+            steps[1]["read_goodput_share"].is_number() && summary["has_recovered"].is_boolean(),
+            "{summary}"
+        );
+    }
 }
 
 #[test]

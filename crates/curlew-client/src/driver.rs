@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use curlew_protocol::frame::ClientFrame;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, Sleep};
 
 use crate::endpoint::Endpoints;
-use crate::sans_io::{ClientCore, Command, CoreConfig, Notification};
+use crate::sans_io::{ClientCore, Command, CoreConfig, Notification, RequestId};
 use crate::socket::{Socket, SocketError};
 
 const MAX_EARLY_WAKE_UP: Duration = Duration::from_secs(1);
@@ -98,8 +99,18 @@ impl Driver {
 
     /// The polling form of [`next_notification`](Self::next_notification).
     pub fn poll_notification(&mut self, context: &mut Context<'_>) -> Poll<Notification> {
+        self.poll_observed_notification(context, |_| {})
+    }
+
+    /// As [`poll_notification`](Self::poll_notification), and calls `observe_attempt` for each attempt of a
+    /// query or mutation that it sends.
+    pub fn poll_observed_notification(
+        &mut self,
+        context: &mut Context<'_>,
+        mut observe_attempt: impl FnMut(RequestId),
+    ) -> Poll<Notification> {
         loop {
-            self.run_commands();
+            self.run_commands(&mut observe_attempt);
             if let Transport::Open(socket) = &mut self.transport
                 && let Poll::Ready(Err(error)) = socket.poll_write(context)
             {
@@ -121,7 +132,7 @@ impl Driver {
         }
     }
 
-    fn run_commands(&mut self) {
+    fn run_commands(&mut self, observe_attempt: &mut impl FnMut(RequestId)) {
         while let Some(command) = self.core.poll_command() {
             match (command, &mut self.transport) {
                 (Command::Connect { endpoint_index }, transport) => {
@@ -130,6 +141,9 @@ impl Driver {
                     );
                 }
                 (Command::Send(frame), Transport::Open(socket)) => {
+                    if let ClientFrame::Query { id, .. } | ClientFrame::Mutate { id, .. } = frame {
+                        observe_attempt(id);
+                    }
                     if let Err(error) = socket.queue_frame(&frame) {
                         self.report_failure(&error);
                     }

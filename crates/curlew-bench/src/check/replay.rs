@@ -23,6 +23,8 @@ pub(crate) struct CommittedEvent {
     pub scheduled_us: u64,
     /// The caller, or `None` for a task.
     pub caller: Option<ClientId>,
+    /// Whether `acceptJob` emitted it.
+    pub is_accept: bool,
 }
 
 /// Everything that the model emitted up to the final read.
@@ -237,6 +239,7 @@ impl Replay<'_> {
                 hash,
                 scheduled_us,
                 caller,
+                is_accept: matches!(change, Change::Accept(..)),
             });
         }
     }

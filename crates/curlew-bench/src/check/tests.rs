@@ -562,6 +562,6 @@ fn merged_histories_keep_their_deliveries() {
     for delivery in other.listeners.iter_mut().flat_map(|listener| &mut listener.deliveries) {
         delivery.event_index = last_index - delivery.event_index;
     }
-    scenario.history.merge(other);
+    scenario.history.merge(other, &mut crate::history::EventCache::new(4));
     assert_violations(&scenario, &[]);
 }

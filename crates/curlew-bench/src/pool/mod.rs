@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use self::drift::ClockDrift;
+pub(crate) use self::drift::ClockDrift;
 use self::remote::RemoteHost;
 pub use self::remote::WorkerHost;
 use crate::broadcast::worker::{ListenSetup, ListenWorker};
@@ -29,6 +29,8 @@ use crate::{BenchError, Clock, DatasetSpec};
 pub const WORKER_SUBCOMMAND: &str = "worker";
 pub(crate) const PROGRESS_INTERVAL_US: u64 = 1_000_000;
 const PROGRESS_LINE_INTERVAL_US: u64 = 5_000_000;
+/// The results that may be in transit at once. Each is in memory twice, as bytes and decoded.
+const MAX_COLLECTING_COUNT: usize = 4;
 
 type ReportSender<K> = mpsc::UnboundedSender<(usize, Report<<K as WorkerKind>::Results>)>;
 
@@ -280,11 +282,7 @@ impl<K: WorkerKind> WorkerPool<K> {
         let mut maximum = Watermarks::default();
         let mut done_count = 0;
         while done_count < self.commands.len() {
-            let (index, report) = self
-                .reports
-                .recv()
-                .await
-                .ok_or_else(|| BenchError::Worker("all workers have ended".to_owned()))?;
+            let (index, report) = self.receive_report().await?;
             done_count += usize::from(!matches!(report, Report::Progress(_)));
             match report {
                 Report::Progress(counters) => self.counters[index] = counters,
@@ -310,6 +308,41 @@ impl<K: WorkerKind> WorkerPool<K> {
         Ok(maximum)
     }
 
+    async fn receive_report(&mut self) -> Result<(usize, Report<K::Results>), BenchError> {
+        self.reports.recv().await.ok_or_else(|| BenchError::Worker("all workers have ended".to_owned()))
+    }
+
+    /// Has a few workers at a time answer `command` with their results. Passes each to `merge_results`, with
+    /// its worker's clock drift if it is remote.
+    pub async fn collect_results(
+        mut self,
+        command: K::Command,
+        mut merge_results: impl FnMut(K::Results, Option<&ClockDrift>),
+    ) -> Result<(), BenchError> {
+        let drifts = self.measure_drifts()?;
+        let (mut sent_count, mut merged_count) = (0, 0);
+        while merged_count < self.commands.len() {
+            while sent_count < self.commands.len().min(merged_count + MAX_COLLECTING_COUNT) {
+                // A worker that has ended has reported why.
+                let _ = self.commands[sent_count].send(command.clone()).await;
+                sent_count += 1;
+            }
+            match self.receive_report().await? {
+                (index, Report::Results(results)) => {
+                    merge_results(*results, drifts.iter().cycle().nth(index));
+                    merged_count += 1;
+                }
+                (_, Report::Failed(description)) => return Err(BenchError::Worker(description)),
+                (_, Report::Progress(_) | Report::Done(_)) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn measure_drifts(&self) -> io::Result<Vec<ClockDrift>> {
+        self.hosts.iter().map(RemoteHost::measure_drift).collect()
+    }
+
     /// Returns the ids of this process and of the workers' processes.
     pub fn list_process_ids(&self) -> Vec<u32> {
         self.processes.iter().map(Child::id).chain([std::process::id()]).collect()
@@ -317,20 +350,14 @@ impl<K: WorkerKind> WorkerPool<K> {
 
     /// Returns the workers' totals as last reported.
     pub fn sum_counters(&self) -> Counters {
-        let sum = |get_field: fn(&Counters) -> u64| self.counters.iter().map(get_field).sum();
-        Counters {
-            bulk_row_count: sum(|counters| counters.bulk_row_count),
-            write_count: sum(|counters| counters.write_count),
-            read_count: sum(|counters| counters.read_count),
-            delivery_count: sum(|counters| counters.delivery_count),
-            pending_call_count: sum(|counters| counters.pending_call_count),
-            slow_write_count: sum(|counters| counters.slow_write_count),
-        }
+        self.counters
+            .iter()
+            .fold(Counters::default(), |sum, counters| sum.combine(*counters, u64::wrapping_add))
     }
 
     /// Returns the results that the last command brought, each with its worker's clock drift if it is remote.
     pub fn into_results(mut self) -> io::Result<Vec<(K::Results, Option<ClockDrift>)>> {
-        let drifts = self.hosts.iter().map(RemoteHost::measure_drift).collect::<io::Result<Vec<_>>>()?;
+        let drifts = self.measure_drifts()?;
         let add_drift = |(index, results)| (results, drifts.iter().cycle().nth(index).cloned());
         Ok(self.results.drain(..).map(add_drift).collect())
     }

@@ -16,7 +16,9 @@ use curlew_client::{
 use curlew_types::{CallError, Seq};
 use tokio::sync::mpsc;
 
-use super::calls::{decode_event, decode_outcome, decode_read, encode_read, encode_write};
+use super::calls::{
+    decode_event, decode_outcome, decode_read, encode_read, encode_write, is_caused_by_fault,
+};
 use super::link::Link;
 use super::traffic::{Action, ScheduledAction};
 use super::{Counters, MAX_OPENING_COUNT, Partition, WorkerResults};
@@ -24,16 +26,17 @@ use crate::app::Room;
 use crate::clock::Clock;
 use crate::cluster::ClusterAccess;
 use crate::dataset::Dataset;
+use crate::goodput::EndedCall;
 use crate::history::{
-    Change, ClientId, Delivery, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome, Read,
-    ReadTarget, Write,
+    Change, ClientId, Delivery, EventCache, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome,
+    Read, ReadTarget, Write,
 };
 use crate::search::MAX_WRITE_P99_US;
 use crate::valkey::link::{ConnectionPool, ValkeyLink};
 
 const MAX_ANOMALY_COUNT: usize = 1_000;
-/// The slots of the cache that lets the deliveries of one event share its record.
-const EVENT_CACHE_SLOT_COUNT: usize = 1 << 14;
+/// The deliveries of one event reach a worker within fewer records than this, unless a listener resumes.
+const CACHED_RECORD_COUNT: usize = 1 << 13;
 
 /// Queues a connection's index when its socket or timer is ready. Each index is queued at most once.
 struct ReadySignal {
@@ -51,12 +54,18 @@ impl Wake for ReadySignal {
     }
 }
 
-enum PendingCall {
+struct PendingCall {
+    kind: CallKind,
+    scheduled_us: u64,
+    /// When its last attempt was sent if attempts are tracked, and else `scheduled_us`.
+    attempted_us: u64,
+}
+
+enum CallKind {
     /// An index into the history's writes.
     Write(usize),
     Read {
         target: ReadTarget,
-        scheduled_us: u64,
         known_seq: Seq,
     },
 }
@@ -122,11 +131,14 @@ pub struct Clients {
     connections: Vec<Connection>,
     /// All deliveries, each with its connection's index. One vector can be reserved ahead of the load.
     pub deliveries: Vec<(u32, Delivery)>,
-    event_cache: Vec<u32>,
+    event_cache: EventCache,
     /// The indexes of the writes that were answered since they were last taken.
     new_answers: Vec<usize>,
     /// Calls that are scheduled in this interval count towards the histograms.
     pub measured_us: Range<u64>,
+    pub records_goodput: bool,
+    /// Whether the goodput counts from a call's last attempt.
+    pub tracks_attempts: bool,
     pub counters: Counters,
     pub joined_count: usize,
     /// When the last event arrived of a timeout that was due by the history's `due_by_ms`.
@@ -153,9 +165,11 @@ impl Clients {
             ready_queue,
             connections: Vec::new(),
             deliveries: Vec::new(),
-            event_cache: vec![u32::MAX; EVENT_CACHE_SLOT_COUNT],
+            event_cache: EventCache::new(CACHED_RECORD_COUNT),
             new_answers: Vec::new(),
             measured_us: 0..0,
+            records_goodput: false,
+            tracks_attempts: false,
             counters: Counters::default(),
             joined_count: 0,
             last_overdue_timeout_us: 0,
@@ -223,11 +237,11 @@ impl Clients {
     }
 
     pub fn perform_action(&mut self, dataset: &Dataset, scheduled: ScheduledAction) {
-        let ScheduledAction { client, scheduled_us, action } = scheduled;
+        let ScheduledAction { client, scheduled_us, action, can_retry } = scheduled;
         let index = self.partition.get_offset(client);
         let connection = &mut self.connections[index];
         let sent_us = self.clock.read_us();
-        let (request, call) = match action {
+        let (request, kind) = match action {
             Action::Vanish { .. } => {
                 connection.is_away = true;
                 return connection.start_outage(OutageCause::Vanished, sent_us);
@@ -247,15 +261,16 @@ impl Clients {
                     outcome,
                 });
                 let (name, arguments) = encode_write(dataset, change, zone, timeout_ms);
-                let request = connection.link.submit_call(true, name, arguments);
-                (request, PendingCall::Write(writes.len() - 1))
+                let request = connection.link.submit_call(true, name, arguments, can_retry);
+                (request, CallKind::Write(writes.len() - 1))
             }
             Action::Read(target) => {
                 let (name, arguments) = encode_read(target);
-                let request = connection.link.submit_call(false, name, arguments);
-                (request, PendingCall::Read { target, scheduled_us, known_seq: connection.known_seq })
+                let request = connection.link.submit_call(false, name, arguments, can_retry);
+                (request, CallKind::Read { target, known_seq: connection.known_seq })
             }
         };
+        let call = PendingCall { kind, scheduled_us, attempted_us: scheduled_us };
         self.counters.pending_call_count += 1;
         match request {
             Ok(id) => connection.pending_calls.push_back((id, call)),
@@ -337,7 +352,15 @@ impl Clients {
             if connection.is_away {
                 return;
             }
-            match connection.link.poll_notification(&connection.waker) {
+            let record_attempt = |id: RequestId| {
+                let calls = &mut connection.pending_calls;
+                if self.tracks_attempts
+                    && let Ok(position) = calls.binary_search_by_key(&id, |(id, _)| *id)
+                {
+                    calls[position].1.attempted_us = self.clock.read_us();
+                }
+            };
+            match connection.link.poll_notification(&connection.waker, record_attempt) {
                 Poll::Ready(notification) => self.handle_notification(index, notification),
                 Poll::Pending => return,
             }
@@ -409,8 +432,20 @@ impl Clients {
         let connection = &mut self.connections[index];
         connection.known_seq = connection.known_seq.max(reply.seq().unwrap_or_default());
         self.counters.pending_call_count -= 1;
-        match call {
-            PendingCall::Write(write_index) => {
+        let PendingCall { kind, scheduled_us, attempted_us } = call;
+        let is_healthy = !connection.listener.was_unhealthy(scheduled_us..received_us);
+        if is_healthy {
+            let is_write = matches!(kind, CallKind::Write(_));
+            let is_successful = !reply.result.as_ref().is_err_and(is_caused_by_fault);
+            let call = EndedCall { is_write, is_successful, scheduled_us, attempted_us, received_us };
+            self.counters.healthy_call_count += 1;
+            self.counters.late_call_count += u64::from(call.is_late());
+            if self.records_goodput {
+                self.results.goodput.record_call(&call);
+            }
+        }
+        match kind {
+            CallKind::Write(write_index) => {
                 let write = &mut self.results.history.writes[write_index];
                 (write.received_us, write.node) = (received_us, connection.node);
                 let change = write.change;
@@ -419,15 +454,13 @@ impl Clients {
                     Err(error) => return self.record_anomaly(index, format_args!("for {change:?}: {error}")),
                 }
                 self.counters.write_count += u64::from(write.outcome.get_seq().is_some());
-                let is_slow = received_us.saturating_sub(write.scheduled_us) > MAX_WRITE_P99_US
-                    && !connection.listener.was_unhealthy(write.scheduled_us..received_us);
+                let is_slow = is_healthy && received_us.saturating_sub(scheduled_us) > MAX_WRITE_P99_US;
                 self.counters.slow_write_count += u64::from(is_slow || write.outcome.get_seq().is_none());
                 self.new_answers.push(write_index);
             }
-            PendingCall::Read { target, scheduled_us, known_seq } => {
+            CallKind::Read { target, known_seq } => {
                 let listener = &connection.listener;
-                let is_measured = self.measured_us.contains(&scheduled_us)
-                    && !listener.was_unhealthy(scheduled_us..received_us);
+                let is_measured = self.measured_us.contains(&scheduled_us) && is_healthy;
                 match (decode_read(target, reply), reply.seq()) {
                     (Ok(Some(result)), Some(seq)) => {
                         self.results.history.reads.push(Read {
@@ -466,15 +499,10 @@ impl Clients {
         if matches!(observed.change, Change::Expire(_, due_ms) if due_ms <= history.due_by_ms) {
             self.last_overdue_timeout_us = received_us;
         }
-        let slot = observed.position.seq.0 as usize * 2 + observed.position.index as usize;
-        let event_index = &mut self.event_cache[slot % EVENT_CACHE_SLOT_COUNT];
-        if history.events.get(*event_index as usize) != Some(&observed) {
-            *event_index = history.events.len() as u32;
-            history.events.push(observed);
-        }
+        let event_index = self.event_cache.intern_event(&mut history.events, observed);
         let connection = &mut self.connections[index];
         connection.delivery_count += 1;
-        let delivery = Delivery { event_index: *event_index, node: connection.node, received_us };
+        let delivery = Delivery { event_index, node: connection.node, received_us };
         self.deliveries.push((index as u32, delivery));
         self.counters.delivery_count += 1;
     }

@@ -2,7 +2,7 @@
 
 use std::task::{Context, Poll, Waker};
 
-use curlew_client::{ClientCore, Driver, Notification, RequestId};
+use curlew_client::{ClientCore, Driver, Notification, RequestId, RequestOptions};
 use curlew_types::{CallError, Cursor, Payload, RoomAddress};
 
 use crate::valkey::link::ValkeyLink;
@@ -19,12 +19,19 @@ impl Link {
         is_mutation: bool,
         name: &'static str,
         arguments: Payload,
+        can_retry: bool,
     ) -> Result<RequestId, CallError> {
         match self {
             Self::Curlew(driver) => {
-                let (now, submit) =
-                    (driver.now(), if is_mutation { ClientCore::mutate } else { ClientCore::query });
-                submit(driver.core_mut(), now, name.into(), arguments)
+                let (now, submit) = (
+                    driver.now(),
+                    if is_mutation {
+                        ClientCore::mutate_with_options
+                    } else {
+                        ClientCore::query_with_options
+                    },
+                );
+                submit(driver.core_mut(), now, name.into(), arguments, RequestOptions { retry: can_retry })
             }
             Self::Valkey(link) => Ok(link.submit_call(is_mutation, name, arguments)),
         }
@@ -50,9 +57,15 @@ impl Link {
         }
     }
 
-    pub fn poll_notification(&mut self, waker: &Waker) -> Poll<Notification> {
+    pub fn poll_notification(
+        &mut self,
+        waker: &Waker,
+        observe_attempt: impl FnMut(RequestId),
+    ) -> Poll<Notification> {
         match self {
-            Self::Curlew(driver) => driver.poll_notification(&mut Context::from_waker(waker)),
+            Self::Curlew(driver) => {
+                driver.poll_observed_notification(&mut Context::from_waker(waker), observe_attempt)
+            }
             Self::Valkey(link) => link.poll_notification(),
         }
     }

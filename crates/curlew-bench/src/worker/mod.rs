@@ -31,7 +31,8 @@ use crate::app::{DriverId, JobId, Room};
 use crate::clock::{Clock, SendTimer};
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
 use crate::dataset::{Dataset, DatasetSpec};
-use crate::history::{ClientId, History, Outcome};
+use crate::goodput::Goodput;
+use crate::history::{ClientId, EventCache, History, Outcome};
 use crate::latency::Latencies;
 use crate::pool::{Assignment, PROGRESS_INTERVAL_US, Report, WorkerContext, WorkerKind};
 use crate::workload::MAX_SOCKETS_PER_PROCESS;
@@ -44,6 +45,8 @@ pub(crate) const MAX_OPENING_COUNT: usize = 200;
 const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
 /// A search's step ends once this much of its load is unsent or unanswered, because it has failed.
 const MAX_SEARCH_BACKLOG_S: f64 = 0.3;
+/// A long step may still pass after such a backlog, so it has this share of its load as the limit.
+const MAX_SEARCH_BACKLOG_SHARE: f64 = 0.02;
 /// Keeps a few slow calls from ending a step whose rate is low.
 const MIN_SEARCH_BACKLOG_COUNT: f64 = 20.0;
 /// Leaves room for bursts when the history's size is estimated from the rates.
@@ -83,6 +86,8 @@ impl Partition {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LoadPlan {
     pub step: LoadStep,
+    /// The steps that follow it without a pause.
+    pub later_steps: Vec<LoadStep>,
     pub measured_us: Range<u64>,
     /// The time before a hot room starts, with which the measured time is compared.
     pub baseline_us: Option<Range<u64>>,
@@ -90,6 +95,8 @@ pub(crate) struct LoadPlan {
     pub is_search: bool,
     /// Whether [`Command::RunLoad`] is answered at once, and the load goes on until [`Command::Drain`].
     pub ends_with_faults: bool,
+    /// Whether the results include the goodput over time.
+    pub records_goodput: bool,
     /// When a fifth of the clients lose their connections.
     pub mass_disconnect_us: Option<u64>,
 }
@@ -112,10 +119,12 @@ pub(crate) enum Command {
     ReadFinalState {
         end_job_id: JobId,
     },
-    /// Waits for every stream to reach `final_seq`. Answered by [`Report::Results`].
+    /// Waits for every stream to reach `final_seq`, and closes the connections.
     Finish {
         final_seq: Seq,
     },
+    /// Answered by [`Report::Results`].
+    SendResults,
 }
 
 /// A worker's running totals.
@@ -128,6 +137,26 @@ pub(crate) struct Counters {
     pub pending_call_count: u64,
     /// The writes that failed or passed a search's latency limit.
     pub slow_write_count: u64,
+    /// The ended calls of clients that were not away.
+    pub healthy_call_count: u64,
+    /// Those among them that failed or took more than 100 ms.
+    pub late_call_count: u64,
+}
+
+impl Counters {
+    /// Applies `operator` to each pair of fields.
+    pub fn combine(self, other: Self, operator: fn(u64, u64) -> u64) -> Self {
+        Self {
+            bulk_row_count: operator(self.bulk_row_count, other.bulk_row_count),
+            write_count: operator(self.write_count, other.write_count),
+            read_count: operator(self.read_count, other.read_count),
+            delivery_count: operator(self.delivery_count, other.delivery_count),
+            pending_call_count: operator(self.pending_call_count, other.pending_call_count),
+            slow_write_count: operator(self.slow_write_count, other.slow_write_count),
+            healthy_call_count: operator(self.healthy_call_count, other.healthy_call_count),
+            late_call_count: operator(self.late_call_count, other.late_call_count),
+        }
+    }
 }
 
 /// What a worker knows at the end of a phase. The coordinator takes the maximum of each field.
@@ -149,16 +178,17 @@ pub(crate) struct WorkerResults {
     pub read_lags: Latencies,
     /// Each worker's CPU use in the measured time.
     pub worker_cores: Vec<f64>,
+    pub goodput: Goodput,
 }
 
 impl WorkerResults {
-    pub fn merge(mut self, other: Self) -> Self {
-        self.history.merge(other.history);
+    pub fn merge(&mut self, other: Self, event_cache: &mut EventCache) {
+        self.history.merge(other.history, event_cache);
         self.read_latencies.merge(&other.read_latencies);
         self.failed_read_count += other.failed_read_count;
         self.read_lags.merge(&other.read_lags);
+        self.goodput.merge(other.goodput);
         self.worker_cores.extend(other.worker_cores);
-        self
     }
 }
 
@@ -207,12 +237,16 @@ impl WorkerKind for Worker {
                     // No command is sent before the last one was answered, so the coordinator has ended.
                     _ = commands.recv() => break,
                 }
+                worker.report_progress();
                 if is_last {
                     worker.clients.results.worker_cores.extend(worker.cpu_meter.compute_core_count());
-                    send_report(Report::Results(Box::new(worker.clients.finish())));
+                    let results = worker.clients.finish();
+                    send_report(Report::Done(Watermarks::default()));
+                    if commands.recv().await.is_some() {
+                        send_report(Report::Results(Box::new(results)));
+                    }
                     break;
                 }
-                worker.report_progress();
                 send_report(Report::Done(worker.get_watermarks()));
             }
             Ok::<(), BenchError>(())
@@ -305,6 +339,9 @@ impl Worker {
                 self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.probe_streams(final_seq) == 0)
                     .await?;
             }
+            Command::SendResults => {
+                unreachable!("SendResults follows Finish, which ends the loop of commands")
+            }
         }
         Ok(())
     }
@@ -348,12 +385,19 @@ impl Worker {
 
     async fn run_load(&mut self, plan: LoadPlan) -> Result<(), BenchError> {
         self.clients.measured_us = plan.measured_us;
+        self.clients.records_goodput = plan.records_goodput;
+        self.clients.tracks_attempts = plan.records_goodput && plan.step.retries_extra_calls;
         self.mass_disconnect_us = plan.mass_disconnect_us;
-        self.traffic.as_mut().expect("live jobs are seeded before the load").start_load(plan.step);
+        self.traffic
+            .as_mut()
+            .expect("live jobs are seeded before the load")
+            .start_load(plan.step, plan.later_steps);
         if plan.ends_with_faults {
             return Ok(());
         }
-        let writes_per_s = plan.step.writes_per_s / f64::from(self.partition.count);
+        let calls_per_s = plan.step.sum_call_rates() / f64::from(self.partition.count);
+        let duration_s = (plan.step.end_us - plan.step.start_us) as f64 / 1e6;
+        let max_backlog_s = MAX_SEARCH_BACKLOG_S.max(duration_s * MAX_SEARCH_BACKLOG_SHARE);
         let has_ended = |worker: &mut Self| {
             let Some(next_us) = worker.traffic.as_ref().and_then(Traffic::get_next_time_us) else {
                 return true;
@@ -361,8 +405,7 @@ impl Worker {
             let unsent_s = worker.clock.read_us().saturating_sub(next_us) as f64 / 1e6;
             let unanswered_count =
                 worker.clients.counters.pending_call_count as f64 - MIN_SEARCH_BACKLOG_COUNT;
-            worker.has_aborted =
-                plan.is_search && unsent_s + unanswered_count / writes_per_s > MAX_SEARCH_BACKLOG_S;
+            worker.has_aborted = plan.is_search && unsent_s + unanswered_count / calls_per_s > max_backlog_s;
             worker.has_aborted
         };
         self.has_aborted = false;
@@ -385,7 +428,7 @@ impl Worker {
     /// Growing a vector, or first touching a huge page, would stall the worker for milliseconds.
     fn reserve_history(&mut self, step: &LoadStep) {
         let duration_s = (step.end_us - step.start_us) as f64 / 1e6;
-        let [write_count, read_count] = [step.writes_per_s + step.extra_moves_per_s, step.reads_per_s]
+        let [write_count, read_count] = [step.sum_write_rates(), step.sum_read_rates()]
             .map(|rate_per_s| (rate_per_s * duration_s * HISTORY_RESERVE_FACTOR) as usize);
         let worker_count = self.partition.count as usize;
         let delivery_count = write_count * DELIVERIES_PER_WRITE / worker_count;

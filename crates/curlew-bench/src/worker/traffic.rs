@@ -4,13 +4,13 @@
 //! arrival takes one, as a driver can accept only a job that exists.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
 use super::Partition;
@@ -48,12 +48,55 @@ pub struct LoadStep {
     /// The location updates on top of those.
     pub extra_moves_per_s: f64,
     pub reads_per_s: f64,
+    /// Further reads of the same mix.
+    pub extra_reads_per_s: f64,
+    /// Whether the extra calls are retried, as all others are.
+    pub retries_extra_calls: bool,
+    /// Whether one city bursts for a part of each minute.
+    pub has_bursts: bool,
 }
 
 impl LoadStep {
+    /// Returns the usual calls alone, for no time yet.
+    pub fn new(writes_per_s: f64, reads_per_s: f64) -> Self {
+        Self {
+            start_us: 0,
+            end_us: 0,
+            writes_per_s,
+            extra_moves_per_s: 0.0,
+            reads_per_s,
+            extra_reads_per_s: 0.0,
+            retries_extra_calls: true,
+            has_bursts: true,
+        }
+    }
+
+    /// Returns the same rates for `duration_us` from `start_us`.
+    pub fn move_to(self, start_us: u64, duration_us: u64) -> Self {
+        Self { start_us, end_us: start_us + duration_us, ..self }
+    }
+
+    /// Adds reads and location updates, in the proportion of the usual reads and writes, up to `calls_per_s`.
+    pub fn add_extra_calls(self, calls_per_s: f64) -> Self {
+        let factor = (calls_per_s / (self.writes_per_s + self.reads_per_s) - 1.0).max(0.0);
+        Self {
+            extra_moves_per_s: self.writes_per_s * factor,
+            extra_reads_per_s: self.reads_per_s * factor,
+            ..self
+        }
+    }
+
+    pub fn sum_write_rates(&self) -> f64 {
+        self.writes_per_s + self.extra_moves_per_s
+    }
+
+    pub fn sum_read_rates(&self) -> f64 {
+        self.reads_per_s + self.extra_reads_per_s
+    }
+
     /// Returns all calls a second, outside a burst.
     pub fn sum_call_rates(&self) -> f64 {
-        self.writes_per_s + self.extra_moves_per_s + self.reads_per_s
+        self.sum_write_rates() + self.sum_read_rates()
     }
 }
 
@@ -77,6 +120,8 @@ pub struct ScheduledAction {
     pub client: ClientId,
     pub scheduled_us: u64,
     pub action: Action,
+    /// Whether the client may send the call again.
+    pub can_retry: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +130,7 @@ enum Arrival {
     Race,
     Complete,
     Move,
+    ExtraMove,
     GetAnyJob,
     GetRecentJob,
     GetDriver,
@@ -120,7 +166,10 @@ pub struct Traffic {
     partition: Partition,
     rng: SmallRng,
     step: Option<LoadStep>,
+    later_steps: VecDeque<LoadStep>,
     next_arrival_us: f64,
+    /// The drivers in the order in which they send their extra location updates.
+    location_queue: VecDeque<DriverId>,
     drivers: Vec<DriverId>,
     dashboards: Vec<ClientId>,
     cities: Vec<City>,
@@ -138,7 +187,9 @@ impl Traffic {
             partition,
             rng: dataset.create_rng(Stream::Traffic, partition.index.into()),
             step: None,
+            later_steps: VecDeque::new(),
             next_arrival_us: 0.0,
+            location_queue: VecDeque::new(),
             drivers: partition.list_members(0..spec.driver_count).map(DriverId).collect(),
             dashboards: partition
                 .list_members(spec.driver_count..spec.driver_count + spec.dashboard_count)
@@ -152,6 +203,8 @@ impl Traffic {
         for &driver in &traffic.drivers {
             traffic.cities[dataset.get_city(dataset.get_driver_zone(driver))].drivers.push(driver);
         }
+        traffic.location_queue.extend(&traffic.drivers);
+        traffic.location_queue.make_contiguous().shuffle(&mut traffic.rng);
         // The jobs of a timer burst are left alone, so that all their timeouts fire.
         for id in dataset.get_live_job_ids().filter(|_| !spec.has_timer_burst) {
             let Some((job, Some(plan))) = dataset.get_seeded_job(id) else { continue };
@@ -162,8 +215,9 @@ impl Traffic {
         traffic
     }
 
-    /// Starts the load of `step`.
-    pub fn start_load(&mut self, step: LoadStep) {
+    /// Starts the load of `step`. Each of `later_steps` must start when the one before it ends.
+    pub fn start_load(&mut self, step: LoadStep, later_steps: Vec<LoadStep>) {
+        self.later_steps = later_steps.into();
         self.timeout_races.retain(|job| job.0.planned_us >= step.start_us);
         (self.step, self.next_arrival_us) = (Some(step), step.start_us as f64);
     }
@@ -222,7 +276,9 @@ impl Traffic {
     /// Appends the actions that are scheduled for `get_next_time_us`, and advances that time.
     pub fn generate_actions(&mut self, locate_driver: LocateDriver<'_>, output: &mut Vec<ScheduledAction>) {
         let (Some(scheduled_us), Some(step)) = (self.get_next_time_us(), self.step) else { return };
-        let mut emit = |client, action| output.push(ScheduledAction { client, scheduled_us, action });
+        let first_index = output.len();
+        let mut emit =
+            |client, action| output.push(ScheduledAction { client, scheduled_us, action, can_retry: true });
         if let Some(&Reverse(job)) = self.timeout_races.peek().filter(|job| job.0.planned_us == scheduled_us)
         {
             self.timeout_races.pop();
@@ -232,25 +288,41 @@ impl Traffic {
         let arrivals = self.list_arrival_rates(&step);
         let (arrival, _) =
             *arrivals.choose_weighted(&mut self.rng, |(_, rate)| *rate).expect("rates are positive");
-        let (burst_city, extra_share) = self.get_burst(scheduled_us - step.start_us);
+        let (burst_city, extra_share) =
+            if step.has_bursts { self.get_burst(scheduled_us - step.start_us) } else { (0, 0.0) };
         let is_burst_arrival = self.rng.random_bool(extra_share / (1.0 + extra_share));
         let city = if is_burst_arrival { burst_city } else { self.dataset.sample_city(&mut self.rng) };
+        let is_extra = match arrival {
+            Arrival::ExtraMove => true,
+            Arrival::GetAnyJob | Arrival::GetRecentJob | Arrival::GetDriver | Arrival::ListOpenJobs => {
+                self.rng.random_bool(step.extra_reads_per_s / step.sum_read_rates())
+            }
+            _ => false,
+        };
+        let arrival =
+            if is_burst_arrival && matches!(arrival, Arrival::ExtraMove) { Arrival::Move } else { arrival };
         self.handle_arrival(arrival, city, scheduled_us, locate_driver, &mut emit);
+        output[first_index..]
+            .iter_mut()
+            .for_each(|scheduled| scheduled.can_retry = !is_extra || step.retries_extra_calls);
 
         let rate_per_s = arrivals.iter().map(|(_, rate)| rate).sum::<f64>() * (1.0 + extra_share);
         self.next_arrival_us -= (1.0 - self.rng.random::<f64>()).ln() * 1e6 / rate_per_s;
-        self.step.take_if(|step| step.end_us <= self.next_arrival_us as u64);
+        if step.end_us <= self.next_arrival_us as u64 {
+            self.step = self.later_steps.pop_front();
+        }
     }
 
     /// Returns this worker's arrivals per second, outside a burst.
-    fn list_arrival_rates(&self, step: &LoadStep) -> [(Arrival, f64); 9] {
+    fn list_arrival_rates(&self, step: &LoadStep) -> [(Arrival, f64); 10] {
         let worker_count = f64::from(self.partition.count);
-        let (writes, reads) = (step.writes_per_s / worker_count, step.reads_per_s / worker_count);
+        let (writes, reads) = (step.writes_per_s / worker_count, step.sum_read_rates() / worker_count);
         [
             (Arrival::Create, writes * CREATE_SHARE),
             (Arrival::Race, writes * RACE_SHARE),
             (Arrival::Complete, writes * COMPLETE_SHARE),
-            (Arrival::Move, writes * MOVE_SHARE + step.extra_moves_per_s / worker_count),
+            (Arrival::Move, writes * MOVE_SHARE),
+            (Arrival::ExtraMove, step.extra_moves_per_s / worker_count),
             (Arrival::GetAnyJob, reads * 0.20),
             (Arrival::GetRecentJob, reads * 0.40),
             (Arrival::GetDriver, reads * 0.25),
@@ -277,7 +349,12 @@ impl Traffic {
         locate_driver: LocateDriver<'_>,
         emit: &mut impl FnMut(ClientId, Action),
     ) {
-        let Some(driver) = self.choose_driver(city, |driver| locate_driver(driver).is_some()) else { return };
+        let is_present = |driver| locate_driver(driver).is_some();
+        let driver = match arrival {
+            Arrival::ExtraMove => self.rotate_location_queue().filter(|driver| is_present(*driver)),
+            _ => self.choose_driver(city, is_present),
+        };
+        let Some(driver) = driver else { return };
         let zone = self.dataset.sample_zone_of_city(&mut self.rng, city);
         let any_job = self.rng.random_range(1..=self.next_job_id);
         match arrival {
@@ -302,7 +379,7 @@ impl Traffic {
                 }
                 None => self.handle_arrival(Arrival::Race, city, now_us, locate_driver, emit),
             },
-            Arrival::Move => {
+            Arrival::Move | Arrival::ExtraMove => {
                 let sampled_at_ms = &mut self.last_samples_ms[self.partition.get_offset(driver.0)];
                 *sampled_at_ms = (now_us / 1_000).max(*sampled_at_ms + 1);
                 let (change, zone) =
@@ -323,6 +400,12 @@ impl Traffic {
                 );
             }
         }
+    }
+
+    fn rotate_location_queue(&mut self) -> Option<DriverId> {
+        let driver = self.location_queue.pop_front()?;
+        self.location_queue.push_back(driver);
+        Some(driver)
     }
 
     /// Draws a suitable driver of `city`, or of any city if that fails.
@@ -394,8 +477,13 @@ mod tests {
 
     const START_MS: u64 = 1_800_000_000_000;
 
-    /// Returns 15 s of 25,000 calls a second. Every `createJob` and each race's first call commits.
+    /// Returns 15 s of 25,000 calls a second.
     fn generate_load(seed: u64) -> Vec<ScheduledAction> {
+        generate_step(seed, LoadStep::new(5_000.0, 20_000.0))
+    }
+
+    /// Returns 15 s of `step`. Every `createJob` and each race's first call commits.
+    fn generate_step(seed: u64, step: LoadStep) -> Vec<ScheduledAction> {
         let dataset = Dataset::new(DatasetSpec {
             seed,
             driver_count: 10_000,
@@ -408,14 +496,7 @@ mod tests {
             has_timer_burst: false,
         });
         let mut traffic = Traffic::new(Arc::new(dataset), Partition { index: 0, count: 1 });
-        let (start_us, end_us) = (START_MS * 1_000, (START_MS + 15_000) * 1_000);
-        traffic.start_load(LoadStep {
-            start_us,
-            end_us,
-            writes_per_s: 5_000.0,
-            extra_moves_per_s: 0.0,
-            reads_per_s: 20_000.0,
-        });
+        traffic.start_load(step.move_to(START_MS * 1_000, 15_000_000), Vec::new());
         let mut actions = Vec::new();
         while let Some(time_us) = traffic.get_next_time_us() {
             let first_index = actions.len();
@@ -464,6 +545,22 @@ mod tests {
         }
         assert_eq!(racers.values().map(Vec::len).max(), Some(MAX_RACER_COUNT));
         assert!(racers.values().all(|nodes| nodes.len() < 2 || nodes[0] != nodes[1]));
+    }
+
+    #[test]
+    fn only_extra_calls_lack_retries_and_drivers_send_their_locations_in_turn() {
+        let step = LoadStep { retries_extra_calls: false, ..LoadStep::new(1_000.0, 4_000.0) };
+        let (mut move_counts, mut read_count) = (vec![0; 10_000], 0);
+        for scheduled in generate_step(5, step.add_extra_calls(15_000.0)) {
+            match scheduled.action {
+                _ if scheduled.can_retry => {}
+                Action::Write { change: Change::Move(driver, _), .. } => move_counts[driver.0 as usize] += 1,
+                Action::Read(_) => read_count += 1,
+                action => panic!("{action:?} has no retries"),
+            }
+        }
+        assert!(move_counts.iter().all(|count| (2..=4).contains(count)));
+        assert!((118_000..122_000).contains(&read_count), "{read_count} reads are extra");
     }
 
     #[test]
