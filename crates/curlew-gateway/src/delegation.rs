@@ -14,7 +14,7 @@ use curlew_types::{Arguments, Auth, CallError, CallId, Payload, SystemCode};
 use serde::{Deserialize, Serialize};
 
 use crate::TokenVerifier;
-use crate::token::{ANONYMOUS_AUTHS, Identity, create_invalid_token_error};
+use crate::token::{ANONYMOUS_AUTHS, Identity, create_invalid_token_error, report_unchecked_expiry};
 use crate::validation::{
     check_limit, create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
     validate_session_call,
@@ -51,9 +51,13 @@ pub enum Refusal {
 pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: u64) -> Result<(), Refusal> {
     let respond = |response| Refusal::Respond(Box::new(response));
     match request {
-        LinkRequest::Call { id, call } => check_call(call)
-            .and_then(|()| restore_auth(tokens, &mut call.auth, now_ms))
-            .map_err(|error| respond(LinkResponse::Reply { id: *id, result: Err(error), cursor: None })),
+        LinkRequest::Call { id, call } => {
+            let has_key = matches!(call.mode, CallMode::Any { call_id: CallId::Key(_), .. });
+            check_call(call).and_then(|()| restore_auth(tokens, &mut call.auth, now_ms)).map_err(|error| {
+                let result = Err(if has_key { report_unchecked_expiry(error) } else { error });
+                respond(LinkResponse::Reply { id: *id, result, cursor: None, queue_delay_us: 0 })
+            })
+        }
         LinkRequest::Authorize { id, auth, rooms, query, .. } => validate_rooms(rooms)
             .and_then(|()| {
                 query.as_ref().map_or(Ok(()), |(name, arguments)| check_procedure(name, arguments))
@@ -76,7 +80,8 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
                 respond(LinkResponse::Access(AccessResponse::Checked { id: *id, verdicts }))
             })
         }
-        LinkRequest::StartStream { .. }
+        LinkRequest::RelayToLeader
+        | LinkRequest::StartStream { .. }
         | LinkRequest::Acknowledge { .. }
         | LinkRequest::Access(AccessRequest::Release(_)) => Ok(()),
     }

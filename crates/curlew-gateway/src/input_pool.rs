@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use curlew_protocol::link::is_within_share;
+use curlew_queue::is_within_share;
 use parking_lot::Mutex;
 
 use crate::rate_limits::Caller;

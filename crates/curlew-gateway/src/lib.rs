@@ -9,6 +9,7 @@ mod connector;
 pub mod core;
 mod cors;
 pub mod delegation;
+mod fingerprint;
 mod input_pool;
 mod metrics;
 #[cfg(feature = "oracles")]

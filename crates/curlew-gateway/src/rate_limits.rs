@@ -41,15 +41,8 @@ pub struct RateLimits {
 #[derive(Default)]
 struct Window {
     unix_time_s: u64,
-    /// Never iterated, so its order cannot affect behaviour.
-    counts: HashMap<Caller, Counts>,
-}
-
-#[derive(Default)]
-struct Counts {
-    /// By [`RequestClass`].
-    request_counts: [u32; 2],
-    refund_count: u32,
+    /// By [`RequestClass`]. Never iterated, so its order cannot affect behaviour.
+    counts: HashMap<Caller, [u32; 2]>,
 }
 
 impl Default for RateLimits {
@@ -80,7 +73,7 @@ impl RateLimits {
             window.unix_time_s = time_s;
             window.counts.clear();
         }
-        let count = &mut window.counts.entry(caller).or_default().request_counts[class as usize];
+        let count = &mut window.counts.entry(caller).or_default()[class as usize];
         if *count < limit {
             *count += 1;
             return Ok(());
@@ -93,27 +86,6 @@ impl RateLimits {
         let message = format!("a caller can make at most {limit} {noun} a second through one gateway");
         // The delay is constant, so the retries arrive as spread out as the refused requests did.
         Err(add_retry_hint(CallError::system(SystemCode::Overloaded, message), || 1000))
-    }
-
-    /// Takes back the call that was counted at `counted_at_ms` if a node shed it with `error`, so that
-    /// a caller's retries do not use up its rate. Refunds have the same limit as calls.
-    pub(crate) fn refund_shed_call(
-        &self,
-        counted_at_ms: u64,
-        auth: &Auth,
-        address: IpAddr,
-        error: &CallError,
-    ) {
-        let is_shed = error.system_code() == Some(SystemCode::Overloaded);
-        let Some(caller) = Caller::identify(auth, address).filter(|_| is_shed) else { return };
-        let (class, window) = (RequestClass::Call as usize, &mut *self.window.lock());
-        if window.unix_time_s == counted_at_ms / 1000
-            && let Some(counts) = window.counts.get_mut(&caller)
-            && counts.refund_count < self.limits_per_s[class]
-        {
-            counts.refund_count += 1;
-            counts.request_counts[class] = counts.request_counts[class].saturating_sub(1);
-        }
     }
 }
 
@@ -140,28 +112,6 @@ pub(crate) fn add_retry_hint(mut error: CallError, draw_delay_ms: impl FnOnce() 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn shed_calls_are_refunded_within_their_second_and_up_to_the_limit() {
-        let address = IpAddr::from([10, 0, 0, 1]);
-        for (code, counted_at_ms, expected_count) in [
-            (SystemCode::Overloaded, 5_000, 6),
-            (SystemCode::Overloaded, 4_999, 3),
-            (SystemCode::InvalidArguments, 5_000, 3),
-        ] {
-            let (limits, mut forwarded_count) = (RateLimits::new(3, 1), 0);
-            while limits.count_request(5_000, &Auth::ANONYMOUS, address, RequestClass::Call).is_ok() {
-                forwarded_count += 1;
-                limits.refund_shed_call(
-                    counted_at_ms,
-                    &Auth::ANONYMOUS,
-                    address,
-                    &CallError::system(code, ""),
-                );
-            }
-            assert_eq!(forwarded_count, expected_count, "{code:?} at {counted_at_ms}");
-        }
-    }
 
     #[test]
     fn counts_are_per_network_and_per_second() {

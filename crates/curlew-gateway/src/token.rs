@@ -91,6 +91,11 @@ pub(crate) fn create_expiry_error() -> CallError {
     CallError::system(SystemCode::TokenExpired, "the token has expired")
 }
 
+/// Makes `token_expired` say `unknown`, for a call with a key whose earlier attempts nobody has looked for.
+pub(crate) fn report_unchecked_expiry(error: CallError) -> CallError {
+    if error.system_code() == Some(SystemCode::TokenExpired) { error.into_unknown() } else { error }
+}
+
 /// Returns `invalid_token`. `reason` never quotes the token, because errors reach logs.
 pub fn create_invalid_token_error(reason: &str) -> CallError {
     CallError::system(SystemCode::InvalidToken, format!("the token is invalid: {reason}"))

@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use curlew_types::{CallError, ClusterSecret};
-use jsonwebtoken::Algorithm;
+use jsonwebtoken::{Algorithm, DecodingKey};
 use parking_lot::RwLock;
 
-use crate::token::{Identity, TokenKey, check_length};
+use crate::token::{Identity, TokenKey, check_length, create_validation};
 
 /// The total length of the cached tokens. The cache is emptied when it is full.
 const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
@@ -98,6 +98,20 @@ impl TokenVerifier {
             self.cache_identity(generation, token, identity);
         }
         Some(result)
+    }
+
+    /// Returns whom the expired `token` named, if its signature is valid. It blocks if the authority does.
+    pub(crate) fn identify_expired(&self, token: &str) -> Option<Identity> {
+        #[derive(serde::Deserialize)]
+        struct Expiry {
+            exp: u64,
+        }
+        let mut validation = create_validation(Algorithm::HS256);
+        validation.insecure_disable_signature_validation();
+        // Only the time comes from the unverified claims. The verification at that time checks the signature.
+        let Expiry { exp } =
+            jsonwebtoken::decode(token, &DecodingKey::from_secret(&[]), &validation).ok()?.claims;
+        self.verify(token, exp.saturating_mul(1000).checked_sub(1)?).ok()
     }
 
     /// Drops what earlier keys have verified, and returns the current generation.

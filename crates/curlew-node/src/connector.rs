@@ -1,30 +1,25 @@
-//! Carries gateway links: through channels to the embedding node, and over the peer port to any other.
+//! A gateway's end of its links: direct calls to the embedding node, and the peer port of any other.
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use curlew_gateway::delegation::{Refusal, check_request};
-use curlew_gateway::token::read_unix_time_ms;
-use curlew_gateway::{
-    Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget, TokenVerifier,
-};
+use curlew_gateway::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkTarget};
 use curlew_protocol::codec::{CodecError, encode_link_message, take_link_message};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::dispatcher::{Dispatcher, RouterLink};
-use crate::token_checks::{NodeAuthority, serve_token_checks};
-use crate::transport::{
-    Connection, MessageSender, PolledConnection, Purpose, TransportConfig, dial_gateway_link,
-};
+use crate::dispatcher::Dispatcher;
+use crate::links::HandOffLink;
+use crate::token_checks::NodeAuthority;
+use crate::transport::{Connection, MessageSender, PolledConnection, TransportConfig, dial_gateway_link};
 
 /// Link messages are packed into one transport message until it has this size.
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 5;
+const LINK_VERSION: u8 = 7;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -38,9 +33,8 @@ pub(crate) struct NodeConnector {
 impl Connector for NodeConnector {
     fn connect(&self, target: LinkTarget, sink: Arc<dyn GatewaySink>) -> Box<dyn LinkSender> {
         let LinkTarget::Remote(address) = target else {
-            return Box::new(
-                self.local_node.as_ref().expect("only an embedded gateway has a local node").open_link(sink),
-            );
+            let node = self.local_node.as_ref().expect("only an embedded gateway has a local node");
+            return Box::new(HandOffLink::open(node, sink));
         };
         if let Some(authority) = &self.node_authority {
             authority.record_address(Arc::clone(&address));
@@ -68,12 +62,6 @@ impl Connector for NodeConnector {
             sink.close();
         }
         Box::new(RemoteLink(state))
-    }
-}
-
-impl LinkSender for RouterLink {
-    fn send(&mut self, requests: Vec<LinkRequest>) {
-        self.send_requests(requests);
     }
 }
 
@@ -133,45 +121,6 @@ impl LinkReader for RemoteReader {
             (Err(error), _) => tracing::warn!(%address, %error, "closing a link after an unreadable message"),
         }
         InputState::Closed
-    }
-}
-
-/// Serves a link that a gateway in another process has opened, until it closes.
-pub(crate) fn serve_remote_link(
-    dispatcher: &Arc<Dispatcher>,
-    tokens: &TokenVerifier,
-    connection: Connection,
-) {
-    let (purpose, sender) = (connection.get_purpose(), connection.get_sender());
-    if purpose == Purpose::TokenChecks {
-        return serve_token_checks(tokens, connection);
-    }
-    let link = dispatcher.open_link(Arc::new(RemoteSink(sender.clone())));
-    receive_messages(connection, |mut requests: Vec<LinkRequest>| {
-        if purpose != Purpose::GatewayLink {
-            let now_ms = read_unix_time_ms();
-            requests.retain_mut(|request| {
-                let Err(refusal) = check_request(tokens, request, now_ms) else { return true };
-                match refusal {
-                    Refusal::Respond(response) => send_messages(&sender, &[response]),
-                    Refusal::CloseLink => sender.close(),
-                }
-                false
-            });
-        }
-        link.send_requests(requests);
-    });
-}
-
-struct RemoteSink(MessageSender);
-
-impl LinkSink for RemoteSink {
-    fn deliver(&self, responses: Vec<LinkResponse>) {
-        send_messages(&self.0, &responses);
-    }
-
-    fn close(&self) {
-        self.0.close();
     }
 }
 

@@ -1,25 +1,26 @@
 //! Delivers the state machines' outputs: to other threads, to peers and to gateways.
 //!
 //! The mailboxes are unbounded, because a machine must never wait for another. Each is bounded at its
-//! source instead: by the gateways' limits on requests, by the router's on calls and queries, by the
-//! executor's on pending records, and by consensus's on entries in flight.
+//! source instead: by the gateways' limits on requests, by their credits, by the
+//! executor's limit on pending records, and by consensus's on entries in flight.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use curlew_gateway::{LinkSink, Metrics};
-use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_gateway::Metrics;
+use curlew_protocol::link::LinkResponse;
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, InspectorInput, LinkId,
-    LogWriterInput, Now, Outbox, Output, PeerMessage, QueryJob, Router, RouterInput, SpeculationJob,
+    LinkReceiver, LogWriterInput, Now, Outbox, Output, PeerMessage, Router, SpeculationJob,
 };
 use curlew_storage::WalMaintenance;
 use curlew_types::NodeName;
 use parking_lot::RwLock;
 
-use crate::connector::serve_remote_link;
+use crate::link_poller::LinkPoller;
+use crate::links::{LinkEnds, serve_remote_link};
 use crate::mailbox::Mailbox;
 use crate::metrics::NodeMetrics;
 use crate::shared_machine::SharedMachine;
@@ -46,6 +47,12 @@ pub(crate) struct PendingSteps {
     driver: bool,
 }
 
+impl PendingSteps {
+    pub fn merge(self, other: Self) -> Self {
+        Self { router: self.router || other.router, driver: self.driver || other.driver }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Mailboxes {
     pub executor: Mailbox<ExecutorInput>,
@@ -53,7 +60,6 @@ pub(crate) struct Mailboxes {
     pub log_writer: Mailbox<LogWriterInput>,
     pub log_maintainer: Mailbox<WalMaintenance>,
     pub applier: Mailbox<ApplierInput>,
-    pub query_workers: Mailbox<QueryJob>,
     pub checkpointer: Mailbox<CheckpointerInput>,
     pub inspector: Mailbox<InspectorInput>,
     pub process: Mailbox<ProcessEvent>,
@@ -66,14 +72,16 @@ pub(crate) struct Dispatcher {
     pub router: SharedMachine<Router>,
     pub driver: SharedMachine<Driver>,
     pub mailboxes: Mailboxes,
+    pub receiver: LinkReceiver,
+    pub poller: LinkPoller,
     /// Set once the disk has been read. Until then the node exchanges nothing with its peers.
     pub transport: OnceLock<PeerTransport>,
-    links: RwLock<HashMap<LinkId, Arc<dyn LinkSink>>>,
+    links: RwLock<HashMap<LinkId, Arc<LinkEnds>>>,
     link_count: AtomicU64,
 }
 
 impl Dispatcher {
-    pub fn new(name: NodeName, metrics: &Metrics) -> Self {
+    pub fn new(name: NodeName, metrics: &Metrics, receiver: LinkReceiver, poller: LinkPoller) -> Self {
         let started_at = Instant::now();
         Self {
             name,
@@ -82,6 +90,8 @@ impl Dispatcher {
             router: SharedMachine::default(),
             driver: SharedMachine::default(),
             mailboxes: Mailboxes::default(),
+            receiver,
+            poller,
             transport: OnceLock::new(),
             links: RwLock::default(),
             link_count: AtomicU64::new(0),
@@ -102,12 +112,14 @@ impl Dispatcher {
         Outbox::with_observer(self.name.clone(), self.metrics.create_observer())
     }
 
-    /// Opens a link to the router, whose responses go to `sink`.
-    pub fn open_link(self: &Arc<Self>, sink: Arc<dyn LinkSink>) -> RouterLink {
+    pub fn register_link(&self, ends: Arc<LinkEnds>) -> LinkId {
         let id = LinkId(self.link_count.fetch_add(1, Ordering::Relaxed));
-        self.links.write().insert(id, sink);
-        self.wake_threads(self.deliver_input(Output::Router(RouterInput::LinkOpened(id))));
-        RouterLink { id, dispatcher: Arc::clone(self) }
+        self.links.write().insert(id, ends);
+        id
+    }
+
+    pub fn unregister_link(&self, id: LinkId) {
+        self.links.write().remove(&id);
     }
 
     /// Runs the `pending` steps on this thread, and those that follow from them.
@@ -120,10 +132,7 @@ impl Dispatcher {
             } else {
                 return;
             };
-            pending = PendingSteps {
-                router: pending.router || caused.router,
-                driver: pending.driver || caused.driver,
-            };
+            pending = pending.merge(caused);
         }
         self.wake_threads(pending);
     }
@@ -157,8 +166,8 @@ impl Dispatcher {
             }
         }
         for (link, responses) in batches {
-            if let Some(sink) = self.links.read().get(&link) {
-                sink.deliver(responses);
+            if let Some(ends) = self.links.read().get(&link) {
+                ends.sink.deliver(responses);
             }
         }
         pending
@@ -182,7 +191,11 @@ impl Dispatcher {
             Output::LogWriter(input) => mailboxes.log_writer.send(input),
             Output::LogMaintainer(input) => mailboxes.log_maintainer.send(input),
             Output::Applier(input) => mailboxes.applier.send(input),
-            Output::QueryWorker(input) => mailboxes.query_workers.send(input),
+            Output::QueryWorker => self.poller.wake_thread(),
+            Output::RelayLink(link, address) => {
+                let ends = Arc::clone(self.links.read().get(&link)?);
+                ends.start_relay(self.transport.get()?.get_config().clone(), address);
+            }
             Output::Checkpointer(input) => mailboxes.checkpointer.send(input),
             Output::Inspector(input) => mailboxes.inspector.send(input),
             Output::Peer(peer, message) => {
@@ -207,27 +220,6 @@ impl Dispatcher {
             }
         }
         None
-    }
-}
-
-/// A gateway's open link to the router. Dropping it closes the link.
-pub(crate) struct RouterLink {
-    id: LinkId,
-    dispatcher: Arc<Dispatcher>,
-}
-
-impl RouterLink {
-    pub fn send_requests(&self, requests: Vec<LinkRequest>) {
-        let input = Output::Router(RouterInput::LinkRequests(self.id, requests));
-        self.dispatcher.run_steps(self.dispatcher.deliver_input(input));
-    }
-}
-
-impl Drop for RouterLink {
-    fn drop(&mut self) {
-        self.dispatcher.links.write().remove(&self.id);
-        self.dispatcher
-            .wake_threads(self.dispatcher.deliver_input(Output::Router(RouterInput::LinkClosed(self.id))));
     }
 }
 

@@ -5,6 +5,8 @@ mod crash_report;
 pub mod disk;
 mod dispatcher;
 mod jwks;
+mod link_poller;
+mod links;
 mod log_queue;
 mod logging;
 mod machine_thread;

@@ -23,6 +23,7 @@ use crate::crash_report::start_crash_reporter;
 use crate::disk::{FileDisk, OpenDiskError};
 use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
 use crate::jwks::KeySet;
+use crate::link_poller::LinkPoller;
 use crate::logging::initialize_logging;
 use crate::machine_thread::{spawn_machine, spawn_thread};
 use crate::options::{ServerOptions, count_cores};
@@ -114,8 +115,10 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     };
 
     // The router and the gateway start first, so that `/v1/status` answers while the disk is read.
-    let dispatcher = Arc::new(Dispatcher::new(config.name.clone(), &metrics));
-    let (router, router_dispatcher) = (Router::new(&config), Arc::clone(&dispatcher));
+    let router = Router::new(&config);
+    let dispatcher =
+        Arc::new(Dispatcher::new(config.name.clone(), &metrics, router.get_receiver(), LinkPoller::new()?));
+    let router_dispatcher = Arc::clone(&dispatcher);
     spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
     spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
@@ -236,6 +239,13 @@ fn start_storage_machines(
     let machines = boot_from_disk(config, Arc::new(disk), run_parallel, read_clock, &mut outbox)?;
     dispatcher.wake_threads(dispatcher.deliver_outputs(&mut outbox));
 
+    let (idle_timeout, link_dispatcher) = (transport_config.idle_timeout, Arc::clone(dispatcher));
+    spawn_thread("link-timeouts", move || {
+        loop {
+            std::thread::sleep(idle_timeout / 3);
+            link_dispatcher.poller.close_silent_links(idle_timeout);
+        }
+    });
     let transport = PeerTransport::start(
         transport_config,
         peer_socket,

@@ -28,10 +28,14 @@ pub(crate) fn spawn_workers(
         }
         run_machine(executor, &dispatcher.mailboxes.executor, MAX_EXECUTOR_INPUTS_PER_STEP, dispatcher);
     });
-    for _ in 0..query_thread_count {
+    for _ in 0..=query_thread_count {
         spawn_worker("query-worker", dispatcher, |dispatcher| {
-            let worker = QueryWorker::new(create_interpreter(None), rand::random());
-            run_machine(worker, &dispatcher.mailboxes.query_workers, 1, dispatcher);
+            let worker = QueryWorker::new(
+                dispatcher.receiver.get_query_queue().clone(),
+                create_interpreter(None),
+                rand::random(),
+            );
+            dispatcher.poller.run_thread(worker, dispatcher);
         });
     }
     for _ in 0..speculation_thread_count {

@@ -117,14 +117,20 @@ pub(crate) fn check_link_message(bytes: &[u8]) -> bool {
 
 pub(crate) fn create_link_message_seeds() -> Vec<Vec<u8>> {
     let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
-    let mode = CallMode::Any { call_id: CallId::Key("key".into()), after: Some(CURSOR), sent_ms: 1 };
-    let call = Call { auth: Arc::new(Auth::ANONYMOUS), name: "f".into(), arguments, mode };
+    let mode = CallMode::Any {
+        call_id: CallId::Key("key".into()),
+        after: Some(CURSOR),
+        fingerprint: 0,
+        epoch: Epoch::default(),
+        sent_ms: 1,
+    };
+    let call = Call { auth: Arc::new(Auth::ANONYMOUS), name: "f".into(), arguments, mode, refusal: None };
     let event = Event { position: CURSOR.position, room: "a".into(), name: "b".into(), data: Payload::NULL };
     let result = Err(CallError::app("code", "message", Some(Payload::NULL)));
     vec![
         encode_link(&LinkRequest::Call { id: 1, call }),
         encode_link(&LinkRequest::Subscribe { id: 2, rooms: vec!["a".into()] }),
-        encode_link(&LinkResponse::Reply { id: 1, result, cursor: Some(CURSOR) }),
+        encode_link(&LinkResponse::Reply { id: 1, result, cursor: Some(CURSOR), queue_delay_us: 0 }),
         encode_link(&LinkResponse::Events {
             gaps: Vec::new(),
             events: vec![event],

@@ -6,14 +6,15 @@
 
 use std::sync::Arc;
 
+use curlew_queue::Share;
 use curlew_types::{
-    Arguments, Auth, CallError, CallId, CallResult, Cursor, Epoch, Event, Gap, NodeName, Position,
-    Revocation, RoomAddress, Seq, SessionCall,
+    ACKNOWLEDGE_PROCEDURE, Arguments, Auth, CallError, CallId, CallResult, Cursor, Epoch, Event, Gap,
+    NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress, Seq, SessionCall,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::access::{AccessRequest, AccessResponse};
-use crate::admin::AdminRequest;
+use crate::admin::{AdminRequest, IMPORT_PROCEDURE};
 
 /// How often a node sends [`LinkResponse::Status`].
 pub const STATUS_INTERVAL_MS: u64 = 100;
@@ -52,7 +53,7 @@ pub enum LinkRequest {
         /// That message's `window_bytes`.
         window_bytes: u64,
     },
-    /// Calls a procedure. Answered by `Reply` within `CALL_TIMEOUT_MS`.
+    /// Calls a procedure. Answered by `Reply` or `Redirect`.
     Call {
         /// Echoed in the response.
         id: RequestId,
@@ -104,6 +105,9 @@ pub enum LinkRequest {
     },
     /// Checks listeners' access again. Allowed only after `StreamStarted`.
     Access(AccessRequest),
+    /// Makes a follower pass every later message of the link to and from the node that it now follows. It must
+    /// be the link's first request, and the next must wait for a `Status` of that leader.
+    RelayToLeader,
 }
 
 /// A procedure call.
@@ -117,6 +121,24 @@ pub struct Call {
     pub arguments: Arguments,
     /// How the node runs it.
     pub mode: CallMode,
+    /// Why the gateway refuses this attempt for good. The leader still has to look for another attempt of
+    /// the call, and to let the next call of its session run.
+    pub refusal: Option<Box<CallError>>,
+}
+
+impl Call {
+    /// Returns the share of a node's time that the call counts against, if its procedure exists.
+    pub fn get_share(&self) -> Share {
+        // These two are sent in bulk, by programs that do not wait for each other.
+        let is_bulk = || [IMPORT_PROCEDURE, ACKNOWLEDGE_PROCEDURE].contains(&&*self.name);
+        if !self.auth.is_admin() {
+            Share::Calls(Arc::clone(&self.name))
+        } else if self.name.starts_with(RESERVED_PREFIX) && !is_bulk() {
+            Share::Commands
+        } else {
+            Share::AdminCalls(Arc::clone(&self.name))
+        }
+    }
 }
 
 /// How a node runs a [`Call`].
@@ -127,7 +149,7 @@ pub enum CallMode {
         /// The newest cursor that the caller has seen.
         after: Option<Cursor>,
     },
-    /// As a session's mutation. Every refusal by the application is stored as its outcome.
+    /// As a session's mutation.
     Session {
         /// A [`CallId::Session`].
         call_id: CallId,
@@ -143,8 +165,12 @@ pub enum CallMode {
         /// A mutation's [`CallId::Key`] or [`CallId::Generated`]. A gateway resends a mutation on
         /// another link only within `CALL_TIMEOUT_MS` of the first send, and in the same epoch.
         call_id: CallId,
+        /// A hash of the name and the arguments if the id is a key, which tells a retry from a reuse of it.
+        fingerprint: u128,
         /// The cursor for a query.
         after: Option<Cursor>,
+        /// The epoch of the gateway's event stream, which the gateway sets when it sends the call.
+        epoch: Epoch,
         /// The cluster time of this attempt, which the gateway sets whenever it sends the call. An
         /// attempt that the network delays must not run after its duplicate's outcome has expired.
         sent_ms: u64,
@@ -186,6 +212,16 @@ pub enum LinkResponse {
         /// The end of the mutation's record, or of the prefix that the query read. A mutation has
         /// it exactly when `result` is its stored outcome.
         cursor: Option<Cursor>,
+        /// How long the call waited in the node's queue, or 0 if few calls of its procedure were waiting.
+        /// The gateway sizes its credits for that procedure by it.
+        queue_delay_us: u32,
+    },
+    /// Answers a `Call` that only the leader can answer, because this node does not lead or has ceased to.
+    Redirect {
+        /// The request's id.
+        id: RequestId,
+        /// Whether this attempt may have committed, or may still commit.
+        may_have_run: bool,
     },
     /// Answers `Authorize`. Its version is at or after the frontier at which the node read the
     /// request. It is not in stream order: the frontier may be before or after that version.
@@ -248,6 +284,8 @@ pub struct LinkStatus {
     pub unavailable: Option<UnavailableReason>,
     /// The node's estimate of cluster time, which is not before its last record's.
     pub time_ms: u64,
+    /// The least time between two batches of calls on a link, which bounds the messages that the node reads.
+    pub batch_interval_us: u32,
     /// The body of `GET /v1/status`.
     pub node: NodeStatus,
 }
@@ -327,12 +365,4 @@ pub struct MemberStatus {
     pub applied_seq: Option<Seq>,
     /// Whether it reported that it is ready.
     pub ready: bool,
-}
-
-/// Returns whether a caller that holds `own` of the `total` in use may take more of `limit`.
-///
-/// It may hold three times what is free. One caller therefore gets three quarters at most, and
-/// callers that hold little are the last to be refused.
-pub fn is_within_share(own: usize, total: usize, limit: usize) -> bool {
-    own < limit.saturating_sub(total).saturating_mul(3)
 }

@@ -52,11 +52,13 @@ fn create_link_request() -> LinkRequest {
     let mode = CallMode::Any {
         call_id: CallId::Generated(u128::MAX),
         after: Some(Cursor::end_of(Epoch(1), Seq(2))),
+        fingerprint: 0,
+        epoch: Epoch::default(),
         sent_ms: 3,
     };
     LinkRequest::Call {
         id: 9,
-        call: Call { auth: Arc::new(Auth::ANONYMOUS), name: "f".into(), arguments, mode },
+        call: Call { auth: Arc::new(Auth::ANONYMOUS), name: "f".into(), arguments, mode, refusal: None },
     }
 }
 

@@ -15,9 +15,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
+use curlew_queue::Share;
 use curlew_replica::{
-    ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Now, Outbox, Output, Permit,
-    SharedInterpreter, SpeculationConfig, SpeculationJob, SpeculationWorker, StateMachine,
+    ClockOffset, DriverInput, Executor, ExecutorInput, LinkId, Mutation, Now, Outbox, Output, Permit,
+    ReceivedMutation, ReplyAddress, SharedInterpreter, SpeculationConfig, SpeculationJob, SpeculationWorker,
+    StateMachine,
 };
 use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_state::{State, StateConfig};
@@ -100,7 +102,7 @@ struct Leader {
     clock_ms: u64,
     /// The number of each session's last call.
     call_numbers: Vec<u64>,
-    calls: Vec<Arc<ForwardedCall>>,
+    calls: Vec<ReceivedMutation>,
     unapplied_batches: Vec<Bytes>,
 }
 
@@ -138,7 +140,7 @@ impl Leader {
     fn add_call(&mut self, session: usize, role: &str, name: &str, arguments: Value) {
         self.call_numbers[session] += 1;
         let (subject, number) = (Some(format_driver_id(session).into()), self.call_numbers[session]);
-        self.calls.push(Arc::new(ForwardedCall {
+        let mutation = Mutation {
             auth: Arc::new(Auth { subject, roles: vec![role.to_owned()], ..Auth::ANONYMOUS }),
             name: name.into(),
             arguments: Arguments {
@@ -150,7 +152,15 @@ impl Leader {
             epoch: EPOCH,
             first_sent_ms: self.clock_ms,
             fingerprint: self.random.random(),
-        }));
+            refusal: None,
+        };
+        let share = Share::Calls(Arc::clone(&mutation.name));
+        self.calls.push(ReceivedMutation::new(
+            Duration::ZERO,
+            mutation,
+            share,
+            ReplyAddress::new(LinkId(0), 0),
+        ));
     }
 
     /// Steps the executor until it has no work, and returns its batches.
@@ -181,7 +191,7 @@ impl Leader {
         let (version, calls) = (self.state.publish(), std::mem::take(&mut self.calls));
         let batches = self.run_executor(vec![
             ExecutorInput::SetClock(ClockOffset::new(self.clock_ms, self.busy_time)),
-            ExecutorInput::Published(version.clone(), LogIndex(0)),
+            ExecutorInput::Published(version.clone(), LogIndex(0), Duration::ZERO),
             ExecutorInput::Calls(calls.clone()),
         ]);
         for batch in std::mem::replace(&mut self.unapplied_batches, batches) {

@@ -43,7 +43,8 @@ pub struct Applier {
     applied: AppliedState,
     /// Always the version of `state`, between steps.
     version: Version,
-    entries: VecDeque<CommittedEntry>,
+    /// Each with the time at which it arrived.
+    entries: VecDeque<(CommittedEntry, Duration)>,
     is_feeding_executor: bool,
     /// What replaces the state once the router has released it.
     replacement: Option<Replacement>,
@@ -135,9 +136,17 @@ impl Applier {
         true
     }
 
-    fn feed_executor(&self, outbox: &mut Outbox) {
+    fn feed_executor(&self, now: Duration, outbox: &mut Outbox) {
         if self.is_feeding_executor {
-            outbox.push(Output::Executor(ExecutorInput::Published(self.version.clone(), self.applied.index)));
+            let delay = self
+                .entries
+                .front()
+                .map_or(Duration::ZERO, |(_, arrived_at)| now.saturating_sub(*arrived_at));
+            outbox.push(Output::Executor(ExecutorInput::Published(
+                self.version.clone(),
+                self.applied.index,
+                delay,
+            )));
         }
     }
 
@@ -160,10 +169,12 @@ impl StateMachine for Applier {
 
     fn handle_input(&mut self, now: Now, input: ApplierInput, outbox: &mut Outbox) {
         match input {
-            ApplierInput::Entries(entries) => self.entries.extend(entries),
+            ApplierInput::Entries(entries) => {
+                self.entries.extend(entries.into_iter().map(|entry| (entry, now.monotonic)))
+            }
             ApplierInput::FeedExecutor(is_feeding) => {
                 self.is_feeding_executor = is_feeding;
-                self.feed_executor(outbox);
+                self.feed_executor(now.monotonic, outbox);
             }
             ApplierInput::PinVersion => {
                 outbox.push(Output::Driver(DriverInput::VersionPinned(
@@ -188,7 +199,7 @@ impl StateMachine for Applier {
             return Some(now.monotonic + PIN_POLL_INTERVAL);
         }
         let mut records = Vec::new();
-        while let Some(entry) = self.entries.pop_front() {
+        while let Some((entry, _)) = self.entries.pop_front() {
             if self.apply_entry(&entry, &mut records) {
                 break;
             }
@@ -197,7 +208,7 @@ impl StateMachine for Applier {
         self.version = self.state.publish();
         let (version, index) = (self.version.clone(), self.applied.index);
         outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
-        self.feed_executor(outbox);
+        self.feed_executor(now.monotonic, outbox);
         outbox.push(Output::Driver(DriverInput::Applied(index)));
         outbox.record(Measurement::StageFinished(Stage::Apply, now.monotonic));
         outbox.record(Measurement::Memory(self.state.get_memory_usage()));
@@ -226,12 +237,10 @@ mod tests {
             overlay.commit_verify_marker(number, number.into());
             let batch = overlay.take_batch(BatchId { term: Term(1), number }).unwrap();
             let payload = EntryPayload::Data(batch.bytes.into());
-            applier.entries.push_back(CommittedEntry {
-                index: LogIndex(number),
-                term: Term(1),
-                payload,
-                membership: None,
-            });
+            applier.entries.push_back((
+                CommittedEntry { index: LogIndex(number), term: Term(1), payload, membership: None },
+                Duration::ZERO,
+            ));
         }
         (applier, old_versions)
     }

@@ -1,13 +1,11 @@
 //! The settings of one replica.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use curlew_consensus::Timeouts;
 use curlew_state::{SizeLimit, StateConfig};
 use curlew_storage::{CheckpointConfig, WalConfig};
 use curlew_types::NodeName;
-use curlew_types::limits::MAX_PENDING_MUTATIONS;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,8 +21,6 @@ pub struct ReplicaConfig {
     pub seed: [u8; 32],
     /// The timers of consensus.
     pub timeouts: Timeouts,
-    /// The time between replication rounds while calls overlap.
-    pub round_interval: Duration,
     /// The size of the log that is kept although a checkpoint covers it.
     pub log_retention_bytes: u64,
     /// The rate at which a checkpoint reads the state.
@@ -37,31 +33,8 @@ pub struct ReplicaConfig {
     pub state: StateConfig,
     /// The size limit that this node can hold. The cluster takes the least of its voters'.
     pub size_limit: SizeLimit,
-    /// The number of query workers that the host runs.
+    /// The number of queries that run at once.
     pub query_worker_count: usize,
-    /// The limits on the mutations that the node accepts.
-    pub admission: AdmissionConfig,
-}
-
-/// The limits on the mutations that a node accepts. The simulator lowers them to reach them.
-#[derive(Clone, Copy, Debug)]
-pub struct AdmissionConfig {
-    /// The mutations that may await their outcome.
-    pub max_pending_mutations: usize,
-    /// Overload lowers that limit no further than this, or a quarter of it if calls are slow.
-    pub min_pending_mutations: usize,
-    /// The largest arguments that the router checks itself. A query worker checks larger ones.
-    pub max_inline_check_bytes: usize,
-}
-
-impl Default for AdmissionConfig {
-    fn default() -> Self {
-        Self {
-            max_pending_mutations: MAX_PENDING_MUTATIONS,
-            min_pending_mutations: 64,
-            max_inline_check_bytes: 4 << 10,
-        }
-    }
 }
 
 impl ReplicaConfig {
@@ -72,7 +45,6 @@ impl ReplicaConfig {
             peers,
             seed,
             timeouts: Timeouts::default(),
-            round_interval: Duration::from_millis(1),
             log_retention_bytes: 256 << 20,
             checkpoint_bytes_per_s: 256 << 20,
             wal: WalConfig::default(),
@@ -80,7 +52,6 @@ impl ReplicaConfig {
             state: StateConfig::default(),
             size_limit: SizeLimit::NONE,
             query_worker_count: 2,
-            admission: AdmissionConfig::default(),
         }
     }
 

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::link::{LinkResponse, RequestId};
+use curlew_queue::{FairQueue, QueueItem, Share};
 use curlew_storage::WalMaintenance;
+use curlew_types::limits::MIN_OVERLOAD_BACKLOG;
 use curlew_types::{CallError, CallResult, Catalog, Cursor, NodeName};
 use serde::Serialize;
 
 use crate::{
     ApplierInput, CallStart, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LogWriterInput,
-    Measurement, Observer, PeerMessage, QueryJob, RouterInput, SpeculationJob,
+    Measurement, Observer, PeerMessage, RouterInput, SpeculationJob,
 };
 
 /// The host's two clocks.
@@ -48,6 +50,26 @@ pub struct ReplyAddress {
     pub(crate) id: RequestId,
     /// Set for a call, if the host observes the node.
     pub(crate) call: Option<CallStart>,
+    /// See [`LinkResponse::Reply`].
+    queue_delay_us: u32,
+}
+
+impl ReplyAddress {
+    /// Returns the address of request `id` of `link`.
+    pub fn new(link: LinkId, id: RequestId) -> Self {
+        Self { link, id, call: None, queue_delay_us: 0 }
+    }
+
+    /// Notes that the call, which is of `share`, has left `queue` after `wait`.
+    pub(crate) fn record_wait(&mut self, wait: Duration, share: &Share, queue: &FairQueue<impl QueueItem>) {
+        // A gateway would keep credits for every name that a caller invents.
+        if !wait.is_zero()
+            && *share != Share::UnknownProcedures
+            && queue.count_backlog(share) > MIN_OVERLOAD_BACKLOG
+        {
+            self.queue_delay_us = wait.as_micros().try_into().unwrap_or(u32::MAX);
+        }
+    }
 }
 
 /// Something for the host to deliver or do.
@@ -66,8 +88,8 @@ pub enum Output {
     LogMaintainer(WalMaintenance),
     /// An input for the applier.
     Applier(ApplierInput),
-    /// An input for any one query worker.
-    QueryWorker(QueryJob),
+    /// An input for any one query worker, preferably an idle one.
+    QueryWorker,
     /// An input for the checkpointer.
     Checkpointer(CheckpointerInput),
     /// An input for the inspector.
@@ -76,6 +98,10 @@ pub enum Output {
     Peer(NodeName, PeerMessage),
     /// A response for a link, unless that has closed.
     Link(LinkId, LinkResponse),
+    /// Connects a link to the node with this peer address instead of this one. See [`LinkRequest::RelayToLeader`].
+    ///
+    /// [`LinkRequest::RelayToLeader`]: curlew_protocol::link::LinkRequest::RelayToLeader
+    RelayLink(LinkId, String),
     /// The complete set of peers to keep connections to, with their addresses.
     SetPeers(BTreeMap<NodeName, String>),
     /// After [`DriverInput::BeginShutdown`]: the node no longer leads, so it can exit without a stall.
@@ -108,12 +134,23 @@ impl Outbox {
         }
     }
 
-    /// Starts to time a call of `name`. Only a name in `catalog` reaches the observer.
-    pub(crate) fn start_call(&mut self, now: Duration, catalog: &Catalog, name: &str) -> Option<CallStart> {
-        let observer = self.observer.as_mut()?;
-        let procedure_id =
-            catalog.get_procedure(name).map(|procedure| observer.identify_procedure(procedure));
-        Some(CallStart { procedure_id, accepted_at: now })
+    /// Returns the address of a call of `name`, and starts to time it. Only a name in `catalog` reaches the observer.
+    pub(crate) fn start_call(
+        &mut self,
+        now: Duration,
+        address: ReplyAddress,
+        catalog: &Catalog,
+        name: &str,
+    ) -> ReplyAddress {
+        let start_timing = |observer: &mut Box<dyn Observer>| CallStart {
+            procedure_id: catalog.get_procedure(name).map(|procedure| observer.identify_procedure(procedure)),
+            accepted_at: now,
+        };
+        ReplyAddress { call: self.observer.as_mut().map(start_timing), ..address }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.outputs.is_empty()
     }
 
     /// Removes the outputs, in their order.
@@ -121,7 +158,8 @@ impl Outbox {
         self.outputs.drain(..)
     }
 
-    pub(crate) fn push(&mut self, output: Output) {
+    /// Adds an output.
+    pub fn push(&mut self, output: Output) {
         self.outputs.push(output);
     }
 
@@ -135,11 +173,27 @@ impl Outbox {
         self.push(Output::Link(link, response));
     }
 
-    pub(crate) fn reply(&mut self, address: ReplyAddress, result: CallResult, cursor: Option<Cursor>) {
+    /// Returns the answer to a call, which counts as answered now.
+    pub(crate) fn create_reply(
+        &mut self,
+        address: ReplyAddress,
+        result: CallResult,
+        cursor: Option<Cursor>,
+    ) -> LinkResponse {
         if let Some(call) = address.call {
             self.record(Measurement::CallAnswered(call, result.as_ref().err()));
         }
-        self.respond(address.link, LinkResponse::Reply { id: address.id, result, cursor });
+        LinkResponse::Reply { id: address.id, result, cursor, queue_delay_us: address.queue_delay_us }
+    }
+
+    pub(crate) fn reply(&mut self, address: ReplyAddress, result: CallResult, cursor: Option<Cursor>) {
+        let reply = self.create_reply(address, result, cursor);
+        self.respond(address.link, reply);
+    }
+
+    /// Has the gateway send a call to the leader. `may_have_run` speaks of the attempt that this node received.
+    pub(crate) fn redirect(&mut self, address: ReplyAddress, may_have_run: bool) {
+        self.respond(address.link, LinkResponse::Redirect { id: address.id, may_have_run });
     }
 
     /// Answers a call with an error that is not its stored outcome.

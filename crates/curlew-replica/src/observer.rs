@@ -32,7 +32,7 @@ pub enum Stage {
 /// A queue of calls.
 #[derive(Clone, Copy, Debug)]
 pub enum Queue {
-    /// The mutations that this node has accepted and not answered.
+    /// The mutations that this node has executed and not answered.
     Mutations,
     /// The mutations that wait for the executor.
     Executor,

@@ -1,7 +1,5 @@
 //! The messages between nodes, their encoding, and the machine that receives each.
 
-use std::sync::Arc;
-
 use curlew_consensus::MESSAGE_VERSION;
 use curlew_protocol::link::Role;
 use curlew_state::SizeLimit;
@@ -9,21 +7,17 @@ use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{Cursor, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointerInput, DriverInput, ExecutorInput, ForwardedCall, Output, RouterInput, WorkId};
+use crate::{CheckpointerInput, DriverInput, ExecutorInput, Output, RouterInput, WorkId};
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 4;
-/// The largest forwarded call that shares a connection with Raft.
-const MAX_CONTROL_CALL_BYTES: usize = 64 << 10;
+const FORMAT_VERSION: u8 = 5;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// For the peer's consensus.
     Consensus(curlew_consensus::Message),
-    /// Mutations for the leader. The answer is their records.
-    Forward(Vec<Arc<ForwardedCall>>),
     /// Asks the leader for a verify marker.
     CommitMarker {
         /// The id for the marker to carry.
@@ -106,18 +100,13 @@ impl PeerMessage {
 
     /// Returns whether the message belongs on a connection of its own, where it cannot delay Raft.
     pub fn is_bulk(&self) -> bool {
-        match self {
-            // A later call of the session may overtake it on the other connection, and then waits for it.
-            Self::Forward(calls) => calls.iter().any(|call| call.size_bytes() > MAX_CONTROL_CALL_BYTES),
-            _ => matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_)),
-        }
+        matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_))
     }
 
     /// Turns a message that the member `from` sent into the input of the machine that handles it.
     pub fn route(self, from: NodeName) -> Output {
         match self {
             Self::Consensus(message) => Output::Driver(DriverInput::Peer(from, message)),
-            Self::Forward(calls) => Output::Executor(ExecutorInput::Calls(calls)),
             Self::CommitMarker { marker_id } => Output::Executor(ExecutorInput::CommitMarker(marker_id)),
             Self::Blame(id) => Output::Executor(ExecutorInput::Blame(id)),
             Self::Report(report) => Output::Router(RouterInput::MemberReported(from, report)),

@@ -1,63 +1,68 @@
-//! The jobs that wait for a query worker: their order, and which of them are refused.
+//! The jobs that wait for a query worker, and the answers that wait to be written together.
 //!
-//! The router and the workers share the queue. The host carries only a [`QueryJob`] for each job, so
-//! the choice of job is made as late as possible. A query has no effects, so it can be refused then too.
+//! The workers share the queue, so any of them can take over the jobs and the answers behind a slow query.
+//! Its lock is never held while a query runs or a socket is written.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::limits::{
-    MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUERIES, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS,
-};
+use curlew_protocol::link::LinkResponse;
+use curlew_queue::{Caller, FAIRNESS_DELAY, FairQueue, QueueItem, Share};
+use curlew_types::limits::{MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUERIES};
 use curlew_types::{CallError, SystemCode};
 use parking_lot::Mutex;
 
-use crate::fair_queue::{Caller, FAIRNESS_DELAY, FairQueue, QueueItem};
-use crate::query_worker::QueryRequest;
-use crate::{Measurement, Outbox, Output, Queue, Stage};
+use crate::query_worker::{QueryRequest, QueryWork};
+use crate::{LinkId, Measurement, Outbox, Output, Queue, Stage};
 
-const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
-/// A queue this short is not overload, however slow its jobs are.
-const MIN_OVERLOAD_JOB_COUNT: usize = 64;
+const MAX_WAIT: Duration = Duration::from_millis(MAX_QUERY_WAIT_MS);
+/// The waiting jobs for each running worker past which waking another pays.
+const JOBS_PER_WORKER: usize = 16;
+/// How long an answer waits for others to share its write.
+const MAX_ANSWER_DELAY: Duration = Duration::from_micros(500);
 /// A caller with a job that runs this long counts as slow.
 const SLOW_RUN_TIME: Duration = Duration::from_millis(50);
 /// It does so for this many times the run time, so that a worker that merely lost its core costs little.
 const SLOW_RETENTION_FACTOR: u32 = 4;
 
-/// The input of a [`QueryWorker`](crate::QueryWorker): permission to take one job from the queue.
-pub struct QueryJob(pub(crate) QueryQueue);
-
+/// The queue of one node's [`QueryWorker`](crate::QueryWorker)s. A clone shares it.
 #[derive(Clone)]
-pub(crate) struct QueryQueue(Arc<Mutex<QueueState>>);
+pub struct QueryQueue(Arc<Mutex<QueueState>>);
 
 struct QueueState {
-    waiting: FairQueue<WaitingJob>,
+    waiting: FairQueue<Job>,
     running: Vec<RunningJob>,
+    max_running_count: usize,
     started_count: u64,
+    /// Whether a worker was woken and none has come since.
+    is_waking: bool,
     /// When each stops counting as slow. Each entry cost a worker `SLOW_RUN_TIME`, which bounds their number.
     slow_callers: BTreeMap<Caller, Duration>,
-    /// The workers that slow callers may occupy together.
-    max_slow_count: usize,
-    /// Whether a worker left a slow caller's job in the queue, so that jobs outnumber [`QueryJob`]s.
-    has_skipped_jobs: bool,
-    /// Since when `waiting` has been longer than `MIN_OVERLOAD_JOB_COUNT`, or has shed jobs.
-    backlog_since: Option<Duration>,
-    last_shed_at: Duration,
+    answers: Vec<(LinkId, LinkResponse)>,
+    /// When the first of `answers` was added.
+    answered_at: Duration,
 }
 
-struct WaitingJob {
-    request: QueryRequest,
-    queued_at: Duration,
+pub(crate) struct Job {
+    pub request: QueryRequest,
+    /// When it was queued, and once it runs, when it started.
+    since: Duration,
+    id: u64,
 }
 
 struct RunningJob {
     id: u64,
+    link: LinkId,
     caller: Caller,
     started_at: Duration,
 }
 
-impl QueueItem for WaitingJob {
+impl QueueItem for Job {
+    fn get_share(&self) -> &Share {
+        &self.request.share
+    }
+
     fn get_caller(&self) -> &Caller {
         self.request.auth.get_caller()
     }
@@ -69,113 +74,141 @@ impl QueueItem for WaitingJob {
 }
 
 impl QueryQueue {
-    pub fn new(worker_count: usize) -> Self {
+    pub(crate) fn new(max_running_count: usize) -> Self {
         Self(Arc::new(Mutex::new(QueueState {
             waiting: FairQueue::default(),
             running: Vec::new(),
+            max_running_count,
             started_count: 0,
+            is_waking: false,
             slow_callers: BTreeMap::new(),
-            max_slow_count: (worker_count - worker_count.div_ceil(4)).max(1),
-            has_skipped_jobs: false,
-            backlog_since: None,
-            last_shed_at: Duration::ZERO,
+            answers: Vec::new(),
+            answered_at: Duration::ZERO,
         })))
     }
 
-    pub fn submit(&self, now: Duration, request: QueryRequest, outbox: &mut Outbox) {
-        let mut state = self.0.lock();
-        if !state.waiting.has_capacity_for(request.auth.get_caller(), MAX_WAITING_QUERIES, MAX_PENDING_BYTES)
-        {
-            return request.work.refuse(create_overloaded_error(), outbox);
-        }
-        state.waiting.push_back(WaitingJob { request, queued_at: now });
-        self.wake_worker(outbox);
-    }
-
-    fn wake_worker(&self, outbox: &mut Outbox) {
-        outbox.push(Output::QueryWorker(QueryJob(self.clone())));
-    }
-
-    /// Returns the next job and its id for [`Self::finish_job`]. Refuses those that have waited too long.
-    pub fn start_job(&self, now: Duration, outbox: &mut Outbox) -> Option<(u64, QueryRequest)> {
-        let state = &mut *self.0.lock();
-        let may_run_slow = state.has_worker_for_slow_caller(now);
-        let is_delayed = |job: &WaitingJob| now >= job.queued_at + FAIRNESS_DELAY;
-        if !may_run_slow || state.waiting.peek().is_some_and(is_delayed) {
-            state.waiting.enable_fairness();
-        }
-        let max_wait = state.update_max_wait(now);
-        while let Some(WaitingJob { request, queued_at }) =
-            state.waiting.pop(|caller| may_run_slow || !state.slow_callers.contains_key(caller))
-        {
-            if now >= queued_at + max_wait {
-                state.last_shed_at = now;
-                request.work.refuse(create_overloaded_error(), outbox);
-                continue;
+    /// Queues `requests`. The caller then runs a worker itself, or calls [`Self::wake_worker`].
+    pub(crate) fn submit(
+        &self,
+        now: Duration,
+        requests: impl IntoIterator<Item = QueryRequest>,
+        outbox: &mut Outbox,
+    ) {
+        let waiting = &mut self.0.lock().waiting;
+        for request in requests {
+            let job = Job { request, since: now, id: 0 };
+            if waiting.has_capacity_for(&job, MAX_WAITING_QUERIES, MAX_PENDING_BYTES) {
+                waiting.push_back(job);
+            } else {
+                refuse_job(job, outbox);
             }
-            outbox.record(Measurement::StageFinished(Stage::QueryQueue, queued_at));
-            state.started_count += 1;
-            let (id, caller) = (state.started_count, request.auth.get_caller().clone());
-            state.running.push(RunningJob { id, caller, started_at: now });
-            return Some((id, request));
         }
-        state.has_skipped_jobs = state.waiting.len() > 0;
-        None
     }
 
-    pub fn finish_job(&self, now: Duration, id: u64, outbox: &mut Outbox) {
-        let mut state = self.0.lock();
+    /// Wakes a worker if a job waits and may start.
+    pub fn wake_worker(&self, outbox: &mut Outbox) {
+        self.0.lock().wake_worker(outbox);
+    }
+
+    /// Takes a worker's `finished` job and its answer, and returns its next job. Sends the answers that are due.
+    pub(crate) fn exchange_job(
+        &self,
+        now: Duration,
+        finished: Option<(&Job, Option<LinkResponse>)>,
+        outbox: &mut Outbox,
+    ) -> Option<Job> {
+        let state = &mut *self.0.lock();
         state.mark_slow_callers(now);
-        if let Some(index) = state.running.iter().position(|job| job.id == id) {
-            let job = state.running.swap_remove(index);
-            state.waiting.charge(&job.caller, now.saturating_sub(job.started_at));
+        match finished {
+            Some((job, answer)) => state.finish_job(now, job, answer),
+            None => state.is_waking = false,
         }
-        if state.has_skipped_jobs {
-            self.wake_worker(outbox);
+        let job = state.start_job(now, outbox);
+        let is_slow = job.as_ref().is_some_and(|job| state.slow_callers.contains_key(job.get_caller()));
+        if is_slow || now >= state.answered_at + MAX_ANSWER_DELAY {
+            state.send_answers(|_| true, outbox);
+        } else if job.is_none() {
+            // The worker that runs a link's last job writes all of that link's answers.
+            let running = std::mem::take(&mut state.running);
+            state.send_answers(|link| running.iter().all(|job| job.link != link), outbox);
+            state.running = running;
         }
+        if job.is_some() && (is_slow || state.waiting.get_size().0 > JOBS_PER_WORKER * state.running.len()) {
+            state.wake_worker(outbox);
+        }
+        job
     }
 
-    /// Forgets what has expired, and revives the skipped jobs of callers that are no longer slow.
-    pub fn tick(&self, now: Duration, outbox: &mut Outbox) {
-        let mut state = self.0.lock();
+    /// Refuses what has waited too long, and moves on what a slow query holds up while nothing else arrives.
+    pub(crate) fn tick(&self, now: Duration, outbox: &mut Outbox) {
+        let state = &mut *self.0.lock();
         state.mark_slow_callers(now);
         state.slow_callers.retain(|_, slow_until| now < *slow_until);
-        state.update_max_wait(now);
-        outbox.record(Measurement::QueueSize(Queue::Queries, state.waiting.get_size()));
-        if state.has_skipped_jobs {
-            self.wake_worker(outbox);
+        for job in state.waiting.take_expired(|job| now >= job.since + MAX_WAIT) {
+            refuse_job(job, outbox);
         }
+        outbox.record(Measurement::QueueSize(Queue::Queries, state.waiting.get_size()));
+        state.send_answers(|_| true, outbox);
+        state.is_waking = false;
+        state.wake_worker(outbox);
     }
 }
 
 impl QueueState {
+    fn wake_worker(&mut self, outbox: &mut Outbox) {
+        if !self.is_waking && !self.waiting.is_empty() && self.running.len() < self.max_running_count {
+            self.is_waking = true;
+            outbox.push(Output::QueryWorker);
+        }
+    }
+
+    fn start_job(&mut self, now: Duration, outbox: &mut Outbox) -> Option<Job> {
+        if self.running.len() >= self.max_running_count {
+            return None;
+        }
+        // Slow callers together leave a quarter of the workers to the others.
+        let max_slow_count = (self.max_running_count - self.max_running_count.div_ceil(4)).max(1);
+        let is_slow = |caller: &Caller| self.slow_callers.contains_key(caller);
+        let may_run_slow = self.running.iter().filter(|job| is_slow(&job.caller)).count() < max_slow_count;
+        if !may_run_slow || self.waiting.peek().is_some_and(|job| now >= job.since + FAIRNESS_DELAY) {
+            self.waiting.enable_fairness();
+        }
+        let mut job = self.waiting.pop_eligible(|job| may_run_slow || !is_slow(job.get_caller()))?;
+        outbox.record(Measurement::StageFinished(Stage::QueryQueue, job.since));
+        if let QueryWork::Call(address) = &mut job.request.work {
+            address.record_wait(now.saturating_sub(job.since), &job.request.share, &self.waiting);
+        }
+        self.started_count += 1;
+        (job.id, job.since) = (self.started_count, now);
+        let (link, caller) = (job.request.work.get_link(), job.get_caller().clone());
+        self.running.push(RunningJob { id: job.id, link, caller, started_at: now });
+        Some(job)
+    }
+
+    fn finish_job(&mut self, now: Duration, job: &Job, answer: Option<LinkResponse>) {
+        self.running.retain(|running| running.id != job.id);
+        self.waiting.charge(job, now.saturating_sub(job.since));
+        if self.answers.is_empty() {
+            self.answered_at = job.since;
+        }
+        self.answers.extend(answer.map(|answer| (job.request.work.get_link(), answer)));
+    }
+
+    fn send_answers(&mut self, is_due: impl Fn(LinkId) -> bool, outbox: &mut Outbox) {
+        for (link, answer) in self.answers.extract_if(.., |(link, _)| is_due(*link)) {
+            outbox.respond(link, answer);
+        }
+    }
+
     fn mark_slow_callers(&mut self, now: Duration) {
         for job in self.running.iter().filter(|job| now >= job.started_at + SLOW_RUN_TIME) {
             let slow_until = self.slow_callers.entry(job.caller.clone()).or_default();
             *slow_until = (*slow_until).max(now + (now - job.started_at) * SLOW_RETENTION_FACTOR);
         }
     }
-
-    fn has_worker_for_slow_caller(&mut self, now: Duration) -> bool {
-        self.mark_slow_callers(now);
-        let slow_jobs = self.running.iter().filter(|job| self.slow_callers.contains_key(&job.caller));
-        slow_jobs.count() < self.max_slow_count
-    }
-
-    /// Returns how long a job may have waited: long in a burst, and short once a backlog has lasted.
-    fn update_max_wait(&mut self, now: Duration) -> Duration {
-        let grace = Duration::from_millis(OVERLOAD_GRACE_MS);
-        let is_long = self.waiting.len() > MIN_OVERLOAD_JOB_COUNT;
-        if is_long {
-            self.backlog_since.get_or_insert(now);
-        } else if now >= self.last_shed_at + grace {
-            self.backlog_since = None;
-        }
-        let is_overloaded = is_long && self.backlog_since.is_some_and(|since| now >= since + grace);
-        if is_overloaded { TARGET_DELAY } else { Duration::from_millis(MAX_QUERY_WAIT_MS) }
-    }
 }
 
-fn create_overloaded_error() -> CallError {
-    CallError::system(SystemCode::Overloaded, "too many queries are waiting on this node")
+fn refuse_job(job: Job, outbox: &mut Outbox) {
+    let error = CallError::system(SystemCode::Overloaded, "too many queries are waiting on this node");
+    job.request.work.refuse(error, outbox);
 }

@@ -1,42 +1,46 @@
-//! Runs queries, rooms' access rules and the checks of large mutations, each against one published version.
+//! Runs queries and rooms' access rules, each against one published version.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::link::{Authorization, LinkResponse};
+use curlew_protocol::link::{Authorization, Call, LinkResponse};
+use curlew_queue::Share;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
 use curlew_types::{Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAddress};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::call::check_call;
+use crate::call::{check_call, choose_share};
 use crate::failure_log::FailureLog;
-use crate::query_queue::{QueryJob, QueryQueue};
+use crate::query_queue::{Job, QueryQueue};
 use crate::room_access::{AccessJob, RuleEvaluator};
-use crate::router::{UncheckedCall, Verdict};
-use crate::{Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine};
+use crate::{
+    LinkId, Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine,
+};
 
 /// The request that a job answers.
 #[derive(Clone, Debug)]
-pub enum QueryWork {
+pub(crate) enum QueryWork {
     /// A link's `Call`.
     Call(ReplyAddress),
     /// A link's `Authorize`.
     Authorize(ReplyAddress),
     /// A link's `Access` check, whose results go back to the router.
     Access(AccessJob),
-    /// A link's `Call` of a mutation, which goes back to the router once it is checked.
-    Check(Box<UncheckedCall>),
 }
 
 impl QueryWork {
+    pub(crate) fn get_link(&self) -> LinkId {
+        let (Self::Call(address) | Self::Authorize(address) | Self::Access(AccessJob { address, .. })) = self;
+        address.link
+    }
+
     pub(crate) fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self {
             Self::Call(address) => outbox.refuse(address, error),
             Self::Authorize(address) => outbox.refuse_authorization(address, error),
             Self::Access(job) => job.refuse(&error, outbox),
-            Self::Check(unchecked) => outbox.refuse(unchecked.address, error),
         }
     }
 }
@@ -44,6 +48,7 @@ impl QueryWork {
 /// What to evaluate, and on which version.
 pub(crate) struct QueryRequest {
     pub work: QueryWork,
+    pub share: Share,
     pub version: Version,
     pub time_ms: u64,
     pub auth: Arc<Auth>,
@@ -52,58 +57,57 @@ pub(crate) struct QueryRequest {
     pub call: Option<(Arc<str>, Arguments)>,
 }
 
-/// The state machine that runs queries. Several share one queue, so the host passes one job at a time.
+/// The state machine that runs the jobs of a [`QueryQueue`], one in each step. Its input only wakes it.
 pub struct QueryWorker {
+    queue: QueryQueue,
     interpreter: SharedInterpreter,
     random: ChaCha8Rng,
     failure_log: FailureLog,
-    /// The last job, until the host passes a time that is later than its end.
-    last_job: Option<(QueryQueue, u64)>,
-    /// Whether the time that the host passes was read before the last job ran.
-    is_time_stale: bool,
+    /// The job that the next step runs, because the last one had outputs that must not wait for it.
+    next_job: Option<Job>,
+    /// The job that the last step ran, and its answer. The next step's time tells how long it took.
+    finished_job: Option<(Job, Option<LinkResponse>)>,
 }
 
 impl QueryWorker {
     /// Creates a worker. `seed` must be secret, and never be used again.
-    pub fn new(interpreter: SharedInterpreter, seed: [u8; 32]) -> Self {
+    pub fn new(queue: QueryQueue, interpreter: SharedInterpreter, seed: [u8; 32]) -> Self {
+        let random = ChaCha8Rng::from_seed(seed);
         Self {
+            queue,
             interpreter,
-            random: ChaCha8Rng::from_seed(seed),
+            random,
             failure_log: FailureLog::default(),
-            last_job: None,
-            is_time_stale: false,
+            next_job: None,
+            finished_job: None,
         }
     }
 
-    fn finish_last_job(&mut self, now: Now, outbox: &mut Outbox) {
-        if let Some((queue, id)) = self.last_job.take() {
-            queue.finish_job(now.monotonic, id, outbox);
-        }
-    }
-
-    fn run_job(&mut self, now: Duration, request: QueryRequest, outbox: &mut Outbox) {
-        let address = match request.work {
-            QueryWork::Call(address) | QueryWork::Authorize(address) => address,
-            QueryWork::Access(ref job) => {
+    /// Returns the answer for the job's link, unless it has put another output in `outbox`.
+    fn run_job(
+        &mut self,
+        now: Duration,
+        request: &QueryRequest,
+        outbox: &mut Outbox,
+    ) -> Option<LinkResponse> {
+        let mut interpreter = self.interpreter.borrow_mut();
+        let address = match &request.work {
+            QueryWork::Call(address) | QueryWork::Authorize(address) => *address,
+            QueryWork::Access(job) => {
                 let (version, time_ms, random) = (&request.version, request.time_ms, &mut self.random);
-                let results = self.interpreter.borrow_mut().run_with_shared_limit(|interpreter| {
+                let results = interpreter.run_with_shared_limit(|interpreter| {
                     job.run(RuleEvaluator { version, time_ms, interpreter, random }, &mut self.failure_log)
                 });
-                return match results {
+                match results {
                     Ok(results) => outbox.push(Output::Router(RouterInput::AccessChecked(results))),
                     Err(error) => job.refuse(&error, outbox),
-                };
-            }
-            QueryWork::Check(unchecked) => {
-                let verdict = Verdict::compute(request.version.catalog(), &unchecked.call);
-                return outbox.push(Output::Router(RouterInput::CallChecked(unchecked, verdict)));
+                }
+                return None;
             }
         };
-        let evaluate = |interpreter: &mut _| request.evaluate(interpreter, &mut self.random);
-        let evaluation = match self.interpreter.borrow_mut().run_with_shared_limit(evaluate) {
-            Ok(evaluation) => evaluation,
-            Err(error) => return request.work.refuse(error, outbox),
-        };
+        let evaluation =
+            interpreter.run_with_shared_limit(|interpreter| request.evaluate(interpreter, &mut self.random));
+        let evaluation = evaluation.map_err(|error| request.work.clone().refuse(error, outbox)).ok()?;
         for (room, error) in &evaluation.refused {
             self.failure_log.log_call_failure(request.time_ms, room, error);
         }
@@ -111,16 +115,29 @@ impl QueryWorker {
             self.failure_log.log_call_failure(request.time_ms, name, error);
         }
         outbox.record(Measurement::QueryFinished(address.call, now));
-        if matches!(request.work, QueryWork::Call(_)) {
+        Some(if matches!(request.work, QueryWork::Call(_)) {
             let result = evaluation.query_result.expect("a call has a query and no rooms");
-            outbox.reply(address, result, Some(evaluation.cursor));
+            outbox.create_reply(address, result, Some(evaluation.cursor))
         } else {
-            outbox.respond(address.link, LinkResponse::Authorized { id: address.id, result: Ok(evaluation) });
-        }
+            LinkResponse::Authorized { id: address.id, result: Ok(evaluation) }
+        })
     }
 }
 
 impl QueryRequest {
+    pub fn from_call(address: ReplyAddress, call: Call, version: Version, time_ms: u64) -> Self {
+        let (work, share) = (QueryWork::Call(address), choose_share(version.catalog(), &call));
+        Self {
+            work,
+            share,
+            version,
+            time_ms,
+            auth: call.auth,
+            rooms: Vec::new(),
+            call: Some((call.name, call.arguments)),
+        }
+    }
+
     fn evaluate(&self, interpreter: &mut Interpreter, random: &mut ChaCha8Rng) -> Authorization {
         let mut evaluator =
             RuleEvaluator { version: &self.version, time_ms: self.time_ms, interpreter, random };
@@ -147,21 +164,21 @@ impl QueryRequest {
 }
 
 impl StateMachine for QueryWorker {
-    type Input = QueryJob;
+    type Input = ();
 
-    fn handle_input(&mut self, now: Now, QueryJob(queue): QueryJob, outbox: &mut Outbox) {
-        self.finish_last_job(now, outbox);
-        if let Some((id, request)) = queue.start_job(now.monotonic, outbox) {
-            self.run_job(now.monotonic, request, outbox);
-            (self.last_job, self.is_time_stale) = (Some((queue, id)), true);
-        }
-    }
+    fn handle_input(&mut self, _now: Now, (): (), _outbox: &mut Outbox) {}
 
-    fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
-        if std::mem::take(&mut self.is_time_stale) {
-            return Some(now.monotonic);
+    fn run_step(&mut self, Now { monotonic: now, .. }: Now, outbox: &mut Outbox) -> Option<Duration> {
+        let job = self.next_job.take().or_else(|| {
+            let (finished_job, answer) = self.finished_job.take().unzip();
+            self.queue.exchange_job(now, finished_job.as_ref().zip(answer), outbox)
+        })?;
+        if outbox.is_empty() {
+            let answer = self.run_job(now, &job.request, outbox);
+            self.finished_job = Some((job, answer));
+        } else {
+            self.next_job = Some(job);
         }
-        self.finish_last_job(now, outbox);
-        None
+        Some(now)
     }
 }

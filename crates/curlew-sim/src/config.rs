@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_consensus::Timeouts;
-use curlew_replica::{AdmissionConfig, SpeculationConfig};
+use curlew_replica::SpeculationConfig;
 use curlew_state::StateConfig;
 use curlew_storage::{CheckpointConfig, WalConfig};
 use rand::Rng;
@@ -50,7 +50,7 @@ pub(crate) struct Config {
     pub state: StateConfig,
     /// The size limit that a node proposes if it starts now. Only scenarios lower it.
     pub max_data_bytes: u64,
-    pub admission: AdmissionConfig,
+    pub max_queued_mutations: usize,
     pub speculation: Option<SpeculationConfig>,
     pub heartbeat_interval: Duration,
     pub stall_timeout: Duration,
@@ -99,11 +99,7 @@ impl Config {
             },
             state: draw_state_config(random),
             max_data_bytes: u64::MAX,
-            admission: AdmissionConfig {
-                max_pending_mutations: random.draw_item(&[8, 1 << 15, 1 << 15]),
-                min_pending_mutations: random.draw_item(&[2, 64]),
-                max_inline_check_bytes: random.draw_item(&[0, 4 << 10]),
-            },
+            max_queued_mutations: random.draw_item(&[8, 1 << 15, 1 << 15]),
             speculation: random.random_bool(0.8).then(|| SpeculationConfig {
                 min_lead: Duration::from_micros(random.draw_item(&[0, 0, 0, 50])),
                 min_job_time: Duration::from_micros(random.draw_item(&[0, 0, 0, 100])),

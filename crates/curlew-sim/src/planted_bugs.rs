@@ -10,7 +10,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "skip-read-barrier",
         edits: &[(
-            "curlew-replica/src/router/requests.rs",
+            "curlew-replica/src/route.rs",
             "if passed_barrier || has_applied",
             "if passed_barrier || has_applied || after.is_none()",
         )],
@@ -18,7 +18,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "ignore-read-cursor",
         edits: &[(
-            "curlew-replica/src/router/requests.rs",
+            "curlew-replica/src/route.rs",
             "after.is_some_and(|after| after.position <= end.position)",
             "after.is_some()",
         )],
@@ -35,7 +35,7 @@ pub const BUGS: &[Bug] = &[
         name: "keep-overlay",
         edits: &[(
             "curlew-replica/src/executor/mod.rs",
-            "self.phase = permit.map_or(Phase::Stopped, Phase::Starting)",
+            "self.replace_phase(permit.map_or(Phase::Stopped, Phase::Starting), outbox);",
             "match (&mut self.phase, permit) {
                 (Phase::Running(pipeline), permit) => pipeline.permit = permit.unwrap_or(pipeline.permit),
                 (phase, permit) => *phase = permit.map_or(Phase::Stopped, Phase::Starting),
@@ -191,9 +191,21 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "refuse-forwarded-call",
         edits: &[(
-            "curlew-gateway/src/core/requests.rs",
-            "pending.may_have_run && cursor.is_none()",
+            "curlew-gateway/src/core/calls/mod.rs",
+            "pending.may_have_run && error.outcome != ErrorOutcome::Unknown",
             "false",
         )],
+    },
+    Bug {
+        name: "redirect-executed-call-as-not-run",
+        edits: &[(
+            "curlew-replica/src/router/replies.rs",
+            "outbox.redirect(executed.1.address, true)",
+            "outbox.redirect(executed.1.address, false)",
+        )],
+    },
+    Bug {
+        name: "serve-query-without-majority",
+        edits: &[("curlew-replica/src/link_receiver.rs", " if now <= available_until", "")],
     },
 ];

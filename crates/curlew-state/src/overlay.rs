@@ -287,6 +287,11 @@ impl Overlay {
         !self.unsent_batches.is_empty()
     }
 
+    /// Returns whether the next batch of [`Overlay::take_batch`] takes no further record.
+    pub fn has_full_batch(&self) -> bool {
+        self.unsent_batches.front().is_some_and(|batch| !batch.is_open)
+    }
+
     /// Returns the oldest batch that is not yet taken, and names it `id`, which no other batch may
     /// ever have. Several can be waiting. Each must be proposed, in order, or the overlay dropped.
     pub fn take_batch(&mut self, id: BatchId) -> Option<EncodedBatch> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, Payload, Seq, SessionId, SystemCode};
+use crate::{CallError, Payload, Seq, SessionId};
 
 /// The role that every access rule allows.
 pub const ADMIN_ROLE: &str = "admin";
@@ -54,9 +54,7 @@ impl Auth {
         get_revocation_time_ms: impl FnOnce(&str) -> Option<u64>,
     ) -> Result<(), CallError> {
         match self.subject.as_deref().and_then(get_revocation_time_ms) {
-            Some(time_ms) if self.get_issue_time_ms() <= time_ms => {
-                Err(CallError::system(SystemCode::TokenRevoked, "the token was revoked"))
-            }
+            Some(time_ms) if self.get_issue_time_ms() <= time_ms => Err(CallError::from_revocation()),
             _ => Ok(()),
         }
     }

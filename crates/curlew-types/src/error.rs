@@ -168,6 +168,11 @@ impl CallError {
         }
     }
 
+    /// Creates the refusal of a revoked token.
+    pub fn from_revocation() -> Self {
+        Self::system(SystemCode::TokenRevoked, "the token was revoked")
+    }
+
     /// Makes the refusal of one attempt say that another attempt of its call may have effects.
     pub fn into_unknown(self) -> Self {
         let message = format!("{}, and another attempt of this call may have committed", self.message);
@@ -194,6 +199,11 @@ impl CallError {
     pub fn system_code(&self) -> Option<SystemCode> {
         let is_system = self.source_kind == ErrorSource::System;
         SystemCode::ALL.iter().copied().find(|code| is_system && code.as_str() == &*self.code)
+    }
+
+    /// Returns whether the same request may succeed later without any change.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self.http_status(), 429 | 500..)
     }
 
     /// Returns the HTTP status of a response with this error.

@@ -89,18 +89,26 @@ pub const DEFAULT_MAX_CALLS_PER_S: u32 = 200_000;
 pub const DEFAULT_MAX_JOINS_PER_S: u32 = 50_000;
 /// The shares of a node that callers without a token have. They are few, because addresses are cheap.
 pub const ADDRESS_GROUP_COUNT: usize = 16;
-/// The mutations that await their outcome on one node.
-pub const MAX_PENDING_MUTATIONS: usize = 32_768;
+/// The mutations that wait for the leader's executor.
+pub const MAX_PENDING_MUTATIONS: usize = 131_072;
 /// The queries and joins that wait for one node's workers.
 pub const MAX_WAITING_QUERIES: usize = 65_536;
 /// The size of the arguments in each of those two queues.
 pub const MAX_PENDING_BYTES: usize = 64 * MIB;
 /// How long a query waits for a worker, which also bounds how long it pins its version.
 pub const MAX_QUERY_WAIT_MS: u64 = 2_000;
-/// How long a backlog lasts before it counts as overload.
+/// How long a mutation waits for the executor.
+pub const MAX_MUTATION_WAIT_MS: u64 = 5_000;
+/// How long a mutation waits on the leader for the previous one of its session.
+pub const MAX_PREVIOUS_WAIT_MS: u64 = 2_000;
+/// How long a gateway queues the calls of a procedure before it counts their backlog as overload.
 pub const OVERLOAD_GRACE_MS: u64 = 1_000;
-/// The time that an admitted call spends in queues during overload.
-pub const TARGET_QUEUE_DELAY_MS: u64 = 50;
+/// The time that an admitted call spends in a node's queue during overload, and again in its gateway's.
+pub const TARGET_QUEUE_DELAY_MS: u64 = 20;
+/// The waiting calls of one procedure that are not overload, however slow it is.
+pub const MIN_OVERLOAD_BACKLOG: usize = 32;
+/// The highest mean of the `retryAfterMs` of calls that are refused as excess.
+pub const MAX_RETRY_AFTER_MS: u64 = 1_000;
 
 /// The unkeyed tasks that are kept after their last attempt failed. A further one replaces the oldest.
 pub const MAX_FAILED_UNKEYED_TASKS: u32 = 10_000;

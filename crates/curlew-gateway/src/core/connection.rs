@@ -57,6 +57,10 @@ pub(super) struct Connection {
     pub history_state: HistoryState,
     pub operations: Option<Box<OperationQueue>>,
     pub call_count: u32,
+    /// When a call of it was last answered.
+    pub answered_at: Duration,
+    /// Whether its token is revoked, and it stays open only until its calls are answered.
+    pub is_revoked: bool,
     /// When it was opened until `hello` arrives, and then when it last sent anything.
     pub heard_at: Duration,
     /// Since when its socket has accepted no bytes.
@@ -139,6 +143,8 @@ impl Core {
             history_state: HistoryState::Idle,
             operations: None,
             call_count: 0,
+            answered_at: Duration::ZERO,
+            is_revoked: false,
             heard_at: now,
             stalled_since: None,
             progress_at: now,
@@ -340,7 +346,12 @@ impl Core {
 
     pub(super) fn close_if_drained(&mut self, id: ConnectionId) {
         let connection = &self.connections[id];
-        if connection.is_draining(self.now) && connection.call_count == 0 && connection.operations.is_none() {
+        if connection.call_count > 0 || connection.operations.is_some() {
+            return;
+        }
+        if connection.is_revoked {
+            self.close_with_error(id, CallError::from_revocation(), CloseCode::Policy);
+        } else if connection.is_draining(self.now) {
             self.disconnect(id, DisconnectReason::ShuttingDown);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, ServerFrame};
-use curlew_protocol::link::{Call, CallMode, LinkRequest};
+use curlew_protocol::link::{Call, CallMode};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -13,7 +13,6 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::connection::Phase;
 use super::operations::{Operation, OperationKind};
 use super::output::DisconnectReason;
-use super::requests::Requester;
 use super::schedule::Priority;
 use super::{ConnectionId, Core};
 use crate::rate_limits::{Caller, RequestClass};
@@ -86,7 +85,9 @@ impl Core {
         if connection.phase != Phase::AwaitingHello {
             connection.heard_at = self.now;
         }
-        connection.phase != Phase::Closing && connection.format != Format::EventStream
+        connection.phase != Phase::Closing
+            && connection.format != Format::EventStream
+            && !connection.is_revoked
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message<'_>) {
@@ -236,21 +237,17 @@ impl Core {
         arguments: Arguments,
         mode: CallMode,
     ) {
-        let result = validate_procedure_name(&name).and_then(|()| {
-            self.admit_request(id)?;
-            self.count_request(id, RequestClass::Call)?;
-            let call = Call { auth: self.connections[id].identity.auth.clone(), name, arguments, mode };
-            let request_id = self.requests.allocate_id();
-            self.submit_request(
-                request_id,
-                LinkRequest::Call { id: request_id, call },
-                Requester::Frame(id, frame_id),
-            )
-        });
-        match result {
-            Ok(()) => self.connections[id].call_count += 1,
-            Err(error) => self.send_reply(id, frame_id, Err(error), None),
+        let auth = Arc::clone(&self.connections[id].identity.auth);
+        let mut call = Call { auth, name, arguments, mode, refusal: None };
+        if let Err(error) = validate_procedure_name(&call.name) {
+            if matches!(call.mode, CallMode::Query { .. }) {
+                return self.send_reply(id, frame_id, Err(error), None);
+            }
+            (call.name, call.refusal) = (Arc::default(), Some(Box::new(error)));
         }
+        let admission = self.admit_request(id).and_then(|()| self.count_request(id, RequestClass::Call));
+        self.connections[id].call_count += 1;
+        self.submit_call(call, Some((id, frame_id)), admission);
     }
 
     pub(super) fn count_request(&self, id: ConnectionId, class: RequestClass) -> Result<(), CallError> {

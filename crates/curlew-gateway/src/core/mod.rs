@@ -10,15 +10,18 @@ mod access;
 mod admin;
 mod batch;
 mod byte_queue;
+mod calls;
 mod connection;
 mod delivery;
 mod frames;
 mod grants;
 mod history;
+mod leader;
 mod logins;
 mod moderation;
 mod operations;
 mod output;
+mod replies;
 mod requests;
 mod revocations;
 mod room_buffer;
@@ -39,10 +42,12 @@ use slotmap::{SlotMap, new_key_type};
 
 use self::admin::AdminLink;
 use self::batch::Batch;
+use self::calls::CallTable;
 use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
 use self::grants::Grants;
 use self::history::HistoryQueue;
+use self::leader::LeaderLinks;
 use self::logins::Logins;
 use self::moderation::Moderation;
 pub(crate) use self::output::DisconnectReason;
@@ -103,6 +108,8 @@ pub struct Core {
     /// epoch starts. It outlives a link.
     frontier: Option<Cursor>,
     requests: RequestTable,
+    leader_links: LeaderLinks,
+    calls: CallTable,
     moderation: Moderation,
     /// The rooms of each unanswered `Subscribe`.
     subscriptions: BTreeMap<RequestId, Vec<RoomKey>>,
@@ -147,6 +154,8 @@ impl Core {
             has_refused_listeners: false,
             frontier: None,
             requests: RequestTable::default(),
+            leader_links: LeaderLinks::default(),
+            calls: CallTable::default(),
             moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
             admin_links: BTreeMap::new(),
@@ -186,8 +195,29 @@ impl Core {
         if self.admin_links.contains_key(&link) {
             return self.handle_admin_response(link, response);
         }
-        self.upstream.record_activity(now, link);
+        let is_leader_link = self.leader_links.record_activity(now, link);
+        if !is_leader_link && !self.upstream.record_activity(now, link) {
+            return;
+        }
+        if let LinkResponse::Status(status) = &response {
+            self.calls.set_link_interval(link, Duration::from_micros(status.batch_interval_us.into()));
+        }
         match response {
+            LinkResponse::Reply { id, result, cursor, queue_delay_us } => {
+                let queue_delay = Duration::from_micros(queue_delay_us.into());
+                if let Some(latency) = self.calls.handle_reply(now, (link, id), (result, cursor), queue_delay)
+                {
+                    self.moderation.record_latency(latency);
+                }
+                self.deliver_answers();
+            }
+            LinkResponse::Redirect { id, may_have_run } => {
+                self.calls.handle_redirect(now, link, id, may_have_run)
+            }
+            LinkResponse::Status(status) if is_leader_link => {
+                self.leader_links.handle_status(link, status);
+                self.update_upstream();
+            }
             LinkResponse::Status(status) => {
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
                 if self.stream_link == Some(link) {
@@ -209,7 +239,6 @@ impl Core {
                 }
             }
             LinkResponse::Subscribed { id } => self.handle_subscribed(id),
-            LinkResponse::Reply { id, result, cursor } => self.handle_reply(id, result, cursor),
             LinkResponse::Authorized { id, result } => {
                 if !result.as_ref().is_err_and(|error| self.hold_for_next_node(id, error))
                     && let Some(Requester::Operation(connection)) = self.requests.complete(id)
@@ -229,6 +258,7 @@ impl Core {
         self.now = now;
         self.fail_admin_request(link);
         self.upstream.close_link(now, link, &mut self.outputs);
+        self.leader_links.close_link(now, link, &mut self.outputs);
         self.next_tick_at = self.next_tick_at.min(now + TICK_INTERVAL);
         self.update_upstream();
     }
@@ -243,13 +273,15 @@ impl Core {
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_upstream();
-            if self.upstream.is_healthy(now) {
+            if self.upstream.is_healthy(now) && self.leader_links.get_leader_id().is_some() {
                 self.next_tick_at = now + HEALTHY_TICK_INTERVAL;
             }
             self.expire_requests();
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);
         }
+        self.calls.advance(now);
+        self.deliver_answers();
         self.fire_timers();
     }
 
@@ -259,12 +291,16 @@ impl Core {
         let check_time = self.grants.get_next_request_time().filter(|_| self.is_streaming);
         let times =
             [first_timer, check_time, self.flush_queue.get_next_time(self.now), self.get_next_history_time()];
-        times.into_iter().flatten().fold(self.next_tick_at, Duration::min)
+        times
+            .into_iter()
+            .flatten()
+            .chain(self.calls.get_next_time(self.now))
+            .fold(self.next_tick_at, Duration::min)
     }
 
     /// Returns the least time that the caller should leave between two batches of inputs, to save CPU.
     pub fn get_moderation_interval(&self) -> Duration {
-        self.moderation.get_interval(self.requests.count_pending())
+        self.moderation.get_interval(self.requests.count_pending() + self.calls.get_size().0)
     }
 
     /// Returns the next action for the caller.
@@ -272,13 +308,16 @@ impl Core {
         self.outputs.pop().or_else(|| {
             self.unsubscribe_released_rooms();
             self.send_access_requests();
-            self.upstream.take_outgoing()
+            self.upstream.take_outgoing().or_else(|| self.take_call_batch())
         })
     }
 
     /// Returns whether the shard has no connection and no unanswered request.
     pub fn is_idle(&self) -> bool {
-        self.connections.is_empty() && self.requests.is_empty() && self.admin_links.is_empty()
+        self.connections.is_empty()
+            && self.requests.is_empty()
+            && self.calls.get_size().0 == 0
+            && self.admin_links.is_empty()
     }
 
     /// Returns the body of `GET /v1/status`: the embedding node's, or a standalone gateway's own.
@@ -334,6 +373,7 @@ impl Core {
         if self.is_forwarding && !was_forwarding {
             self.forward_held_requests();
         }
+        self.update_routes();
         let listener_refusal = self.upstream.get_listener_refusal(self.now).filter(|_| !self.is_forwarding);
         if let Some(reason) = listener_refusal.filter(|_| !self.has_refused_listeners) {
             self.disconnect_all(reason);

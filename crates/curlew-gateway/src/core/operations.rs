@@ -367,7 +367,7 @@ impl Core {
 
     fn refuse_operation(&mut self, id: ConnectionId, kind: &OperationKind, error: CallError) {
         let is_event_stream = self.connections[id].format == Format::EventStream;
-        let is_temporary = error.http_status() == 429 || error.http_status() >= 500;
+        let is_temporary = error.is_temporary();
         match *kind {
             // The worker was abandoned without a verdict, and a reply would make the client drop every room.
             OperationKind::Resume { .. } if error.system_code() == Some(SystemCode::TimeLimitExceeded) => {

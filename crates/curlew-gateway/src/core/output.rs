@@ -65,6 +65,8 @@ pub enum Output {
 pub(super) struct OutputQueue {
     outputs: VecDeque<Output>,
     link_count: u64,
+    /// The closed links whose calls have yet to be recalled.
+    pub closed_links: Vec<LinkId>,
 }
 
 impl OutputQueue {
@@ -81,6 +83,11 @@ impl OutputQueue {
         let link = LinkId(self.link_count);
         self.push(Output::Connect { link, target });
         link
+    }
+
+    pub fn close_link(&mut self, link: LinkId) {
+        self.closed_links.push(link);
+        self.push(Output::Disconnect { link });
     }
 }
 

@@ -52,7 +52,14 @@ impl Core {
                 bytes.len()
             });
             self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(&output));
-            self.close_with_error(id, error, CloseCode::Policy);
+            // The leader's answer to the call that caused the revocation may still be on its way.
+            let connection = &mut self.connections[id];
+            if connection.phase == Phase::Open && connection.call_count > 0 {
+                connection.is_revoked = true;
+                self.release_rooms(id);
+            } else {
+                self.close_with_error(id, error, CloseCode::Policy);
+            }
         }
     }
 }

@@ -64,8 +64,8 @@ impl Core {
             stalled_count: self.statistics.stalled_count,
             room_count,
             history_reader_count: self.history.count_readers(),
-            request_count: self.requests.count_pending(),
-            request_bytes: self.requests.get_size_bytes(),
+            request_count: self.requests.count_pending() + self.calls.get_size().0,
+            request_bytes: self.requests.get_size_bytes() + self.calls.get_size().1,
             outbox_bytes: self.outbox_bytes,
             room_buffer_bytes,
         };

@@ -1,29 +1,31 @@
 //! Chooses the node that serves a shard, and decides when the shard must refuse its clients.
 //!
-//! One link is *active*: it carries the calls and the event stream. While it is unhealthy, the shard
+//! One link is *active*: it carries the queries and the event stream. While it is unhealthy, the shard
 //! opens a link to every other candidate, reads their statuses, and activates a healthy one. It returns
 //! to its first candidate once that is ready, or else all shards would gather on the nodes that were up first.
+//! A standalone gateway passes over the leader, which has the most other work, and whose death then moves no stream.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkStatus, UnavailableReason};
-use curlew_types::Seq;
+use curlew_protocol::link::{LinkRequest, LinkStatus, MemberStatus, Role, UnavailableReason};
+use curlew_types::{Epoch, NodeName, Seq};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::leader::ClusterView;
 use super::output::{DisconnectReason, LinkId, Output, OutputQueue};
 use crate::{LinkTarget, Topology};
 
 /// A link that is silent for this long is unhealthy: it has missed two statuses.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A link that is silent for this long is closed, because its socket may be half-open.
-const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node lags if it has not applied what another member reported this long ago.
 const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 /// The delay before a closed link is opened again.
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// How long a candidate that is still connecting keeps its precedence over later ones.
 const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long a shard's first candidate must stay ready before the shard returns to it.
@@ -38,6 +40,8 @@ struct Candidate {
     target: LinkTarget,
     /// Whether it comes from the configuration rather than from a node's member list.
     is_configured: bool,
+    /// The name in its last status. A configured address need not be the one in the member list.
+    name: Option<NodeName>,
     link: Option<Link>,
     reconnect_at: Duration,
 }
@@ -104,7 +108,7 @@ impl Upstream {
         };
         targets.shuffle(rng);
         let create_candidate =
-            |target| Candidate { target, is_configured: true, link: None, reconnect_at: now };
+            |target| Candidate { target, is_configured: true, name: None, link: None, reconnect_at: now };
         Self {
             candidates: targets.into_iter().map(create_candidate).collect(),
             active: None,
@@ -137,6 +141,26 @@ impl Upstream {
     pub fn get_cluster_time_ms(&self, now: Duration) -> u64 {
         let (time_ms, received_at) = self.cluster_time;
         time_ms + now.saturating_sub(received_at).as_millis() as u64
+    }
+
+    /// Returns the cluster time that a node last reported. Unlike an estimate, it does not advance in a pause.
+    pub fn get_reported_time_ms(&self) -> u64 {
+        self.cluster_time.0
+    }
+
+    pub fn describe_cluster(&self, now: Duration, epoch: Option<Epoch>) -> ClusterView<'_> {
+        let serving_node = self.candidates.iter().find_map(|candidate| {
+            let link = candidate
+                .link
+                .as_ref()
+                .filter(|link| self.active == Some(link.id) && link.is_serving(now))?;
+            Some((&candidate.target, link.status.as_deref()?))
+        });
+        ClusterView {
+            targets: self.candidates.iter().map(|candidate| &candidate.target).collect(),
+            serving_node,
+            epoch,
+        }
     }
 
     /// Returns the node for an admin request: the embedding one, or else the best one that answers.
@@ -184,12 +208,7 @@ impl Upstream {
     }
 
     /// Queues `request` on the active link. Without one it is dropped: activation resends the state.
-    pub fn send(&mut self, mut request: LinkRequest) {
-        if let LinkRequest::Call { call: Call { mode: CallMode::Any { sent_ms, .. }, .. }, .. } = &mut request
-            && let Some(status) = self.get_active_status()
-        {
-            *sent_ms = status.time_ms;
-        }
+    pub fn send(&mut self, request: LinkRequest) {
         if self.active.is_some() {
             self.outgoing.push(request);
         }
@@ -200,10 +219,10 @@ impl Upstream {
         Some(Output::Send { link, requests: std::mem::take(&mut self.outgoing) })
     }
 
-    pub fn record_activity(&mut self, now: Duration, id: LinkId) {
-        if let Some(link) = self.find_candidate(id).and_then(|candidate| candidate.link.as_mut()) {
-            link.heard_at = now;
-        }
+    /// Notes that link `id` has delivered a message, and returns whether it is a candidate's.
+    pub fn record_activity(&mut self, now: Duration, id: LinkId) -> bool {
+        let link = self.find_candidate(id).and_then(|candidate| candidate.link.as_mut());
+        link.map(|link| link.heard_at = now).is_some()
     }
 
     pub fn handle_status(
@@ -235,7 +254,8 @@ impl Upstream {
         if is_active || (is_local && self.active.is_none()) {
             self.update_members(now, &status, rng, outputs);
         }
-        if let Some(link) = self.find_candidate(id).and_then(|candidate| candidate.link.as_mut()) {
+        if let Some(Candidate { link: Some(link), name, .. }) = self.find_candidate(id) {
+            *name = Some(status.node.name.clone());
             link.record_status(now, status);
         }
     }
@@ -261,7 +281,7 @@ impl Upstream {
             let is_active = link_id.is_some() && link_id == self.active;
             let is_kept = candidate.is_configured || is_active || targets.contains(&candidate.target);
             if let Some(link) = link_id.filter(|_| !is_kept) {
-                outputs.push(Output::Disconnect { link });
+                outputs.close_link(link);
             }
             is_kept
         });
@@ -269,8 +289,10 @@ impl Upstream {
         let configured_count = self.candidates.iter().filter(|candidate| candidate.is_configured).count();
         for target in targets {
             let index = rng.random_range(configured_count..=self.candidates.len());
-            self.candidates
-                .insert(index, Candidate { target, is_configured: false, link: None, reconnect_at: now });
+            self.candidates.insert(
+                index,
+                Candidate { target, is_configured: false, name: None, link: None, reconnect_at: now },
+            );
         }
     }
 
@@ -279,7 +301,7 @@ impl Upstream {
         let Some(candidate) = self.find_candidate(id) else { return };
         candidate.link = None;
         candidate.reconnect_at = now + RECONNECT_DELAY;
-        outputs.push(Output::Disconnect { link: id });
+        outputs.close_link(id);
         if self.active == Some(id) {
             self.active = None;
             self.outgoing.clear();
@@ -295,10 +317,10 @@ impl Upstream {
             }
             self.active = Some(replacement);
         }
-        let is_healthy = self.is_healthy(now);
+        let (is_healthy, home_index) = (self.is_healthy(now), self.find_home_index());
         for index in 0..self.candidates.len() {
             let candidate = &mut self.candidates[index];
-            let is_needed = !is_healthy || index == 0;
+            let is_needed = !is_healthy || Some(index) == home_index;
             match &candidate.link {
                 Some(link) => {
                     let is_unused = !is_needed && self.active != Some(link.id);
@@ -322,10 +344,28 @@ impl Upstream {
         }
     }
 
+    /// Returns the candidate that the shard returns to: the first, unless that leads or is down.
+    fn find_home_index(&self) -> Option<usize> {
+        let Some((status, _)) = self.reported_status.as_ref().filter(|_| !self.is_embedded()) else {
+            return (!self.candidates.is_empty()).then_some(0);
+        };
+        let is_suitable = |candidate: &Candidate| {
+            let is_candidate = |member: &&MemberStatus| match &candidate.name {
+                Some(name) => member.name == *name,
+                None => {
+                    matches!(&candidate.target, LinkTarget::Remote(address) if **address == member.peer_address)
+                }
+            };
+            let member = status.node.members.iter().find(is_candidate);
+            member.is_none_or(|member| member.ready && member.role != Some(Role::Leader))
+        };
+        self.candidates.iter().position(is_suitable)
+    }
+
     fn choose_replacement(&self, now: Duration) -> Option<LinkId> {
         let serving_link = self.get_active_link().filter(|link| link.is_serving(now));
         if serving_link.is_some_and(|link| !link.is_lagging) {
-            let first_link = self.candidates.first()?.link.as_ref()?;
+            let first_link = self.candidates[self.find_home_index()?].link.as_ref()?;
             let is_stable = first_link.ready_since.is_some_and(|since| now >= since + RETURN_DELAY);
             let is_better = is_stable && first_link.is_healthy(now) && self.active != Some(first_link.id);
             return is_better.then_some(first_link.id);

@@ -8,7 +8,7 @@ use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
-use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Payload, SystemCode};
+use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Epoch, Payload, SystemCode};
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode};
@@ -23,10 +23,11 @@ use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
 use crate::core::DisconnectReason;
 use crate::core::EventStreamRequest;
+use crate::fingerprint::compute_fingerprint;
 use crate::query_string::EventStreamQuery;
 use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
-use crate::token::{Identity, create_invalid_token_error, read_unix_time_ms};
+use crate::token::{Identity, create_invalid_token_error, read_unix_time_ms, report_unchecked_expiry};
 use crate::validation::{
     create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
 };
@@ -159,21 +160,36 @@ impl Router {
         headers: &HeaderMap,
         query_token: Option<&str>,
     ) -> Result<Identity, CallError> {
-        let token = match headers.get("authorization") {
-            Some(value) => match value.to_str().ok().and_then(|text| text.split_once(' ')) {
-                Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Some(token.trim()),
-                _ => {
-                    return Err(create_invalid_token_error(
-                        "the Authorization header must be `Bearer TOKEN`",
-                    ));
-                }
-            },
-            None => query_token,
-        };
+        let token = read_bearer_token(headers)?.or(query_token);
         let Some(token) = token else { return Ok(Identity::create_anonymous(client.address)) };
         match self.tokens.verify_locally(token, read_unix_time_ms(), true) {
             Some(result) => result,
             None => self.token_workers.verify_token(token).await,
+        }
+    }
+
+    /// Authenticates a call. One with a key and an expired token may be the retry of a call that committed,
+    /// so its refusal is returned for the leader to complete.
+    async fn authenticate_caller(
+        &self,
+        client: Client,
+        headers: &HeaderMap,
+    ) -> Result<(Arc<Auth>, Option<Box<CallError>>), CallError> {
+        let error = match self.authenticate(client, headers, None).await {
+            Ok(identity) => return Ok((identity.auth, None)),
+            Err(error) => error,
+        };
+        if error.system_code() != Some(SystemCode::TokenExpired) || !headers.contains_key("Idempotency-Key") {
+            return Err(error);
+        }
+        let (tokens, token) =
+            (self.tokens.clone(), read_bearer_token(headers)?.unwrap_or_default().to_owned());
+        match tokio::task::spawn_blocking(move || tokens.identify_expired(&token)).await {
+            // An expired token grants nothing, not even an admin's exemption from the limits.
+            Ok(Some(Identity { auth, .. })) => {
+                Ok((Arc::new(Auth { roles: Vec::new(), ..Auth::clone(&auth) }), Some(Box::new(error))))
+            }
+            _ => Err(report_unchecked_expiry(error)),
         }
     }
 
@@ -231,9 +247,8 @@ impl Router {
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
-        let auth = self.authenticate(client, &head.headers, None).await?.auth;
-        let counted_at_ms = read_unix_time_ms();
-        self.rate_limits.count_request(counted_at_ms, &auth, client.address, RequestClass::Call)?;
+        let (auth, refusal) = self.authenticate_caller(client, &head.headers).await?;
+        self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call)?;
         let is_admin = auth.is_admin();
         let name =
             percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
@@ -257,14 +272,12 @@ impl Router {
                 .map_err(|error| create_malformed_error(format!("cannot read the body as JSON: {error}")))?,
         };
         drop(body);
+        let fingerprint = compute_fingerprint(&call_id, &name, &payload);
         let arguments = Arguments { payload, dialect: Dialect::Json };
-        let mode = CallMode::Any { call_id, after, sent_ms: 0 };
-        let call = Call { auth: auth.clone(), name: name.into(), arguments, mode };
+        let mode = CallMode::Any { call_id, fingerprint, after, epoch: Epoch::default(), sent_ms: 0 };
+        let call = Call { auth, name: name.into(), arguments, mode, refusal };
         let (result, cursor) =
             self.get_mailbox(client).request(|responder| ShardMessage::Call(call, responder)).await;
-        if let Err(error) = &result {
-            self.rate_limits.refund_shed_call(counted_at_ms, &auth, client.address, error);
-        }
         Ok(create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin))
     }
 
@@ -357,6 +370,14 @@ impl Router {
             after,
             marks_record_ends,
         })))
+    }
+}
+
+fn read_bearer_token(headers: &HeaderMap) -> Result<Option<&str>, CallError> {
+    let Some(value) = headers.get("authorization") else { return Ok(None) };
+    match value.to_str().ok().and_then(|text| text.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(Some(token.trim())),
+        _ => Err(create_invalid_token_error("the Authorization header must be `Bearer TOKEN`")),
     }
 }
 

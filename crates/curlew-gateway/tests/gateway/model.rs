@@ -92,6 +92,14 @@ impl Cluster {
         Seq(self.records.len() as u64)
     }
 
+    /// The first node that works leads.
+    fn get_role(&self, node: usize) -> Role {
+        let is_working = |node: &Node| {
+            !node.is_down && !node.is_silent && node.unavailable.is_none() && node.stopped_at.is_none()
+        };
+        if self.nodes.iter().position(is_working) == Some(node) { Role::Leader } else { Role::Follower }
+    }
+
     fn get_applied_seq(&self, node: usize) -> Seq {
         self.nodes[node].stopped_at.unwrap_or(self.get_last_seq())
     }
@@ -154,15 +162,17 @@ impl Cluster {
             name: format!("n{index}").into(),
             peer_address: index.to_string(),
             voter: true,
-            role: Some(Role::Follower),
+            role: Some(self.get_role(index)),
             applied_seq: Some(self.get_applied_seq(index)),
             ready: self.nodes[index].unavailable.is_none(),
         };
         let MemberStatus { name, ready, .. } = create_member(node);
         let status = NodeStatus {
             name,
-            role: Role::Follower,
-            leader: None,
+            role: self.get_role(node),
+            leader: (0..CLUSTER_SIZE)
+                .find(|&index| self.get_role(index) == Role::Leader)
+                .map(|index| create_member(index).name),
             term: 1,
             epoch: self.epoch,
             applied_seq: self.get_applied_seq(node),
@@ -170,7 +180,12 @@ impl Cluster {
             detail: None,
             members: (0..CLUSTER_SIZE).map(create_member).collect(),
         };
-        LinkStatus { unavailable: self.nodes[node].unavailable, time_ms: 1_000, node: status }
+        LinkStatus {
+            unavailable: self.nodes[node].unavailable,
+            time_ms: 1_000,
+            batch_interval_us: 0,
+            node: status,
+        }
     }
 }
 
@@ -225,6 +240,7 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
+            LinkRequest::RelayToLeader => {}
             LinkRequest::CheckRevocation { id, .. } => {
                 self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
             }
@@ -254,11 +270,18 @@ impl NodeLink {
                     if &*call.name != "readSeq" =>
                 {
                     assert!(!matches!(call.mode, CallMode::Any { sent_ms: ..1_000, .. }), "no cluster time");
-                    let node = &cluster.nodes[self.node];
-                    let refusal = node.unavailable.map(|_| SystemCode::Unavailable);
-                    if let Some(code) = refusal.or(node.is_overloaded.then_some(SystemCode::Overloaded)) {
-                        let result = Err(CallError::system(code, "the node refuses the call"));
-                        return self.responses.push(LinkResponse::Reply { id, result, cursor: None });
+                    if cluster.get_role(self.node) != Role::Leader {
+                        return self.responses.push(LinkResponse::Redirect { id, may_have_run: false });
+                    }
+                    if cluster.nodes[self.node].is_overloaded {
+                        let result =
+                            Err(CallError::system(SystemCode::Overloaded, "the node refuses the call"));
+                        return self.responses.push(LinkResponse::Reply {
+                            id,
+                            result,
+                            cursor: None,
+                            queue_delay_us: 0,
+                        });
                     }
                     let (_, cursor) = cluster.run_mutation(call_id, call);
                     self.waiting.push((request, cursor.position.seq));
@@ -335,7 +358,12 @@ impl NodeLink {
                     CallMode::Query { .. } => None,
                 }
                 .map_or((query_result, version), Clone::clone);
-                self.responses.push(LinkResponse::Reply { id, result, cursor: Some(cursor) });
+                self.responses.push(LinkResponse::Reply {
+                    id,
+                    result,
+                    cursor: Some(cursor),
+                    queue_delay_us: 0,
+                });
             }
             other => unreachable!("{other:?} does not wait"),
         }

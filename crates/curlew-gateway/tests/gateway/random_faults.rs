@@ -123,7 +123,8 @@ fn check_recovery(simulation: &mut Simulation, has_heartbeats: bool) {
     simulation.run_for_ms(100);
     assert!(simulation.core.is_idle());
     assert!(simulation.get_streaming_link().unwrap().rooms.is_empty(), "a subscription has leaked");
-    assert_eq!(simulation.get_link_count(), 1);
+    // One carries the stream, and each node has one for mutations.
+    assert_eq!(simulation.get_link_count(), 4);
 }
 
 fn check_replies(simulation: &Simulation, can_expire_history: bool) {

@@ -200,12 +200,12 @@ fn gateway_leaves_a_faulty_node_within_500_ms_unnoticed_and_returns() {
         simulation.cluster.nodes[0] = Node::default();
         commit_records(&mut simulation, &["a"]);
         check_transcript(&mut simulation, 1_000, &["a 3"]);
-        assert_eq!((get_streaming_node(&simulation), simulation.get_link_count()), (Some(0), 1));
+        assert_eq!((get_streaming_node(&simulation), simulation.get_link_count()), (Some(0), 4));
     }
 }
 
 #[test]
-fn standalone_gateways_spread_over_the_nodes_although_one_was_ready_first() {
+fn standalone_gateways_spread_over_the_followers_although_the_leader_was_ready_first() {
     let mut nodes = std::collections::BTreeSet::new();
     for seed in 0..40 {
         let mut simulation = Simulation::new(create_config(create_standalone_topology()), seed);
@@ -218,10 +218,10 @@ fn standalone_gateways_spread_over_the_nodes_although_one_was_ready_first() {
         simulation.cluster.nodes.fill_with(Node::default);
         commit_records(&mut simulation, &["a"]);
         check_transcript(&mut simulation, 1_000, &["a 1"]);
-        assert_eq!(simulation.get_link_count(), 1);
+        assert_eq!(simulation.get_link_count(), 2, "one link for the stream, and one to the leader");
         nodes.extend(get_streaming_node(&simulation));
     }
-    assert_eq!(nodes, [0, 1, 2].into());
+    assert_eq!(nodes, [1, 2].into());
 }
 
 #[test]
@@ -266,8 +266,15 @@ fn forwarded_mutation_is_unknown_and_a_held_one_is_not_executed() {
     let mut simulation = start_default_simulation();
     let start_http_call = |simulation: &mut Simulation, number| {
         let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
-        let mode = CallMode::Any { call_id: CallId::Generated(number), after: None, sent_ms: 0 };
-        let call = Call { auth: Arc::new(Auth::ANONYMOUS), name: "emit".into(), arguments, mode };
+        let mode = CallMode::Any {
+            call_id: CallId::Generated(number),
+            after: None,
+            fingerprint: 0,
+            epoch: Epoch::default(),
+            sent_ms: 0,
+        };
+        let call =
+            Call { auth: Arc::new(Auth::ANONYMOUS), name: "emit".into(), arguments, mode, refusal: None };
         simulation.core.start_call(simulation.now, call);
         simulation.run_for_ms(10);
     };

@@ -37,15 +37,18 @@ pub enum Purpose {
     RestrictedLink,
     /// The tokens that such a gateway needs verified.
     TokenChecks,
+    /// A gateway's link that another node relays.
+    RelayedLink,
 }
 
 impl Purpose {
-    pub(super) const ALL: [Self; 5] = [
+    pub(super) const ALL: [Self; 6] = [
         Self::Peer(Lane::Control),
         Self::Peer(Lane::Bulk),
         Self::GatewayLink,
         Self::RestrictedLink,
         Self::TokenChecks,
+        Self::RelayedLink,
     ];
 
     /// Returns the last byte of the dialer's preamble.
@@ -56,13 +59,14 @@ impl Purpose {
             Self::GatewayLink => 3,
             Self::RestrictedLink => 4,
             Self::TokenChecks => 5,
+            Self::RelayedLink => 6,
         }
     }
 
     /// Returns the keys that `secret` accepts for this purpose. A dialer uses the first.
     pub(super) fn derive_keys(self, secret: &ClusterSecret) -> Vec<[u8; 32]> {
         match self {
-            Self::Peer(_) => secret.derive_accepted_keys("peer connection"),
+            Self::Peer(_) | Self::RelayedLink => secret.derive_accepted_keys("peer connection"),
             Self::GatewayLink => secret.derive_accepted_keys("gateway link"),
             Self::RestrictedLink | Self::TokenChecks => {
                 secret.to_gateway_credential().derive_accepted_keys("restricted gateway")

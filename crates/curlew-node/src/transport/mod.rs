@@ -82,6 +82,11 @@ pub fn dial_token_checks(config: &TransportConfig, address: &str) -> Result<Conn
     Connection::start(config, handshake::dial(config, address, Purpose::TokenChecks, None)?)
 }
 
+/// Like [`dial_gateway_link`], for a connection of [`Purpose::RelayedLink`].
+pub fn dial_relayed_link(config: &TransportConfig, address: &str) -> Result<Connection, TransportError> {
+    Connection::start(config, handshake::dial(config, address, Purpose::RelayedLink, None)?)
+}
+
 fn spawn_thread(
     name: &str,
     run: impl FnOnce() + Send + 'static,

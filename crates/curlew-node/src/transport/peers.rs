@@ -24,7 +24,7 @@ const MAX_DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Each lane has its own connection and queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Raft messages and forwarded calls.
+    /// Raft messages and reports.
     Control,
     /// Checkpoint transfers, which must not delay `Control`.
     Bulk,
@@ -83,6 +83,11 @@ struct Route {
 }
 
 impl PeerTransport {
+    /// Returns the configuration that it was started with.
+    pub fn get_config(&self) -> &TransportConfig {
+        &self.shared.config
+    }
+
     /// Starts accepting peers and gateway links on `socket`.
     pub fn start(
         config: TransportConfig,

@@ -3,7 +3,6 @@
 
 mod checkpoints;
 mod log_reader;
-mod rounds;
 mod stall;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,7 +19,6 @@ use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
-use self::rounds::RoundPacer;
 use self::stall::StallDetector;
 use crate::checkpointer::VerifiedBackup;
 use crate::executor::Permit;
@@ -108,7 +106,6 @@ pub struct Driver {
     /// `--peers`, which overrides the membership's addresses for gateways as it does for peer connections.
     configured_addresses: BTreeMap<NodeName, String>,
     execution: Option<Execution>,
-    rounds: RoundPacer,
     stall_detector: StallDetector,
     permit_count: u32,
     admin_requests: HashMap<u64, ReplyAddress>,
@@ -142,7 +139,6 @@ impl Driver {
             checkpoints: CheckpointScheduler::new(latest, config, 75 + seed % 26),
             configured_addresses: config.peers.clone(),
             execution: None,
-            rounds: RoundPacer::new(config.round_interval),
             stall_detector: StallDetector::default(),
             permit_count: 0,
             admin_requests: HashMap::new(),
@@ -158,19 +154,7 @@ impl Driver {
         self.consensus.get_status()
     }
 
-    fn start_round(&mut self, now: Duration) {
-        let start_index = self.execution.as_ref().map_or(LogIndex(0), |execution| execution.last_index);
-        for (generation, batch) in self.rounds.start_round(now) {
-            self.propose(generation, batch);
-        }
-        if let Some(execution) =
-            self.execution.as_mut().filter(|execution| execution.last_index > start_index)
-        {
-            execution.timed_round.get_or_insert((execution.last_index, now));
-        }
-    }
-
-    fn propose(&mut self, generation: u32, batch: Bytes) {
+    fn propose(&mut self, now: Duration, generation: u32, batch: Bytes) {
         // A batch of an ended permit was executed on records that may never commit.
         let Some(execution) = self.execution.as_mut().filter(|current| current.generation == generation)
         else {
@@ -184,6 +168,7 @@ impl Driver {
             self.consensus.propose(id.term, execution.writable.generation, Batch::compress(batch))
         {
             execution.last_index = index;
+            execution.timed_round.get_or_insert((index, now));
         }
     }
 
@@ -325,13 +310,8 @@ impl StateMachine for Driver {
         match input {
             DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
             DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
-            DriverInput::Propose { generation, batch } => {
-                let commit_index = consensus.get_status().commit_index;
-                let is_uncommitted = |execution: &Execution| execution.last_index > commit_index;
-                self.rounds.add_batch(generation, batch, self.execution.as_ref().is_some_and(is_uncommitted));
-            }
+            DriverInput::Propose { generation, batch } => self.propose(now, generation, batch),
             DriverInput::OverlayLost => {
-                self.start_round(now);
                 let next =
                     self.execution.as_ref().map(|execution| (execution.writable, execution.last_index));
                 self.replace_permit(next, outbox);
@@ -383,9 +363,6 @@ impl StateMachine for Driver {
         if now >= self.consensus.poll_timeout() {
             self.consensus.handle_timeout(now);
         }
-        if self.rounds.get_start_time().is_some_and(|start_time| now >= start_time) {
-            self.start_round(now);
-        }
         while let Some(output) = self.consensus.poll_output() {
             self.route_output(output, outbox);
         }
@@ -406,6 +383,6 @@ impl StateMachine for Driver {
             outbox.push(Output::ReadyToExit);
         }
         self.report_status(now, status, outbox);
-        Some(self.consensus.poll_timeout().min(self.rounds.get_start_time().unwrap_or(Duration::MAX)))
+        Some(self.consensus.poll_timeout())
     }
 }

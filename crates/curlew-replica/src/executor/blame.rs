@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_state::TaskPosition;
 use serde::{Deserialize, Serialize};
 
-use crate::ForwardedCall;
+use crate::Mutation;
 
 /// How long after a crash its call or task fails instead of running. An idempotency key is kept as long.
 pub const BLAME_RETENTION: Duration = Duration::from_secs(600);
@@ -29,7 +29,7 @@ impl WorkId {
         RUNNING_WORK.get()
     }
 
-    pub(super) fn from_call(call: &ForwardedCall) -> Self {
+    pub(super) fn from_call(call: &Mutation) -> Self {
         Self::from_hash((&call.auth.subject, &call.call_id))
     }
 

@@ -4,10 +4,10 @@ use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
 use curlew_state::{CallOrigin, Overlay};
 use curlew_types::{Access, Arguments, Auth, CallError, Manifest, Payload, SystemCode};
 
-use crate::ForwardedCall;
+use crate::Mutation;
 
 /// Checks that the caller is an admin, and decodes the arguments.
-pub(crate) fn check_deploy_call(auth: &Auth, arguments: &Arguments) -> Result<DeployArguments, CallError> {
+pub(super) fn check_deploy_call(auth: &Auth, arguments: &Arguments) -> Result<DeployArguments, CallError> {
     let _ = Access::Admin.check(auth, DEPLOY_PROCEDURE)?;
     arguments.payload.to_value().map_err(|error| {
         CallError::system(
@@ -23,7 +23,6 @@ pub(super) fn commit_deploy(
     overlay: &mut Overlay,
     time_ms: u64,
     origin: CallOrigin,
-    is_admin: bool,
     bundle: Result<(DeployArguments, Manifest), CallError>,
 ) {
     let prepared = bundle.and_then(|(arguments, manifest)| {
@@ -41,13 +40,13 @@ pub(super) fn commit_deploy(
         }
         unchanged => {
             let mut transaction = overlay.begin(time_ms);
-            transaction.set_admin(is_admin);
+            transaction.set_admin(true);
             transaction.commit_call(origin, unchanged.map(|(_, _, report)| report))
         }
     };
 }
 
 /// Returns whether `call` may start a deploy. While one is in progress, any other is refused at once.
-pub(super) fn is_new_deploy(overlay: &Overlay, call: &ForwardedCall) -> bool {
+pub(super) fn is_new_deploy(overlay: &Overlay, call: &Mutation) -> bool {
     &*call.name == DEPLOY_PROCEDURE && call.auth.is_admin() && !overlay.base().has_staged_deploy()
 }

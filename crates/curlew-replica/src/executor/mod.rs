@@ -3,9 +3,9 @@
 //! Work passes from the call queue and the due tasks into the window, and from its front onto the overlay.
 //! There the executor commits a worker's speculation if it is valid, and otherwise runs the work itself.
 //!
-//! Its only output about the state is batches for the driver. It answers no caller, so nothing that it
-//! computes from the overlay can leave the leader before it commits.
+//! Nothing that it computes from the overlay leaves the leader before it commits: see `answers`.
 
+mod answers;
 mod blame;
 mod deploy;
 mod pipeline;
@@ -18,16 +18,14 @@ mod turns;
 mod window;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_state::{DeployAdvance, SizeLimit, Version};
 use curlew_types::{LogIndex, Term};
 
 pub use self::blame::{BLAME_RETENTION, WorkId};
-pub(crate) use self::deploy::check_deploy_call;
 use self::pipeline::Pipeline;
-use self::queue::QueuedCall;
+use self::queue::CallQueue;
 use self::runner::Runner;
 use self::scheduler::Scheduler;
 pub use self::speculation::{SpeculationJob, SpeculationWorker};
@@ -35,7 +33,7 @@ pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
 use crate::{
-    DriverInput, ForwardedCall, Measurement, Now, Outbox, Output, Queue, SharedInterpreter, StateMachine,
+    DriverInput, Measurement, Now, Outbox, Output, Queue, ReceivedMutation, SharedInterpreter, StateMachine,
 };
 
 const MAX_QUEUED_MARKERS: usize = 64;
@@ -45,13 +43,16 @@ pub enum ExecutorInput {
     /// This node may execute, or must stop. Either drops the overlay.
     SetPermit(Option<Permit>),
     /// The applier has published a version that ends at this index. Sent only while there is a permit.
-    Published(Version, LogIndex),
+    /// The duration is how long the next committed entry has waited for the applier.
+    Published(Version, LogIndex, Duration),
+    /// The interval between the batches of the node's links, which the executor's batches follow too.
+    SetBatchInterval(Duration),
     /// The router's newest estimate of cluster time. It arrives periodically.
     SetClock(ClockOffset),
     /// The size limit to commit. The router repeats it until it is applied.
     SetSizeLimit(SizeLimit),
-    /// Forwarded mutations.
-    Calls(Vec<Arc<ForwardedCall>>),
+    /// Mutations from gateways.
+    Calls(Vec<ReceivedMutation>),
     /// A request for a verify marker with this id.
     CommitMarker(u128),
     /// Loads this version's bundle, so that the node's first call as the leader does not wait for that.
@@ -85,6 +86,7 @@ pub struct Executor {
     phase: Phase,
     scheduler: Scheduler,
     clock: Option<ClockOffset>,
+    batch_interval: Duration,
     marker_ids: VecDeque<u128>,
     size_limit: Option<SizeLimit>,
     version_to_load: Option<Version>,
@@ -104,6 +106,7 @@ impl Executor {
             phase: Phase::Stopped,
             scheduler: Scheduler::new(Runner::new(interpreter), seed),
             clock: None,
+            batch_interval: Duration::ZERO,
             marker_ids: VecDeque::new(),
             size_limit: None,
             version_to_load: None,
@@ -115,21 +118,41 @@ impl Executor {
         self.scheduler.window = Window::new(config);
     }
 
+    /// Lowers the number of mutations that may wait in a new executor's queue.
+    pub fn limit_queue(&mut self, max_count: usize) {
+        self.scheduler.calls = CallQueue::new(max_count);
+    }
+
     /// Returns the counts since the executor was created.
     pub fn get_speculation_counts(&self) -> SpeculationCounts {
         self.scheduler.counts
     }
 
-    fn handle_version(&mut self, version: Version, index: LogIndex, outbox: &mut Outbox) {
+    /// Drops the overlay, and returns every call to its gateway, which sends it to whichever node then leads.
+    fn replace_phase(&mut self, phase: Phase, outbox: &mut Outbox) {
+        // A speculation is valid only on the overlay that it was offered from, and so is a refusal.
+        self.scheduler.clear_window();
+        if let Phase::Running(pipeline) = std::mem::replace(&mut self.phase, phase) {
+            pipeline.answers.redirect_all(outbox);
+            self.scheduler.calls.redirect_all(outbox);
+        }
+    }
+
+    fn handle_version(
+        &mut self,
+        version: Version,
+        index: LogIndex,
+        apply_delay: Duration,
+        outbox: &mut Outbox,
+    ) {
         match &mut self.phase {
             Phase::Starting(permit) if index >= permit.start_index => {
                 self.phase = Phase::Running(Box::new(Pipeline::new(*permit, version)));
             }
             Phase::Running(pipeline) => {
                 pipeline.overlay.set_oldest_speculation(self.scheduler.window.get_oldest_base_seq());
-                if !pipeline.advance(version) {
-                    self.scheduler.clear_window();
-                    self.phase = Phase::Stopped;
+                if !pipeline.advance(version, apply_delay) {
+                    self.replace_phase(Phase::Stopped, outbox);
                     outbox.push(Output::Driver(DriverInput::OverlayLost));
                 }
             }
@@ -149,8 +172,8 @@ impl Executor {
         }
         let (overlay, next_item) = (&mut pipeline.overlay, self.scheduler.window.peek());
         // A deploy waits at the front, and holds everything else up, until the overlay drains.
-        if let Some(Item { work: Work::Call(QueuedCall { call, .. }), .. }) = next_item
-            && deploy::is_new_deploy(overlay, call)
+        if let Some(Item { work: Work::Call(ReceivedMutation { mutation, .. }), .. }) = next_item
+            && deploy::is_new_deploy(overlay, mutation)
             && !overlay.is_drained()
         {
             return false;
@@ -165,7 +188,7 @@ impl Executor {
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
         } else if next_item.is_some() {
-            self.scheduler.execute_item(now, overlay, outbox);
+            self.scheduler.execute_item(now, pipeline, outbox);
         } else if overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
             overlay.commit_time(time_ms);
         } else {
@@ -181,15 +204,19 @@ impl StateMachine for Executor {
     fn handle_input(&mut self, now: Now, input: ExecutorInput, outbox: &mut Outbox) {
         match input {
             ExecutorInput::SetPermit(permit) => {
-                // A speculation is valid only on the overlay that it was offered from.
-                self.scheduler.clear_window();
                 self.size_limit = None;
-                self.phase = permit.map_or(Phase::Stopped, Phase::Starting)
+                self.replace_phase(permit.map_or(Phase::Stopped, Phase::Starting), outbox);
             }
-            ExecutorInput::Published(version, index) => self.handle_version(version, index, outbox),
+            ExecutorInput::Published(version, index, apply_delay) => {
+                self.handle_version(version, index, apply_delay, outbox)
+            }
+            ExecutorInput::SetBatchInterval(interval) => self.batch_interval = interval,
             ExecutorInput::SetClock(clock) => {
                 self.clock = Some(clock);
-                self.scheduler.calls.remove_expired(now.monotonic);
+                match self.phase {
+                    Phase::Stopped => self.scheduler.calls.redirect_all(outbox),
+                    _ => self.scheduler.calls.refuse_expired(now.monotonic, outbox),
+                }
                 self.scheduler.blamed_work.remove_expired(now.monotonic);
                 outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
                 if let Phase::Running(pipeline) = &self.phase
@@ -199,10 +226,10 @@ impl StateMachine for Executor {
                     outbox.push(Output::Driver(DriverInput::ExecutorIdle));
                 }
             }
-            // A node that does not lead keeps them too: it may be about to learn that it does.
+            // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
             ExecutorInput::Calls(calls) => {
                 for call in calls {
-                    self.scheduler.calls.push(QueuedCall::new(now.monotonic, call));
+                    self.scheduler.calls.push(call, outbox);
                 }
             }
             ExecutorInput::CommitMarker(marker_id) => {
@@ -221,9 +248,9 @@ impl StateMachine for Executor {
         self.scheduler.start_step(now, outbox);
         // Outputs leave when the step ends, so a batch that is due takes a step in which no code runs.
         if let Phase::Running(pipeline) = &mut self.phase
-            && pipeline.is_batch_due(now)
+            && pipeline.get_proposal_time(self.batch_interval, true).is_some_and(|due_at| now >= due_at)
         {
-            pipeline.propose_batches(outbox);
+            pipeline.propose_batches(now, outbox);
             return Some(now);
         }
         if let Some(version) = self.version_to_load.take() {
@@ -231,18 +258,25 @@ impl StateMachine for Executor {
             return Some(now);
         }
         let clock = self.clock?;
-        let has_executed = self.execute_next(now, clock.to_time_ms(now), outbox);
-        let Phase::Running(pipeline) = &mut self.phase else { return None };
-        if !has_executed {
-            pipeline.propose_batches(outbox);
-        } else {
-            pipeline.note_record(now);
+        if let Phase::Running(pipeline) = &mut self.phase {
+            let Pipeline { permit, overlay, answers, .. } = &mut **pipeline;
+            answers.release_decisions((now, clock.to_time_ms(now)), permit.term, overlay, outbox);
         }
-        if has_executed {
+        if !outbox.is_empty() {
             return Some(now);
         }
+        let has_executed = self.execute_next(now, clock.to_time_ms(now), outbox);
+        let Phase::Running(pipeline) = &mut self.phase else { return None };
+        if has_executed {
+            pipeline.note_record(now);
+            return Some(now);
+        }
+        let mut proposal_time = pipeline.get_proposal_time(self.batch_interval, false);
+        if proposal_time.take_if(|due_at| now >= *due_at).is_some() {
+            pipeline.propose_batches(now, outbox);
+        }
         // Work that could not run waits for the overlay to shrink, and so does everything behind it.
-        let time_ms = self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms()).flatten()?;
-        Some(clock.to_monotonic(time_ms))
+        let time_ms = self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms()).flatten();
+        time_ms.map(|time_ms| clock.to_monotonic(time_ms)).into_iter().chain(proposal_time).min()
     }
 }

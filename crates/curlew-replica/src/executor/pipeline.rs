@@ -1,4 +1,7 @@
 //! The records that are executed and not yet applied, and their batches.
+//!
+//! A batch is one round of replication, which costs every node a sync and several wake-ups however little it
+//! holds. So while calls overlap, batches are kept an interval apart. A call that finds no batch pending never waits.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,6 +10,7 @@ use curlew_state::{BatchId, Overlay, Version};
 use curlew_types::Seq;
 
 use super::Permit;
+use super::answers::Answers;
 use crate::{DriverInput, Outbox, Output};
 
 /// Calls wait while this much is executed and not yet applied.
@@ -14,30 +18,54 @@ const MAX_PENDING_RECORDS: u64 = 16_384;
 const MAX_PENDING_BYTES: usize = 16 << 20;
 /// Tasks wait sooner, so that a burst of them does not put a deep pipeline in front of every call.
 const MAX_PENDING_RECORDS_FOR_TASKS: u64 = 512;
-/// While more work is ready, records are batched for this long, so that execution and replication overlap.
+/// The least interval between the batches of overlapping calls.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Calls wait while committed entries have waited this long for the applier. That moves the backlog into the
+/// executor's queue, which is fair and reports its delay to the gateways.
+const MAX_APPLY_DELAY: Duration = Duration::from_millis(10);
+/// With no batch pending and more work ready, records are batched for this long, so that execution and replication overlap.
 const MAX_BATCH_AGE: Duration = Duration::from_micros(250);
 
 pub(super) struct Pipeline {
     pub permit: Permit,
     pub overlay: Overlay,
+    pub answers: Answers,
     batch_count: u32,
     /// The last record and the size of each proposed batch that is not yet applied.
     batch_sizes: VecDeque<(Seq, usize)>,
     pending_bytes: usize,
-    /// When the first record of the open batch was executed.
-    batch_started_at: Option<Duration>,
+    open_batch: Option<OpenBatch>,
+    proposed_at: Duration,
+    apply_delay: Duration,
+}
+
+struct OpenBatch {
+    started_at: Duration,
+    /// Whether an earlier batch was pending when it started.
+    is_overlapping: bool,
 }
 
 impl Pipeline {
     pub fn new(permit: Permit, base: Version) -> Self {
-        let (overlay, batch_sizes) = (Overlay::new(base), VecDeque::new());
-        Self { permit, overlay, batch_count: 0, batch_sizes, pending_bytes: 0, batch_started_at: None }
+        Self {
+            permit,
+            overlay: Overlay::new(base),
+            answers: Answers::default(),
+            batch_count: 0,
+            batch_sizes: VecDeque::new(),
+            pending_bytes: 0,
+            open_batch: None,
+            proposed_at: Duration::ZERO,
+            apply_delay: Duration::ZERO,
+        }
     }
 
     pub fn has_capacity(&self) -> bool {
         !self.overlay.is_deploy_pending()
-            && self.overlay.pending_record_count() < MAX_PENDING_RECORDS
+            && self.overlay.pending_record_count() + (self.answers.count_decisions() as u64)
+                < MAX_PENDING_RECORDS
             && self.pending_bytes < MAX_PENDING_BYTES
+            && self.apply_delay < MAX_APPLY_DELAY
     }
 
     /// Returns whether a task may follow the `queued_count` records that are yet to be executed.
@@ -48,16 +76,25 @@ impl Pipeline {
     /// Starts the age of the open batch, if it has just got its first record.
     pub fn note_record(&mut self, now: Duration) {
         if self.overlay.has_batch() {
-            self.batch_started_at.get_or_insert(now);
+            self.open_batch
+                .get_or_insert(OpenBatch { started_at: now, is_overlapping: !self.batch_sizes.is_empty() });
         }
     }
 
-    pub fn is_batch_due(&self, now: Duration) -> bool {
-        self.batch_started_at.is_some_and(|started_at| now >= started_at + MAX_BATCH_AGE)
+    /// Returns when to propose the open batch, if there is one. `interval` is that of the node's links.
+    pub fn get_proposal_time(&self, interval: Duration, has_more_work: bool) -> Option<Duration> {
+        let OpenBatch { started_at, is_overlapping } = *self.open_batch.as_ref()?;
+        Some(match () {
+            () if self.overlay.has_full_batch() => started_at,
+            () if is_overlapping => self.proposed_at + interval.max(MIN_BATCH_INTERVAL),
+            () if has_more_work => started_at + MAX_BATCH_AGE,
+            () => started_at,
+        })
     }
 
     /// Returns false if `version` is not a continuation by this pipeline's own batches.
-    pub fn advance(&mut self, version: Version) -> bool {
+    pub fn advance(&mut self, version: Version, apply_delay: Duration) -> bool {
+        self.apply_delay = apply_delay;
         while let Some((_, size_bytes)) =
             self.batch_sizes.pop_front_if(|(last_seq, _)| *last_seq <= version.seq())
         {
@@ -67,8 +104,9 @@ impl Pipeline {
     }
 
     /// Sends the executed records to the driver.
-    pub fn propose_batches(&mut self, outbox: &mut Outbox) {
-        self.batch_started_at = None;
+    pub fn propose_batches(&mut self, now: Duration, outbox: &mut Outbox) {
+        (self.open_batch, self.proposed_at) = (None, now);
+        self.answers.send_executed(outbox);
         let Permit { term, generation, .. } = self.permit;
         while self.overlay.has_batch() {
             self.batch_count += 1;

@@ -1,71 +1,64 @@
-//! The forwarded calls that wait for the executor.
+//! The mutations that wait for the executor, and which of them it refuses.
 //!
-//! Dropping one is always safe: the node that accepted it forwards it again until it has an outcome.
+//! Gateways keep this queue short, by the delay that each reply reports. Its own limits stop only what their
+//! credits do not: the onset of an overload, and many gateways that each send one slow call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::limits::{CALL_TIMEOUT_MS, MAX_PENDING_BYTES, MAX_PENDING_MUTATIONS};
-use curlew_types::{CallId, SessionId};
+use curlew_queue::{FAIRNESS_DELAY, FairQueue, QueueItem};
+use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS};
+use curlew_types::{CallError, CallId, SessionId, SystemCode};
 
-use crate::ForwardedCall;
-use crate::fair_queue::{Caller, FAIRNESS_DELAY, FairQueue, QueueItem};
+use crate::{Mutation, Outbox, ReceivedMutation};
 
-/// Room for everything that the nodes of a typical cluster hold, and for their repeats.
-const MAX_CALLS: usize = 8 * MAX_PENDING_MUTATIONS;
-const MAX_BYTES: usize = 8 * MAX_PENDING_BYTES;
-/// After this time nobody waits for the call any more.
-const MAX_WAIT: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
+const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
+const MAX_PREVIOUS_WAIT: Duration = Duration::from_millis(MAX_PREVIOUS_WAIT_MS);
+/// The sessions in one generation of `refused_numbers`. Forgetting one only makes its next call wait.
+const MAX_REFUSED_SESSION_COUNT: usize = 16_384;
 
 type SessionKey = (SessionId, Option<Arc<str>>);
 
-#[derive(Default)]
 pub(super) struct CallQueue {
-    ready: FairQueue<QueuedCall>,
-    /// Calls that arrived ahead of an earlier call of their session, by session and number.
-    parked: BTreeMap<(SessionKey, u64), QueuedCall>,
+    max_count: usize,
+    ready: FairQueue<ReceivedMutation>,
+    /// Attempts that wait for an earlier call of their session, by session, number and arrival, each with
+    /// the time at which it is refused.
+    parked: BTreeMap<(SessionKey, u64, u64), (ReceivedMutation, Duration)>,
     parked_bytes: usize,
+    park_count: u64,
+    /// Each session's last call that was refused for good without a record: the newer and the older generation.
+    /// They are never iterated, so their order cannot affect behaviour.
+    refused_numbers: [HashMap<SessionKey, u64>; 2],
 }
 
-#[derive(Clone)]
-pub(super) struct QueuedCall {
-    pub call: Arc<ForwardedCall>,
-    pub deadline: Duration,
+fn get_session_position(mutation: &Mutation) -> Option<(SessionKey, u64)> {
+    let CallId::Session { session, number } = mutation.call_id else { return None };
+    Some(((session, mutation.auth.subject.clone()), number))
 }
 
-impl QueuedCall {
-    pub fn new(now: Duration, call: Arc<ForwardedCall>) -> Self {
-        Self { call, deadline: now + MAX_WAIT }
-    }
-
-    /// Returns the time since the call reached the executor.
-    pub fn get_age(&self, now: Duration) -> Duration {
-        (now + MAX_WAIT).saturating_sub(self.deadline)
-    }
-}
-
-impl QueueItem for QueuedCall {
-    fn get_caller(&self) -> &Caller {
-        self.call.auth.get_caller()
-    }
-
-    fn size_bytes(&self) -> usize {
-        self.call.size_bytes()
-    }
-}
-
-fn get_session_position(call: &ForwardedCall) -> Option<(SessionKey, u64)> {
-    let CallId::Session { session, number } = call.call_id else { return None };
-    Some(((session, call.auth.subject.clone()), number))
+fn refuse_as_overloaded(received: &ReceivedMutation, message: &str, outbox: &mut Outbox) {
+    outbox.refuse(received.address, CallError::system(SystemCode::Overloaded, message));
 }
 
 impl CallQueue {
-    pub fn push(&mut self, queued: QueuedCall) {
-        let (max_count, max_bytes) =
-            (MAX_CALLS.saturating_sub(self.parked.len()), MAX_BYTES.saturating_sub(self.parked_bytes));
-        if self.ready.has_capacity_for(queued.get_caller(), max_count, max_bytes) {
-            self.ready.push_back(queued);
+    pub fn new(max_count: usize) -> Self {
+        Self {
+            max_count,
+            ready: FairQueue::default(),
+            parked: BTreeMap::new(),
+            parked_bytes: 0,
+            park_count: 0,
+            refused_numbers: Default::default(),
+        }
+    }
+
+    pub fn push(&mut self, received: ReceivedMutation, outbox: &mut Outbox) {
+        if self.ready.has_capacity_for(&received, self.max_count, MAX_PENDING_BYTES) {
+            self.ready.push_back(received);
+        } else {
+            refuse_as_overloaded(&received, "too many mutations are waiting on the leader", outbox);
         }
     }
 
@@ -75,51 +68,101 @@ impl CallQueue {
         (ready_count + self.parked.len(), ready_bytes + self.parked_bytes)
     }
 
-    pub fn peek(&self) -> Option<&ForwardedCall> {
-        self.ready.peek().map(|queued| &*queued.call)
+    pub fn peek(&self) -> Option<&ReceivedMutation> {
+        self.ready.peek()
     }
 
-    pub fn pop(&mut self) -> Option<QueuedCall> {
-        self.ready.pop(|_| true)
+    /// Removes the next call, and notes the delay that its reply is to report.
+    pub fn pop(&mut self, now: Duration) -> Option<ReceivedMutation> {
+        let mut received = self.ready.pop()?;
+        let wait = now.saturating_sub(received.received_at);
+        if wait >= FAIRNESS_DELAY {
+            self.ready.enable_fairness();
+        }
+        received.address.record_wait(wait, &received.share, &self.ready);
+        Some(received)
     }
 
     /// Makes a call that was taken out the next of its caller to be popped.
-    pub fn push_front(&mut self, queued: QueuedCall) {
-        self.ready.push_front(queued);
+    pub fn push_front(&mut self, received: ReceivedMutation) {
+        self.ready.push_front(received);
     }
 
-    /// Charges `run_time` to the caller of `queued`.
-    pub fn charge_caller(&mut self, now: Duration, queued: &QueuedCall, run_time: Duration) {
-        if self.ready.peek().is_some_and(|next| now + MAX_WAIT >= next.deadline + FAIRNESS_DELAY) {
+    /// Charges `run_time` to the procedure and the caller of `received`.
+    pub fn charge_call(&mut self, received: &ReceivedMutation, run_time: Duration) {
+        if run_time >= FAIRNESS_DELAY {
             self.ready.enable_fairness();
         }
-        self.ready.charge(queued.get_caller(), run_time);
+        self.ready.charge(received, run_time);
     }
 
-    /// Holds a call until `take_successor` is called for an earlier call of its session.
-    pub fn park(&mut self, queued: QueuedCall) {
-        let position = get_session_position(&queued.call).expect("only a session's call waits for another");
-        self.parked_bytes += queued.size_bytes();
-        if let Some(replaced) = self.parked.insert(position, queued) {
-            self.parked_bytes -= replaced.size_bytes();
+    /// Holds a call until `take_successors` is called for an earlier call of its session.
+    pub fn park(&mut self, now: Duration, received: ReceivedMutation, outbox: &mut Outbox) {
+        if self.parked.len() >= self.max_count || self.parked_bytes >= MAX_PENDING_BYTES {
+            return refuse_as_overloaded(&received, "too many mutations wait for an earlier one", outbox);
+        }
+        let (session, number) =
+            get_session_position(&received.mutation).expect("only a session's call waits for another");
+        self.park_count += 1;
+        self.parked_bytes += received.size_bytes();
+        self.parked.insert((session, number, self.park_count), (received, now + MAX_PREVIOUS_WAIT));
+    }
+
+    /// Returns whether another attempt of `mutation` is parked.
+    pub fn has_parked_attempt(&self, mutation: &Mutation) -> bool {
+        get_session_position(mutation).is_some_and(|(session, number)| {
+            self.parked.range((session.clone(), number, 0)..=(session, number, u64::MAX)).next().is_some()
+        })
+    }
+
+    /// Removes the parked attempts of `mutation` itself, and those of the next call of its session, oldest first.
+    pub fn take_successors(&mut self, mutation: &Mutation) -> Vec<ReceivedMutation> {
+        let Some((session, number)) =
+            (!self.parked.is_empty()).then(|| get_session_position(mutation)).flatten()
+        else {
+            return Vec::new();
+        };
+        let later_keys = (session.clone(), number, u64::MAX)..=(session.clone(), u64::MAX, u64::MAX);
+        let last_number = self.parked.range(later_keys).next().map_or(number, |((_, number, _), _)| *number);
+        let keys = (session.clone(), number, 0)..=(session, last_number, u64::MAX);
+        let successors = self.parked.extract_if(keys, |_, _| true).map(|(_, (received, _))| received);
+        successors.inspect(|received| self.parked_bytes -= received.size_bytes()).collect()
+    }
+
+    /// Notes that `mutation` will get no outcome, so that the next call of its session does not wait for one.
+    pub fn record_refusal(&mut self, mutation: &Mutation) {
+        if self.refused_numbers[0].len() >= MAX_REFUSED_SESSION_COUNT {
+            self.refused_numbers[1] = std::mem::take(&mut self.refused_numbers[0]);
+        }
+        if let Some((session, number)) = get_session_position(mutation) {
+            let highest = self.refused_numbers[0].entry(session).or_default();
+            *highest = number.max(*highest);
         }
     }
 
-    /// Removes the parked call that follows `call` in its session.
-    pub fn take_successor(&mut self, call: &ForwardedCall) -> Option<QueuedCall> {
-        let position = (!self.parked.is_empty()).then(|| get_session_position(call)).flatten()?;
-        let end = (position.0.clone(), u64::MAX);
-        let (_, successor) = self.parked.extract_if(position..=end, |_, _| true).next()?;
-        self.parked_bytes -= successor.size_bytes();
-        Some(successor)
+    /// Returns whether the call that `mutation` names as its previous one was refused for good.
+    pub fn is_previous_refused(&self, mutation: &Mutation) -> bool {
+        get_session_position(mutation).zip(mutation.order).is_some_and(|((session, _), order)| {
+            self.refused_numbers.iter().any(|numbers| numbers.get(&session) >= Some(&order.previous))
+        })
     }
 
-    pub fn remove_expired(&mut self, now: Duration) {
-        while self.ready.peek().is_some_and(|queued| queued.deadline <= now) {
-            self.ready.pop(|_| true);
+    pub fn refuse_expired(&mut self, now: Duration, outbox: &mut Outbox) {
+        for received in self.ready.take_expired(|received| now >= received.received_at + MAX_WAIT) {
+            refuse_as_overloaded(&received, "the mutation waited too long for the leader", outbox);
         }
-        for (_, expired) in self.parked.extract_if(.., |_, queued| queued.deadline <= now) {
-            self.parked_bytes -= expired.size_bytes();
+        for (_, (received, _)) in self.parked.extract_if(.., |_, (_, deadline)| now >= *deadline) {
+            self.parked_bytes -= received.size_bytes();
+            refuse_as_overloaded(&received, "the session's previous mutation has not run", outbox);
+        }
+    }
+
+    /// Returns every call to its gateway, because this node does not lead.
+    pub fn redirect_all(&mut self, outbox: &mut Outbox) {
+        let mut queue = std::mem::replace(self, Self::new(self.max_count));
+        let parked = queue.parked.into_values().map(|(received, _)| received);
+        for received in parked.chain(std::iter::from_fn(|| queue.ready.pop())) {
+            outbox.redirect(received.address, false);
         }
     }
 }

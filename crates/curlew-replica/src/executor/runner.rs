@@ -5,13 +5,13 @@ use std::sync::Arc;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
 use curlew_script::CallContext;
 use curlew_state::{CallOrigin, DueTask, Overlay, Version};
-use curlew_types::{CallError, ProcedureKind};
+use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
 use crate::call::check_call;
 use crate::failure_log::is_application_bug;
 use crate::import::run_import;
-use crate::{ForwardedCall, SharedInterpreter};
+use crate::{Mutation, SharedInterpreter};
 
 /// What a run depends on, besides the state and its arguments.
 #[derive(Clone, Copy)]
@@ -30,28 +30,22 @@ impl Runner {
         Self { interpreter }
     }
 
-    /// Returns the error of the procedure, if it has a bug.
+    /// Adds the record of `call`, and returns the error of its procedure if that has a bug. Or it refuses the
+    /// call, which leaves no trace on the overlay.
     pub fn run_call(
         &mut self,
         overlay: &mut Overlay,
         Inputs { time_ms, random_seed }: Inputs,
-        call: &Arc<ForwardedCall>,
+        call: &Mutation,
         origin: CallOrigin,
-    ) -> Option<CallError> {
-        // The node that accepted the call may not have applied the revocation yet.
-        if let Err(error) = overlay.check_revocation(&call.auth) {
-            overlay.begin(time_ms).commit_call(origin, Err(error));
-            return None;
-        }
+    ) -> Result<Option<CallError>, CallError> {
+        call.refusal.as_deref().cloned().map_or_else(|| overlay.check_revocation(&call.auth), Err)?;
         let interpreter = &mut *self.interpreter.borrow_mut();
         if &*call.name == DEPLOY_PROCEDURE {
-            let mut describe_bundle = || {
-                let arguments = check_deploy_call(&call.auth, &call.arguments)?;
-                let manifest = interpreter.describe_bundle(&arguments.code, &arguments.source_map)?;
-                Ok((arguments, manifest))
-            };
-            deploy::commit_deploy(overlay, time_ms, origin, call.auth.is_admin(), describe_bundle());
-            return None;
+            let arguments = check_deploy_call(&call.auth, &call.arguments)?;
+            let manifest = interpreter.describe_bundle(&arguments.code, &arguments.source_map);
+            deploy::commit_deploy(overlay, time_ms, origin, manifest.map(|manifest| (arguments, manifest)));
+            return Ok(None);
         }
         let catalog = Arc::clone(overlay.base().catalog());
         let mut transaction = overlay.begin(time_ms);
@@ -66,10 +60,13 @@ impl Runner {
                 check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;
             interpreter.run_procedure(&mut transaction, procedure, &arguments, &context)
         };
-        let result = run_procedure();
+        let result = match run_procedure() {
+            Err(error) if error.outcome == ErrorOutcome::NotExecuted => return Err(error),
+            result => result,
+        };
         let error = result.as_ref().err().filter(|error| is_application_bug(error)).cloned();
         transaction.commit_call(origin, result);
-        error
+        Ok(error)
     }
 
     /// Returns the error of the attempt, if it failed.

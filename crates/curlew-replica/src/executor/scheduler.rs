@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use curlew_state::{Admission, Overlay};
-use curlew_types::CallError;
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_state::{Admission, CallOrigin, Overlay};
+use curlew_types::limits::MAX_PENDING_MUTATIONS;
+use curlew_types::{CallError, SystemCode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -11,13 +13,13 @@ use super::SpeculationCounts;
 use super::blame::{BlamedWork, WorkId};
 use super::pipeline::Pipeline;
 use super::profiles::{ProfileId, Profiles};
-use super::queue::{CallQueue, QueuedCall};
+use super::queue::CallQueue;
 use super::runner::{Inputs, Runner};
 use super::speculation::Attempt;
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
 use crate::failure_log::FailureLog;
-use crate::{Measurement, Outbox};
+use crate::{Measurement, Mutation, Outbox, ReceivedMutation};
 
 pub(super) struct Scheduler {
     pub calls: CallQueue,
@@ -35,18 +37,16 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     pub fn new(runner: Runner, seed: [u8; 32]) -> Self {
-        let (calls, turns, window, counts, profiles) = Default::default();
-        let random = ChaCha8Rng::from_seed(seed);
         Self {
-            calls,
-            turns,
-            window,
+            calls: CallQueue::new(MAX_PENDING_MUTATIONS),
+            turns: Turns::default(),
+            window: Window::default(),
             runner,
             blamed_work: BlamedWork::default(),
             failure_log: FailureLog::default(),
-            counts,
-            profiles,
-            random,
+            counts: SpeculationCounts::default(),
+            profiles: Profiles::default(),
+            random: ChaCha8Rng::from_seed(seed),
             last_run: None,
         }
     }
@@ -63,11 +63,11 @@ impl Scheduler {
                 self.profiles.get_mut(id).record_run(run_time);
             }
             let procedure = match &item.work {
-                Work::Call(queued) if item.profile.is_some() => Some(&queued.call.name),
+                Work::Call(queued) if item.profile.is_some() => Some(&queued.mutation.name),
                 _ => None,
             };
             outbox.record(Measurement::Executed { procedure, run_time });
-            self.charge_work(now, &item.work, run_time.saturating_sub(item.charged_time));
+            self.charge_work(&item.work, run_time.saturating_sub(item.charged_time));
         }
         // The queue shares time fairly, which the window does only while its predictions hold.
         if self.window.is_stale(now) {
@@ -80,11 +80,11 @@ impl Scheduler {
         self.window.take_calls().rev().for_each(|queued| self.calls.push_front(queued));
     }
 
-    fn charge_work(&mut self, now: Duration, work: &Work, run_time: Duration) {
+    fn charge_work(&mut self, work: &Work, run_time: Duration) {
         match work {
             Work::Call(queued) => {
                 self.turns.charge(WorkKind::Call, run_time);
-                self.calls.charge_caller(now, queued, run_time);
+                self.calls.charge_call(queued, run_time);
             }
             Work::Task(_) => self.turns.charge(WorkKind::Task, run_time),
         }
@@ -108,9 +108,9 @@ impl Scheduler {
             let (work, profile) = if let Some(position) = task.flatten() {
                 self.turns.pass_turn(WorkKind::Task);
                 (Work::Task(position), Some(ProfileId::TASKS))
-            } else if let Some(queued) = self.calls.pop() {
+            } else if let Some(queued) = self.calls.pop(now) {
                 self.turns.pass_turn(WorkKind::Call);
-                let profile = self.profiles.find_id(overlay.base().catalog(), &queued.call.name);
+                let profile = self.profiles.find_id(overlay.base().catalog(), &queued.mutation.name);
                 (Work::Call(queued), profile)
             } else {
                 break;
@@ -121,7 +121,7 @@ impl Scheduler {
             // have run, so each is charged in advance.
             let run_time = profile.and_then(|id| self.profiles.get_mut(id).run_time);
             let charged_time = run_time.filter(|_| self.window.len() > 0).unwrap_or_default();
-            self.charge_work(now, &work, charged_time);
+            self.charge_work(&work, charged_time);
             let inputs = Inputs { time_ms, random_seed: self.random.random() };
             let item = Item { work, inputs, profile, charged_time, entered_at: now };
             if self.window.push_back(item, profile.map(|id| self.profiles.get_mut(id)), overlay, outbox) {
@@ -131,8 +131,9 @@ impl Scheduler {
         false
     }
 
-    /// Adds the record of the window's next item, unless it is a duplicate, too early or a cancelled task.
-    pub fn execute_item(&mut self, now: Duration, overlay: &mut Overlay, outbox: &mut Outbox) {
+    /// Adds the record of the window's next item, unless it is a duplicate, refused, too early or a cancelled task.
+    pub fn execute_item(&mut self, now: Duration, pipeline: &mut Pipeline, outbox: &mut Outbox) {
+        let overlay = &mut pipeline.overlay;
         let next_item = self.window.peek().expect("the window has an item");
         let mut first_task = None;
         if let Work::Task(position) = &next_item.work {
@@ -149,10 +150,10 @@ impl Scheduler {
         }
         let (item, attempt) = self.window.pop().expect("the window has an item");
         if let Work::Call(queued) = &item.work {
-            outbox.record(Measurement::MutationDequeued(queued.get_age(now)));
+            outbox.record(Measurement::MutationDequeued(now.saturating_sub(queued.received_at)));
         }
         let has_run = match &item.work {
-            Work::Call(queued) => self.execute_call(overlay, &item, queued, attempt),
+            Work::Call(queued) => self.execute_call(now, pipeline, (&item, attempt), queued, outbox),
             Work::Task(position) if first_task.as_ref() != Some(position) => false,
             Work::Task(_) if self.commit_attempt(overlay, &item, attempt) => false,
             Work::Task(position) => {
@@ -178,47 +179,100 @@ impl Scheduler {
     /// Returns whether the procedure ran on this thread.
     fn execute_call(
         &mut self,
-        overlay: &mut Overlay,
-        item: &Item,
-        queued: &QueuedCall,
-        attempt: Attempt,
+        now: Duration,
+        Pipeline { overlay, answers, .. }: &mut Pipeline,
+        (item, attempt): (&Item, Attempt),
+        received: &ReceivedMutation,
+        outbox: &mut Outbox,
     ) -> bool {
-        let (call, origin) = (&queued.call, queued.call.to_origin());
+        let (call, origin) = (&*received.mutation, received.mutation.to_origin());
         let is_same_epoch = call.epoch == overlay.base().epoch();
         let admission =
             if is_same_epoch { overlay.admit_call(&origin, item.inputs.time_ms) } else { Admission::Expired };
-        let should_run = match admission {
-            // Its node forwards it again until the deploy's last record answers it.
-            Admission::Run if overlay.is_staged_call(&origin) => false,
-            Admission::Run => !self.commit_attempt(overlay, item, attempt),
-            Admission::WaitForPrevious => {
-                self.calls.park(queued.clone());
+        let mut has_run = false;
+        match admission {
+            Admission::AlreadyExecuted | Admission::Expired => {
+                answers.add_decision(overlay, received.clone(), None)
+            }
+            _ if overlay.is_staged_call(&origin) => answers.add_decision(overlay, received.clone(), None),
+            // A revoked caller's previous call will never have an outcome.
+            Admission::WaitForPrevious
+                if !self.calls.is_previous_refused(call) && overlay.check_revocation(&call.auth).is_ok() =>
+            {
+                self.calls.park(now, received.clone(), outbox);
                 return false;
             }
-            // The node that forwarded it finds the answer in its own state.
-            Admission::AlreadyExecuted | Admission::Expired => false,
-        };
-        let run_call = || {
-            let id = WorkId::from_call(call);
-            if self.blamed_work.contains(|| id) {
-                overlay.begin(item.inputs.time_ms).commit_call(origin, Err(CallError::from_node_crash()));
-                return Some(CallError::from_node_crash());
+            // Another attempt that is queued may still run, which a retryable refusal does not deny.
+            _ if overlay.base().is_outcome_table_full(&origin, call.auth.is_admin()) => {
+                outbox.refuse(
+                    received.address,
+                    CallError::system(SystemCode::Overloaded, "the table of call outcomes is full"),
+                );
+                return false;
             }
-            id.run_work(|| self.runner.run_call(overlay, item.inputs, call, origin))
-        };
-        if let Some(error) = should_run.then(run_call).flatten() {
-            self.failure_log.log_call_failure(item.inputs.time_ms, &call.name, &error);
+            _ if self.commit_attempt(overlay, item, attempt) => {
+                answers.add_executed(overlay, received.clone())
+            }
+            _ => {
+                has_run = true;
+                match self.run_call(overlay, item.inputs, call, origin) {
+                    // The record may only start the deploy.
+                    Ok(()) if &*call.name == DEPLOY_PROCEDURE => {
+                        answers.add_decision(overlay, received.clone(), None);
+                    }
+                    Ok(()) => answers.add_executed(overlay, received.clone()),
+                    // A deploy has made an HTTP call's procedure a query since the call was routed.
+                    Err(error)
+                        if call.order.is_none()
+                            && error.system_code() == Some(SystemCode::WrongProcedureKind) =>
+                    {
+                        outbox.redirect(received.address, false);
+                    }
+                    Err(error) => {
+                        // After any other refusal the client sends the call again, with a new token or later.
+                        let is_final = !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok();
+                        let error =
+                            if self.calls.has_parked_attempt(call) { error.into_unknown() } else { error };
+                        answers.add_decision(overlay, received.clone(), Some(error));
+                        if !is_final {
+                            return true;
+                        }
+                        self.calls.record_refusal(call);
+                    }
+                }
+            }
         }
-        match self.calls.take_successor(call) {
-            Some(successor) if self.window.len() == 0 => self.calls.push_front(successor),
-            // From the queue, each of the session's parked calls would wait for a whole window.
-            Some(successor) => {
-                let profile = self.profiles.find_id(overlay.base().catalog(), &successor.call.name);
+        for successor in self.calls.take_successors(call).into_iter().rev() {
+            if self.window.len() == 0 {
+                self.calls.push_front(successor);
+            } else {
+                // From the queue, each of the session's parked calls would wait for a whole window.
+                let profile = self.profiles.find_id(overlay.base().catalog(), &successor.mutation.name);
                 self.insert_item(Work::Call(successor), profile, item.inputs, item.entered_at);
             }
-            None => {}
         }
-        should_run
+        has_run
+    }
+
+    /// Adds the record of `call`, or returns its refusal.
+    fn run_call(
+        &mut self,
+        overlay: &mut Overlay,
+        inputs: Inputs,
+        call: &Mutation,
+        origin: CallOrigin,
+    ) -> Result<(), CallError> {
+        let id = WorkId::from_call(call);
+        let bug = if self.blamed_work.contains(|| id) {
+            overlay.begin(inputs.time_ms).commit_call(origin, Err(CallError::from_node_crash()));
+            Some(CallError::from_node_crash())
+        } else {
+            id.run_work(|| self.runner.run_call(overlay, inputs, call, origin))?
+        };
+        if let Some(error) = bug {
+            self.failure_log.log_call_failure(inputs.time_ms, &call.name, &error);
+        }
+        Ok(())
     }
 
     /// Makes `work` the next item, with the time and the age of its neighbour.

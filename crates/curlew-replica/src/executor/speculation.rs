@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 
 use super::blame::WorkId;
 use super::runner::{Inputs, Runner};
-use crate::{ForwardedCall, Now, Outbox, SharedInterpreter, StateMachine};
+use crate::{Mutation, Now, Outbox, SharedInterpreter, StateMachine};
 
 pub(super) enum OfferedWork {
-    Call(Arc<ForwardedCall>),
+    Call(Arc<Mutation>),
     Task(TaskPosition),
 }
 
@@ -99,7 +99,10 @@ impl SpeculationWorker {
         let mut has_failed = false;
         let execute = |overlay: &mut Overlay| match &offer.work {
             OfferedWork::Call(call) => {
-                has_failed = self.runner.run_call(overlay, offer.inputs, call, call.to_origin()).is_some();
+                has_failed = self
+                    .runner
+                    .run_call(overlay, offer.inputs, call, call.to_origin())
+                    .is_ok_and(|bug| bug.is_some());
             }
             OfferedWork::Task(position) => {
                 if let Some(task) = overlay.read_task_at(position) {

@@ -12,10 +12,9 @@ use curlew_types::Seq;
 
 use super::blame::WorkId;
 use super::profiles::{Profile, ProfileId};
-use super::queue::QueuedCall;
 use super::runner::Inputs;
 use super::speculation::{Attempt, JobHandle, Offer, OfferedWork};
-use crate::{Outbox, Output};
+use crate::{Outbox, Output, ReceivedMutation};
 
 pub(super) const MAX_ITEM_COUNT: usize = 1024;
 /// The window is in arrival order, so it holds only the work that the executor alone would do in this time.
@@ -39,14 +38,14 @@ impl Default for SpeculationConfig {
 }
 
 pub(super) enum Work {
-    Call(QueuedCall),
+    Call(ReceivedMutation),
     Task(TaskPosition),
 }
 
 impl Work {
     pub fn get_id(&self) -> WorkId {
         match self {
-            Self::Call(queued) => WorkId::from_call(&queued.call),
+            Self::Call(queued) => WorkId::from_call(&queued.mutation),
             Self::Task(position) => WorkId::from_task(position),
         }
     }
@@ -134,7 +133,7 @@ impl Window {
             self.unsent_time += run_time;
             self.unsent_offers.push_back(Offer {
                 work: match &item.work {
-                    Work::Call(queued) => OfferedWork::Call(Arc::clone(&queued.call)),
+                    Work::Call(queued) => OfferedWork::Call(Arc::clone(&queued.mutation)),
                     Work::Task(position) => OfferedWork::Task(position.clone()),
                 },
                 inputs: item.inputs,
@@ -183,7 +182,7 @@ impl Window {
     }
 
     /// Cancels the jobs, and returns the calls. The tasks are still in the state.
-    pub fn take_calls(&mut self) -> impl DoubleEndedIterator<Item = QueuedCall> + use<> {
+    pub fn take_calls(&mut self) -> impl DoubleEndedIterator<Item = ReceivedMutation> + use<> {
         let window = std::mem::replace(self, Self { config: self.config, ..Self::default() });
         window.entries.into_iter().filter_map(|entry| match entry.item.work {
             Work::Call(queued) => Some(queued),

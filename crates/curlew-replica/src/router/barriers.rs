@@ -15,6 +15,9 @@ pub(super) struct Barriers<Request> {
     /// Barriers whose index is known but not yet applied.
     reached: VecDeque<(u64, LogIndex)>,
     last_arrival: u64,
+    /// The arrival number through which requests need a barrier now. A cursor usually releases its request
+    /// within a round, so that one gets a barrier only from `request_again`.
+    last_urgent: u64,
     last_requested: u64,
 }
 
@@ -38,6 +41,7 @@ impl<Request> Barriers<Request> {
             by_cursor: BTreeMap::new(),
             reached: VecDeque::new(),
             last_arrival: 0,
+            last_urgent: 0,
             last_requested: 0,
         }
     }
@@ -50,6 +54,8 @@ impl<Request> Barriers<Request> {
         self.last_arrival += 1;
         if let Some(after) = after {
             self.by_cursor.insert((after.position.seq, self.last_arrival), after);
+        } else {
+            self.last_urgent = self.last_arrival;
         }
         let deadline = now + Duration::from_millis(CALL_TIMEOUT_MS);
         self.waiting.insert(self.last_arrival, Waiting { request, after, deadline });
@@ -58,8 +64,8 @@ impl<Request> Barriers<Request> {
     /// Returns the id of the barrier to request, if any request has arrived since the last one.
     pub fn take_barrier_request(&mut self) -> Option<u64> {
         let (&arrival, _) = self.waiting.last_key_value()?;
-        (arrival > self.last_requested).then(|| {
-            self.last_requested = arrival;
+        (self.last_urgent > self.last_requested).then(|| {
+            self.last_requested = self.last_arrival;
             arrival
         })
     }
@@ -70,7 +76,7 @@ impl<Request> Barriers<Request> {
 
     /// Makes the next `take_barrier_request` cover the waiting requests again.
     pub fn request_again(&mut self) {
-        self.last_requested = 0;
+        (self.last_urgent, self.last_requested) = (self.last_arrival, 0);
     }
 
     /// Forgets barriers' indexes, which belong to a log that was discarded, and requests new ones.

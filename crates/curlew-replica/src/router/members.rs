@@ -66,8 +66,8 @@ impl Members {
         limits.reduce(SizeLimit::intersect).filter(|limit| *limit != current)
     }
 
-    pub fn has_clock(&self) -> bool {
-        self.clock.is_some()
+    pub fn get_clock(&self) -> Option<ClockOffset> {
+        self.clock
     }
 
     /// Returns the estimate of cluster time, or the local wall clock before there is one.

@@ -1,17 +1,14 @@
-//! Serves the gateways' links: the node's front, between them and the other machines.
+//! Serves the gateways' links with everything that follows from applied records: events, replies and statuses.
 //!
 //! This file holds the inputs and the node's availability. `requests` decides where a request goes.
 
-mod admission;
 mod barriers;
 mod bulk;
-mod fingerprint;
 mod lag;
 mod members;
-mod mutations;
+mod replies;
 mod requests;
 mod streams;
-mod verdict;
 mod verification;
 mod watches;
 
@@ -31,17 +28,19 @@ use rand_chacha::ChaCha8Rng;
 use self::barriers::Barriers;
 use self::lag::LagMonitor;
 use self::members::Members;
-use self::mutations::{PendingMutations, Resolution};
+pub(crate) use self::replies::ExecutedMutation;
+use self::replies::PendingReplies;
 use self::requests::Request;
+pub(crate) use self::requests::UnconfirmedRefusal;
 use self::streams::{HistoryRequest, Streams};
-pub(crate) use self::verdict::{UncheckedCall, Verdict};
 use self::verification::Verifications;
 use self::watches::AccessWatches;
+use crate::link_receiver::ServingState;
 use crate::peer_message::{MemberReport, StateHash};
 use crate::query_queue::QueryQueue;
 use crate::{
-    AccessResults, ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, Measurement, Now,
-    Outbox, Output, PeerMessage, Queue, ReplicaConfig, StateMachine,
+    AccessResults, ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, LinkReceiver,
+    Measurement, Now, Outbox, Output, PeerMessage, Queue, ReplicaConfig, StateMachine,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
@@ -54,8 +53,12 @@ pub enum RouterInput {
     LinkRequests(LinkId, Vec<LinkRequest>),
     /// A gateway has disconnected.
     LinkClosed(LinkId),
-    /// A query worker has checked a large mutation.
-    CallChecked(Box<UncheckedCall>, Verdict),
+    /// The executor has run these mutations, and is about to propose their records.
+    Executed(Vec<ExecutedMutation>),
+    /// The executor has refused these mutations, on records that have since committed.
+    Refused(Vec<UnconfirmedRefusal>),
+    /// The executor has dropped its overlay, so the numbers of its records say nothing any more.
+    OverlayDropped,
     /// A query worker has checked listeners' access.
     AccessChecked(AccessResults),
     /// The process is about to exit, so gateways should move to other nodes.
@@ -111,14 +114,16 @@ pub struct Router {
     unavailable: Option<UnavailableReason>,
     is_shutting_down: bool,
     next_tick_at: Duration,
+    /// See [`LinkStatus::batch_interval_us`].
+    batch_interval: Duration,
     lag: LagMonitor,
     members: Members,
     /// The size limit that this node can hold.
     size_limit: SizeLimit,
     barriers: Barriers<Request>,
-    mutations: PendingMutations,
+    replies: PendingReplies,
     queries: QueryQueue,
-    max_inline_check_bytes: usize,
+    receiver: LinkReceiver,
     streams: Streams,
     watches: AccessWatches,
     /// History reads that wait until the node's state reaches their stream's frontier again.
@@ -149,6 +154,7 @@ impl Router {
             is_removed: false,
             not_ready_reason: Some("reading the data directory".to_owned()),
         });
+        let queries = QueryQueue::new(config.query_worker_count);
         Self {
             name: config.name.clone(),
             random: ChaCha8Rng::from_seed(config.derive_seed("router")),
@@ -159,18 +165,35 @@ impl Router {
             unavailable: Some(UnavailableReason::NoMajority),
             is_shutting_down: false,
             next_tick_at: Duration::ZERO,
+            batch_interval: Duration::ZERO,
             lag: LagMonitor::default(),
             members: Members::default(),
             size_limit: config.size_limit,
             barriers: Barriers::new(),
-            mutations: PendingMutations::new(config.admission),
-            queries: QueryQueue::new(config.query_worker_count),
-            max_inline_check_bytes: config.admission.max_inline_check_bytes,
+            replies: PendingReplies::default(),
+            receiver: LinkReceiver::new(queries.clone()),
+            queries,
             streams: Streams::default(),
             watches: AccessWatches::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
         }
+    }
+
+    /// Returns the entry for the requests of this router's links.
+    pub fn get_receiver(&self) -> LinkReceiver {
+        self.receiver.clone()
+    }
+
+    /// Lets the receiver serve from the current version. The step's outputs, and any cursor in them, follow it.
+    fn publish_state(&self) {
+        let proof_expires_at = self.consensus.observed_at + Duration::from_millis(MAJORITY_TIMEOUT_MS);
+        self.receiver.publish_state(self.members.get_clock().map(|clock| ServingState {
+            version: self.version.clone(),
+            clock,
+            is_leader: self.consensus.role == Role::Leader,
+            available_until: if self.unavailable.is_none() { proof_expires_at } else { Duration::ZERO },
+        }));
     }
 
     fn handle_consensus(&mut self, now: Now, view: Box<ConsensusView>) {
@@ -182,7 +205,6 @@ impl Router {
             self.next_tick_at = now.monotonic;
         }
         if (&previous.leader, previous.term) != (&self.consensus.leader, self.consensus.term) {
-            self.mutations.resend_all(now.monotonic);
             // The other gateways and members learn of the change at once.
             self.next_tick_at = now.monotonic;
         }
@@ -211,10 +233,7 @@ impl Router {
                 assert_eq!(record.seq, self.version.seq(), "the applier publishes right after a marker");
                 self.verifications.handle_marker(now.monotonic, marker_id, &self.version);
             }
-            if let Some(call) = record.call.filter(|_| !self.mutations.is_empty()) {
-                let resolve = || Resolution::from_outcome(end.epoch, call.outcome);
-                self.mutations.resolve(now.monotonic, &(call.subject, call.call_id), resolve, outbox);
-            }
+            self.replies.handle_record(Cursor::end_of(end.epoch, record.seq), record.call, outbox);
         }
     }
 
@@ -237,7 +256,7 @@ impl Router {
         } else if !self.consensus.has_majority || view_age > Duration::from_millis(MAJORITY_TIMEOUT_MS) {
             Some(UnavailableReason::NoMajority)
         } else if !self.lag.is_caught_up()
-            || !self.members.has_clock()
+            || self.members.get_clock().is_none()
             || self.version.epoch() == Epoch::default()
         {
             Some(UnavailableReason::CatchingUp)
@@ -260,7 +279,7 @@ impl Router {
         self.unavailable = unavailable;
         self.send_reports(now, outbox);
         if unavailable == Some(UnavailableReason::NoMajority) {
-            self.abandon_requests(now, outbox);
+            self.abandon_requests(outbox);
         }
     }
 
@@ -287,7 +306,12 @@ impl Router {
                 .collect(),
         };
         let time_ms = self.members.get_time_ms(now).max(self.version.time_ms());
-        Box::new(LinkStatus { unavailable: self.unavailable, time_ms, node })
+        Box::new(LinkStatus {
+            unavailable: self.unavailable,
+            time_ms,
+            batch_interval_us: self.batch_interval.as_micros() as u32,
+            node,
+        })
     }
 
     /// Reports to the other members and to the gateways.
@@ -324,11 +348,15 @@ impl Router {
 
     fn tick(&mut self, now: Now, outbox: &mut Outbox) {
         self.next_tick_at = now.monotonic + TICK_INTERVAL;
+        let interval = self.receiver.measure_batch_interval(now.monotonic);
+        if std::mem::replace(&mut self.batch_interval, interval) != interval {
+            outbox.push(Output::Executor(ExecutorInput::SetBatchInterval(interval)));
+        }
         self.send_reports(now, outbox);
         self.expire_requests(now, outbox);
         self.watches.tick(now.monotonic, self.members.get_time_ms(now), &self.version, outbox);
         self.queries.tick(now.monotonic, outbox);
-        outbox.record(Measurement::QueueSize(Queue::Mutations, self.mutations.get_size()));
+        outbox.record(Measurement::QueueSize(Queue::Mutations, self.replies.get_size()));
         outbox.record(Measurement::State(&self.version, self.members.get_time_ms(now)));
         let leader = self.consensus.leader.as_ref();
         self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
@@ -368,10 +396,11 @@ impl StateMachine for Router {
                 self.watches.close_link(link);
                 self.deferred_history.retain(|request| request.link != link);
             }
-            RouterInput::CallChecked(unchecked, verdict) => {
-                self.update_availability(now, outbox);
-                self.handle_verdict(now, *unchecked, verdict, outbox);
+            RouterInput::Executed(executed) => self.replies.insert_all(executed),
+            RouterInput::Refused(refusals) => {
+                refusals.into_iter().for_each(|refusal| self.confirm_refusal(now, refusal, outbox));
             }
+            RouterInput::OverlayDropped => self.replies.redirect_all(outbox),
             RouterInput::AccessChecked(results) => {
                 self.watches.handle_results(results, &self.version, outbox)
             }
@@ -387,7 +416,7 @@ impl StateMachine for Router {
                 self.watches.handle_version(previous, &self.version, records.as_deref(), outbox);
                 match records.filter(|_| previous.epoch == self.version.epoch()) {
                     Some(records) => self.handle_records(now, previous, records, outbox),
-                    None => self.resolve_mutations_from_state(now, outbox),
+                    None => self.replies.redirect_all(outbox),
                 }
             }
             RouterInput::ReleaseState => self.release_state(outbox),
@@ -413,6 +442,7 @@ impl StateMachine for Router {
         let has_more_history = self.unavailable != Some(UnavailableReason::NoMajority)
             && self.streams.advance(&self.version, self.unavailable.is_none(), outbox);
         self.streams.send_events(outbox);
+        self.publish_state();
         Some(if has_more_history { now.monotonic } else { self.next_tick_at })
     }
 }

@@ -1,31 +1,33 @@
-//! Decides where each of a link's requests goes: to the leader, to a query worker, behind a read
-//! barrier, or straight back as a refusal.
+//! Handles the requests that the [`LinkReceiver`](crate::LinkReceiver) leaves to the router: it passes each to a
+//! query worker or another machine, holds it behind a read barrier, or refuses it.
 
 use std::sync::Arc;
 
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
-use curlew_state::{Admission, Version};
+use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role};
+use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
-use curlew_types::{
-    Arguments, Auth, CallError, CallId, Cursor, Epoch, ProcedureKind, RoomAddress, Seq, SessionCall,
-    SystemCode,
-};
+use curlew_types::{Arguments, Auth, CallError, Cursor, RoomAddress, Seq, SystemCode, Term};
 use rand::Rng;
 
 use super::barriers::Released;
 use super::bulk::BulkRequest;
-use super::mutations::Resolution;
 use super::streams::HistoryRequest;
-use super::{Router, UncheckedCall, Verdict, describe_reason};
+use super::{Router, describe_reason};
 use crate::driver::AdminOperation;
 use crate::query_worker::{QueryRequest, QueryWork};
-use crate::{DriverInput, ForwardedCall, LinkId, Now, Outbox, Output, PeerMessage, ReplyAddress};
+use crate::route::{Route, choose_call_route, choose_read_route};
+use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress};
 
 /// The requests that may wait for a read barrier.
 const MAX_WAITING_REQUESTS: usize = 65_536;
-/// The arguments in one message to the leader, so that it delays Raft's messages little.
-const TARGET_FORWARD_BYTES: usize = 256 << 10;
+
+/// The executor's refusal of a mutation. It holds only if this node still led after the mutation arrived.
+pub struct UnconfirmedRefusal {
+    pub(crate) received: ReceivedMutation,
+    pub(crate) error: CallError,
+    pub(crate) term: Term,
+}
 
 /// A request that may have to wait until the node has applied more.
 pub(super) struct Request {
@@ -45,37 +47,18 @@ enum RequestKind {
         from: Option<Seq>,
     },
     Bulk(BulkRequest),
+    Refusal(Box<UnconfirmedRefusal>),
 }
 
 impl Request {
     fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self.kind {
             RequestKind::Call(_) => outbox.refuse(self.address, error),
+            RequestKind::Refusal(_) => outbox.redirect(self.address, false),
             RequestKind::Authorize { .. } => outbox.refuse_authorization(self.address, error),
             RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => outbox.refuse_admin(self.address, error),
         }
     }
-}
-
-/// What the router's version lets a request do.
-enum Route {
-    /// Answer it from the version.
-    Read,
-    /// Wait for a read barrier, or until the node has applied the cursor.
-    Wait(Option<Cursor>),
-    /// Have a query worker check it, and route it again.
-    Check,
-    /// Forward it as a mutation, unless it has an outcome.
-    Mutate(MutationId),
-    Refuse(CallError),
-}
-
-struct MutationId {
-    call_id: CallId,
-    order: Option<SessionCall>,
-    epoch: Epoch,
-    first_sent_ms: u64,
-    fingerprint: u128,
 }
 
 impl Router {
@@ -93,14 +76,9 @@ impl Router {
             }
             LinkRequest::Admin { id, auth, request } => {
                 if let Err(error) = self.version.check_revocation(&auth) {
-                    return outbox.refuse_admin(ReplyAddress { link, id, call: None }, error);
+                    return outbox.refuse_admin(ReplyAddress::new(link, id), error);
                 }
-                return self.handle_admin_request(
-                    now,
-                    ReplyAddress { link, id, call: None },
-                    request,
-                    outbox,
-                );
+                return self.handle_admin_request(now, ReplyAddress::new(link, id), request, outbox);
             }
             LinkRequest::CheckRevocation { id, auth } => {
                 let result = self.version.check_revocation(&auth);
@@ -117,8 +95,13 @@ impl Router {
                 // A refused listener is told only once the frontier has reached its last event.
                 self.streams.send_frontier(link, outbox);
                 let auth = Arc::clone(&job.checks[0].auth);
-                return self.submit_job(now, QueryWork::Access(job), auth, Vec::new(), None, outbox);
+                let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
+                let (work, share) = (QueryWork::Access(job), Share::Joins);
+                let request =
+                    QueryRequest { work, share, version, time_ms, auth, rooms: Vec::new(), call: None };
+                return self.submit_job(now, request, outbox);
             }
+            LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
             LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
             LinkRequest::Acknowledge { window_bytes } => return self.streams.acknowledge(link, window_bytes),
@@ -126,11 +109,19 @@ impl Router {
                 return self.deferred_history.push(HistoryRequest { link, id, rooms, after, max_bytes });
             }
         };
-        let call = match &kind {
-            RequestKind::Call(call) => outbox.start_call(now.monotonic, self.version.catalog(), &call.name),
-            _ => None,
-        };
-        self.accept_request(now, Request { address: ReplyAddress { link, id, call }, kind }, outbox);
+        let mut address = ReplyAddress::new(link, id);
+        if let RequestKind::Call(call) = &kind {
+            address = outbox.start_call(now.monotonic, address, self.version.catalog(), &call.name);
+        }
+        self.accept_request(now, Request { address, kind }, outbox);
+    }
+
+    fn relay_link(&mut self, link: LinkId, outbox: &mut Outbox) {
+        let leader_name = self.consensus.leader.as_ref().filter(|leader| **leader != self.name);
+        if let Some(leader) = self.consensus.members.iter().find(|member| Some(&member.name) == leader_name) {
+            self.streams.close(link);
+            outbox.push(Output::RelayLink(link, leader.peer_address.clone()));
+        }
     }
 
     fn handle_admin_request(
@@ -191,211 +182,88 @@ impl Router {
     }
 
     fn accept_request(&mut self, now: Now, request: Request, outbox: &mut Outbox) {
-        match self.check_available() {
-            Ok(()) => self.route_request(now, request, false, outbox),
-            Err(error) => request.refuse(error, outbox),
+        let route = self.choose_route(&request, false);
+        // Another node may lead although this one is unavailable.
+        let route = match route {
+            Route::Mutate => route,
+            _ => self.check_available().map_or_else(Route::Refuse, |()| route),
+        };
+        self.follow_route(now, route, request, outbox);
+    }
+
+    /// Sends `refusal` after a read barrier.
+    pub(super) fn confirm_refusal(&mut self, now: Now, refusal: UnconfirmedRefusal, outbox: &mut Outbox) {
+        let request =
+            Request { address: refusal.received.address, kind: RequestKind::Refusal(Box::new(refusal)) };
+        self.follow_route(now, Route::Wait(None), request, outbox);
+    }
+
+    fn choose_route(&self, request: &Request, passed_barrier: bool) -> Route {
+        match &request.kind {
+            RequestKind::Call(call) => choose_call_route(&self.version, call, passed_barrier),
+            RequestKind::Authorize { auth, after, .. } => {
+                match choose_read_route(&self.version, *after, passed_barrier) {
+                    Route::Read => {
+                        self.version.check_revocation(auth).map_or_else(Route::Refuse, |()| Route::Read)
+                    }
+                    route => route,
+                }
+            }
+            RequestKind::ReadLog { .. } | RequestKind::Bulk(_) | RequestKind::Refusal(_) => {
+                choose_read_route(&self.version, None, passed_barrier)
+            }
         }
     }
 
-    fn route_request(&mut self, now: Now, request: Request, passed_barrier: bool, outbox: &mut Outbox) {
-        let route = match &request.kind {
-            RequestKind::Call(call) => self.choose_call_route(call, passed_barrier, None),
-            RequestKind::Authorize { after, .. } => self.choose_read_route(*after, passed_barrier),
-            RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => {
-                self.choose_read_route(None, passed_barrier)
-            }
-        };
-        self.follow_route(now, route, request, passed_barrier, outbox);
-    }
-
-    pub(super) fn handle_verdict(
-        &mut self,
-        now: Now,
-        unchecked: UncheckedCall,
-        verdict: Verdict,
-        outbox: &mut Outbox,
-    ) {
-        let UncheckedCall { address, call, passed_barrier } = unchecked;
-        let route = match self.check_available() {
-            Ok(()) => self.choose_call_route(&call, passed_barrier, Some(verdict)),
-            Err(error) => Route::Refuse(error),
-        };
-        self.follow_route(
-            now,
-            route,
-            Request { address, kind: RequestKind::Call(call) },
-            passed_barrier,
-            outbox,
-        );
-    }
-
-    fn follow_route(
-        &mut self,
-        now: Now,
-        route: Route,
-        request: Request,
-        passed_barrier: bool,
-        outbox: &mut Outbox,
-    ) {
-        // A read is checked on the version that it reads.
-        let route = match (&route, &request.kind) {
-            // An earlier attempt that has not committed by now never will, because the leader refuses it too.
-            (Route::Mutate(id), RequestKind::Call(Call { auth, .. })) => {
-                match (
-                    self.version.check_revocation(auth),
-                    self.version.get_outcome(auth.subject.as_deref(), &id.call_id),
-                ) {
-                    (Ok(()), _) => route,
-                    (Err(_), None) if !passed_barrier => Route::Wait(None),
-                    (Err(error), None) => Route::Refuse(error),
-                    (Err(_), Some(outcome)) => (self.version.check_revocation_before(auth, outcome.seq))
-                        .map_or_else(|error| Route::Refuse(error.into_unknown()), |()| route),
-                }
-            }
-            (Route::Read, RequestKind::Call(Call { auth, .. }) | RequestKind::Authorize { auth, .. }) => {
-                self.version.check_revocation(auth).map_or_else(Route::Refuse, |()| route)
-            }
-            _ => route,
-        };
+    fn follow_route(&mut self, now: Now, route: Route, request: Request, outbox: &mut Outbox) {
         match (route, request) {
             (Route::Refuse(error), request) => request.refuse(error, outbox),
             (Route::Wait(_), request) if self.barriers.len() >= MAX_WAITING_REQUESTS => {
                 request.refuse(create_overloaded_error("too many reads are waiting on this node"), outbox);
             }
             (Route::Wait(after), request) => self.barriers.insert(now.monotonic, request, after),
-            (Route::Mutate(id), Request { address, kind: RequestKind::Call(call) }) => {
-                self.accept_mutation(now, address, call, id, outbox);
-            }
-            (Route::Check, Request { address, kind: RequestKind::Call(call) }) => {
-                let (auth, procedure) =
-                    (Arc::clone(&call.auth), (Arc::clone(&call.name), call.arguments.clone()));
-                let work = QueryWork::Check(Box::new(UncheckedCall { address, call, passed_barrier }));
-                self.submit_job(now, work, auth, Vec::new(), Some(procedure), outbox);
-            }
-            (Route::Mutate(_) | Route::Check, _) => unreachable!("only a call is routed as a mutation"),
+            (Route::Mutate, request) => outbox.redirect(request.address, false),
             (Route::Read, request) => self.start_read(now, request, outbox),
         }
     }
 
-    fn choose_read_route(&self, after: Option<Cursor>, passed_barrier: bool) -> Route {
-        let end = self.version.cursor();
-        let after = after.filter(|after| after.epoch == end.epoch);
-        let has_applied = after.is_some_and(|after| after.position <= end.position);
-        if passed_barrier || has_applied { Route::Read } else { Route::Wait(after) }
-    }
-
-    fn choose_call_route(&self, call: &Call, passed_barrier: bool, verdict: Option<Verdict>) -> Route {
-        let catalog = self.version.catalog();
-        let is_query =
-            || catalog.get_procedure(&call.name).is_some_and(|found| found.kind == ProcedureKind::Query);
-        let (call_id, after, sent_ms) = match &call.mode {
-            // A procedure that this node does not know may come from a deploy that it has not applied.
-            CallMode::Query { after } => {
-                return self.choose_read_route(after.filter(|_| is_query()), passed_barrier);
-            }
-            &CallMode::Session { ref call_id, order, epoch, first_sent_ms } => {
-                return Route::Mutate(MutationId {
-                    call_id: call_id.clone(),
-                    order: Some(order),
-                    epoch,
-                    first_sent_ms,
-                    fingerprint: 0,
-                });
-            }
-            CallMode::Any { call_id, after, sent_ms } => (call_id, *after, *sent_ms),
-        };
-        let has_outcome = || self.version.get_outcome(call.auth.subject.as_deref(), call_id).is_some();
-        if is_query() && !(matches!(call_id, CallId::Key(_)) && has_outcome()) {
-            return self.choose_read_route(after, passed_barrier);
+    fn send_refusal(&self, now: Now, refusal: UnconfirmedRefusal, outbox: &mut Outbox) {
+        let UnconfirmedRefusal { received: ReceivedMutation { mutation, address, .. }, error, term } =
+            refusal;
+        if (self.consensus.role, self.consensus.term) != (Role::Leader, term) {
+            return outbox.redirect(address, false);
         }
-        // An invalid call is refused here, so that it neither loads the log nor uses up its key. But
-        // a retry must get its stored outcome, and this node may lack that or the newest deploy.
-        let Verdict { validity, fingerprint } = match verdict {
-            Some(verdict) => verdict,
-            None if call.arguments.payload.0.len() > self.max_inline_check_bytes => return Route::Check,
-            None => Verdict::compute(catalog, call),
-        };
-        match validity {
-            Err(error) if !has_outcome() => {
-                if passed_barrier {
-                    Route::Refuse(error)
-                } else {
-                    Route::Wait(None)
-                }
-            }
-            _ => Route::Mutate(MutationId {
-                call_id: call_id.clone(),
-                order: None,
-                epoch: self.version.epoch(),
-                first_sent_ms: sent_ms,
-                fingerprint,
-            }),
-        }
-    }
-
-    fn accept_mutation(
-        &mut self,
-        now: Now,
-        address: ReplyAddress,
-        call: Call,
-        id: MutationId,
-        outbox: &mut Outbox,
-    ) {
-        let Call { auth, name, arguments, .. } = call;
-        let MutationId { call_id, order, epoch, first_sent_ms, fingerprint } = id;
-        let call = ForwardedCall { auth, name, arguments, call_id, order, epoch, first_sent_ms, fingerprint };
-        let time_ms = self.members.get_time_ms(now);
-        let lacks_previous_outcome =
-            || self.version.admit_call(&call.to_origin(), time_ms) == Admission::WaitForPrevious;
-        let is_blocked = self.mutations.is_blocked(&call, lacks_previous_outcome);
-        if let Some(resolution) = resolve_from_state(&self.version, &call, time_ms) {
-            resolution.send(address, fingerprint, outbox);
-        } else if let Err(message) = self.mutations.check_admission(now.monotonic, &call, is_blocked) {
-            outbox.refuse(address, create_overloaded_error(message));
-        } else if self.version.is_outcome_table_full(&call.to_origin(), call.auth.is_admin()) {
-            outbox.refuse(address, create_overloaded_error("the table of call outcomes is full"));
-        } else {
-            self.mutations.insert(now.monotonic, address, call, is_blocked);
+        // Another attempt may have committed during the barrier.
+        let outcome = self.version.get_outcome(mutation.auth.subject.as_deref(), &mutation.call_id);
+        if outcome.is_none()
+            || !mutation.answer_from_state(&self.version, self.members.get_time_ms(now), address, outbox)
+        {
+            outbox.refuse(address, error);
         }
     }
 
     fn start_read(&mut self, now: Now, Request { address, kind }: Request, outbox: &mut Outbox) {
-        let (work, auth, rooms, query) = match kind {
-            RequestKind::Call(Call { auth, name, arguments, .. }) => {
-                (QueryWork::Call(address), auth, Vec::new(), Some((name, arguments)))
-            }
+        let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
+        let request = match kind {
+            RequestKind::Call(call) => QueryRequest::from_call(address, call, version, time_ms),
             RequestKind::Authorize { auth, rooms, query, .. } => {
                 // The gateway sends `joined` only once its frontier has reached the version.
                 self.streams.send_frontier(address.link, outbox);
-                (QueryWork::Authorize(address), auth, rooms, query)
+                let (work, share) = (QueryWork::Authorize(address), Share::Joins);
+                QueryRequest { work, share, version, time_ms, auth, rooms, call: query }
             }
+            RequestKind::Refusal(refusal) => return self.send_refusal(now, *refusal, outbox),
             RequestKind::Bulk(request) => return self.dispatch_bulk_request(address, request, outbox),
             RequestKind::ReadLog { from } => {
-                return outbox.push(Output::Driver(DriverInput::ReadLog(
-                    address,
-                    from,
-                    self.version.clone(),
-                )));
+                return outbox.push(Output::Driver(DriverInput::ReadLog(address, from, version)));
             }
         };
-        self.submit_job(now, work, auth, rooms, query, outbox);
+        self.submit_job(now, request, outbox);
     }
 
-    fn submit_job(
-        &self,
-        now: Now,
-        work: QueryWork,
-        auth: Arc<Auth>,
-        rooms: Vec<RoomAddress>,
-        call: Option<(Arc<str>, Arguments)>,
-        outbox: &mut Outbox,
-    ) {
-        let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
-        self.queries.submit(
-            now.monotonic,
-            QueryRequest { work, version, time_ms, auth, rooms, call },
-            outbox,
-        );
+    fn submit_job(&self, now: Now, request: QueryRequest, outbox: &mut Outbox) {
+        self.queries.submit(now.monotonic, [request], outbox);
+        self.queries.wake_worker(outbox);
     }
 
     /// Moves on the requests that the inputs since the last step have made ready.
@@ -403,12 +271,11 @@ impl Router {
         while let Some(Released { request, passed_barrier }) =
             self.barriers.pop_released(self.applied_index, self.version.cursor())
         {
-            self.route_request(now, request, passed_barrier, outbox);
+            self.follow_route(now, self.choose_route(&request, passed_barrier), request, outbox);
         }
         if let Some(id) = self.barriers.take_barrier_request() {
             outbox.push(Output::Driver(DriverInput::RequestBarrier(id)));
         }
-        self.forward_mutations(outbox);
         self.deferred_history.retain(|request| {
             let is_readable = self.streams.can_read_history(request.link, &self.version);
             if is_readable {
@@ -418,80 +285,22 @@ impl Router {
         });
     }
 
-    fn forward_mutations(&mut self, outbox: &mut Outbox) {
-        // Without a leader they are dropped here, and all are sent again when there is one.
-        let unsent = self.mutations.take_unsent();
-        let Some(leader) = &self.consensus.leader else { return };
-        let mut calls = unsent.into_iter().peekable();
-        while calls.peek().is_some() {
-            let mut message_bytes = 0;
-            let take_call = || {
-                let call = calls.next_if(|_| message_bytes < TARGET_FORWARD_BYTES)?;
-                message_bytes += call.size_bytes();
-                Some(call)
-            };
-            outbox.send(leader, PeerMessage::Forward(std::iter::from_fn(take_call).collect()));
-        }
-    }
-
-    /// Answers the pending mutations whose records the router never saw, as after a checkpoint install.
-    pub(super) fn resolve_mutations_from_state(&mut self, now: Now, outbox: &mut Outbox) {
-        let time_ms = self.members.get_time_ms(now);
-        self.mutations.resolve_each(
-            now.monotonic,
-            |call| resolve_from_state(&self.version, call, time_ms),
-            outbox,
-        );
-    }
-
     pub(super) fn expire_requests(&mut self, now: Now, outbox: &mut Outbox) {
         while let Some(request) = self.barriers.pop_expired(now.monotonic) {
             let message =
                 format!("the node could not confirm within {CALL_TIMEOUT_MS} ms that it is up to date");
             request.refuse(CallError::system(SystemCode::Unavailable, message), outbox);
         }
-        let time_ms = self.members.get_time_ms(now);
-        let timeout =
-            Resolution::unknown(SystemCode::OutcomeUnknown, "the call's outcome did not arrive in time");
-        let resolve = |call: &ForwardedCall| resolve_from_state(&self.version, call, time_ms);
-        self.mutations.handle_timeouts(now.monotonic, &timeout, resolve, outbox);
         // The driver drops a barrier request when too many are pending.
         self.barriers.request_again();
     }
 
     /// Answers everything that waits, because the majority is lost and callers should go elsewhere.
-    pub(super) fn abandon_requests(&mut self, now: Now, outbox: &mut Outbox) {
+    pub(super) fn abandon_requests(&mut self, outbox: &mut Outbox) {
         while let Some(request) = self.barriers.pop_expired(std::time::Duration::MAX) {
             request.refuse(self.check_available().expect_err("the node is unavailable"), outbox);
         }
-        let message = "the node lost touch with the majority after it forwarded the call";
-        self.mutations.resolve_each(
-            now.monotonic,
-            |_| Some(Resolution::unknown(SystemCode::OutcomeUnknown, message)),
-            outbox,
-        );
-    }
-}
-
-/// Returns the answer to `call` if `version` shows that the leader will not run it.
-fn resolve_from_state(version: &Version, call: &ForwardedCall, time_ms: u64) -> Option<Resolution> {
-    if version.epoch() == Epoch::default() {
-        return None;
-    }
-    if version.epoch() != call.epoch {
-        let message = "the call was first sent before the cluster was restored or recovered";
-        return Some(Resolution::unknown(SystemCode::CallExpired, message));
-    }
-    match version.admit_call(&call.to_origin(), time_ms) {
-        Admission::Run | Admission::WaitForPrevious => None,
-        Admission::AlreadyExecuted => {
-            let outcome = version.get_outcome(call.auth.subject.as_deref(), &call.call_id)?;
-            Some(Resolution::from_outcome(call.epoch, outcome))
-        }
-        Admission::Expired => {
-            let message = "the call is too old to run, and its outcome is no longer kept";
-            Some(Resolution::unknown(SystemCode::CallExpired, message))
-        }
+        self.replies.redirect_all(outbox);
     }
 }
 

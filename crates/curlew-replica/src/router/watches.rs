@@ -174,8 +174,7 @@ impl AccessWatches {
     ) -> Option<AccessJob> {
         match request {
             AccessRequest::Check { id, checks, after } => {
-                let job =
-                    AccessJob { address: ReplyAddress { link, id, call: None }, checks: Arc::from(checks) };
+                let job = AccessJob { address: ReplyAddress::new(link, id), checks: Arc::from(checks) };
                 let end = version.cursor();
                 if end.epoch == after.epoch && end.position >= after.position && !job.checks.is_empty() {
                     return Some(job);

@@ -2,17 +2,18 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::link::LinkResponse;
 use curlew_script::Interpreter;
 use curlew_state::{Batch, Origin, State};
-use curlew_types::{LogIndex, Term};
+use curlew_types::limits::MAX_FORWARDED_CALL_AGE_MS;
+use curlew_types::{LogIndex, SystemCode, Term};
 
-use super::{START_MS, TestHost, create_call, create_now, create_state};
+use super::{START_MS, TestHost, create_call, create_now, create_state, receive_call};
 use crate::cluster_clock::ClockOffset;
 use crate::executor::Permit;
-use crate::{DriverInput, Executor, ExecutorInput, Outbox, Output, StateMachine, WorkId};
+use crate::{DriverInput, Executor, ExecutorInput, Mutation, Outbox, Output, StateMachine, WorkId};
 
 /// Every task logs one line, with its key.
 struct Leader {
@@ -25,6 +26,7 @@ struct Leader {
     work_ids: Rc<RefCell<Vec<WorkId>>>,
     /// The procedure or the task's key of each committed record.
     committed: Vec<String>,
+    refusals: Vec<Option<SystemCode>>,
 }
 
 impl Leader {
@@ -36,7 +38,16 @@ impl Leader {
             ids.borrow_mut().extend(WorkId::get_running().filter(|_| line != "loaded"));
         });
         let executor = Executor::new(Rc::new(RefCell::new(Interpreter::new(host))), [0; 32]);
-        Self { executor, state, now, generation, log_lines, work_ids, committed: Vec::new() }
+        Self {
+            executor,
+            state,
+            now,
+            generation,
+            log_lines,
+            work_ids,
+            committed: Vec::new(),
+            refusals: Vec::new(),
+        }
     }
 
     fn send_input(&mut self, input: ExecutorInput) {
@@ -44,12 +55,12 @@ impl Leader {
     }
 
     fn send_call(&mut self, name: &str, id: u128) {
-        self.send_input(ExecutorInput::Calls(vec![Arc::new(create_call(name, id))]));
+        self.send_input(ExecutorInput::Calls(vec![receive_call(self.now, create_call(name, id))]));
     }
 
     fn publish_version(&mut self) {
         let version = self.state.publish();
-        self.send_input(ExecutorInput::Published(version, LogIndex(0)));
+        self.send_input(ExecutorInput::Published(version, LogIndex(0), Duration::ZERO));
     }
 
     fn grant_permit(&mut self) {
@@ -67,6 +78,9 @@ impl Leader {
         let has_run_task = self.log_lines.borrow().iter().any(|line| line != "loaded");
         self.now += if has_run_task { task_duration } else { Duration::from_micros(1) };
         for output in outbox.drain() {
+            if let Output::Link(_, LinkResponse::Reply { result: Err(error), .. }) = &output {
+                self.refusals.push(error.system_code());
+            }
             let Output::Driver(DriverInput::Propose { batch, .. }) = output else { continue };
             assert!(!self.state.apply_batch(&batch).unwrap().is_skipped);
             self.committed.extend(Batch::decode(&batch).unwrap().records.iter().map(|record| {
@@ -134,4 +148,18 @@ fn a_bundle_that_was_loaded_without_a_permit_serves_the_first_call() {
     assert!(leader.log_lines.borrow().is_empty());
     leader.run_step(Duration::ZERO);
     assert_eq!(leader.committed, ["noop"]);
+}
+
+/// The gateway may have sent the call to another node meanwhile, and that outcome may have expired.
+#[test]
+fn an_http_mutation_that_the_network_delayed_does_not_run() {
+    let mut leader = Leader::new(create_state(), Duration::from_millis(MAX_FORWARDED_CALL_AGE_MS), 1);
+    leader.grant_permit();
+    for (id, first_sent_ms) in [(1, START_MS), (2, START_MS - 1)] {
+        let call = Mutation { first_sent_ms, ..create_call("noop", id) };
+        leader.send_input(ExecutorInput::Calls(vec![receive_call(leader.now, call)]));
+    }
+    (0..8).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(leader.committed.iter().filter(|name| *name == "noop").count(), 1);
+    assert_eq!(leader.refusals, [Some(SystemCode::CallExpired)]);
 }

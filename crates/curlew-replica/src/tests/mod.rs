@@ -9,11 +9,12 @@ mod speculation;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_queue::Share;
 use curlew_script::{Host, Interpreter, LogLevel};
 use curlew_state::{BatchId, Overlay, State, StateConfig};
 use curlew_types::{Arguments, Auth, CallId, Dialect, Epoch, Payload};
 
-use crate::{ForwardedCall, Now};
+use crate::{LinkId, Mutation, Now, ReceivedMutation, ReplyAddress};
 
 const EPOCH: Epoch = Epoch(7);
 /// The wall clock's time when the monotonic time is 0.
@@ -56,8 +57,8 @@ fn create_now(monotonic: Duration) -> Now {
     Now { monotonic, wall_ms: START_MS + monotonic.as_millis() as u64 }
 }
 
-fn create_call(name: &str, id: u128) -> ForwardedCall {
-    ForwardedCall {
+fn create_call(name: &str, id: u128) -> Mutation {
+    Mutation {
         auth: Arc::new(Auth::ANONYMOUS),
         name: name.into(),
         arguments: Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json },
@@ -66,7 +67,13 @@ fn create_call(name: &str, id: u128) -> ForwardedCall {
         epoch: EPOCH,
         first_sent_ms: START_MS,
         fingerprint: 0,
+        refusal: None,
     }
+}
+
+fn receive_call(now: Duration, mutation: Mutation) -> ReceivedMutation {
+    let share = Share::Calls(Arc::clone(&mutation.name));
+    ReceivedMutation::new(now, mutation, share, ReplyAddress::new(LinkId(1), 1))
 }
 
 /// Returns a state in which `APPLICATION` is deployed.

@@ -1,62 +1,91 @@
-//! The order in which query workers get their jobs, and which jobs are refused.
+//! The order in which query workers get their jobs, and when their answers are written.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::link::LinkResponse;
+use curlew_queue::Share;
 use curlew_state::State;
 use curlew_types::Auth;
+use curlew_types::limits::MAX_QUERY_WAIT_MS;
 
-use crate::query_queue::QueryQueue;
-use crate::query_worker::QueryRequest;
-use crate::{LinkId, Outbox, Output, QueryWork, ReplyAddress};
+use crate::query_queue::{Job, QueryQueue};
+use crate::query_worker::{QueryRequest, QueryWork};
+use crate::{LinkId, Outbox, Output, ReplyAddress};
 
-fn submit_jobs(queue: &QueryQueue, now_ms: u64, subject: &str, job_count: usize) {
+fn submit_jobs(queue: &QueryQueue, now: Duration, subject: &str, job_count: usize) {
     let version = State::new().publish();
-    for _ in 0..job_count {
-        let request = QueryRequest {
-            work: QueryWork::Call(ReplyAddress { link: LinkId(1), id: 1, call: None }),
-            version: version.clone(),
-            time_ms: 0,
-            auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
-            rooms: Vec::new(),
-            call: None,
-        };
-        queue.submit(Duration::from_millis(now_ms), request, &mut Outbox::new("n1".into()));
-    }
+    let create_request = |_| QueryRequest {
+        work: QueryWork::Call(ReplyAddress::new(LinkId(1), 1)),
+        share: Share::Calls("read".into()),
+        version: version.clone(),
+        time_ms: 0,
+        auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
+        rooms: Vec::new(),
+        call: None,
+    };
+    queue.submit(now, (0..job_count).map(create_request), &mut Outbox::new("n1".into()));
+}
+
+/// Returns a worker's next job, and the number of answers that it writes before it.
+fn exchange_job(queue: &QueryQueue, now: Duration, finished: Option<&Job>) -> (Option<Job>, usize) {
+    let mut outbox = Outbox::new("n1".into());
+    let job = queue.exchange_job(
+        now,
+        finished.map(|job| (job, Some(LinkResponse::Subscribed { id: 1 }))),
+        &mut outbox,
+    );
+    (job, count_answers(&mut outbox))
+}
+
+fn count_answers(outbox: &mut Outbox) -> usize {
+    outbox.drain().filter(|output| matches!(output, Output::Link(..))).count()
 }
 
 #[test]
 fn slow_callers_leave_a_worker_free() {
-    let (queue, outbox) = (QueryQueue::new(2), &mut Outbox::new("n1".into()));
-    let now = Duration::from_millis(100);
-    submit_jobs(&queue, 0, "slow", 10);
-    let (slow_id, _) = queue.start_job(Duration::ZERO, outbox).unwrap();
-    assert!(queue.start_job(now, outbox).is_none());
+    let (queue, now) = (QueryQueue::new(2), Duration::from_millis(100));
+    submit_jobs(&queue, Duration::ZERO, "slow", 10);
+    let slow_job = exchange_job(&queue, Duration::ZERO, None).0.unwrap();
+    assert!(exchange_job(&queue, now, None).0.is_none());
 
-    submit_jobs(&queue, 100, "fast", 1);
-    assert_eq!(queue.start_job(now, outbox).unwrap().1.auth.subject.as_deref(), Some("fast"));
-    queue.finish_job(now, slow_id, outbox);
-    assert!(matches!(outbox.drain().collect::<Vec<_>>()[..], [Output::QueryWorker(_)]));
-    assert!(queue.start_job(now, outbox).is_some());
+    submit_jobs(&queue, now, "fast", 1);
+    assert_eq!(exchange_job(&queue, now, None).0.unwrap().request.auth.subject.as_deref(), Some("fast"));
+    let (next_job, answer_count) = exchange_job(&queue, now, Some(&slow_job));
+    assert_eq!((next_job.is_some(), answer_count), (true, 1));
 }
 
 #[test]
-fn a_lasting_backlog_is_shed_and_a_burst_is_not() {
-    let (queue, outbox) = (QueryQueue::new(2), &mut Outbox::new("n1".into()));
-    // Runs two jobs a millisecond, and returns the number of refusals.
-    let mut run_for = |range_ms: std::ops::Range<u64>, arrival_count| {
-        for now_ms in range_ms {
-            let now = Duration::from_millis(now_ms);
-            submit_jobs(&queue, now_ms, "ann", arrival_count);
-            for _ in 0..2 {
-                if let Some((id, _)) = queue.start_job(now, outbox) {
-                    queue.finish_job(now, id, outbox);
-                }
-            }
-        }
-        outbox.drain().filter(|output| matches!(output, Output::Link(..))).count()
-    };
-    assert_eq!(run_for(5_000..5_001, 800) + run_for(5_001..7_000, 1), 0);
-    // All of the excess is refused, but for the 50 ms of arrivals that still wait.
-    assert!(run_for(7_000..9_000, 4).abs_diff(2 * 2_000 - 4 * 50) <= 4);
+fn a_batch_that_two_workers_share_is_answered_with_one_write() {
+    let (queue, now) = (QueryQueue::new(2), Duration::from_millis(100));
+    submit_jobs(&queue, now, "ann", 3);
+    let [first, second] = [(); 2].map(|()| exchange_job(&queue, now, None).0.unwrap());
+    let (third, first_count) = exchange_job(&queue, now, Some(&first));
+    let counts = [
+        first_count,
+        exchange_job(&queue, now, Some(&second)).1,
+        exchange_job(&queue, now, third.as_ref()).1,
+    ];
+    assert_eq!(counts, [0, 0, 3]);
+}
+
+#[test]
+fn another_worker_takes_over_the_jobs_and_the_answers_behind_a_slow_query() {
+    let (queue, now) = (QueryQueue::new(2), Duration::from_millis(100));
+    submit_jobs(&queue, now, "ann", 2);
+    submit_jobs(&queue, now, "bob", 1);
+    let first = exchange_job(&queue, now, None).0.unwrap();
+    let (_slow_job, answer_count) = exchange_job(&queue, now, Some(&first));
+    assert_eq!(answer_count, 0);
+    let (job, answer_count) = exchange_job(&queue, now + Duration::from_millis(1), None);
+    assert_eq!((job.unwrap().request.auth.subject.as_deref(), answer_count), (Some("bob"), 1));
+}
+
+#[test]
+fn jobs_that_have_waited_too_long_are_refused() {
+    let (queue, mut outbox) = (QueryQueue::new(1), Outbox::new("n1".into()));
+    submit_jobs(&queue, Duration::ZERO, "ann", 5);
+    submit_jobs(&queue, Duration::from_millis(1), "ann", 7);
+    queue.tick(Duration::from_millis(MAX_QUERY_WAIT_MS), &mut outbox);
+    assert_eq!(count_answers(&mut outbox), 5);
 }

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse, MemberStatus, Role};
-use curlew_types::limits::MAX_FORWARDED_CALL_AGE_MS;
-use curlew_types::{LogIndex, NodeName, SystemCode, Term};
+use curlew_protocol::link::{MemberStatus, Role};
+use curlew_types::{LogIndex, NodeName, Term};
 
-use super::{START_MS, create_call, create_now, create_state};
+use super::{create_now, create_state};
 use crate::router::ConsensusView;
-use crate::{
-    ExecutorInput, ForwardedCall, LinkId, Outbox, Output, ReplicaConfig, Router, RouterInput, StateMachine,
-};
+use crate::{ExecutorInput, LinkId, Outbox, Output, ReplicaConfig, Router, RouterInput, StateMachine};
 
 const LINK: LinkId = LinkId(1);
 const NOW: Duration = Duration::from_secs(100);
@@ -53,27 +50,6 @@ fn start_router() -> Router {
     ];
     run_router(&mut router, NOW, inputs);
     router
-}
-
-/// The gateway may have sent the call to another node meanwhile, and that outcome may have expired.
-#[test]
-fn an_http_mutation_that_the_network_delayed_is_not_forwarded() {
-    let mut router = start_router();
-    let mut send_call = |id: u64, age_ms: u64| {
-        let ForwardedCall { auth, name, arguments, call_id, .. } = create_call("noop", id.into());
-        let mode =
-            CallMode::Any { call_id, after: None, sent_ms: START_MS + NOW.as_millis() as u64 - age_ms };
-        let request = LinkRequest::Call { id, call: Call { auth, name, arguments, mode } };
-        let outputs = run_router(&mut router, NOW, vec![RouterInput::LinkRequests(LINK, vec![request])]);
-        let get_verdict = |output| match output {
-            Output::Executor(ExecutorInput::Calls(_)) => Some(Ok(())),
-            Output::Link(_, LinkResponse::Reply { result, .. }) => Some(Err(result.err()?.system_code())),
-            _ => None,
-        };
-        outputs.into_iter().filter_map(get_verdict).collect::<Vec<_>>()
-    };
-    assert_eq!(send_call(1, MAX_FORWARDED_CALL_AGE_MS), [Ok(())]);
-    assert_eq!(send_call(2, MAX_FORWARDED_CALL_AGE_MS + 1), [Err(Some(SystemCode::CallExpired))]);
 }
 
 #[test]

@@ -9,10 +9,10 @@ use curlew_script::Interpreter;
 use curlew_state::State;
 use curlew_types::{Arguments, Auth, CallId, Dialect, LogIndex, Payload, SessionCall, SessionId, Term};
 
-use super::{START_MS, TestHost, create_call, create_now, create_state};
+use super::{START_MS, TestHost, create_call, create_now, create_state, receive_call};
 use crate::{
-    ClockOffset, DriverInput, Executor, ExecutorInput, ForwardedCall, Outbox, Output, Permit,
-    SpeculationConfig, SpeculationCounts, SpeculationWorker, StateMachine,
+    ClockOffset, DriverInput, Executor, ExecutorInput, Mutation, Outbox, Output, Permit, SpeculationConfig,
+    SpeculationCounts, SpeculationWorker, StateMachine,
 };
 
 const STEP_TIME: Duration = Duration::from_micros(20);
@@ -58,10 +58,10 @@ impl Leader {
         leader
     }
 
-    fn create_add(&mut self, id: u64, line: &str) -> ForwardedCall {
+    fn create_add(&mut self, id: u64, line: &str) -> Mutation {
         self.call_count += 1;
         let payload = Payload::from_json(format!(r#"{{"id":{id},"line":"{line}"}}"#)).unwrap();
-        ForwardedCall {
+        Mutation {
             arguments: Arguments { payload, dialect: Dialect::Json },
             ..create_call("add", self.call_count)
         }
@@ -71,8 +71,10 @@ impl Leader {
         self.executor.handle_input(create_now(self.now), input, &mut Outbox::new("n1".into()));
     }
 
-    fn send_calls(&mut self, calls: Vec<ForwardedCall>) {
-        self.send_input(ExecutorInput::Calls(calls.into_iter().map(Arc::new).collect()));
+    fn send_calls(&mut self, calls: Vec<Mutation>) {
+        self.send_input(ExecutorInput::Calls(
+            calls.into_iter().map(|call| receive_call(self.now, call)).collect(),
+        ));
     }
 
     /// Returns whether the executor has more work. It is not told that its batches were applied.
@@ -98,13 +100,16 @@ impl Leader {
                 );
             }
         }
-        wake_at == Some(now.monotonic)
+        // An open batch waits for the next round.
+        let wake_at = wake_at.filter(|wake_at| *wake_at <= now.monotonic + Duration::from_millis(1));
+        self.now = self.now.max(wake_at.unwrap_or_default());
+        wake_at.is_some()
     }
 
     /// Returns the results of `calls` in the order of their records.
-    fn run_calls(&mut self, calls: Vec<ForwardedCall>) -> Vec<u64> {
+    fn run_calls(&mut self, calls: Vec<Mutation>) -> Vec<u64> {
         let version = self.state.publish();
-        self.send_input(ExecutorInput::Published(version, LogIndex(0)));
+        self.send_input(ExecutorInput::Published(version, LogIndex(0), Duration::ZERO));
         self.outcomes.clear();
         self.send_calls(calls);
         while self.run_step() {}
@@ -147,7 +152,7 @@ fn each_call_logs_once() {
 fn a_session_whose_calls_arrive_shuffled_and_repeated_keeps_its_order() {
     let mut leader = Leader::start();
     let get_call_id = |number| CallId::Session { session: SessionId(1), number };
-    let calls = (0..400).map(|index| index * 7 % 200 + 1).map(|number| ForwardedCall {
+    let calls = (0..400).map(|index| index * 7 % 200 + 1).map(|number| Mutation {
         call_id: get_call_id(number),
         order: Some(SessionCall { previous: number - 1, lowest: 1 }),
         ..leader.create_add(number, "")
@@ -166,7 +171,7 @@ fn calls_that_are_slower_than_predicted_do_not_keep_the_window() {
     (0..20).for_each(|_| assert!(leader.run_step()));
 
     let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
-    let call = ForwardedCall { auth, ..leader.create_add(0, "") };
+    let call = Mutation { auth, ..leader.create_add(0, "") };
     let call_id = call.call_id.clone();
     leader.run_calls(vec![call]);
     let index = leader.outcomes.iter().position(|(id, _)| *id == call_id).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use curlew_gateway::core::{Core, Output};
 use curlew_protocol::link::{Call, CallMode, RequestId};
-use curlew_types::{Arguments, Auth, CallId, Cursor, Dialect, Payload};
+use curlew_types::{Arguments, Auth, CallId, Cursor, Dialect, Epoch, Payload};
 use rand::Rng;
 
 use super::create_auth;
@@ -82,7 +82,8 @@ impl World {
             auth: Arc::clone(&self.clients.http[index].auth),
             name: name.into(),
             arguments: Arguments { payload, dialect: Dialect::Json },
-            mode: CallMode::Any { call_id, after, sent_ms: 0 },
+            mode: CallMode::Any { call_id, after, fingerprint: 0, epoch: Epoch::default(), sent_ms: 0 },
+            refusal: None,
         }
     }
 

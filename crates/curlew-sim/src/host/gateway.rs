@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_gateway::core::{self, ConnectionId, Core};
 use curlew_gateway::{GatewayConfig, LinkTarget, RateLimits, TokenVerifier, Topology};
 use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
-use curlew_replica::{LinkId, Output, RouterInput};
+use curlew_replica::{LinkId, RouterInput};
 use curlew_types::ClusterSecret;
 use rand::Rng;
 
@@ -27,6 +27,8 @@ pub(super) struct LinkAddress {
     host: HostId,
     process_id: u64,
     link: core::LinkId,
+    /// The node that relays the link, if one does.
+    relay: Option<HostId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -140,7 +142,7 @@ impl World {
             core::Output::Connect { link, target } => {
                 let node = if let LinkTarget::Remote(address) = &target { parse_host(address) } else { host };
                 gateway.links.insert(link, (node, link_id));
-                let address = LinkAddress { host, process_id, link };
+                let address = LinkAddress { host, process_id, link, relay: None };
                 self.send_on_stream(host, node, move |world| world.accept_link(node, link_id, address));
             }
             core::Output::Send { link, requests } => {
@@ -158,16 +160,12 @@ impl World {
                         format!("{requests:?}")
                     );
                 }
-                self.send_on_stream(host, node, move |world| match world.servers[node].get_replica() {
-                    Some(replica) if replica.links.contains_key(&link_id) => {
-                        world.deliver_output(
-                            node,
-                            Output::Router(RouterInput::LinkRequests(link_id, requests)),
-                        );
-                    }
-                    Some(_) => world.close_link_at_gateway(node, LinkAddress { host, process_id, link }),
-                    None => {}
-                });
+                self.send_link_requests(
+                    node,
+                    link_id,
+                    LinkAddress { host, process_id, link, relay: None },
+                    requests,
+                );
             }
             core::Output::Disconnect { link } => {
                 let (node, link_id) = gateway.links.remove(&link).expect("the core closes open links only");
@@ -188,6 +186,41 @@ impl World {
         }
     }
 
+    fn send_link_requests(
+        &mut self,
+        node: HostId,
+        link_id: LinkId,
+        address: LinkAddress,
+        requests: Vec<LinkRequest>,
+    ) {
+        self.send_on_stream(address.relay.unwrap_or(address.host), node, move |world| {
+            match world.servers[node].get_replica() {
+                Some(replica) if let Some(&leader) = replica.relays.get(&link_id) => {
+                    world.send_link_requests(
+                        leader,
+                        link_id,
+                        LinkAddress { relay: Some(node), ..address },
+                        requests,
+                    );
+                }
+                Some(replica) if replica.links.contains_key(&link_id) => {
+                    world.deliver_link_input(node, RouterInput::LinkRequests(link_id, requests));
+                }
+                Some(_) => world.close_link_at_gateway(node, address),
+                None => {}
+            }
+        });
+    }
+
+    pub(super) fn relay_link(&mut self, node: HostId, link_id: LinkId, leader: HostId) {
+        let replica = self.servers[node].get_replica_mut().expect("the node is running");
+        let Some(&address) = replica.links.get(&link_id) else { return };
+        replica.relays.insert(link_id, leader);
+        self.checker.coverage.record(Path::LinkRelayed);
+        let address = LinkAddress { relay: Some(node), ..address };
+        self.send_on_stream(node, leader, move |world| world.accept_link(leader, link_id, address));
+    }
+
     fn accept_link(&mut self, node: HostId, link_id: LinkId, address: LinkAddress) {
         match self.servers[node]
             .get_replica_mut()
@@ -195,7 +228,7 @@ impl World {
         {
             Some(replica) => {
                 replica.links.insert(link_id, address);
-                self.deliver_output(node, Output::Router(RouterInput::LinkOpened(link_id)));
+                self.deliver_link_input(node, RouterInput::LinkOpened(link_id));
             }
             None => self.close_link_at_gateway(node, address),
         }
@@ -208,7 +241,24 @@ impl World {
         address: LinkAddress,
         response: LinkResponse,
     ) {
-        let LinkAddress { host, process_id, link } = address;
+        let LinkAddress { host, process_id, link, relay } = address;
+        if let Some(relay) = relay {
+            return self.send_on_stream(node, relay, move |world| {
+                if world.servers[relay]
+                    .get_replica()
+                    .is_some_and(|replica| replica.relays.contains_key(&link_id))
+                {
+                    world.send_link_response(
+                        relay,
+                        link_id,
+                        LinkAddress { relay: None, ..address },
+                        response,
+                    );
+                } else {
+                    world.close_link_at_node(relay, node, link_id);
+                }
+            });
+        }
         if self.is_tracing && !matches!(response, LinkResponse::Status(_)) {
             tracing::debug!("{:?} n{node} -> gateway {host}: {:.600}", self.now, format!("{response:?}"));
         }
@@ -222,11 +272,13 @@ impl World {
         });
     }
 
-    pub(super) fn close_link_at_gateway(
-        &mut self,
-        node: HostId,
-        LinkAddress { host, process_id, link }: LinkAddress,
-    ) {
+    pub(super) fn close_link_at_gateway(&mut self, node: HostId, address: LinkAddress) {
+        let LinkAddress { host, process_id, link, relay } = address;
+        if let Some(relay) = relay {
+            let address = LinkAddress { relay: None, ..address };
+            return self
+                .send_on_stream(node, relay, move |world| world.close_link_at_gateway(relay, address));
+        }
         self.send_on_stream(node, host, move |world| {
             if world.find_process(host, process_id).is_some() {
                 world
@@ -237,12 +289,12 @@ impl World {
 
     fn close_link_at_node(&mut self, host: HostId, node: HostId, link_id: LinkId) {
         self.send_on_stream(host, node, move |world| {
-            if world.servers[node]
-                .get_replica_mut()
-                .is_some_and(|replica| replica.links.remove(&link_id).is_some())
-            {
-                world.deliver_output(node, Output::Router(RouterInput::LinkClosed(link_id)));
+            let Some(replica) = world.servers[node].get_replica_mut() else { return };
+            let leader = replica.relays.remove(&link_id);
+            if replica.links.remove(&link_id).is_some() {
+                world.deliver_link_input(node, RouterInput::LinkClosed(link_id));
             }
+            leader.inspect(|&leader| world.close_link_at_node(node, leader, link_id));
         });
     }
 

@@ -95,6 +95,10 @@ impl World {
                 (observations.is_ready, observations.is_serving) =
                     (status.node.ready, status.unavailable.is_none());
             }
+            Output::Link(_, LinkResponse::Redirect { .. }) => coverage.record(Path::CallRedirected),
+            Output::Link(_, LinkResponse::Reply { queue_delay_us: 1.., .. }) => {
+                coverage.record(Path::QueueDelayReported)
+            }
             Output::Executor(ExecutorInput::SetPermit(Some(_))) => {
                 let term = observations.status.as_ref().map(|status| status.term);
                 let previous_term = std::mem::replace(&mut observations.last_permit_term, term);

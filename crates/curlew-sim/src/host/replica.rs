@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_replica::{
-    Applier, Checkpointer, Driver, Executor, Inspector, LinkId, LogMaintainer, LogWriter, Now, Outbox,
-    Output, PeerMessage, QueryWorker, ReplicaConfig, Router, SpeculationWorker, StateMachine, WorkId,
-    boot_from_disk,
+    Applier, Checkpointer, Driver, Executor, Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, Now,
+    Outbox, Output, PeerMessage, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker,
+    StateMachine, WorkId, boot_from_disk,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -41,12 +41,28 @@ impl<Machine: StateMachine> Slot<Machine> {
     }
 }
 
+/// The thread that reads a node's links. It passes their opening and closing on, in order with their requests.
+struct LinkReader(LinkReceiver);
+
+impl StateMachine for LinkReader {
+    type Input = RouterInput;
+
+    fn handle_input(&mut self, now: Now, input: RouterInput, outbox: &mut Outbox) {
+        let RouterInput::LinkRequests(link, requests) = input else {
+            return outbox.push(Output::Router(input));
+        };
+        self.0.receive_requests(now.monotonic, link, requests, outbox);
+        self.0.get_query_queue().wake_worker(outbox);
+    }
+}
+
 pub(crate) struct Replica {
     pub executor: Slot<Executor>,
     pub speculation_worker: Slot<SpeculationWorker>,
     pub query_workers: [Slot<QueryWorker>; 2],
     pub driver: Slot<Driver>,
     pub applier: Slot<Applier>,
+    link_reader: Slot<LinkReader>,
     router: Slot<Router>,
     log_writer: Slot<LogWriter>,
     log_maintainer: Slot<LogMaintainer>,
@@ -57,6 +73,8 @@ pub(crate) struct Replica {
     /// The nodes that the transport has connections to.
     peers: BTreeSet<HostId>,
     pub(super) links: BTreeMap<LinkId, LinkAddress>,
+    /// The node to which each relayed link leads. The link has the same id there.
+    pub(super) relays: BTreeMap<LinkId, HostId>,
     pub observations: Observations,
 }
 
@@ -80,21 +98,24 @@ impl World {
             checkpoint: self.config.checkpoint,
             state: self.config.state,
             size_limit: SizeLimit { max_data_bytes: self.config.max_data_bytes, ..SizeLimit::NONE },
-            admission: self.config.admission,
             ..ReplicaConfig::new(self.servers[host].name.clone(), peers.collect(), self.random.random())
         };
         let mut executor = Executor::new(get_interpreter(), self.random.random());
         self.config.speculation.inspect(|&config| executor.enable_speculation(config));
+        executor.limit_queue(self.config.max_queued_mutations);
+        let router = Router::new(&config);
+        let queries = router.get_receiver().get_query_queue().clone();
         Replica {
+            link_reader: Slot::new(Some(LinkReader(router.get_receiver()))),
             executor: Slot::new(Some(executor)),
             // The simulated hosts share one interpreter, so this worker's log lines are written.
             speculation_worker: Slot::new(Some(SpeculationWorker::new(get_interpreter(), Rc::default()))),
             query_workers: std::array::from_fn(|_| {
-                Slot::new(Some(QueryWorker::new(get_interpreter(), self.random.random())))
+                Slot::new(Some(QueryWorker::new(queries.clone(), get_interpreter(), self.random.random())))
             }),
             driver: Slot::new(None),
             applier: Slot::new(None),
-            router: Slot::new(Some(Router::new(&config))),
+            router: Slot::new(Some(router)),
             log_writer: Slot::new(None),
             log_maintainer: Slot::new(Some(LogMaintainer::default())),
             checkpointer: Slot::new(None),
@@ -102,6 +123,7 @@ impl World {
             outbox: Outbox::new(config.name.clone()),
             peers: BTreeSet::new(),
             links: BTreeMap::new(),
+            relays: BTreeMap::new(),
             observations: Observations::default(),
             config,
         }
@@ -138,6 +160,7 @@ impl World {
         let replica = self.servers[host].get_replica_mut().expect("only a node has machines");
         let outbox = &mut replica.outbox;
         let wake_at = match kind {
+            ThreadKind::LinkReader => replica.link_reader.run_step(now, input_limit, outbox),
             ThreadKind::Router => replica.router.run_step(now, input_limit, outbox),
             ThreadKind::Driver => replica.driver.run_step(now, input_limit, outbox),
             ThreadKind::LogWriter => replica.log_writer.run_step(now, input_limit, outbox),
@@ -191,6 +214,14 @@ impl World {
         self.restart_soon(host, Exit::Kill);
     }
 
+    /// Queues what has arrived on a link for the thread that reads it.
+    pub(super) fn deliver_link_input(&mut self, host: HostId, input: RouterInput) {
+        if let Some(replica) = self.servers[host].get_replica_mut() {
+            replica.link_reader.inbox.push_back(input);
+            self.wake_thread(host, ThreadKind::LinkReader);
+        }
+    }
+
     /// Does what `output` asks for, if the node is running.
     pub(super) fn deliver_output(&mut self, host: HostId, output: Output) {
         if self.servers[host].get_replica().is_none() {
@@ -218,10 +249,10 @@ impl World {
             Output::Applier(input) => enqueue!(replica.applier, input, ThreadKind::Applier),
             Output::Checkpointer(input) => enqueue!(replica.checkpointer, input, ThreadKind::Checkpointer),
             Output::Inspector(input) => enqueue!(replica.inspector, input, ThreadKind::Inspector),
-            Output::QueryWorker(job) => {
+            Output::QueryWorker => {
                 let index = self.random.random_range(0..2);
                 let kind = [ThreadKind::FirstQueryWorker, ThreadKind::SecondQueryWorker][index];
-                enqueue!(replica.query_workers[index], job, kind);
+                enqueue!(replica.query_workers[index], (), kind);
             }
             Output::Peer(peer, message) => {
                 if let Some(&peer) = replica.peers.get(&parse_host(&peer)) {
@@ -233,6 +264,7 @@ impl World {
                     self.send_link_response(host, link, address, response);
                 }
             }
+            Output::RelayLink(link, address) => self.relay_link(host, link, parse_host(&address)),
             Output::SetPeers(peers) => replica.peers = peers.keys().map(|name| parse_host(name)).collect(),
             Output::ReadyToExit => replica.observations.is_ready_to_exit = true,
             Output::Fatal(reason) => self.handle_fatal_error(host, &reason),

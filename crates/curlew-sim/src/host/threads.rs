@@ -12,6 +12,7 @@ use crate::world::{HostId, World};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ThreadKind {
     Gateway,
+    LinkReader,
     Router,
     Executor,
     SpeculationWorker,
@@ -26,8 +27,9 @@ pub(crate) enum ThreadKind {
 }
 
 impl ThreadKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Gateway,
+        Self::LinkReader,
         Self::Router,
         Self::Executor,
         Self::SpeculationWorker,

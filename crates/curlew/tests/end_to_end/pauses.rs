@@ -73,9 +73,9 @@ fn a_paused_procedure_is_refused_and_a_retry_gets_its_stored_outcome() {
 
     assert_eq!(run_command(&cluster, ["resume", "add", "listAttempts"]), "resumed add\nresumed listAttempts");
     assert_eq!(run_command(&cluster, ["pause", "--list"]), "");
-    // The refusal promised that this call would never run.
-    send_with_key("during").expect_error(423, "paused", "not_executed");
-    assert_eq!(admin.call("add", "{}"), 2);
+    // The refused attempt has not run, and has not used up its key.
+    assert_eq!([(); 2].map(|()| send_with_key("during").body["result"].take()), [2, 2]);
+    assert_eq!(admin.call("add", "{}"), 3);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use curlew_node::transport::{Connection, TransportConfig, dial_gateway_link};
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::codec::{encode_link_message, take_link_message};
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
-use curlew_types::{Arguments, Auth, CallId, CallResult, Dialect, Payload};
+use curlew_types::{Arguments, Auth, CallId, CallResult, Dialect, Epoch, Payload};
 
 use super::*;
 
@@ -47,8 +47,14 @@ fn a_stolen_gateway_credential_claims_no_identity_whose_token_it_lacks() {
     };
     let create_call = |auth, name: &str| {
         let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
-        let mode = CallMode::Any { call_id: CallId::Generated(rand::random()), after: None, sent_ms: 0 };
-        LinkRequest::Call { id: 1, call: Call { auth, name: name.into(), arguments, mode } }
+        let mode = CallMode::Any {
+            call_id: CallId::Generated(rand::random()),
+            after: None,
+            fingerprint: 0,
+            epoch: Epoch::default(),
+            sent_ms: 0,
+        };
+        LinkRequest::Call { id: 1, call: Call { auth, name: name.into(), arguments, mode, refusal: None } }
     };
 
     for (token, expected_code) in [

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 /// Hashes a call's name and arguments. The order of an object's fields does not count, because a
 /// client may serialize a retry differently. Only keys need it: other ids are not chosen by users.
-pub(super) fn compute_fingerprint(call_id: &CallId, name: &str, arguments: &Payload) -> u128 {
+pub(crate) fn compute_fingerprint(call_id: &CallId, name: &str, arguments: &Payload) -> u128 {
     if !matches!(call_id, CallId::Key(_)) {
         return 0;
     }

@@ -1,0 +1,69 @@
+//! The calls that are about to be written to each link. A link sends at once if it has been idle for the
+//! interval that its node asks for, and otherwise in one batch when that interval ends.
+//!
+//! Waiting gathers nothing from clients that each send a call only when their last is answered. So such a
+//! *sequential* call waits only while the link has other calls at the node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_protocol::link::LinkRequest;
+
+use crate::core::LinkId;
+
+#[derive(Default)]
+struct Batch {
+    requests: Vec<LinkRequest>,
+    interval: Duration,
+    next_send_at: Duration,
+    has_sequential_call: bool,
+    /// The calls in `requests` and those at the node.
+    unanswered_count: usize,
+}
+
+impl Batch {
+    fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_send_at || (self.has_sequential_call && self.unanswered_count <= self.requests.len())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LinkBatches(BTreeMap<LinkId, Batch>);
+
+impl LinkBatches {
+    pub fn set_interval(&mut self, link: LinkId, interval: Duration) {
+        self.0.entry(link).or_default().interval = interval;
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.0.remove(&link);
+    }
+
+    pub fn push_request(&mut self, link: LinkId, request: LinkRequest, is_sequential: bool) {
+        let batch = self.0.entry(link).or_default();
+        batch.requests.push(request);
+        batch.has_sequential_call |= is_sequential;
+        batch.unanswered_count += 1;
+    }
+
+    /// Notes that an attempt on `link` has ended.
+    pub fn count_answer(&mut self, link: LinkId) {
+        if let Some(batch) = self.0.get_mut(&link) {
+            batch.unanswered_count -= 1;
+        }
+    }
+
+    pub fn take_batch(&mut self, now: Duration) -> Option<(LinkId, Vec<LinkRequest>)> {
+        let (&link, batch) =
+            self.0.iter_mut().find(|(_, batch)| !batch.requests.is_empty() && batch.is_due(now))?;
+        (batch.next_send_at, batch.has_sequential_call) = (now + batch.interval, false);
+        let capacity = batch.requests.len();
+        Some((link, std::mem::replace(&mut batch.requests, Vec::with_capacity(capacity))))
+    }
+
+    /// Returns when the next batch is due, if that is after `now`.
+    pub fn get_next_time(&self, now: Duration) -> Option<Duration> {
+        let waiting = self.0.values().filter(|batch| !batch.requests.is_empty() && batch.next_send_at > now);
+        waiting.map(|batch| batch.next_send_at).min()
+    }
+}

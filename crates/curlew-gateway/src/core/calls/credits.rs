@@ -1,0 +1,274 @@
+//! The credits of one procedure for which a node has reported a queue: how many of its calls a shard may
+//! have at the node, the short queue of the others, and when that queue refuses them.
+//!
+//! See `journal/credits.md`.
+
+use std::time::Duration;
+
+use curlew_protocol::link::RequestId;
+use curlew_queue::{Caller, FairQueue, QueueItem, Share};
+use curlew_types::limits::{MAX_RETRY_AFTER_MS, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS};
+
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
+/// A backlog is a burst until it has lasted this long, and overload afterwards.
+const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
+/// How often an overloaded queue refuses the calls that have waited for longer than `TARGET_DELAY`.
+const SHED_INTERVAL: Duration = Duration::from_millis(5);
+/// How often the counts behind the retry hint are halved.
+const COUNT_HALF_LIFE: Duration = Duration::from_millis(250);
+
+struct WaitingCall {
+    id: RequestId,
+    caller: Caller,
+    queued_at: Duration,
+}
+
+impl QueueItem for WaitingCall {
+    /// A window is for one share, so only the callers differ.
+    fn get_share(&self) -> &Share {
+        &Share::UnknownProcedures
+    }
+
+    fn get_caller(&self) -> &Caller {
+        &self.caller
+    }
+
+    fn size_bytes(&self) -> usize {
+        0
+    }
+}
+
+pub(super) struct CreditWindow {
+    credit_count: f32,
+    in_flight_count: u32,
+    waiting: FairQueue<WaitingCall>,
+    /// When the window was opened or last had credits to spare for `TARGET_DELAY`.
+    backlog_since: Duration,
+    /// When a call last had to wait, here or at the node.
+    congested_at: Duration,
+    next_shed_at: Duration,
+    sent_count: u32,
+    refused_count: u32,
+    next_halving_at: Duration,
+}
+
+impl CreditWindow {
+    /// Creates a window that is full with the `in_flight_count` calls that are at the node.
+    pub fn new(now: Duration, in_flight_count: u32) -> Self {
+        Self {
+            credit_count: in_flight_count as f32,
+            in_flight_count,
+            waiting: FairQueue::default(),
+            backlog_since: now,
+            congested_at: now,
+            next_shed_at: now,
+            sent_count: 0,
+            refused_count: 0,
+            next_halving_at: now,
+        }
+    }
+
+    fn has_credit(&self) -> bool {
+        (self.in_flight_count as f32) < self.credit_count.max(1.0)
+    }
+
+    /// Returns whether a new call may be sent at once.
+    pub fn is_open(&self) -> bool {
+        self.has_credit() && self.waiting.is_empty()
+    }
+
+    /// Returns whether nothing has waited for so long that the window can be dropped.
+    pub fn is_idle(&self, now: Duration) -> bool {
+        self.waiting.is_empty() && now >= self.congested_at + GRACE
+    }
+
+    /// Takes a credit, even if there is none. Returns the calls in flight with this one.
+    pub fn take_credit(&mut self) -> u32 {
+        self.sent_count += 1;
+        self.in_flight_count += 1;
+        self.in_flight_count
+    }
+
+    pub fn return_credit(&mut self) {
+        self.in_flight_count -= 1;
+    }
+
+    /// Resizes the window by an answer that took `latency`, of which `queue_delay` was in the node's queue.
+    /// `in_flight_count` is what [`Self::take_credit`] returned for its call.
+    pub fn resize(&mut self, now: Duration, in_flight_count: u32, latency: Duration, queue_delay: Duration) {
+        // By Little's law, this many in flight would have given the same throughput at the target delay.
+        // One more makes the windows of all shards converge to the same size.
+        let target_latency = latency.saturating_sub(queue_delay) + TARGET_DELAY;
+        let ideal_count =
+            in_flight_count as f32 * target_latency.div_duration_f32(latency.max(queue_delay)) + 1.0;
+        // A call without a delay says nothing against the present size, however few were in flight.
+        let max_count = if queue_delay.is_zero() { ideal_count.max(self.credit_count) } else { ideal_count };
+        self.credit_count = (self.credit_count + 1.0).min(max_count);
+        if queue_delay > TARGET_DELAY {
+            self.record_congestion(now);
+        }
+    }
+
+    fn record_congestion(&mut self, now: Duration) {
+        // Refusals and their backoffs empty the queue for moments, which do not end an overload.
+        if self.waiting.is_empty() && now >= self.congested_at + GRACE / 4 {
+            self.backlog_since = now;
+        }
+        self.congested_at = now;
+    }
+
+    pub fn push_call(&mut self, now: Duration, id: RequestId, caller: Caller) {
+        self.record_congestion(now);
+        self.waiting.push_back(WaitingCall { id, caller, queued_at: now });
+        self.waiting.enable_fairness();
+    }
+
+    /// Removes the next call, if there is a credit for it.
+    pub fn pop_call(&mut self) -> Option<RequestId> {
+        let call = self.has_credit().then(|| self.waiting.pop())??;
+        self.waiting.charge(&call, Duration::from_millis(1));
+        Some(call.id)
+    }
+
+    /// Returns when [`Self::take_excess`] may next return calls.
+    pub fn get_shed_time(&self) -> Option<Duration> {
+        (!self.waiting.is_empty()).then(|| self.next_shed_at.max(self.backlog_since + GRACE))
+    }
+
+    /// Removes the calls that are to be refused.
+    pub fn take_excess(&mut self, now: Duration) -> Vec<RequestId> {
+        if now >= self.next_halving_at {
+            self.next_halving_at = now + COUNT_HALF_LIFE;
+            (self.sent_count, self.refused_count) = (self.sent_count / 2, self.refused_count / 2);
+        }
+        if self.get_shed_time().is_none_or(|shed_at| now < shed_at) {
+            return Vec::new();
+        }
+        self.congested_at = now;
+        self.next_shed_at = now + SHED_INTERVAL;
+        let excess = self.waiting.take_expired(|call| now >= call.queued_at + TARGET_DELAY);
+        self.refused_count += excess.len() as u32;
+        excess.into_iter().map(|call| call.id).collect()
+    }
+
+    /// Returns the mean delay after which refused callers should retry. It grows with the square of the
+    /// ratio of offered to admitted calls, so that retries which arrive too early push the next ones back.
+    pub fn get_retry_after_ms(&self) -> u32 {
+        let load_ratio = 1.0 + self.refused_count as f32 / self.sent_count.max(1) as f32;
+        (TARGET_QUEUE_DELAY_MS as f32 * load_ratio * load_ratio).min(MAX_RETRY_AFTER_MS as f32) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(3);
+    /// The calls that the node runs in a millisecond.
+    const CAPACITY: usize = 20;
+
+    /// Shards that share one node, in steps of a millisecond.
+    struct Model {
+        now: Duration,
+        windows: Vec<CreditWindow>,
+        /// Each call's shard, send time and result of `take_credit`.
+        node_queue: VecDeque<(usize, Duration, u32)>,
+        /// The same with the time at which the node ran the call.
+        answers: VecDeque<((usize, Duration, u32), Duration)>,
+        call_count: u64,
+    }
+
+    #[derive(Default)]
+    struct Totals {
+        answered_count: usize,
+        refused_count: usize,
+        max_queue_delay: Duration,
+    }
+
+    impl Model {
+        fn new(shard_count: usize) -> Self {
+            let windows = (0..shard_count).map(|_| CreditWindow::new(Duration::ZERO, 0)).collect();
+            Self {
+                now: Duration::ZERO,
+                windows,
+                node_queue: VecDeque::new(),
+                answers: VecDeque::new(),
+                call_count: 0,
+            }
+        }
+
+        fn run_for(&mut self, duration_ms: u64, calls_per_ms: usize) -> Totals {
+            let mut totals = Totals::default();
+            for _ in 0..duration_ms {
+                self.now += Duration::from_millis(1);
+                let now = self.now;
+                while let Some(((shard, sent_at, count), ran_at)) =
+                    self.answers.pop_front_if(|(_, ran_at)| now >= *ran_at + ROUND_TRIP)
+                {
+                    self.windows[shard].return_credit();
+                    self.windows[shard].resize(now, count, now - sent_at, ran_at - sent_at);
+                    totals.answered_count += 1;
+                    totals.max_queue_delay = totals.max_queue_delay.max(ran_at - sent_at);
+                }
+                for _ in 0..calls_per_ms {
+                    self.call_count += 1;
+                    let shard = self.call_count as usize % self.windows.len();
+                    self.windows[shard].push_call(
+                        now,
+                        self.call_count,
+                        Some(self.call_count.to_string().into()),
+                    );
+                }
+                for (shard, window) in self.windows.iter_mut().enumerate() {
+                    while window.pop_call().is_some() {
+                        self.node_queue.push_back((shard, now, window.take_credit()));
+                    }
+                    totals.refused_count += window.take_excess(now).len();
+                }
+                let run_count = CAPACITY.min(self.node_queue.len());
+                self.answers.extend(self.node_queue.drain(..run_count).map(|call| (call, now)));
+            }
+            totals
+        }
+    }
+
+    #[test]
+    fn lasting_overload_keeps_the_throughput_and_the_target_delay() {
+        for shard_count in [1, 8, 120] {
+            let mut model = Model::new(shard_count);
+            model.run_for(1_500, 4 * CAPACITY);
+            let totals = model.run_for(1_000, 4 * CAPACITY);
+            assert_eq!(totals.answered_count, 1_000 * CAPACITY);
+            assert!(
+                totals.refused_count.abs_diff(3_000 * CAPACITY) < 30 * CAPACITY,
+                "{}",
+                totals.refused_count
+            );
+            assert!(totals.max_queue_delay < 2 * TARGET_DELAY, "{:?}", totals.max_queue_delay);
+            let hint_ms =
+                model.windows.iter().map(CreditWindow::get_retry_after_ms).sum::<u32>() / shard_count as u32;
+            assert!((250..450).contains(&hint_ms), "{hint_ms}");
+
+            model.run_for(100, CAPACITY / 2);
+            assert_eq!(model.run_for(1_000, CAPACITY / 2).refused_count, 0);
+        }
+    }
+
+    #[test]
+    fn a_burst_of_most_of_a_second_is_queued() {
+        let mut model = Model::new(8);
+        let refused_count = model.run_for(1, 800 * CAPACITY).refused_count;
+        let totals = model.run_for(1_000, 0);
+        assert_eq!((refused_count + totals.refused_count, totals.answered_count), (0, 800 * CAPACITY));
+    }
+
+    #[test]
+    fn a_caller_with_one_call_overtakes_a_caller_with_many() {
+        let mut window = CreditWindow::new(Duration::ZERO, 0);
+        (1..=100).for_each(|id| window.push_call(Duration::ZERO, id, Some("bob".into())));
+        window.push_call(Duration::ZERO, 101, Some("ann".into()));
+        assert_eq!([window.pop_call(), window.pop_call(), window.pop_call()], [1, 101, 2].map(Some));
+    }
+}

@@ -1,0 +1,430 @@
+//! The calls that await an answer: which node each goes to and when, what is resent after a switch, and
+//! what each caller may be told.
+//!
+//! A query goes to the node that streams the shard's events, and a mutation to the leader.
+
+mod batches;
+mod credits;
+mod sessions;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
+use curlew_queue::Share;
+use curlew_types::limits::CALL_TIMEOUT_MS;
+use curlew_types::{CallError, CallResult, Cursor, ErrorOutcome, SystemCode};
+
+use self::batches::LinkBatches;
+use self::credits::{CreditWindow, TARGET_DELAY};
+use self::sessions::{SessionOrder, get_session_keys};
+use super::ConnectionId;
+use super::output::{DisconnectReason, LinkId};
+use super::requests::{REQUEST_OVERHEAD_BYTES, REQUEST_TIMEOUT};
+
+/// How long after its arrival a call may be sent. Nodes rely on it to deduplicate generated ids.
+const RESEND_WINDOW: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
+/// The wait before a call goes again to the node that has just returned it.
+const REDIRECT_DELAY: Duration = Duration::from_millis(10);
+/// How long the shard remembers which names are mutations. A deploy can change that.
+const MUTATION_NAME_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The links on which calls are sent now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Routes {
+    pub reader: Option<LinkId>,
+    pub leader: Option<LinkId>,
+}
+
+/// The final answer to a call.
+pub(super) struct Answer {
+    pub id: RequestId,
+    /// The WebSocket and its frame's id, or `None` for an HTTP call.
+    pub frame: Option<(ConnectionId, u64)>,
+    pub result: CallResult,
+    pub cursor: Option<Cursor>,
+    /// The mean delay to suggest, if the shard itself has refused the call as excess.
+    pub retry_after_ms: Option<u32>,
+}
+
+struct PendingCall {
+    call: Call,
+    frame: Option<(ConnectionId, u64)>,
+    created_at: Duration,
+    attempt: Attempt,
+    needs_leader: bool,
+    /// See [`batches`].
+    is_sequential: bool,
+    /// Whether an earlier attempt may have committed, or may still commit.
+    may_have_run: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    AwaitingRoute,
+    AwaitingCredit,
+    Sent {
+        link: LinkId,
+        sent_at: Duration,
+        /// The calls of its procedure that were in flight with it, if that procedure has a window.
+        in_flight_count: u32,
+    },
+}
+
+impl PendingCall {
+    fn size_bytes(&self) -> usize {
+        REQUEST_OVERHEAD_BYTES + self.call.arguments.payload.0.len()
+    }
+
+    fn get_share(&self) -> Share {
+        self.call.get_share()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct CallTable {
+    /// Ids increase, so their order is that of arrival and of timeout.
+    pending: BTreeMap<RequestId, PendingCall>,
+    size_bytes: usize,
+    routes: Routes,
+    /// Only the procedures for which a node has lately reported a queue have one.
+    windows: BTreeMap<Share, CreditWindow>,
+    sessions: SessionOrder,
+    /// The procedures that HTTP callers have called as mutations, which saves their calls a redirect.
+    mutation_names: BTreeSet<Arc<str>>,
+    mutation_names_expire_at: Duration,
+    /// When to send the calls that await a route, although the routes have not changed.
+    resend_at: Option<Duration>,
+    batches: LinkBatches,
+    answers: VecDeque<Answer>,
+}
+
+impl CallTable {
+    /// Returns the calls and their bytes.
+    pub fn get_size(&self) -> (usize, usize) {
+        (self.pending.len(), self.size_bytes)
+    }
+
+    /// Sets the least time between two batches on `link`.
+    pub fn set_link_interval(&mut self, link: LinkId, interval: Duration) {
+        self.batches.set_interval(link, interval);
+    }
+
+    /// Removes the requests that are due on one link.
+    pub fn take_batch(&mut self, now: Duration) -> Option<(LinkId, Vec<LinkRequest>)> {
+        self.batches.take_batch(now)
+    }
+
+    pub fn pop_answer(&mut self) -> Option<Answer> {
+        self.answers.pop_front()
+    }
+
+    /// Takes a call, which gets exactly one [`Answer`]. It is refused at once if there is a `refusal`.
+    pub fn submit_call(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        call: Call,
+        frame: Option<(ConnectionId, u64)>,
+        is_sequential: bool,
+        refusal: Option<CallError>,
+    ) {
+        let needs_leader = match call.mode {
+            CallMode::Query { .. } => false,
+            CallMode::Session { .. } => true,
+            CallMode::Any { .. } => self.mutation_names.contains(&call.name),
+        };
+        self.sessions.forget_refusal(frame, &call);
+        let attempt = Attempt::AwaitingRoute;
+        let pending = PendingCall {
+            call,
+            frame,
+            created_at: now,
+            attempt,
+            needs_leader,
+            is_sequential,
+            may_have_run: false,
+        };
+        self.size_bytes += pending.size_bytes();
+        self.pending.insert(id, pending);
+        match refusal {
+            Some(error) => self.answer_call(id, Err(error), None, None),
+            None => self.route_call(now, id, false),
+        }
+    }
+
+    /// Sends call `id`, unless it must wait for a route or, without `has_credit`, for a credit.
+    fn route_call(&mut self, now: Duration, id: RequestId, has_credit: bool) {
+        let pending = self.pending.get_mut(&id).expect("a routed call is pending");
+        self.sessions.remove_queued(pending.frame, &pending.call, id);
+        pending.attempt = Attempt::AwaitingRoute;
+        let route = if pending.needs_leader { self.routes.leader } else { self.routes.reader };
+        let Some(link) = route.filter(|_| now < pending.created_at + RESEND_WINDOW) else { return };
+        // A call that may have run must learn its outcome, so it is never excess.
+        if !(self.windows.is_empty() || has_credit || pending.may_have_run)
+            && let Some(window) =
+                self.windows.get_mut(&pending.get_share()).filter(|window| !window.is_open())
+        {
+            window.push_call(now, id, pending.call.auth.get_caller().clone());
+            pending.attempt = Attempt::AwaitingCredit;
+            return self.sessions.insert_queued(pending.frame, &pending.call, id);
+        }
+        // A call lends its credit to the earlier calls of its session, which the leader would wait for.
+        let mut chain = Vec::new();
+        let mut previous_key = get_session_keys(pending.frame, &pending.call).and_then(|keys| keys.previous);
+        while let Some(previous_id) = previous_key.and_then(|key| self.sessions.take_queued(key)) {
+            let previous = &self.pending[&previous_id];
+            previous_key = get_session_keys(previous.frame, &previous.call).and_then(|keys| keys.previous);
+            chain.push(previous_id);
+        }
+        // The leader would hold it, and its credit, until the client sends the refused call again.
+        let is_blocked = previous_key.is_some_and(|key| self.sessions.is_refused(key));
+        for id in chain.into_iter().rev().chain([id]) {
+            if is_blocked {
+                let error =
+                    CallError::system(SystemCode::Overloaded, "the session's previous mutation was refused");
+                self.answer_call(id, Err(error), None, Some(TARGET_DELAY.as_millis() as u32));
+            } else {
+                self.send_call(now, id, link);
+            }
+        }
+    }
+
+    fn send_call(&mut self, now: Duration, id: RequestId, link: LinkId) {
+        let pending = self.pending.get_mut(&id).expect("a sent call is pending");
+        let window = find_window(&mut self.windows, pending);
+        let in_flight_count = window.map_or(0, CreditWindow::take_credit);
+        pending.attempt = Attempt::Sent { link, sent_at: now, in_flight_count };
+        self.batches.push_request(
+            link,
+            LinkRequest::Call { id, call: pending.call.clone() },
+            pending.is_sequential,
+        );
+    }
+
+    /// Ends the attempt of call `id`, if it has one at a node. `may_have_run` speaks of that attempt.
+    fn end_attempt(&mut self, id: RequestId, may_have_run: bool) {
+        let pending = self.pending.get_mut(&id).expect("a call with an attempt is pending");
+        self.sessions.remove_queued(pending.frame, &pending.call, id);
+        if let Attempt::Sent { link, .. } = std::mem::replace(&mut pending.attempt, Attempt::AwaitingRoute) {
+            self.batches.count_answer(link);
+            pending.may_have_run |= may_have_run && !matches!(pending.call.mode, CallMode::Query { .. });
+            find_window(&mut self.windows, pending).into_iter().for_each(CreditWindow::return_credit);
+        }
+    }
+
+    /// Follows a change of the links. A route that is `None` only holds new calls: the calls at its node
+    /// are resent when another link takes the route, or when theirs closes.
+    pub fn set_routes(&mut self, now: Duration, routes: Routes) {
+        if std::mem::replace(&mut self.routes, routes) != routes {
+            self.recall_calls(|pending, link| {
+                if pending.needs_leader { routes.leader } else { routes.reader }
+                    .is_some_and(|route| route != link)
+            });
+            self.resend_calls(now);
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, now: Duration, closed_link: LinkId) {
+        self.batches.remove_link(closed_link);
+        if self.recall_calls(|_, link| link == closed_link) {
+            self.resend_at = Some(now);
+        }
+    }
+
+    /// Returns whether any call was at a link that `is_lost` to it.
+    fn recall_calls(&mut self, is_lost: impl Fn(&PendingCall, LinkId) -> bool) -> bool {
+        let ids = self.list_ids(
+            |pending| matches!(pending.attempt, Attempt::Sent { link, .. } if is_lost(pending, link)),
+        );
+        ids.iter().for_each(|&id| self.end_attempt(id, true));
+        !ids.is_empty()
+    }
+
+    /// Sends the calls that await a route, oldest first, which keeps each session's order.
+    fn resend_calls(&mut self, now: Duration) {
+        self.resend_at = None;
+        for id in self.list_ids(|pending| pending.attempt == Attempt::AwaitingRoute) {
+            self.route_call(now, id, false);
+        }
+    }
+
+    fn list_ids(&self, matches: impl Fn(&PendingCall) -> bool) -> Vec<RequestId> {
+        self.pending.iter().filter(|(_, pending)| matches(pending)).map(|(&id, _)| id).collect()
+    }
+
+    fn is_sent_on(&self, id: RequestId, expected_link: LinkId) -> bool {
+        let attempt = self.pending.get(&id).map(|pending| pending.attempt);
+        matches!(attempt, Some(Attempt::Sent { link, .. }) if link == expected_link)
+    }
+
+    /// Handles a node's statement that only the leader can answer call `id`.
+    pub fn handle_redirect(&mut self, now: Duration, link: LinkId, id: RequestId, may_have_run: bool) {
+        if !self.is_sent_on(id, link) {
+            return;
+        }
+        self.end_attempt(id, may_have_run);
+        self.pending.get_mut(&id).expect("a sent call is pending").needs_leader = true;
+        if self.routes.leader == Some(link) {
+            self.resend_at.get_or_insert(now + REDIRECT_DELAY);
+        } else {
+            self.route_call(now, id, false);
+        }
+    }
+
+    /// Handles the answer of a node, and returns the call's age if that has ended it.
+    pub fn handle_reply(
+        &mut self,
+        now: Duration,
+        (link, id): (LinkId, RequestId),
+        (result, cursor): (CallResult, Option<Cursor>),
+        queue_delay: Duration,
+    ) -> Option<Duration> {
+        let pending = self.pending.get(&id)?;
+        let age = now.saturating_sub(pending.created_at);
+        if matches!(pending.call.mode, CallMode::Any { .. }) && pending.needs_leader && cursor.is_some() {
+            self.mutation_names.insert(Arc::clone(&pending.call.name));
+        }
+        if self.is_sent_on(id, link) {
+            self.resize_window(now, id, queue_delay);
+            self.end_attempt(id, false);
+        } else if cursor.is_none() {
+            // It refuses an attempt that was recalled, and says nothing of the present one.
+            return None;
+        }
+        let has_stopped_serving = self.routes.reader != Some(link)
+            && cursor.is_none()
+            && result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::Unavailable));
+        if has_stopped_serving && !self.pending[&id].needs_leader {
+            self.route_call(now, id, false);
+            return None;
+        }
+        self.answer_call(id, result, cursor, None);
+        Some(age)
+    }
+
+    fn resize_window(&mut self, now: Duration, id: RequestId, queue_delay: Duration) {
+        if queue_delay > TARGET_DELAY && find_window(&mut self.windows, &self.pending[&id]).is_none() {
+            let (share, mut sent_count) = (self.pending[&id].get_share(), 0);
+            for pending in self.pending.values_mut().filter(|pending| pending.get_share() == share) {
+                if let Attempt::Sent { in_flight_count, .. } = &mut pending.attempt {
+                    sent_count += 1;
+                    *in_flight_count = sent_count;
+                }
+            }
+            self.windows.insert(share, CreditWindow::new(now, sent_count));
+        }
+        let pending = &self.pending[&id];
+        if let Attempt::Sent { sent_at, in_flight_count, .. } = pending.attempt
+            && let Some(window) = find_window(&mut self.windows, pending)
+        {
+            window.resize(now, in_flight_count, now.saturating_sub(sent_at), queue_delay);
+        }
+    }
+
+    /// Refuses the calls that no node has.
+    pub fn fail_held_calls(&mut self, reason: DisconnectReason) {
+        for id in self.list_ids(|pending| pending.attempt == Attempt::AwaitingRoute) {
+            self.answer_call(id, Err(reason.to_error()), None, None);
+        }
+    }
+
+    pub fn fail_all_calls(&mut self, reason: DisconnectReason) {
+        while let Some(&id) = self.pending.keys().next() {
+            self.answer_call(id, Err(reason.to_error()), None, None);
+        }
+    }
+
+    /// Sends the calls for which credits have returned, and refuses those that have waited too long.
+    pub fn advance(&mut self, now: Duration) {
+        if self.resend_at.is_some_and(|resend_at| now >= resend_at) {
+            self.resend_calls(now);
+        }
+        for share in self.windows.keys().cloned().collect::<Vec<_>>() {
+            self.advance_window(now, &share);
+        }
+        while let Some((&id, pending)) = self.pending.first_key_value()
+            && now >= pending.created_at + REQUEST_TIMEOUT
+        {
+            self.answer_call(id, Err(DisconnectReason::Unreachable.to_error()), None, None);
+        }
+        if now >= self.mutation_names_expire_at {
+            self.mutation_names_expire_at = now + MUTATION_NAME_LIFETIME;
+            self.mutation_names.clear();
+        }
+        self.sessions.expire_refusals(now);
+    }
+
+    fn advance_window(&mut self, now: Duration, share: &Share) {
+        // A window's queue keeps the ids of the calls that were since lent a credit or answered.
+        let is_waiting = |table: &Self, id| {
+            table.pending.get(&id).is_some_and(|call| call.attempt == Attempt::AwaitingCredit)
+        };
+        while let Some(id) = self.windows.get_mut(share).and_then(CreditWindow::pop_call) {
+            if is_waiting(self, id) {
+                self.route_call(now, id, true);
+            }
+        }
+        let window = self.windows.get_mut(share).expect("only this function removes a window");
+        let (excess, retry_after_ms) = (window.take_excess(now), window.get_retry_after_ms());
+        if window.is_idle(now) {
+            self.windows.remove(share);
+        }
+        for id in excess {
+            if is_waiting(self, id) {
+                let message = "the cluster gets more calls of this procedure than it can run";
+                self.answer_call(
+                    id,
+                    Err(CallError::system(SystemCode::Overloaded, message)),
+                    None,
+                    Some(retry_after_ms),
+                );
+            }
+        }
+    }
+
+    /// Returns when [`Self::advance`] next has work without an input, apart from timeouts of many seconds.
+    pub fn get_next_time(&self, now: Duration) -> Option<Duration> {
+        let shed_times = self.windows.values().filter_map(CreditWindow::get_shed_time);
+        shed_times.chain(self.resend_at).chain(self.batches.get_next_time(now)).min()
+    }
+
+    fn answer_call(
+        &mut self,
+        id: RequestId,
+        result: CallResult,
+        cursor: Option<Cursor>,
+        retry_after_ms: Option<u32>,
+    ) {
+        self.end_attempt(id, true);
+        let pending = self.pending.remove(&id).expect("an answered call is pending");
+        self.size_bytes -= pending.size_bytes();
+        let result = result.map_err(|error| {
+            if cursor.is_some() {
+                return error;
+            }
+            if !pending.may_have_run && error.system_code() == Some(SystemCode::Overloaded) {
+                self.sessions.record_refusal(pending.frame, &pending.call);
+            }
+            // A refusal without a cursor describes one attempt, and says nothing of an earlier one.
+            let hides_earlier_attempt = pending.may_have_run && error.outcome != ErrorOutcome::Unknown;
+            if !hides_earlier_attempt {
+                return error;
+            }
+            let message = format!(
+                "the call was forwarded and may commit, but its outcome did not arrive ({})",
+                error.code
+            );
+            CallError::system(SystemCode::OutcomeUnknown, message)
+        });
+        self.answers.push_back(Answer { id, frame: pending.frame, result, cursor, retry_after_ms });
+    }
+}
+
+fn find_window<'a>(
+    windows: &'a mut BTreeMap<Share, CreditWindow>,
+    pending: &PendingCall,
+) -> Option<&'a mut CreditWindow> {
+    if windows.is_empty() { None } else { windows.get_mut(&pending.get_share()) }
+}

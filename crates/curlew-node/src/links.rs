@@ -1,0 +1,154 @@
+//! A node's end of its gateways' links: opening them, passing on their requests, and relaying them.
+
+use std::sync::{Arc, OnceLock};
+
+use curlew_gateway::delegation::{Refusal, check_request};
+use curlew_gateway::token::read_unix_time_ms;
+use curlew_gateway::{LinkSender, LinkSink, TokenVerifier};
+use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_replica::{LinkId, Outbox, Output, RouterInput};
+
+use crate::connector::{receive_messages, send_messages};
+use crate::dispatcher::Dispatcher;
+use crate::token_checks::serve_token_checks;
+use crate::transport::{Connection, MessageSender, Purpose, TransportConfig, dial_relayed_link};
+
+/// Where a link's responses go, and its requests if this node only relays it.
+pub(crate) struct LinkEnds {
+    pub sink: Arc<dyn LinkSink>,
+    /// `None` once the link has closed without having been relayed.
+    relay: OnceLock<Option<MessageSender>>,
+}
+
+impl LinkEnds {
+    /// Connects the link to the node at `address`, on a thread that lasts as long as the link.
+    pub fn start_relay(self: Arc<Self>, config: TransportConfig, address: String) {
+        let sink = Arc::clone(&self.sink);
+        let run_relay = move || {
+            match dial_relayed_link(&config, &address) {
+                Ok(connection) if self.relay.set(Some(connection.get_sender())).is_ok() => {
+                    receive_messages(connection, |responses| self.sink.deliver(responses));
+                }
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%address, %error, "cannot relay a link to the leader"),
+            }
+            self.sink.close();
+        };
+        if let Err(error) = std::thread::Builder::new().name("link-relay".to_owned()).spawn(run_relay) {
+            tracing::warn!(%error, "cannot start the thread of a relayed link");
+            sink.close();
+        }
+    }
+}
+
+/// An open link. Dropping it closes the link.
+pub(crate) struct NodeLink {
+    id: LinkId,
+    ends: Arc<LinkEnds>,
+    dispatcher: Arc<Dispatcher>,
+}
+
+impl NodeLink {
+    /// Opens a link whose responses go to `sink`.
+    pub fn open(dispatcher: &Arc<Dispatcher>, sink: Arc<dyn LinkSink>) -> Self {
+        let ends = Arc::new(LinkEnds { sink, relay: OnceLock::new() });
+        let id = dispatcher.register_link(Arc::clone(&ends));
+        dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::LinkOpened(id))));
+        Self { id, ends, dispatcher: Arc::clone(dispatcher) }
+    }
+
+    pub fn get_id(&self) -> LinkId {
+        self.id
+    }
+
+    /// See [`LinkReceiver::receive_requests`](curlew_replica::LinkReceiver::receive_requests).
+    pub fn receive_requests(&self, requests: Vec<LinkRequest>, outbox: &mut Outbox) {
+        match self.ends.relay.get() {
+            Some(Some(leader)) => send_messages(leader, &requests),
+            _ => self.dispatcher.receiver.receive_requests(
+                self.dispatcher.read_clocks().monotonic,
+                self.id,
+                requests,
+                outbox,
+            ),
+        }
+    }
+}
+
+impl Drop for NodeLink {
+    fn drop(&mut self) {
+        self.ends.relay.get_or_init(|| None).iter().for_each(MessageSender::close);
+        self.dispatcher.unregister_link(self.id);
+        self.dispatcher
+            .wake_threads(self.dispatcher.deliver_input(Output::Router(RouterInput::LinkClosed(self.id))));
+    }
+}
+
+/// A link whose requests arrive on a thread that must not run queries: a shard of the embedded gateway, or the
+/// thread that verifies the tokens of a gateway with a gateway credential.
+pub(crate) struct HandOffLink {
+    link: NodeLink,
+    outbox: Outbox,
+}
+
+impl HandOffLink {
+    pub fn open(dispatcher: &Arc<Dispatcher>, sink: Arc<dyn LinkSink>) -> Self {
+        Self { link: NodeLink::open(dispatcher, sink), outbox: dispatcher.create_outbox() }
+    }
+}
+
+impl LinkSender for HandOffLink {
+    fn send(&mut self, requests: Vec<LinkRequest>) {
+        let dispatcher = &self.link.dispatcher;
+        self.link.receive_requests(requests, &mut self.outbox);
+        dispatcher.receiver.get_query_queue().wake_worker(&mut self.outbox);
+        dispatcher.run_steps(dispatcher.deliver_outputs(&mut self.outbox));
+    }
+}
+
+/// Serves a link that a gateway in another process has opened. It may block until the link closes.
+pub(crate) fn serve_remote_link(
+    dispatcher: &Arc<Dispatcher>,
+    tokens: &TokenVerifier,
+    connection: Connection,
+) {
+    let sender = connection.get_sender();
+    let sink = Arc::new(RemoteSink(sender.clone()));
+    match connection.get_purpose() {
+        Purpose::TokenChecks => serve_token_checks(tokens, connection),
+        Purpose::GatewayLink | Purpose::RelayedLink => {
+            if let Err(error) =
+                dispatcher.poller.add_link(connection.into_polled(), NodeLink::open(dispatcher, sink))
+            {
+                tracing::warn!(%error, "cannot poll a gateway's link");
+            }
+        }
+        _ => {
+            let mut link = HandOffLink::open(dispatcher, sink);
+            receive_messages(connection, |mut requests: Vec<LinkRequest>| {
+                let now_ms = read_unix_time_ms();
+                requests.retain_mut(|request| {
+                    let Err(refusal) = check_request(tokens, request, now_ms) else { return true };
+                    match refusal {
+                        Refusal::Respond(response) => send_messages(&sender, &[response]),
+                        Refusal::CloseLink => sender.close(),
+                    }
+                    false
+                });
+                link.send(requests);
+            });
+        }
+    }
+}
+
+struct RemoteSink(MessageSender);
+
+impl LinkSink for RemoteSink {
+    fn deliver(&self, responses: Vec<LinkResponse>) {
+        send_messages(&self.0, &responses);
+    }
+
+    fn close(&self) {
+        self.0.close();
+    }
+}

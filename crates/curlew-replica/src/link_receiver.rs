@@ -1,0 +1,148 @@
+//! Sorts the requests of a gateway's link, on the thread that has read them.
+//!
+//! Mutations go to the executor and queries to the query queue, each as one batch. The router sees only the other
+//! requests, the queries that must wait, and everything while the node does not serve.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::link::LinkRequest;
+use curlew_state::Version;
+use parking_lot::{Mutex, RwLock};
+
+use crate::call::choose_share;
+use crate::query_worker::QueryRequest;
+use crate::route::{Route, choose_call_route};
+use crate::{
+    ClockOffset, ExecutorInput, LinkId, Mutation, Outbox, Output, QueryQueue, ReceivedMutation, ReplyAddress,
+    RouterInput,
+};
+
+/// The batches of calls that a node's links should together send in a second. Each costs the node a wake-up, two
+/// system calls and at least two packets, however few calls it holds.
+const TARGET_BATCHES_PER_S: f64 = 10_000.0;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The shortest period over which traffic is measured.
+const MIN_TRAFFIC_PERIOD: Duration = Duration::from_millis(50);
+
+/// What the router last published of the node.
+#[derive(Clone)]
+pub(crate) struct ServingState {
+    pub version: Version,
+    pub clock: ClockOffset,
+    pub is_leader: bool,
+    /// Queries are served until then, which is in the past while the node is unavailable.
+    pub available_until: Duration,
+}
+
+#[derive(Default)]
+struct Traffic {
+    started_at: Duration,
+    call_count: usize,
+    /// The links that have sent calls. Never iterated, so its order cannot affect behaviour.
+    links: HashSet<LinkId>,
+    batch_interval: Duration,
+}
+
+/// The entry of one node for its links' requests. A clone shares it, and any thread may use it.
+#[derive(Clone)]
+pub struct LinkReceiver {
+    /// `None` until the node knows the cluster's time.
+    state: Arc<RwLock<Option<ServingState>>>,
+    traffic: Arc<Mutex<Traffic>>,
+    queries: QueryQueue,
+}
+
+impl LinkReceiver {
+    pub(crate) fn new(queries: QueryQueue) -> Self {
+        Self { state: Arc::default(), traffic: Arc::default(), queries }
+    }
+
+    /// Returns the queue that the node's [`QueryWorker`](crate::QueryWorker)s take their jobs from.
+    pub fn get_query_queue(&self) -> &QueryQueue {
+        &self.queries
+    }
+
+    /// Takes the next `requests` of `link`. Afterwards the caller runs a query worker until it has no job, or
+    /// else calls [`QueryQueue::wake_worker`].
+    pub fn receive_requests(
+        &self,
+        now: Duration,
+        link: LinkId,
+        requests: Vec<LinkRequest>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(ServingState { version, clock, is_leader, available_until }) = self.state.read().clone()
+        else {
+            return outbox.push(Output::Router(RouterInput::LinkRequests(link, requests)));
+        };
+        let (mut mutations, mut queries, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        let catalog = version.catalog();
+        for request in requests {
+            let LinkRequest::Call { id, call } = request else {
+                others.push(request);
+                continue;
+            };
+            let address = ReplyAddress::new(link, id);
+            match choose_call_route(&version, &call, false) {
+                Route::Mutate if is_leader => {
+                    let (address, share) =
+                        (outbox.start_call(now, address, catalog, &call.name), choose_share(catalog, &call));
+                    mutations.push(ReceivedMutation::new(now, Mutation::from_call(call), share, address));
+                }
+                Route::Mutate => outbox.redirect(address, false),
+                Route::Read if now <= available_until => {
+                    let address = outbox.start_call(now, address, catalog, &call.name);
+                    queries.push(QueryRequest::from_call(
+                        address,
+                        call,
+                        version.clone(),
+                        clock.to_time_ms(now),
+                    ));
+                }
+                Route::Read | Route::Wait(_) | Route::Refuse(_) => {
+                    others.push(LinkRequest::Call { id, call })
+                }
+            }
+        }
+        self.count_calls(link, mutations.len() + queries.len());
+        if !mutations.is_empty() {
+            outbox.push(Output::Executor(ExecutorInput::Calls(mutations)));
+        }
+        if !queries.is_empty() {
+            self.queries.submit(now, queries, outbox);
+        }
+        if !others.is_empty() {
+            outbox.push(Output::Router(RouterInput::LinkRequests(link, others)));
+        }
+    }
+
+    pub(crate) fn publish_state(&self, state: Option<ServingState>) {
+        // The previous version is dropped after the lock.
+        let _previous = std::mem::replace(&mut *self.state.write(), state);
+    }
+
+    fn count_calls(&self, link: LinkId, call_count: usize) {
+        if call_count > 0 {
+            let traffic = &mut *self.traffic.lock();
+            traffic.call_count += call_count;
+            traffic.links.insert(link);
+        }
+    }
+
+    /// Returns the time that links should leave between two batches, by the traffic since the last measurement.
+    pub(crate) fn measure_batch_interval(&self, now: Duration) -> Duration {
+        let traffic = &mut *self.traffic.lock();
+        let period = now.saturating_sub(traffic.started_at);
+        if period >= MIN_TRAFFIC_PERIOD {
+            // A link's batches are then an interval and the wait for a call apart, which gives the target rate.
+            let gap_s = 1.0 / TARGET_BATCHES_PER_S - period.as_secs_f64() / traffic.call_count.max(1) as f64;
+            let interval = Duration::from_secs_f64(gap_s.max(0.0) * traffic.links.len() as f64);
+            (traffic.started_at, traffic.call_count, traffic.batch_interval) =
+                (now, 0, interval.min(MAX_BATCH_INTERVAL));
+            traffic.links.clear();
+        }
+        traffic.batch_interval
+    }
+}

@@ -1,0 +1,130 @@
+//! One attempt at a mutation on the leader, and its answer when it adds no record.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::link::{Call, CallMode};
+use curlew_queue::{Caller, QueueItem, Share};
+use curlew_state::{Admission, CallOrigin, Version};
+use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Epoch, SessionCall, SystemCode};
+
+use crate::{Outbox, ReplyAddress};
+
+/// A call that the leader is to run.
+#[derive(Clone, Debug)]
+pub struct Mutation {
+    /// The caller.
+    pub auth: Arc<Auth>,
+    /// The procedure's name.
+    pub name: Arc<str>,
+    /// Its arguments, which the executor validates.
+    pub arguments: Arguments,
+    /// The call's id.
+    pub call_id: CallId,
+    /// See [`CallOrigin::order`].
+    pub order: Option<SessionCall>,
+    /// The call runs only in this epoch.
+    pub epoch: Epoch,
+    /// See [`CallOrigin::first_sent_ms`].
+    pub first_sent_ms: u64,
+    /// See [`CallOrigin::fingerprint`].
+    pub fingerprint: u128,
+    /// See [`Call::refusal`].
+    pub refusal: Option<Box<CallError>>,
+}
+
+impl Mutation {
+    /// Converts a call of any mode but [`CallMode::Query`].
+    pub(crate) fn from_call(Call { auth, name, arguments, mode, refusal }: Call) -> Self {
+        let (call_id, order, epoch, first_sent_ms, fingerprint) = match mode {
+            CallMode::Session { call_id, order, epoch, first_sent_ms } => {
+                (call_id, Some(order), epoch, first_sent_ms, 0)
+            }
+            CallMode::Any { call_id, fingerprint, epoch, sent_ms, .. } => {
+                (call_id, None, epoch, sent_ms, fingerprint)
+            }
+            CallMode::Query { .. } => unreachable!("a query is never routed as a mutation"),
+        };
+        Self { auth, name, arguments, call_id, order, epoch, first_sent_ms, fingerprint, refusal }
+    }
+
+    /// Returns the size of the parts that a caller can make large.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.arguments.payload.0.len() + self.auth.claims.0.len()
+    }
+
+    pub(crate) fn to_origin(&self) -> CallOrigin {
+        CallOrigin {
+            subject: self.auth.subject.clone(),
+            call_id: self.call_id.clone(),
+            order: self.order,
+            first_sent_ms: self.first_sent_ms,
+            procedure: Arc::clone(&self.name),
+            fingerprint: self.fingerprint,
+        }
+    }
+
+    /// Answers the call if `version` shows that it will not run now or again. Returns whether it did.
+    pub(crate) fn answer_from_state(
+        &self,
+        version: &Version,
+        time_ms: u64,
+        address: ReplyAddress,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let create_expiry_error = |message| CallError::system(SystemCode::CallExpired, message);
+        let error = if version.epoch() != self.epoch {
+            create_expiry_error("the call was first sent before the cluster was restored or recovered")
+        } else if let Some(outcome) = version.get_outcome(self.auth.subject.as_deref(), &self.call_id) {
+            // A revoked token may learn what happened up to its revocation, which the call may have caused.
+            let revocation = version.check_revocation_before(&self.auth, outcome.seq).err();
+            match self.refusal.as_deref().cloned().or(revocation) {
+                Some(refusal) => refusal.into_unknown(),
+                None if outcome.fingerprint != self.fingerprint => CallError::system(
+                    SystemCode::IdempotencyKeyReused,
+                    "this idempotency key was already used with another procedure or other arguments",
+                ),
+                None => {
+                    outbox.reply(address, outcome.result, Some(Cursor::end_of(self.epoch, outcome.seq)));
+                    return true;
+                }
+            }
+        } else if version.admit_call(&self.to_origin(), time_ms) == Admission::Expired {
+            create_expiry_error("the call is too old to run, and its outcome is no longer kept")
+        } else {
+            return false;
+        };
+        outbox.refuse(address, error);
+        true
+    }
+}
+
+/// A [`Mutation`] that awaits its answer.
+#[derive(Clone)]
+pub struct ReceivedMutation {
+    pub(crate) mutation: Arc<Mutation>,
+    pub(crate) address: ReplyAddress,
+    pub(crate) share: Share,
+    pub(crate) received_at: Duration,
+}
+
+impl ReceivedMutation {
+    /// Creates the executor's input for `mutation`, which the node has just read from a link.
+    pub fn new(now: Duration, mutation: Mutation, share: Share, address: ReplyAddress) -> Self {
+        Self { mutation: Arc::new(mutation), address, share, received_at: now }
+    }
+}
+
+impl QueueItem for ReceivedMutation {
+    fn get_share(&self) -> &Share {
+        &self.share
+    }
+
+    fn get_caller(&self) -> &Caller {
+        self.mutation.auth.get_caller()
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.mutation.size_bytes()
+    }
+}
