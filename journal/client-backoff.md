@@ -44,6 +44,10 @@ The two goals conflict, because a client with a full budget cannot tell a burst 
 missed when clients call less often than about every 7 s during the overload: for 200,000 clients, a capacity under 7,000 calls a
 second. A burst fails calls once its excess takes over 5 s to drain, as the 1 s burst's does (5.9 s).
 
+One TypeScript client also loaded three real nodes of a debug build, on a busy machine, with 1,000 mutations of about 20 ms each. With four in
+flight, which the gateway never refuses, two runs took 17.8 and 24.8 s. With all 1,000 pipelined, the alternating runs took 17.1 and 25.1 s,
+sent 3,424 and 2,816 frames, and failed no call.
+
 ## What failed
 
 - **The longest hint always won.** In `session_under_rate_limit`, an overload's hint of up to 2 s then hid the rate limit's later 1 s,

@@ -23,12 +23,15 @@ fn a_gateways_resend_does_not_commit_it_twice() {
         let call = world.mutate_in_session_with(session, create_post(), NO_RETRY);
         assert_eq!(world.wait_for_commit(call), None);
 
+        let old_counts = [gateway, successor].map(|host| world.get_observations(host).received_call_count);
         let lost_routes = list_routes_between(&[leader], &[gateway, successor]);
         world.close_routes(&lost_routes, Closure::Drop);
         world.step_until("the client has a reply", |world| {
             world.clients.sessions[session].replies.contains_key(&call)
         });
         assert!(world.clients.sessions[session].replies[&call].result.is_ok());
+        let counts = [gateway, successor].map(|host| world.get_observations(host).received_call_count);
+        assert_ne!(counts, old_counts, "the next leader has got the call");
         world.open_routes(&lost_routes);
         world.open_routes(&list_routes(&[leader], &[gateway]));
     });

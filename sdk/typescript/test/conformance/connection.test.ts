@@ -62,6 +62,19 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     await client.checkLedger(copy);
   });
 
+  test("pipelined invalid mutations are each not executed, and the valid ones run in order", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    const sendInvalid = () =>
+      client.sendRequest({ op: "mutate", name: "append", args: { key: 0 } }).catch((error) => error);
+    const errors = [sendInvalid(), sendInvalid()];
+    const firstAppend = client.appendValues(1);
+    errors.push(sendInvalid());
+    await Promise.all([firstAppend, client.appendValues(1)]);
+    for (const error of await Promise.all(errors))
+      expect(error).toMatchObject({ code: "invalid_arguments", outcome: "not_executed" });
+    await client.checkLedger();
+  });
+
   test("64-bit integers and bytes are exact, and a larger int is refused", async (context) => {
     const client = await TestedClient.start(name, cluster, context);
     for (const big of ["-9223372036854775808", "9223372036854775807", "9007199254740993", "0"]) {
