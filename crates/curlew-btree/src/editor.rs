@@ -1,7 +1,7 @@
-//! Changes one tree: edits a leaf, splits and merges nodes, and copies the path to the root.
+//! Changes one tree: edits a leaf, splits and merges nodes, and links them to their parents.
 //!
 //! Every leaf has an entry, and every inner node has two children. A node's key range never widens: a
-//! merge writes a new node. So a node's birth is no earlier than the last change within its key range.
+//! merge writes a new node. So a leaf's birth is no earlier than the last change within its key range.
 
 use std::ops::Range;
 
@@ -280,16 +280,19 @@ impl<'a> Editor<'a> {
         }
     }
 
-    /// Puts `node` at `depth` of the path, and copies the ancestors that snapshots share.
+    /// Puts `node` at `depth` of the path. A parent that snapshots share gets an override, or else is copied.
     #[inline]
     fn link_node(&mut self, depth: usize, mut node: NodePointer) {
         for depth in (0..depth).rev() {
-            let (parent, index) = self.scratch.path[depth];
-            // SAFETY: A node of the path is in the tree, `locate_child` is within it, and the next
-            // iteration links the copy.
-            let copy =
-                unsafe { self.patch_node(parent, parent.as_node().locate_child(index), &node.encode()) };
-            // The ancestors of a node of the current version are of that version too.
+            let ((pointer, index), version) = (self.scratch.path[depth], self.memory.version);
+            // SAFETY: A node of the path is in the tree. It is not used after `patch_node`.
+            let parent = unsafe { pointer.as_node() };
+            // A node of the current version never gets an override, which would hide a later patch.
+            if parent.header().birth != version && parent.overrides().set_child(index, version, node) {
+                return;
+            }
+            // SAFETY: `locate_child` is within the node, and the next iteration links the copy.
+            let copy = unsafe { self.patch_node(pointer, parent.locate_child(index), &node.encode()) };
             let Some(copy) = copy else { return };
             (self.scratch.path[depth].0, node) = (copy, copy);
         }

@@ -103,7 +103,11 @@ impl EntryBuffer {
     /// Appends the entries of `node` at `indexes`.
     pub(crate) fn push_node_entries(&mut self, node: Node<'_>, indexes: Range<usize>) {
         for index in indexes {
-            self.push_entry(node.prefix(), node.get_suffix(index), node.get_stored_value(index));
+            let child = (node.height() > 0).then(|| node.get_child(index).pointer.encode());
+            let value = child
+                .as_ref()
+                .map_or_else(|| node.get_stored_value(index), |child| StoredValue::new_inline(child));
+            self.push_entry(node.prefix(), node.get_suffix(index), value);
         }
     }
 

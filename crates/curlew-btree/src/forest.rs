@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::editor::{Editor, Scratch};
 use crate::memory::{Memory, check_pin_limits};
+use crate::overrides::LATEST_VERSION;
 use crate::prefetch::LeafQueue;
 use crate::view::{Root, find_root};
 use crate::{Change, KeyRange, MemoryConfig, MemoryUsage, TreeId, TreeView};
@@ -43,6 +44,8 @@ pub struct Forest {
 /// time on any thread, unless it is the last thing that is left of its forest.
 pub struct Snapshot {
     roots: Box<[Root]>,
+    /// The greatest version of `pins`. Each forest has since moved to a version that is greater still.
+    version: u64,
     /// One for each forest. The first has the flags for the pin limits.
     pins: SmallVec<[Pin; 6]>,
 }
@@ -80,7 +83,7 @@ impl Forest {
     #[inline]
     pub fn get_tree(&self, id: TreeId) -> TreeView<'_> {
         // SAFETY: Modifying or freeing a node of a current root needs `&mut self`.
-        unsafe { TreeView::find(&self.roots, id) }
+        unsafe { TreeView::find(&self.roots, id, LATEST_VERSION) }
     }
 
     #[inline]
@@ -177,7 +180,9 @@ impl Forest {
         assert!(roots.is_sorted_by(|left, right| left.id < right.id), "a tree belongs to one forest");
         let pin_version =
             |forest: &mut Self| Pin { version: forest.memory.pin_version(), shared: forest.shared.clone() };
-        Snapshot { roots: roots.into(), pins: forests.iter_mut().map(pin_version).collect() }
+        let pins: SmallVec<_> = forests.iter_mut().map(pin_version).collect();
+        let version = pins.iter().map(|pin: &Pin| pin.version).fold(0, u64::max);
+        Snapshot { roots: roots.into(), version, pins }
     }
 
     /// Reclaims the nodes of dropped snapshots and compacts the slab, both in steps whose size is
@@ -238,7 +243,7 @@ impl Snapshot {
     pub fn get_tree(&self, id: TreeId) -> TreeView<'_> {
         // SAFETY: The nodes were born no later than their forest's pin, so the writer does not modify them. It
         // frees them only after the pin is dropped, and its `shared` keeps them if the forest is dropped first.
-        unsafe { TreeView::find(&self.roots, id) }
+        unsafe { TreeView::find(&self.roots, id, self.version) }
     }
 
     /// Returns every tree that has entries, by ascending id.
@@ -248,8 +253,7 @@ impl Snapshot {
 
     /// Returns the number to pass to [`TreeView::is_range_unchanged`]. A later snapshot has a greater one.
     pub fn version(&self) -> u64 {
-        // Each forest has since moved to a version that is greater than all of these.
-        self.pins.iter().map(|pin| pin.version).max().expect("a snapshot has a forest")
+        self.version
     }
 
     /// Returns whether the forest's snapshots pin more than [`MemoryConfig::min_pin_limit_bytes`] allows.

@@ -6,7 +6,8 @@
 //!
 //! # Safety
 //! Every `unsafe` block relies on three invariants:
-//! 1. A node is modified only in the version in which it was born, which no snapshot has.
+//! 1. A node is modified only in the version in which it was born, which no snapshot has. Only its atomic
+//!    overrides, which are outside its bytes, change later.
 //! 2. A node is retired once, when the forest stops referring to it, and is freed only when no
 //!    snapshot between its birth and its retirement is left.
 //! 3. The memory of a dropped forest is freed with its last snapshot.
@@ -23,6 +24,7 @@ mod memory;
 mod node;
 #[cfg(any(test, feature = "oracles"))]
 pub mod oracles;
+mod overrides;
 mod prefetch;
 mod slab;
 #[cfg(test)]

@@ -11,9 +11,10 @@ use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::node::{
-    BLOB_HEIGHT, HEADER_BYTES, Header, MAX_INLINE_VALUE_BYTES, MAX_NODE_BYTES, Node, NodePointer, NodeWriter,
-    POINTER_BYTES, Shape, StoredValue,
+    BLOB_HEIGHT, HEADER_BYTES, Header, MAX_INLINE_VALUE_BYTES, MAX_NODE_BYTES, NODE_ALIGNMENT, Node,
+    NodePointer, NodeWriter, POINTER_BYTES, Shape, StoredValue,
 };
+use crate::overrides::LATEST_VERSION;
 use crate::slab::{Slab, compute_slot_bytes};
 
 /// The page of a node that came from the global allocator.
@@ -124,12 +125,11 @@ pub(crate) struct Memory {
 /// Returns the bytes that the node with `header` counts for.
 #[inline]
 pub(crate) fn compute_allocated_bytes(header: &Header) -> usize {
-    compute_slot_bytes(header.shape.size_bytes as usize)
+    compute_slot_bytes(header.shape.compute_allocation_bytes())
 }
 
 fn compute_heap_layout(size_bytes: usize) -> Layout {
-    Layout::from_size_align(size_bytes, align_of::<Header>())
-        .expect("a node is smaller than the address space")
+    Layout::from_size_align(size_bytes, NODE_ALIGNMENT).expect("a node is smaller than the address space")
 }
 
 /// Returns whether snapshots have added more than their limit to `memories` together, and more than their cap.
@@ -185,8 +185,8 @@ impl Memory {
     /// Allocates a node of the current version.
     #[inline]
     pub(crate) fn start_node(&mut self, shape: Shape) -> NodeWriter<'_> {
-        let size_bytes = shape.size_bytes as usize;
-        assert!(size_bytes > HEADER_BYTES, "a node's size_bytes exceeds its header");
+        let size_bytes = shape.compute_allocation_bytes();
+        assert!(shape.size_bytes as usize > HEADER_BYTES, "a node's size_bytes exceeds its header");
         // Compaction does not look into leaves, so it could not move a blob.
         let is_in_slab = size_bytes <= MAX_NODE_BYTES
             && shape.height != BLOB_HEIGHT
@@ -201,16 +201,23 @@ impl Memory {
                 NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout));
             (NodePointer(pointer), HEAP_PAGE)
         };
-        // SAFETY: Both allocators return new memory of `size_bytes` with at least a header's alignment.
+        // SAFETY: Both allocators return new memory of `size_bytes` with at least `NODE_ALIGNMENT`.
         unsafe { NodeWriter::new(pointer, Header { birth: self.version, page, shape }) }
     }
 
-    /// Returns a copy of `node` in the current version.
+    /// Returns a copy of `node` in the current version, with the latest children and no override.
     #[inline]
     pub(crate) fn copy_node(&mut self, node: Node<'_>) -> NodePointer {
         let mut writer = self.start_node(node.header().shape);
         writer.push_bytes(&node.as_bytes()[HEADER_BYTES..]);
-        writer.finish()
+        let copy = writer.finish();
+        if node.header().shape.is_inner() {
+            for (index, _, child) in node.overrides().list_visible(LATEST_VERSION) {
+                // SAFETY: Nothing else has the copy, whose layout is that of `node`.
+                unsafe { copy.overwrite(node.locate_child(index), &child.encode()) };
+            }
+        }
+        copy
     }
 
     /// Returns the form in which a leaf holds `value`. A large one is copied to a new blob, whose
@@ -240,8 +247,12 @@ impl Memory {
     pub(crate) unsafe fn retire_node(&mut self, pointer: NodePointer) {
         // SAFETY: A node that is not retired is allocated.
         let header = *unsafe { pointer.as_node() }.header();
-        let node =
-            DeadNode { pointer, birth: header.birth, page: header.page, size_bytes: header.shape.size_bytes };
+        let node = DeadNode {
+            pointer,
+            birth: header.birth,
+            page: header.page,
+            size_bytes: header.shape.compute_allocation_bytes() as u32,
+        };
         match self.pinned_versions.back_mut() {
             Some(newest) if newest.version >= node.birth => {
                 newest.push_node(node);

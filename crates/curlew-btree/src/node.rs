@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! leaf:   header | key offsets | value offsets | prefix | key suffixes | values
-//! inner:  header | heads       | key offsets   | prefix | key suffixes | child pointers
+//! inner:  header | heads       | key offsets   | prefix | key suffixes | child pointers | overrides
 //! blob:   header | value
 //! ```
 //!
@@ -18,6 +18,8 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
 
+use crate::overrides::{LATEST_VERSION, Overrides};
+
 /// A node splits above this size, unless a few long keys fill it.
 pub(crate) const MAX_NODE_BYTES: usize = 1536;
 pub(crate) const MAX_LEAF_ENTRIES: usize = 64;
@@ -27,6 +29,8 @@ pub(crate) const MAX_INLINE_VALUE_BYTES: usize = 768;
 
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 pub(crate) const POINTER_BYTES: usize = size_of::<usize>();
+/// It suits a header too.
+pub(crate) const NODE_ALIGNMENT: usize = align_of::<Overrides>();
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 const HEADS_BYTES: usize = MAX_CHILDREN * size_of::<u32>();
 /// Set in the end offset of a value that is a pointer to a blob.
@@ -51,12 +55,35 @@ pub(crate) struct Header {
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(crate) struct Shape {
-    /// Includes the header.
+    /// Includes the header, but not the overrides.
     pub(crate) size_bytes: u32,
     pub(crate) prefix_bytes: u16,
     pub(crate) entry_count: u8,
     /// 0 for a leaf.
     pub(crate) height: u8,
+}
+
+impl Shape {
+    #[inline]
+    pub(crate) fn is_inner(self) -> bool {
+        self.height != 0 && self.height != BLOB_HEIGHT
+    }
+
+    /// Returns the position of an inner node's overrides.
+    #[inline]
+    fn locate_overrides(self) -> usize {
+        (self.size_bytes as usize).next_multiple_of(NODE_ALIGNMENT)
+    }
+
+    /// Returns the size of the node with its overrides.
+    #[inline]
+    pub(crate) fn compute_allocation_bytes(self) -> usize {
+        if self.is_inner() {
+            self.locate_overrides() + size_of::<Overrides>()
+        } else {
+            self.size_bytes as usize
+        }
+    }
 }
 
 /// Returns the size of everything before the prefix.
@@ -87,12 +114,23 @@ impl NodePointer {
         Self(NonNull::new(ptr::with_exposed_provenance_mut(address)).expect("a stored pointer is not null"))
     }
 
+    /// Returns the node as the writer reads it.
+    ///
     /// # Safety
     /// The node, and each descendant that is read through the result, must be initialized, and must be
     /// neither freed nor modified while the result or a slice from it is in use.
     #[inline]
     pub(crate) unsafe fn as_node<'a>(self) -> Node<'a> {
-        Node { pointer: self, lifetime: PhantomData }
+        Node { pointer: self, version: LATEST_VERSION, lifetime: PhantomData }
+    }
+
+    /// Returns the node as the snapshot of `version` reads it.
+    ///
+    /// # Safety
+    /// As for [`Self::as_node`], with the descendants as of `version`.
+    #[inline]
+    pub(crate) unsafe fn as_node_at<'a>(self, version: u64) -> Node<'a> {
+        Node { pointer: self, version, lifetime: PhantomData }
     }
 
     /// Replaces the bytes at `offset`.
@@ -155,6 +193,8 @@ impl<'a> StoredValue<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Node<'a> {
     pub(crate) pointer: NodePointer,
+    /// Overrides of later versions are hidden.
+    version: u64,
     lifetime: PhantomData<&'a [u8]>,
 }
 
@@ -165,7 +205,7 @@ impl<'a> Node<'a> {
         unsafe { self.pointer.0.cast().as_ref() }
     }
 
-    /// Returns the whole node, header included.
+    /// Returns the whole node, with its header and without its overrides.
     #[inline]
     pub(crate) fn as_bytes(self) -> &'a [u8] {
         // SAFETY: `NodeWriter::finish` checked that `size_bytes` bytes were written, and `as_node`
@@ -238,11 +278,9 @@ impl<'a> Node<'a> {
         &self.as_bytes()[self.locate_suffix(index)..self.locate_suffix(index + 1)]
     }
 
+    /// Returns a leaf's value at `index`, as the leaf holds it.
     #[inline]
     pub(crate) fn get_stored_value(self, index: usize) -> StoredValue<'a> {
-        if self.height() > 0 {
-            return StoredValue::new_inline(&self.as_bytes()[self.locate_child(index)..][..POINTER_BYTES]);
-        }
         StoredValue {
             bytes: &self.as_bytes()[self.locate_value(index)..self.locate_value(index + 1)],
             is_blob: u16::from_ne_bytes(self.value_offsets()[index + 1]) & BLOB_FLAG != 0,
@@ -265,9 +303,26 @@ impl<'a> Node<'a> {
     }
 
     #[inline]
+    pub(crate) fn overrides(self) -> &'a Overrides {
+        let shape = self.header().shape;
+        assert!(shape.is_inner(), "only an inner node has overrides");
+        // SAFETY: `NodeWriter::new` initialized them there, within the allocation. Only their atomics change.
+        unsafe { self.pointer.0.add(shape.locate_overrides()).cast().as_ref() }
+    }
+
+    #[inline]
     pub(crate) fn get_child(self, index: usize) -> Self {
-        // SAFETY: The child is a descendant, which `as_node` covers.
-        unsafe { NodePointer::decode(&self.as_bytes()[self.locate_child(index)..]).as_node() }
+        let original = NodePointer::decode(&self.as_bytes()[self.locate_child(index)..]);
+        // The child is a descendant as of the same version, which `as_node` covers.
+        Self { pointer: self.overrides().find_child(index, self.version, original), ..self }
+    }
+
+    /// Returns the last version in which an inner node was written, or one of its children replaced.
+    pub(crate) fn find_last_change(self) -> u64 {
+        self.overrides()
+            .list_visible(self.version)
+            .last()
+            .map_or(self.header().birth, |(_, version, _)| version)
     }
 
     /// Returns the children of an inner node, or the blobs of a leaf.
@@ -378,13 +433,16 @@ pub(crate) struct NodeWriter<'a> {
 
 impl NodeWriter<'_> {
     /// # Safety
-    /// `pointer` must be an unshared allocation of the header's size, and aligned for a header.
+    /// `pointer` must be an unshared allocation of [`Shape::compute_allocation_bytes`], aligned to [`NODE_ALIGNMENT`].
     #[inline]
     pub(crate) unsafe fn new(pointer: NodePointer, header: Header) -> Self {
         let body_bytes = header.shape.size_bytes as usize - HEADER_BYTES;
         // SAFETY: The caller guarantees the allocation, and `MaybeUninit` needs no initialization.
         let unwritten = unsafe {
             pointer.0.cast().write(header);
+            if header.shape.is_inner() {
+                pointer.0.add(header.shape.locate_overrides()).cast().write(Overrides::new());
+            }
             std::slice::from_raw_parts_mut(pointer.0.add(HEADER_BYTES).cast().as_ptr(), body_bytes)
         };
         Self { pointer, unwritten }

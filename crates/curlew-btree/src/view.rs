@@ -32,16 +32,16 @@ pub struct TreeView<'a> {
 }
 
 impl<'a> TreeView<'a> {
-    /// Returns tree `id` of `roots`, or an empty tree.
+    /// Returns tree `id` of `roots`, which are those of `version`, or an empty tree.
     ///
     /// # Safety
     /// The tree's nodes must be neither freed nor modified while `roots` is borrowed.
     #[inline]
-    pub(crate) unsafe fn find(roots: &'a [Root], id: TreeId) -> Self {
+    pub(crate) unsafe fn find(roots: &'a [Root], id: TreeId, version: u64) -> Self {
         let Ok(index) = find_root(roots, id) else { return Self::default() };
         let Root { node, entry_count, entry_bytes, .. } = roots[index];
         // SAFETY: The caller guarantees it for `'a`.
-        Self { root: node.map(|node| unsafe { node.as_node() }), entry_count, entry_bytes }
+        Self { root: node.map(|node| unsafe { node.as_node_at(version) }), entry_count, entry_bytes }
     }
 
     /// Returns the value of `key`.
@@ -93,7 +93,7 @@ impl<'a> TreeView<'a> {
 
     /// Returns true only if `range` has the same entries as in the snapshot of `version`, which must be
     /// of this forest or of one that was dropped before this one was created, and not newer than this view.
-    /// It reads only changed nodes and their children. A change next to `range`, compaction or an empty
+    /// It reads the range's inner nodes, and the leaves of those that changed. A change next to `range`, compaction or an empty
     /// tree can make it return false.
     pub fn is_range_unchanged(self, range: KeyRange<'_>, version: u64) -> bool {
         self.root.is_some_and(|root| is_subtree_unchanged(root, range, version))
@@ -101,11 +101,11 @@ impl<'a> TreeView<'a> {
 }
 
 fn is_subtree_unchanged(node: Node<'_>, range: KeyRange<'_>, version: u64) -> bool {
-    if node.header().birth <= version {
-        return true;
-    }
-    if node.height() == 0 {
-        return false;
+    // An override in a lower node leaves no trace in its ancestors.
+    match node.height() {
+        0 => return node.header().birth <= version,
+        1 if node.find_last_change() <= version => return true,
+        _ => {}
     }
     let last_index = range.end.map_or(node.entry_count() - 1, |end| node.find_child_index(end));
     (node.find_child_index(range.start)..=last_index)

@@ -45,8 +45,8 @@ impl Census {
                 let child = node.get_child(index);
                 assert_eq!((node.find_child_index(key), child.height()), (index, height - 1));
                 assert!(
-                    { child.header().birth } <= { node.header().birth },
-                    "a child is newer than its parent"
+                    { child.header().birth } <= node.find_last_change() || height > 1,
+                    "a leaf is newer than the last change of its parent"
                 );
                 entry_count += self.check_subtree(child, key, keys.get(index + 1).map(Vec::as_slice).or(end));
                 continue;
