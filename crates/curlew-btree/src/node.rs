@@ -37,8 +37,8 @@ const HEADS_BYTES: usize = MAX_CHILDREN * size_of::<u32>();
 pub(crate) const BLOB_FLAG: u16 = 1 << 15;
 /// The height in a blob's header.
 pub(crate) const BLOB_HEIGHT: u8 = u8::MAX;
-/// Covers a typical inner node, and the offsets and keys of a leaf.
-const SEARCH_PREFETCH_BYTES: usize = 9 * CACHE_LINE_BYTES;
+/// Covers a typical inner node with its overrides, and the offsets and keys of a leaf.
+const SEARCH_PREFETCH_BYTES: usize = 11 * CACHE_LINE_BYTES;
 
 /// The start of every node. It has no padding, so a whole node can be read as bytes.
 #[derive(Clone, Copy)]

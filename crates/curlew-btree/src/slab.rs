@@ -104,9 +104,13 @@ impl Slab {
     pub(crate) fn allocate_slot(&mut self, size_bytes: usize) -> (NodePointer, u32) {
         let slot_bytes = compute_slot_bytes(size_bytes);
         self.used_bytes += slot_bytes;
-        self.cached_slots[slot_bytes / CACHE_LINE_BYTES]
-            .pop()
-            .unwrap_or_else(|| self.take_page_slot(slot_bytes))
+        let cache = &mut self.cached_slots[slot_bytes / CACHE_LINE_BYTES];
+        let Some(slot) = cache.pop() else { return self.take_page_slot(slot_bytes) };
+        // A large batch has pushed the next slot out of the processor's cache and its page out of the TLB.
+        if let Some((next_slot, _)) = cache.last() {
+            next_slot.prefetch(0..slot_bytes);
+        }
+        slot
     }
 
     fn take_page_slot(&mut self, slot_bytes: usize) -> (NodePointer, u32) {
