@@ -8,6 +8,7 @@ use std::ops::Range;
 use crate::entry_buffer::{EntryBuffer, is_underfull, is_within_limits};
 use crate::memory::Memory;
 use crate::node::{BLOB_FLAG, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
+use crate::prefetch::PathHint;
 use crate::view::Root;
 use crate::{KeyRange, MAX_KEY_BYTES};
 
@@ -79,15 +80,39 @@ impl<'a> Editor<'a> {
         Some(node)
     }
 
+    /// Like [`Self::descend`] to a leaf, and also returns the position of `key` in it. Returns `None` unless the key
+    /// lies within the keys of the leaf that `path` leads to, which proves the path right.
+    #[inline]
+    fn follow_path(
+        &mut self,
+        path: PathHint,
+        key: &[u8],
+    ) -> Option<(Option<Node<'a>>, Result<usize, usize>)> {
+        // SAFETY: As in `descend`.
+        let mut node = unsafe { self.root.node?.as_node() };
+        while node.height() > 0 {
+            let index = path.get_child_index(node);
+            self.scratch.path.push((node.pointer, index));
+            node = node.get_child(index);
+        }
+        let position = node.find_key(key);
+        let is_outside = position.is_err_and(|index| index == 0 || index == node.entry_count());
+        (!is_outside).then_some((Some(node), position))
+    }
+
     /// Applies the change that `decide` returns for the value of `key`. Returns whether there was a value.
     #[inline]
     pub(crate) fn update<V: AsRef<[u8]>>(
         mut self,
         key: &[u8],
+        path: Option<PathHint>,
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
-        let leaf = self.descend(key, 0);
-        let position = leaf.map_or(Err(0), |leaf| leaf.find_key(key));
+        let (leaf, position) = path.and_then(|path| self.follow_path(path, key)).unwrap_or_else(|| {
+            self.scratch.path.clear();
+            let leaf = self.descend(key, 0);
+            (leaf, leaf.map_or(Err(0), |leaf| leaf.find_key(key)))
+        });
         match decide(leaf.zip(position.ok()).map(|(leaf, index)| leaf.get_value(index))) {
             Change::Put(value) => self.write_entry(leaf, position, key, Some(value.as_ref())),
             Change::Remove if position.is_ok() => self.write_entry(leaf, position, key, None),

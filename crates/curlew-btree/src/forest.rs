@@ -108,11 +108,12 @@ impl Forest {
         key: &[u8],
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
-        self.upcoming_leaves.prefetch_next_leaf();
-        self.edit_tree(tree).update(key, decide)
+        let path = self.upcoming_leaves.start_write(key);
+        self.edit_tree(tree).update(key, path, decide)
     }
 
-    /// Announces the keys of the next writes, in their order, so that their cache misses overlap.
+    /// Announces the keys of the next writes, in their order, so that their cache misses overlap. A write gains
+    /// only if it passes the same slice.
     pub fn prefetch_writes<'a>(&mut self, keys: impl IntoIterator<Item = (TreeId, &'a [u8])>) {
         let mut leaves = std::mem::take(&mut self.upcoming_leaves);
         leaves.find_leaves(keys.into_iter().map(|(tree, key)| (self.get_tree(tree), key)));

@@ -1,7 +1,8 @@
 //! Overlaps the cache misses of many lookups with each other, and with the writes that follow them.
 //!
 //! The searches for a list of keys advance together, one level at a time, down to the leaves' headers.
-//! Each later write then starts to load one of those leaves, a few writes before it is needed.
+//! Each later write then starts to load one of those leaves, a few writes before it is needed. It also
+//! follows the path that its search took, instead of searching again.
 
 use std::collections::VecDeque;
 
@@ -16,21 +17,43 @@ const LOOKAHEAD_LEAF_COUNT: usize = 4;
 /// The reads that advance together. The nodes of more would evict each other from the cache before they are used.
 const READ_GROUP_LENGTH: usize = 32;
 
-/// A key's node, with the node's height, which is known before the node has loaded.
-type Search<'a, 'k> = (Node<'a>, u8, &'k [u8]);
+/// The child indexes from a root to a leaf, one byte for each height. Later writes may have made it wrong.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PathHint([u8; 8]);
+
+impl PathHint {
+    /// Returns the index of the child to enter in `node`, which is an inner node.
+    #[inline]
+    pub(crate) fn get_child_index(self, node: Node<'_>) -> usize {
+        usize::from(self.0[usize::from(node.height()) % self.0.len()]).min(node.entry_count() - 1)
+    }
+}
+
+struct Search<'a, 'k> {
+    key: &'k [u8],
+    node: Node<'a>,
+    /// The node's height, which is known before the node has loaded.
+    height: u8,
+    path: PathHint,
+}
 
 /// Returns the leaf of each key of a tree that is not empty, after `prefetch_leaf` has started to load it.
 #[inline]
 fn descend_together<'a, 'k>(
     lookups: impl Iterator<Item = (TreeView<'a>, &'k [u8])>,
     prefetch_leaf: impl Fn(NodePointer),
-) -> SmallVec<[Search<'a, 'k>; 128]> {
-    let mut searches: SmallVec<[_; 128]> =
-        lookups.filter_map(|(tree, key)| tree.root.map(|root| (root, root.height(), key))).collect();
-    let max_height = searches.iter().map(|(_, height, _)| *height).max().unwrap_or(0);
+) -> SmallVec<[Search<'a, 'k>; 64]> {
+    let start_search =
+        |key, node: Node<'a>| Search { key, node, height: node.height(), path: PathHint::default() };
+    let mut searches: SmallVec<[_; 64]> =
+        lookups.filter_map(|(tree, key)| Some(start_search(key, tree.root?))).collect();
+    let max_height = searches.iter().map(|search| search.height).max().unwrap_or(0);
     for level in (1..=max_height).rev() {
-        for (node, height, key) in searches.iter_mut().filter(|(_, height, _)| *height == level) {
-            (*node, *height) = (node.get_child(node.find_child_index(key)), level - 1);
+        for Search { key, node, height, path } in searches.iter_mut().filter(|search| search.height == level)
+        {
+            let index = node.find_child_index(key);
+            path.0[usize::from(level) % path.0.len()] = index as u8;
+            (*node, *height) = (node.get_child(index), level - 1);
             if level == 1 { prefetch_leaf(node.pointer) } else { node.pointer.prefetch_for_search() }
         }
     }
@@ -43,7 +66,8 @@ impl<'a> TreeView<'a> {
         let mut values = Vec::with_capacity(keys.len());
         for group in keys.chunks(READ_GROUP_LENGTH) {
             let lookups = group.iter().map(|&key| (self, key));
-            for (leaf, _, key) in descend_together(lookups, NodePointer::prefetch_for_search) {
+            for Search { node: leaf, key, .. } in descend_together(lookups, NodePointer::prefetch_for_search)
+            {
                 values.push(leaf.find_key(key).ok().map(|index| leaf.get_value(index)));
             }
         }
@@ -53,24 +77,45 @@ impl<'a> TreeView<'a> {
     }
 }
 
-/// The leaves that the next writes will read, with their sizes. They may have been freed since, so they
-/// are only prefetched.
+struct UpcomingWrite {
+    /// Tells the announced write from others that come between.
+    key_address: usize,
+    path: PathHint,
+    /// It may have been freed since, so it is only prefetched.
+    leaf: NodePointer,
+    leaf_bytes: usize,
+}
+
+/// The leaves that the next writes will read.
 #[derive(Default)]
-pub(crate) struct LeafQueue(VecDeque<(NodePointer, usize)>);
+pub(crate) struct LeafQueue(VecDeque<UpcomingWrite>);
 
 impl LeafQueue {
     /// Replaces the queue by the leaf of each key, and loads the paths to them.
     pub(crate) fn find_leaves<'a>(&mut self, lookups: impl Iterator<Item = (TreeView<'a>, &'a [u8])>) {
         let searches = descend_together(lookups, |leaf| leaf.prefetch(0..1));
         self.0.clear();
-        self.0.extend(searches.iter().map(|(leaf, ..)| (leaf.pointer, leaf.as_bytes().len())));
-        (0..LOOKAHEAD_LEAF_COUNT).for_each(|_| self.prefetch_next_leaf());
+        self.0.extend(searches.iter().map(|&Search { key, node, path, .. }| UpcomingWrite {
+            key_address: key.as_ptr().addr(),
+            path,
+            leaf: node.pointer,
+            leaf_bytes: node.as_bytes().len(),
+        }));
+        (0..LOOKAHEAD_LEAF_COUNT).for_each(|index| self.prefetch_leaf(index));
+    }
+
+    /// If the write of `key` is the next in the queue, starts to load another leaf and returns the key's path.
+    #[inline]
+    pub(crate) fn start_write(&mut self, key: &[u8]) -> Option<PathHint> {
+        let write = self.0.pop_front_if(|write| write.key_address == key.as_ptr().addr())?;
+        self.prefetch_leaf(LOOKAHEAD_LEAF_COUNT - 1);
+        Some(write.path)
     }
 
     #[inline]
-    pub(crate) fn prefetch_next_leaf(&mut self) {
-        if let Some((leaf, size_bytes)) = self.0.pop_front() {
-            leaf.prefetch(CACHE_LINE_BYTES..size_bytes);
+    fn prefetch_leaf(&self, index: usize) {
+        if let Some(write) = self.0.get(index) {
+            write.leaf.prefetch(CACHE_LINE_BYTES..write.leaf_bytes);
         }
     }
 }
