@@ -11,7 +11,12 @@ pub(crate) type Value = SmallVec<[u8; 256]>;
 
 /// Appends the postcard encoding of `value` to `output`.
 pub(crate) fn append_encoded(output: &mut impl std::io::Write, value: &impl Serialize) {
-    postcard::to_io(value, output).expect("a state type serializes into memory");
+    // Most values are short, and one write of them all is faster than one for each field.
+    let is_written = match postcard::to_slice(value, &mut [0; 256]) {
+        Ok(encoded) => output.write_all(encoded).is_ok(),
+        Err(_) => postcard::to_io(value, output).is_ok(),
+    };
+    assert!(is_written, "a state type serializes into memory");
 }
 
 /// Returns the postcard encoding of `value`.
