@@ -119,6 +119,11 @@ pub enum Output {
         /// The last entry that may be deleted.
         through: LogIndex,
     },
+    /// Run `Wal::plan_read`, and pass its entries to `handle_wal_read`. A read may be lost.
+    ReadWal {
+        /// The first entry to read.
+        first_index: LogIndex,
+    },
     /// Drop the open WAL, if any, and call `Wal::create`. Earlier writes need not complete.
     CreateWal,
     /// Call `Wal::adopt_files`.

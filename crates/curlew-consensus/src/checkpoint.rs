@@ -20,8 +20,8 @@ use crate::log::Log;
 use crate::membership::AppliedState;
 
 const FETCH_REMINDER_INTERVAL: Duration = Duration::from_secs(1);
-/// How much log beyond the retention is kept for a peer that is catching up.
-const MAX_CATCH_UP_RETENTION_BYTES: u64 = 2 << 30;
+/// How much log beyond the retention is kept for a peer that is catching up. It takes no memory.
+const MAX_CATCH_UP_RETENTION_BYTES: u64 = 3 << 30;
 /// How long the log is kept for a peer that has stopped answering.
 const CATCH_UP_RETENTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -34,6 +34,8 @@ pub(crate) struct CatchUp {
     /// The write that records that a checkpoint is expected, while the record stands.
     pub expectation_write: Option<WriteId>,
     pub is_installing: bool,
+    /// The highest evicted entry that could not be read from the WAL. Compaction must not keep it.
+    pub unreadable_index: u64,
     next_reminder_at: Duration,
 }
 
@@ -64,11 +66,24 @@ impl Consensus {
                 .max(log.find_index_retaining(retention_bytes.saturating_add(MAX_CATCH_UP_RETENTION_BYTES)));
         let through_index = (checkpoint_index.0.min(self.applier.emitted_index))
             .min(log.find_index_retaining(retention_bytes))
-            .min(slowest_peer_index);
+            .min(slowest_peer_index.max(self.catch_up.unreadable_index));
         if through_index > log.get_base().index {
             self.raft.mut_store().compact(through_index);
             self.outputs.push_back(Output::CompactWal { through: LogIndex(through_index) });
         }
+    }
+
+    /// Frees the memory of the applied, durable entries before the newest `memory_bytes` of the log. A leader
+    /// reads them from the WAL for a follower that needs them. `memory_bytes` is at least the retention.
+    pub fn evict_entries(&mut self, memory_bytes: u64) {
+        let through_index = (self.applier.applied_index.min(self.get_durable_index()))
+            .min(self.get_log().find_index_retaining(memory_bytes));
+        self.raft.mut_store().evict(through_index);
+    }
+
+    /// Returns whether a follower needs an entry that is unreadable in the WAL, and no checkpoint covers it.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.catch_up.unreadable_index > self.catch_up.checkpoint_index
     }
 
     /// Returns whether the checkpoint of `state` could be installed now. Ask before transferring it.

@@ -20,10 +20,13 @@ use crate::message::{Body, BootId, Condition, Message, Sender};
 use crate::peers::Peers;
 use crate::reads::Reads;
 use crate::rejoin::{Identity, Rejoin};
+use crate::stalls::Stalls;
 use crate::writes::Writes;
 
 /// The bytes of committed entries that may wait in the caller's queue to the applier.
 pub(crate) const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
+/// A node whose log lacks more committed entries than this is catching up.
+const MAX_MISSING_ENTRY_COUNT: u64 = 256;
 
 /// One node's part in consensus.
 pub struct Consensus {
@@ -61,6 +64,7 @@ pub struct Consensus {
     pub(crate) peers: Peers,
     pub(crate) reads: Reads,
     pub(crate) rejoin: Rejoin,
+    pub(crate) stalls: Stalls,
     pub(crate) writes: Writes,
 
     pub(crate) outputs: VecDeque<Output>,
@@ -159,16 +163,33 @@ impl Consensus {
         }
     }
 
-    /// Returns the retained committed entries from `first_index`, or from the oldest one if that is later.
+    /// Returns the committed entries in memory from `first_index`, or from the oldest one if that is later.
     pub fn read_committed(&self, first_index: LogIndex) -> impl Iterator<Item = CommittedEntry> {
         let log = self.get_log();
-        (first_index.0.max(log.get_base().index + 1)..=self.get_commit_index())
+        (first_index.0.max(log.get_evicted_index() + 1)..=self.get_commit_index())
             .map(|index| log.get_committed_entry(index))
     }
 
     /// Returns the size of the log in memory.
     pub fn get_retained_bytes(&self) -> u64 {
-        self.get_log().count_bytes(0, u64::MAX)
+        self.count_log_bytes_after(LogIndex(self.get_log().get_evicted_index()))
+    }
+
+    /// Returns the size of the log after `index`, evicted entries included.
+    pub fn count_log_bytes_after(&self, index: LogIndex) -> u64 {
+        self.get_log().count_bytes(index.0, u64::MAX)
+    }
+
+    /// Returns whether this node's applier or log is far behind the leader's commit index.
+    pub fn is_catching_up(&self) -> bool {
+        let log = self.get_log();
+        log.count_bytes(self.applier.applied_index, self.get_commit_index()) > MAX_UNAPPLIED_BYTES
+            || self.leader_commit_index > log.get_last_index() + MAX_MISSING_ENTRY_COUNT
+    }
+
+    /// Returns whether the applier has entries that it has not yet reported as applied.
+    pub fn is_applier_busy(&self) -> bool {
+        self.applier.applied_index < self.applier.emitted_index
     }
 
     /// Hands leadership over if another voter can take it, and never takes it again. The node keeps
@@ -206,6 +227,7 @@ impl Consensus {
             operations: BTreeMap::new(),
             peers: Peers::default(),
             reads: Reads::default(),
+            stalls: Stalls::default(),
             writes: Writes::default(),
             outputs: VecDeque::new(),
             needs_flush: true,
@@ -215,8 +237,10 @@ impl Consensus {
 
     pub(crate) fn advance_time(&mut self, now: Duration) {
         // A running node is called at least once per heartbeat, so a longer gap was a pause.
-        self.run_time += now.saturating_sub(self.now).min(self.config.timeouts.heartbeat * 2);
-        self.now = self.now.max(now);
+        let gap = now.saturating_sub(self.now);
+        self.run_time += gap.min(self.config.timeouts.heartbeat * 2);
+        self.now += gap;
+        self.stalls.loop_gap.record(self.now, gap);
         self.needs_flush = true;
     }
 

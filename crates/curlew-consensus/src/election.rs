@@ -1,5 +1,6 @@
 //! When a node campaigns, and whether it is fit to lead.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use curlew_types::NodeName;
@@ -9,7 +10,7 @@ use rand::Rng;
 
 use crate::consensus::{Consensus, MAX_UNAPPLIED_BYTES};
 use crate::group::ELECTION_TICK_COUNT;
-use crate::membership::RaftId;
+use crate::membership::{LogPosition, RaftId};
 use crate::message::{Condition, GroupMessage};
 
 /// The recent term changes that do not yet lengthen the timeouts.
@@ -20,6 +21,8 @@ const BACKOFF_DECAY_TIMEOUT_COUNT: u32 = 10;
 /// The election timeouts for which an unfit node lets the others campaign first.
 const UNFIT_DELAY_TIMEOUT_COUNT: u32 = 3;
 const MAX_WRITE_LATENCY_ALLOWANCE: Duration = Duration::from_secs(5);
+/// The followers' timeouts differ by this fraction of the range of election timeouts: 5 ms by default.
+const STAGGER_DIVISOR: u32 = 20;
 
 /// The election timer. All times are `run_time`.
 #[derive(Default)]
@@ -30,6 +33,24 @@ pub(crate) struct Election {
     recent_term_change_count: u32,
     backoff_changed_at: Duration,
     unfit_until: Duration,
+    campaign_started_at: Duration,
+    /// What the log reports as the cause of the next campaign.
+    cause: Option<CampaignCause>,
+    /// The last pre-vote request that arrived while the leader seemed alive.
+    ignored_request: Option<IgnoredRequest>,
+}
+
+#[derive(Clone, Copy)]
+enum CampaignCause {
+    LeaderSilent,
+    LeaderDisconnected,
+}
+
+struct IgnoredRequest {
+    from: RaftId,
+    term: u64,
+    message: GroupMessage,
+    arrived_at: Duration,
 }
 
 impl Consensus {
@@ -38,11 +59,22 @@ impl Consensus {
     pub fn handle_peer_disconnected(&mut self, now: Duration, peer: &NodeName) {
         self.advance_time(now);
         if self.leadership.is_none() && self.get_leader_name().as_ref() == Some(peer) {
-            let delay = self.config.timeouts.heartbeat / 8 + self.compute_stagger() / 2;
-            self.election.deadline = self.election.deadline.min(self.run_time + delay);
+            self.election.deadline = self.election.deadline.min(self.run_time + self.compute_stagger() / 2);
+            self.election.cause = Some(CampaignCause::LeaderDisconnected);
             // A node that still knows a leader ignores pre-votes.
             self.raft.leader_id = raft::INVALID_ID;
+            // A follower that noticed sooner would otherwise lack this node's vote until its next campaign.
+            if let Some(request) = self.election.ignored_request.take()
+                && self.run_time < request.arrived_at + self.get_campaign_window()
+            {
+                self.handle_vote_message(request.from, request.term, request.message);
+            }
         }
+    }
+
+    /// Returns how long after its start a round of pre-votes counts as running.
+    fn get_campaign_window(&self) -> Duration {
+        self.apply_backoff(self.config.timeouts.min_election) / 4
     }
 
     /// Returns `timeout`, lengthened while terms change quickly, as they do on slow links and disks.
@@ -50,16 +82,20 @@ impl Consensus {
         timeout * (1 << self.election.recent_term_change_count.saturating_sub(FREE_TERM_CHANGE_COUNT))
     }
 
-    /// Returns this node's offset among the leader's followers. Fixed offsets avoid the split votes
-    /// of random ones, and the first follower waits only for the minimum timeout.
+    /// Returns this node's offset among the leader's followers. The first follower waits only for the minimum
+    /// timeout. If it is down or its log is behind, the next follows soon, and `resolve_rivalry` keeps two
+    /// campaigns from splitting the vote.
     fn compute_stagger(&self) -> Duration {
         let followers = self.membership.get_voters().filter(|(id, _)| *id != self.raft.leader_id);
-        let rank = followers.clone().take_while(|(id, _)| *id != self.raft.id).count();
+        let rank = followers.take_while(|(id, _)| *id != self.raft.id).count();
         let timeouts = &self.config.timeouts;
-        (timeouts.max_election - timeouts.min_election) * rank as u32 / followers.count().max(4) as u32
+        (timeouts.max_election - timeouts.min_election) * rank as u32 / STAGGER_DIVISOR
     }
 
     pub(crate) fn note_leader_contact(&mut self) {
+        if self.election.cause.replace(CampaignCause::LeaderSilent).is_some() {
+            self.stalls.link_delay.record(self.now, self.run_time - self.election.leader_heard_at);
+        }
         self.election.leader_heard_at = self.run_time;
         let timeout = self.config.timeouts.min_election + self.compute_stagger();
         self.election.deadline = self.run_time + self.apply_backoff(timeout);
@@ -131,10 +167,40 @@ impl Consensus {
             self.election.backoff_changed_at = self.run_time;
         }
         if self.get_campaign_deadline().is_some_and(|deadline| self.run_time >= deadline) {
+            self.log_campaign_cause();
+            self.election.campaign_started_at = self.run_time;
             self.restart_election_timer();
             let command = eraftpb::Message { msg_type: MessageType::MsgHup, ..eraftpb::Message::default() };
             self.raft.step(command).expect("raft accepts MsgHup in every state");
             self.observe_raft();
+        }
+    }
+
+    /// Logs the first campaign after each contact with a leader. A node that is cut off repeats it without end.
+    fn log_campaign_cause(&mut self) {
+        let silence_ms = (self.run_time - self.election.leader_heard_at).as_millis();
+        let cause = match self.election.cause.take() {
+            Some(CampaignCause::LeaderSilent) => format!("the leader has been silent for {silence_ms} ms"),
+            Some(CampaignCause::LeaderDisconnected) => "the connection to the leader closed".to_owned(),
+            None if self.election.campaign_started_at.is_zero() => "no leader is known".to_owned(),
+            None => return,
+        };
+        self.log_election_event("asking for pre-votes", &cause);
+    }
+
+    /// Decides between this node's running round of pre-votes and that of `rival_id`, whose log ends at
+    /// `rival_last`. The newer log wins, and then the earlier voter. Returns whether to answer the rival.
+    fn resolve_rivalry(&mut self, rival_id: RaftId, rival_last: LogPosition) -> bool {
+        let first_id =
+            self.membership.get_voters().map(|(id, _)| id).find(|id| [rival_id, self.raft.id].contains(id));
+        match rival_last.cmp(&self.get_log().get_last()) {
+            // `raft` refuses it.
+            Ordering::Less => true,
+            Ordering::Equal if first_id == Some(self.raft.id) => false,
+            Ordering::Equal | Ordering::Greater => {
+                self.become_follower(self.raft.term, raft::INVALID_ID);
+                true
+            }
         }
     }
 
@@ -147,6 +213,17 @@ impl Consensus {
         let lease = self.apply_backoff(self.config.timeouts.min_election) * 6 / 10;
         let is_in_lease = self.leadership.is_some() || self.run_time < self.election.leader_heard_at + lease;
         self.raft.election_elapsed = if is_in_lease { 0 } else { ELECTION_TICK_COUNT };
+        if let GroupMessage::VoteRequest { is_pre_vote: true, last, .. } = message {
+            let is_campaigning = self.raft.state == StateRole::PreCandidate
+                && self.run_time < self.election.campaign_started_at + self.get_campaign_window();
+            if is_campaigning && term == self.raft.term + 1 && !self.resolve_rivalry(from, last) {
+                return;
+            }
+            if is_in_lease && self.raft.leader_id != raft::INVALID_ID {
+                let (message, arrived_at) = (message.clone(), self.run_time);
+                self.election.ignored_request = Some(IgnoredRequest { from, term, message, arrived_at });
+            }
+        }
         let previous_vote = self.raft.vote;
         self.step_raft(from, term, message);
         if self.raft.vote != previous_vote {
@@ -159,6 +236,18 @@ impl Consensus {
         self.condition == Condition::Trusted
             && !self.is_shutting_down
             && self.run_time >= self.election.unfit_until
+    }
+
+    pub(crate) fn describe_handover_cause(&self) -> &'static str {
+        if self.is_shutting_down {
+            "this node is stopping"
+        } else if self.is_disk_stalled() {
+            "this node's disk is full or stalled"
+        } else if !self.is_fit_to_lead() {
+            "this node's applier, executor or disk has stalled"
+        } else {
+            "this node is leaving the voters"
+        }
     }
 
     pub(crate) fn update_fitness(&mut self) {

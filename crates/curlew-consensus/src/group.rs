@@ -8,13 +8,12 @@ use raft::{Raft, StateRole};
 
 use crate::consensus::Consensus;
 use crate::log::Log;
-use crate::membership::{Membership, RaftId};
+use crate::membership::{LogPosition, Membership, RaftId};
 use crate::message::{Body, GroupMessage, Sender};
 
 /// `raft` is never ticked, so its unseeded election jitter has no effect. This value only marks the
 /// end of a leader's lease in `Raft::election_elapsed`.
 pub(crate) const ELECTION_TICK_COUNT: usize = 2;
-const MAX_APPEND_BYTES: u64 = 512 << 10;
 const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 
 /// Returns a follower that treats all of `log` as durable.
@@ -31,7 +30,6 @@ pub(crate) fn build_raft(
         pre_vote: true,
         check_quorum: true,
         skip_bcast_commit: true,
-        max_size_per_msg: MAX_APPEND_BYTES,
         max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
         ..raft::Config::default()
     };
@@ -94,7 +92,11 @@ impl Consensus {
                 self.send_to_id(sender.id, self.raft.term, GroupMessage::StaleTerm);
             }
             // An index that a leader confirmed stays valid after its term.
-            GroupMessage::ReadResponse { sequence, index } => self.complete_reads(sequence, index),
+            GroupMessage::ReadResponse { sequence, index } => {
+                // The reader waits for this index, which would otherwise ride on the next append.
+                self.learn_committed_position(LogPosition { term, index });
+                self.complete_reads(sequence, index);
+            }
             _ if term < self.raft.term => {}
             GroupMessage::Append { .. }
             | GroupMessage::Heartbeat(_)

@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_types::{LogIndex, NodeName, Term};
+use raft::StateRole;
 use raft::eraftpb::{self, Entry, MessageType};
-use raft::{ProgressState, StateRole};
 
 use crate::api::{Refused, Writable};
 use crate::consensus::Consensus;
 use crate::membership::RaftId;
 use crate::message::{BootId, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender};
 use crate::reads::PendingRead;
+use crate::replication::Replication;
 
-/// The unacknowledged bytes after which nothing more is sent to a follower.
-const MAX_BYTES_IN_FLIGHT: u64 = 4 << 20;
 /// The bytes that are not yet committed and locally durable, at which proposals are refused.
 const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
 /// The maximum election timeouts without word from a quorum after which a leader steps down.
@@ -49,9 +48,7 @@ pub(crate) struct Follower {
     answered_round: u64,
     /// The follower's clock when it sent its latest response, and this node's when that arrived.
     clock_sample_us: Option<(u64, u64)>,
-    /// The latest round before the last retransmission. Responses up to it say nothing about that.
-    retransmission_round: u64,
-    sent_commit_index: u64,
+    pub replication: Replication,
     fence_index: Option<u64>,
     pub is_fit_to_lead: bool,
 }
@@ -96,9 +93,18 @@ impl Consensus {
         if led_term == self.leadership.as_ref().map(|leadership| leadership.term) {
             return;
         }
+        let cause = match &self.leadership {
+            _ if led_term.is_some() => "a majority voted for this node",
+            Some(leadership) if leadership.is_handing_over => "this node handed over",
+            Some(leadership) if leadership.term < self.raft.term => "another node started an election",
+            _ if self.membership.is_voter(self.raft.id) => {
+                "no majority answered, or this node gave up its id"
+            }
+            _ => "this node is no longer a voter",
+        };
+        self.log_election_event("leadership changed", cause);
         self.leadership =
             led_term.map(|term| Leadership { term, started_at: self.run_time, ..Leadership::default() });
-        tracing::info!(term = self.raft.term, is_leader = led_term.is_some(), "leadership changed");
         self.start_generation();
         self.restart_election_timer();
         self.needs_maintenance = true;
@@ -157,19 +163,11 @@ impl Consensus {
             return;
         }
         follower.answered_round = response.round;
+        self.stalls.link_delay.record(self.now, Duration::from_micros(now_us.saturating_sub(response.round)));
         follower.clock_sample_us = Some((response.sent_at_us, now_us));
         follower.is_fit_to_lead = response.is_fit_to_lead;
-        let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
-        // Messages to a peer arrive in order, so whatever preceded the heartbeat has arrived or is lost.
-        if response.round > follower.retransmission_round {
-            match (progress.state, response.is_missing_entries) {
-                (ProgressState::Replicate, true) => progress.become_probe(),
-                (ProgressState::Probe, true) => progress.resume(),
-                // The probe's acknowledgement may be waiting for a slow disk, but the logs match.
-                (ProgressState::Probe, false) => progress.state = ProgressState::Replicate,
-                _ => {}
-            }
-        }
+        self.check_follower_position(id, response.round, response.is_missing_entries);
+        let Some(progress) = self.raft.prs().get(id) else { return };
         // This also replaces a lost acknowledgement.
         if response.durable_index > progress.matched {
             self.acknowledge(id, response.durable_index);
@@ -273,41 +271,6 @@ impl Consensus {
         self.answer_reads();
     }
 
-    fn replicate_to(&mut self, id: RaftId) {
-        let commit_index = self.get_commit_index();
-        let Some(leadership) = &mut self.leadership else { return };
-        let follower = leadership.followers.entry(id).or_default();
-        let mut needs_commit_index =
-            std::mem::replace(&mut follower.sent_commit_index, commit_index) < commit_index;
-        loop {
-            let (log, progress) = (self.raft.store(), self.raft.prs().get(id).expect("the id is a follower"));
-            let is_probing = progress.state == ProgressState::Probe;
-            let has_room = progress.next_idx <= log.get_last_index()
-                && log.count_bytes(progress.matched, progress.next_idx - 1) < MAX_BYTES_IN_FLIGHT;
-            let is_compacted = progress.next_idx <= log.get_base().index;
-
-            if progress.is_paused() || is_compacted || !(is_probing || has_room) {
-                needs_commit_index &= !is_probing;
-                break;
-            }
-            self.raft.mut_store().is_sending = true;
-            self.raft.send_append(id);
-            self.raft.mut_store().is_sending = false;
-            needs_commit_index = false;
-            if is_probing {
-                // `raft` does not pause after a probe without entries.
-                self.raft.mut_prs().get_mut(id).expect("the id is a follower").pause();
-                follower.retransmission_round = leadership.round;
-            }
-        }
-        if needs_commit_index {
-            self.send_to_id(id, self.raft.term, GroupMessage::Commit { index: commit_index });
-        }
-        if !self.raft.msgs.is_empty() {
-            self.observe_raft();
-        }
-    }
-
     pub(crate) fn is_handing_over(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| leadership.is_handing_over)
     }
@@ -348,6 +311,7 @@ impl Consensus {
             leadership.followers.entry(successor_id).or_default().is_fit_to_lead = false;
         }
         self.start_generation();
+        self.log_election_event("handing over", self.describe_handover_cause());
         let command = eraftpb::Message {
             msg_type: MessageType::MsgTransferLeader,
             from: successor_id,

@@ -25,7 +25,9 @@ mod peers;
 mod reads;
 mod reconfiguration;
 mod rejoin;
+mod replication;
 mod restore;
+mod stalls;
 mod status;
 mod writes;
 

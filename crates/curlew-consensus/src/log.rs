@@ -1,8 +1,10 @@
-//! The retained log in memory, which is also `raft`'s storage.
+//! The retained log in memory, which is also `raft`'s storage. The data of its older entries may be evicted,
+//! and is then only in the WAL.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use curlew_types::{Epoch, LogIndex, Term};
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -37,13 +39,12 @@ pub(crate) struct Log {
     base: LogPosition,
     base_offset: u64,
     entries: VecDeque<StoredEntry>,
+    /// The entries up to this index have no data in memory. They are committed, durable and emitted.
+    evicted_index: u64,
     /// The decoded configurations among `entries`, in index order.
     memberships: VecDeque<Arc<Membership>>,
     /// What `Raft::new` reads.
     pub initial_state: (HardState, ConfState),
-    /// `raft` sends entries from many handlers and counts messages, not bytes. It gets entries to
-    /// send only while this is set, so the wrapper decides when and how much is sent.
-    pub is_sending: bool,
 }
 
 impl Log {
@@ -68,8 +69,22 @@ impl Log {
         self.entries.get(usize::try_from(index.checked_sub(self.base.index + 1)?).ok()?)
     }
 
-    /// Returns the entry at `index`, which must be retained.
+    /// Returns the last index whose data is not in memory.
+    pub fn get_evicted_index(&self) -> u64 {
+        self.evicted_index.max(self.base.index)
+    }
+
+    /// Frees the data of the entries up to `through_index`.
+    pub fn evict(&mut self, through_index: u64) {
+        for index in self.get_evicted_index() + 1..=through_index {
+            self.entries[(index - self.base.index - 1) as usize].entry.data = Bytes::new();
+            self.evicted_index = index;
+        }
+    }
+
+    /// Returns the entry at `index`, which must be retained and not evicted.
     pub fn get_entry(&self, index: u64) -> &WireEntry {
+        assert!(index > self.evicted_index, "entry {index} is evicted");
         &self.get_stored(index).expect("the entry is retained").entry
     }
 
@@ -112,7 +127,10 @@ impl Log {
 
     /// Stores `entry` at `index`, and drops what was there and after it.
     pub fn put(&mut self, index: u64, entry: WireEntry) {
-        assert!(self.base.index < index && index <= self.get_last_index() + 1, "index {index} leaves a gap");
+        assert!(
+            self.get_evicted_index() < index && index <= self.get_last_index() + 1,
+            "index {index} leaves a gap"
+        );
         self.entries.truncate((index - self.base.index - 1) as usize);
         while self.memberships.back().is_some_and(|membership| membership.position.index >= index) {
             self.memberships.pop_back();
@@ -173,7 +191,9 @@ impl raft::Storage for Log {
         max_size: impl Into<Option<u64>>,
         context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        if context.can_async() && !self.is_sending {
+        // `raft` sends entries from many handlers and counts messages, not bytes. It gets none to send, and
+        // `replication.rs` builds the appends.
+        if context.can_async() {
             return Err(StorageError::LogTemporarilyUnavailable.into());
         }
         let max_bytes = max_size.into().unwrap_or(u64::MAX);

@@ -17,8 +17,8 @@ pub const MESSAGE_VERSION: u32 = 1;
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
 
-/// A message from one node to another. The transport may drop, delay, duplicate or reorder it,
-/// but reordering costs retransmissions, so all messages to one peer should share a connection.
+/// A message from one node to another. The transport may drop, delay, duplicate or reorder it, but reordering
+/// costs retransmissions, so the messages for which [`Message::is_replication`] holds should share a connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) sender: Sender,
@@ -26,14 +26,26 @@ pub struct Message {
 }
 
 impl Message {
-    /// Returns the bytes of entry data in the message, which dominate its size.
-    pub fn get_entry_bytes(&self) -> usize {
-        match &self.body {
-            Body::Group { message: GroupMessage::Append { entries, .. }, .. } => {
-                entries.iter().map(|entry| entry.data.len()).sum()
+    /// Returns whether the message is an append or must stay in order with the appends. The others, such as
+    /// heartbeats and votes, belong on a connection where they wait for no entry.
+    pub fn is_replication(&self) -> bool {
+        use GroupMessage::{Append, AppendAccepted, AppendRejected, Commit};
+        matches!(
+            self.body,
+            Body::Group {
+                message: Append { .. } | AppendAccepted { .. } | AppendRejected { .. } | Commit { .. },
+                ..
             }
-            _ => 0,
-        }
+        )
+    }
+
+    /// Returns the data of the message's entries, which the appends to all followers share with the log.
+    pub fn list_entry_data_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let entries = match &mut self.body {
+            Body::Group { message: GroupMessage::Append { entries, .. }, .. } => entries.as_mut_slice(),
+            _ => &mut [],
+        };
+        entries.iter_mut().map(|entry| &mut entry.data)
     }
 }
 

@@ -159,6 +159,7 @@ impl Consensus {
         while let Some(write) = writes.pending.pop_front_if(|write| write.id <= id) {
             persisted_index = write.last_index;
             writes.last_latency = self.run_time - write.issued_at;
+            self.stalls.write_latency.record(self.now, writes.last_latency);
         }
         let completes_identity = writes.completed < writes.identity_write && writes.identity_write <= id;
         writes.completed = writes.completed.max(id);
@@ -186,10 +187,12 @@ impl Consensus {
         self.needs_maintenance = true;
     }
 
+    pub(crate) fn get_pending_write_age(&self) -> Duration {
+        self.writes.pending.front().map_or(Duration::ZERO, |write| self.run_time - write.issued_at)
+    }
+
     pub(crate) fn is_disk_stalled(&self) -> bool {
-        let oldest_write = self.writes.pending.front();
-        self.writes.is_disk_full
-            || oldest_write.is_some_and(|write| self.run_time >= write.issued_at + self.config.timeouts.stall)
+        self.writes.is_disk_full || self.get_pending_write_age() >= self.config.timeouts.stall
     }
 
     pub(crate) fn is_identity_durable(&self) -> bool {

@@ -13,9 +13,9 @@ use curlew_gateway::Metrics;
 use curlew_protocol::link::LinkResponse;
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, InspectorInput, LinkId,
-    LinkReceiver, LogWriterInput, Now, Outbox, Output, PeerMessage, Router, SpeculationJob,
+    LinkReceiver, LogMaintainerInput, LogWriterInput, Now, Outbox, Output, PeerMessage, Router,
+    SpeculationJob,
 };
-use curlew_storage::WalMaintenance;
 use curlew_types::NodeName;
 use parking_lot::RwLock;
 
@@ -24,7 +24,7 @@ use crate::links::{LinkEnds, serve_remote_link};
 use crate::mailbox::Mailbox;
 use crate::metrics::NodeMetrics;
 use crate::shared_machine::SharedMachine;
-use crate::transport::{Connection, Lane, PeerTransport, TransportHandler};
+use crate::transport::{Connection, Lane, OutgoingMessage, PeerTransport, TransportHandler};
 
 /// What the main thread waits for.
 pub(crate) enum ProcessEvent {
@@ -58,7 +58,7 @@ pub(crate) struct Mailboxes {
     pub executor: Mailbox<ExecutorInput>,
     pub speculation_workers: Mailbox<SpeculationJob>,
     pub log_writer: Mailbox<LogWriterInput>,
-    pub log_maintainer: Mailbox<WalMaintenance>,
+    pub log_maintainer: Mailbox<LogMaintainerInput>,
     pub applier: Mailbox<ApplierInput>,
     pub checkpointer: Mailbox<CheckpointerInput>,
     pub inspector: Mailbox<InspectorInput>,
@@ -199,9 +199,14 @@ impl Dispatcher {
             Output::Checkpointer(input) => mailboxes.checkpointer.send(input),
             Output::Inspector(input) => mailboxes.inspector.send(input),
             Output::Peer(peer, message) => {
-                let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
+                let lane = match &message {
+                    message if message.is_bulk() => Lane::Bulk,
+                    message if message.is_replication() => Lane::Replication,
+                    _ => Lane::Control,
+                };
+                let (head, shared_parts) = message.encode_parts();
                 // Peer messages may be lost, and the transport logs why a peer is unreachable.
-                let _ = self.transport.get()?.send(&peer, lane, message.encode());
+                let _ = self.transport.get()?.send(&peer, lane, OutgoingMessage { head, shared_parts });
             }
             Output::SetPeers(peers) => {
                 if let Err(error) = self.transport.get()?.set_peers(peers) {

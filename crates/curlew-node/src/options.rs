@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use curlew_consensus::Timeouts;
 use curlew_gateway::OriginPattern;
-use curlew_replica::ReplicaConfig;
+use curlew_replica::{EXTRA_LOG_MEMORY_BYTES, ReplicaConfig};
 use curlew_state::{SizeLimit, StateConfig};
 use curlew_types::NodeName;
 use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX_NAME_BYTES};
@@ -15,9 +15,6 @@ use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX
 use crate::NodeError;
 use crate::logging::LogFormat;
 use crate::memory_limit::read_memory_limit_bytes;
-
-/// The log that no checkpoint covers yet, which a node holds in memory besides `--log-retention`.
-const UNCOVERED_LOG_BYTES: u64 = 256 << 20;
 
 /// The flags of `curlew node`.
 #[derive(Clone, Debug, clap::Args)]
@@ -167,7 +164,7 @@ impl NodeOptions {
     }
 
     fn compute_size_limit(&self) -> SizeLimit {
-        let log_bytes = self.log_retention.as_u64().saturating_add(UNCOVERED_LOG_BYTES);
+        let log_bytes = self.log_retention.as_u64().saturating_add(EXTRA_LOG_MEMORY_BYTES);
         let memory_bytes = self.memory_limit.map(|size| size.as_u64()).or_else(read_memory_limit_bytes);
         let derived = memory_bytes.map_or(SizeLimit::NONE, |memory_bytes| {
             SizeLimit::from_memory(memory_bytes, log_bytes, StateConfig::default())

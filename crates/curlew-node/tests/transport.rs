@@ -1,5 +1,6 @@
 //! The peer transport and gateway links, on loopback.
 
+use std::collections::HashSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -8,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use curlew_node::transport::{
-    Connection, Lane, MAX_MESSAGE_BYTES, PeerTransport, SendError, TransportConfig, TransportError,
-    TransportHandler, dial_gateway_link,
+    Connection, Lane, MAX_MESSAGE_BYTES, OutgoingMessage, PeerTransport, SendError, TransportConfig,
+    TransportError, TransportHandler, dial_gateway_link,
 };
 use curlew_types::NodeName;
 use parking_lot::Mutex;
@@ -55,7 +56,7 @@ fn read_until_closed(mut socket: TcpStream) -> Vec<u8> {
 
 /// Its channels have no buffer, so a test that does not receive stalls the connection.
 struct ChannelHandler {
-    lanes: [mpsc::SyncSender<(NodeName, Vec<u8>)>; 2],
+    lanes: [mpsc::SyncSender<(NodeName, Vec<u8>)>; 3],
     disconnects: mpsc::Sender<NodeName>,
     links: mpsc::Sender<Connection>,
 }
@@ -78,7 +79,7 @@ struct TestNode {
     name: NodeName,
     address: String,
     transport: PeerTransport,
-    lanes: [mpsc::Receiver<(NodeName, Vec<u8>)>; 2],
+    lanes: [mpsc::Receiver<(NodeName, Vec<u8>)>; 3],
     disconnects: mpsc::Receiver<NodeName>,
     links: mpsc::Receiver<Connection>,
 }
@@ -86,17 +87,18 @@ struct TestNode {
 impl TestNode {
     fn start(config: TransportConfig) -> Self {
         let (socket, address) = bind_loopback();
-        let ((control_sender, control), (bulk_sender, bulk)) = (mpsc::sync_channel(0), mpsc::sync_channel(0));
+        let [(control_sender, control), (replication_sender, replication), (bulk_sender, bulk)] =
+            std::array::from_fn(|_| mpsc::sync_channel(0));
         let ((disconnect_sender, disconnects), (link_sender, links)) = (mpsc::channel(), mpsc::channel());
         let handler = ChannelHandler {
-            lanes: [control_sender, bulk_sender],
+            lanes: [control_sender, replication_sender, bulk_sender],
             disconnects: disconnect_sender,
             links: link_sender,
         };
         let name = config.name.clone();
         let config = TransportConfig { advertised_address: Some(address.clone()), ..config };
         let transport = PeerTransport::start(config, socket, Arc::new(handler)).unwrap();
-        Self { name, address, transport, lanes: [control, bulk], disconnects, links }
+        Self { name, address, transport, lanes: [control, replication, bulk], disconnects, links }
     }
 
     fn set_peer(&self, name: &str, address: &str) {
@@ -104,7 +106,7 @@ impl TestNode {
     }
 
     fn wait_until_connected(&self, other: &Self) {
-        for lane in [Lane::Control, Lane::Bulk] {
+        for lane in [Lane::Control, Lane::Replication, Lane::Bulk] {
             wait_until(|| self.transport.is_connected(&other.name, lane));
             wait_until(|| other.transport.is_connected(&self.name, lane));
         }
@@ -241,17 +243,56 @@ fn the_size_limit_is_exact() {
 }
 
 #[test]
-fn a_full_bulk_queue_drops_messages_and_does_not_block_control() {
+fn a_full_replication_queue_drops_messages_and_does_not_block_control() {
     let (first, second) = start_pair(TransportConfig { max_queue_bytes: 1 << 20, ..create_config("n1") });
     let create_message = |index: usize| vec![index as u8; 50_000];
-    let send_message = |index| first.transport.send("n2", Lane::Bulk, create_message(index));
+    let send_message = |index| first.transport.send("n2", Lane::Replication, create_message(index));
     let accepted_count = (0..).find(|index| send_message(*index) == Err(SendError::QueueFull)).unwrap();
     first.check_round_trip(&second);
     for index in 0..accepted_count {
-        assert!(second.receive_message(&first, Lane::Bulk) == create_message(index));
+        assert!(second.receive_message(&first, Lane::Replication) == create_message(index));
     }
     send_message(accepted_count + 1).unwrap();
-    assert!(second.receive_message(&first, Lane::Bulk) == create_message(accepted_count + 1));
+    assert!(second.receive_message(&first, Lane::Replication) == create_message(accepted_count + 1));
+}
+
+#[test]
+fn shared_parts_follow_the_head_of_a_message() {
+    let (first, second) = start_pair(create_config("n1"));
+    for part_bytes in [0, 10, 200_000] {
+        let parts = [vec![1; 3], vec![2; part_bytes], vec![3; part_bytes]];
+        let shared_parts = parts[1..].iter().cloned().map(Into::into).collect();
+        let message = OutgoingMessage { head: parts[0].clone(), shared_parts };
+        first.transport.send("n2", Lane::Replication, message).unwrap();
+        assert!(second.receive_message(&first, Lane::Replication) == parts.concat());
+    }
+}
+
+#[test]
+fn bulk_messages_are_spread_over_eight_connections() {
+    /// Reports the thread that reads each message, which is that of its connection.
+    struct ThreadHandler(mpsc::Sender<thread::ThreadId>);
+
+    impl TransportHandler for ThreadHandler {
+        fn handle_message(&self, _peer: &NodeName, _lane: Lane, _message: Vec<u8>) {
+            let _ = self.0.send(thread::current().id());
+        }
+
+        fn handle_peer_disconnected(&self, _peer: &NodeName) {}
+
+        fn serve_gateway_link(&self, _link: Connection) {}
+    }
+
+    let ((socket, address), (id_sender, thread_ids)) = (bind_loopback(), mpsc::channel());
+    let _receiver =
+        PeerTransport::start(create_config("n2"), socket, Arc::new(ThreadHandler(id_sender))).unwrap();
+    let sender = TestNode::start(create_config("n1"));
+    sender.set_peer("n2", &address);
+    wait_until(|| sender.transport.is_connected("n2", Lane::Bulk));
+    wait_until(|| {
+        (0..8).for_each(|_| sender.transport.send("n2", Lane::Bulk, vec![1]).unwrap());
+        HashSet::<_>::from_iter((0..8).map(|_| thread_ids.recv_timeout(TIMEOUT).unwrap())).len() == 8
+    });
 }
 
 #[test]

@@ -10,6 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// The default of [`ReplicaConfig::extra_log_memory_bytes`].
+pub const EXTRA_LOG_MEMORY_BYTES: u64 = 256 << 20;
+
 /// The settings of one replica.
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -23,6 +26,8 @@ pub struct ReplicaConfig {
     pub timeouts: Timeouts,
     /// The size of the log that is kept although a checkpoint covers it.
     pub log_retention_bytes: u64,
+    /// The size of the log that stays in memory beyond `log_retention_bytes`. The rest is only on disk.
+    pub extra_log_memory_bytes: u64,
     /// The rate at which a checkpoint reads the state.
     pub checkpoint_bytes_per_s: u64,
     /// The sizes of the log's files.
@@ -46,6 +51,7 @@ impl ReplicaConfig {
             seed,
             timeouts: Timeouts::default(),
             log_retention_bytes: 256 << 20,
+            extra_log_memory_bytes: EXTRA_LOG_MEMORY_BYTES,
             checkpoint_bytes_per_s: 256 << 20,
             wal: WalConfig::default(),
             checkpoint: CheckpointConfig::default(),

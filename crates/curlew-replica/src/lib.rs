@@ -45,7 +45,7 @@ pub use boot::{BootError, StorageMachines, boot_from_disk};
 pub use call::{SharedInterpreter, check_call};
 pub use checkpointer::{Checkpointer, CheckpointerInput};
 pub use cluster_clock::ClockOffset;
-pub use config::ReplicaConfig;
+pub use config::{EXTRA_LOG_MEMORY_BYTES, ReplicaConfig};
 pub use driver::{Driver, DriverInput};
 pub use executor::{
     BLAME_RETENTION, Executor, ExecutorInput, Permit, SpeculationConfig, SpeculationCounts, SpeculationJob,
@@ -53,7 +53,7 @@ pub use executor::{
 };
 pub use inspector::{Inspector, InspectorInput};
 pub use link_receiver::LinkReceiver;
-pub use log_writer::{LogMaintainer, LogWriter, LogWriterInput};
+pub use log_writer::{LogMaintainer, LogMaintainerInput, LogWriter, LogWriterInput};
 pub use message::{LinkId, Now, Outbox, Output, ReplyAddress, StateMachine};
 pub use mutation::{Mutation, ReceivedMutation};
 pub use observer::{CallStart, Measurement, Observer, Queue, Stage};

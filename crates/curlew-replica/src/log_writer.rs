@@ -1,10 +1,11 @@
 //! Makes the log durable. Everything that is waiting shares one sync.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_consensus::WriteId;
-use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance};
+use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance, WalRead};
 use curlew_types::LogIndex;
 
 use crate::{DriverInput, Measurement, Now, Outbox, Output, Stage, StateMachine};
@@ -17,6 +18,8 @@ pub enum LogWriterInput {
     Write(WriteId, WalBatch),
     /// Deletes the segments that hold no entry after this one.
     Compact(LogIndex),
+    /// Has the maintainer read the durable entries from this one, for the driver.
+    Read(LogIndex),
     /// Discards the log, and starts an empty one.
     Create,
     /// Declares copied files to be this node's own.
@@ -80,7 +83,7 @@ impl LogWriter {
 impl StateMachine for LogWriter {
     type Input = LogWriterInput;
 
-    fn handle_input(&mut self, _now: Now, input: LogWriterInput, _outbox: &mut Outbox) {
+    fn handle_input(&mut self, _now: Now, input: LogWriterInput, outbox: &mut Outbox) {
         match input {
             LogWriterInput::Write(id, batch) => {
                 self.batches.push(batch);
@@ -91,6 +94,12 @@ impl StateMachine for LogWriter {
                     self.batches.drain(..).for_each(|batch| wal.append(&batch));
                     wal.schedule_compaction(through);
                 }
+            }
+            LogWriterInput::Read(first_index) => {
+                outbox.push(match self.wal.as_ref().and_then(|wal| wal.plan_read(first_index)) {
+                    Some(read) => Output::LogMaintainer(LogMaintainerInput::Read(read)),
+                    None => Output::Driver(DriverInput::WalRead(first_index, Vec::new())),
+                });
             }
             LogWriterInput::Create => {
                 *self = Self { must_create: true, ..Self::new(Arc::clone(&self.disk), self.config, None) };
@@ -119,28 +128,56 @@ impl StateMachine for LogWriter {
         if let Some(maintenance) =
             self.wal.as_ref().map(Wal::get_maintenance).filter(WalMaintenance::has_work)
         {
-            outbox.push(Output::LogMaintainer(maintenance));
+            outbox.push(Output::LogMaintainer(LogMaintainerInput::Maintain(maintenance)));
         }
         self.retry_at
     }
 }
 
-/// The state machine that prepares and deletes the log's segments, so that appends never wait for that.
+/// An input of the [`LogMaintainer`].
+pub enum LogMaintainerInput {
+    /// The log has segments to prepare or delete.
+    Maintain(WalMaintenance),
+    /// A follower needs entries that the driver has evicted.
+    Read(WalRead),
+}
+
+/// The state machine that prepares, reads and deletes the log's segments, so that appends never wait for that.
 #[derive(Default)]
 pub struct LogMaintainer {
+    reads: VecDeque<WalRead>,
     maintenance: Option<WalMaintenance>,
     /// While the disk is full, zeroing a new segment is not attempted again before this time.
     retry_at: Duration,
 }
 
 impl StateMachine for LogMaintainer {
-    type Input = WalMaintenance;
+    type Input = LogMaintainerInput;
 
-    fn handle_input(&mut self, _now: Now, maintenance: WalMaintenance, _outbox: &mut Outbox) {
-        self.maintenance = Some(maintenance);
+    fn handle_input(&mut self, _now: Now, input: LogMaintainerInput, _outbox: &mut Outbox) {
+        match input {
+            LogMaintainerInput::Maintain(maintenance) => self.maintenance = Some(maintenance),
+            LogMaintainerInput::Read(read) => {
+                self.reads.retain(|pending| pending.get_first_index() != read.get_first_index());
+                self.reads.push_back(read);
+            }
+        }
     }
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
+        let retry_at = self.run_maintenance(now, outbox);
+        let Some(read) = self.reads.pop_front() else { return retry_at };
+        // Compaction may have removed the segment. Consensus knows whether the entries are still needed.
+        let entries = read.run().inspect_err(|error| tracing::info!(%error, "cannot read the log back"));
+        outbox
+            .push(Output::Driver(DriverInput::WalRead(read.get_first_index(), entries.unwrap_or_default())));
+        Some(now.monotonic)
+    }
+}
+
+impl LogMaintainer {
+    /// Returns when to try again, if the disk is full.
+    fn run_maintenance(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         self.maintenance.as_ref()?;
         if now.monotonic < self.retry_at {
             return Some(self.retry_at);

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use curlew_protocol::link::{LinkResponse, RequestId};
 use curlew_queue::{FairQueue, QueueItem, Share};
-use curlew_storage::WalMaintenance;
 use curlew_types::limits::MIN_OVERLOAD_BACKLOG;
 use curlew_types::{CallError, CallResult, Catalog, Cursor, NodeName};
 use serde::Serialize;
 
 use crate::{
-    ApplierInput, CallStart, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput, LogWriterInput,
-    Measurement, Observer, PeerMessage, RouterInput, SpeculationJob,
+    ApplierInput, CallStart, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput,
+    LogMaintainerInput, LogWriterInput, Measurement, Observer, PeerMessage, RouterInput, SpeculationJob,
 };
 
 /// The host's two clocks.
@@ -85,7 +84,7 @@ pub enum Output {
     /// An input for the log writer.
     LogWriter(LogWriterInput),
     /// An input for the log maintainer.
-    LogMaintainer(WalMaintenance),
+    LogMaintainer(LogMaintainerInput),
     /// An input for the applier.
     Applier(ApplierInput),
     /// An input for any one query worker, preferably an idle one.

@@ -1,5 +1,6 @@
 //! The messages between nodes, their encoding, and the machine that receives each.
 
+use bytes::Bytes;
 use curlew_consensus::MESSAGE_VERSION;
 use curlew_protocol::link::Role;
 use curlew_state::SizeLimit;
@@ -11,7 +12,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, Output, RouterInput, 
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,21 +82,57 @@ pub enum PeerMessageError {
 impl PeerMessage {
     /// Returns the message's bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let entry_bytes = if let Self::Consensus(message) = self { message.get_entry_bytes() } else { 0 };
-        let mut bytes = Vec::with_capacity(entry_bytes + 512);
-        bytes.push(FORMAT_VERSION);
-        postcard::to_extend(&(MESSAGE_VERSION, self), bytes).expect("a peer message is serializable")
+        let (mut bytes, entry_data) = self.clone().encode_parts();
+        entry_data.iter().for_each(|data| bytes.extend_from_slice(data));
+        bytes
+    }
+
+    /// Returns the message's bytes as a head and the data of its log entries, which is shared and not copied.
+    pub fn encode_parts(mut self) -> (Vec<u8>, Vec<Bytes>) {
+        let entry_data = Vec::from_iter(self.list_entry_data_mut().map(std::mem::take));
+        let mut head = Vec::with_capacity(256);
+        head.push(FORMAT_VERSION);
+        let mut head =
+            postcard::to_extend(&(MESSAGE_VERSION, self), head).expect("a peer message is serializable");
+        for data in &entry_data {
+            head = postcard::to_extend(&data.len(), head).expect("a length is serializable");
+        }
+        (head, entry_data)
+    }
+
+    fn list_entry_data_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let message = if let Self::Consensus(message) = self { Some(message) } else { None };
+        message.into_iter().flat_map(curlew_consensus::Message::list_entry_data_mut)
     }
 
     /// Decodes the result of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, PeerMessageError> {
         match postcard::take_from_bytes(bytes)? {
             (FORMAT_VERSION, rest) => match postcard::take_from_bytes(rest)? {
-                (MESSAGE_VERSION, body) => Ok(postcard::from_bytes(body)?),
+                (MESSAGE_VERSION, body) => Ok(Self::decode_body(body)?),
                 (version, _) => Err(PeerMessageError::UnknownConsensusVersion(version)),
             },
             (version, _) => Err(PeerMessageError::UnknownVersion(version)),
         }
+    }
+
+    fn decode_body(body: &[u8]) -> postcard::Result<Self> {
+        let (mut message, mut rest) = postcard::take_from_bytes::<Self>(body)?;
+        let mut lengths = vec![0; message.list_entry_data_mut().count()];
+        for length in &mut lengths {
+            (*length, rest) = postcard::take_from_bytes(rest)?;
+        }
+        for (data, length) in message.list_entry_data_mut().zip(lengths) {
+            *data = Bytes::copy_from_slice(
+                rest.split_off(..length).ok_or(postcard::Error::DeserializeUnexpectedEnd)?,
+            );
+        }
+        Ok(message)
+    }
+
+    /// Returns whether the message must stay in order with log entries, and so may wait behind them.
+    pub fn is_replication(&self) -> bool {
+        matches!(self, Self::Consensus(message) if message.is_replication())
     }
 
     /// Returns whether the message belongs on a connection of its own, where it cannot delay Raft.
@@ -112,7 +149,7 @@ impl PeerMessage {
             Self::Report(report) => Output::Router(RouterInput::MemberReported(from, report)),
             Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),
             Self::Hash { cursor, hash } => Output::Router(RouterInput::HashReported(from, cursor, hash)),
-            Self::WritingCheckpoint => Output::Driver(DriverInput::PeerWritingCheckpoint),
+            Self::WritingCheckpoint => Output::Driver(DriverInput::PeerWritingCheckpoint(from)),
             Self::TransferRequest(request) => Output::Checkpointer(CheckpointerInput::Request(from, request)),
             Self::TransferResponse(response) => {
                 Output::Checkpointer(CheckpointerInput::Response(from, response))

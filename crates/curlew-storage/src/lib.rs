@@ -26,4 +26,6 @@ pub use transfer::{
     ReceiverConfig, ReceiverStep, TransferProgress, TransferReceiver, TransferRequest, TransferResponse,
     TransferServer,
 };
-pub use wal::{LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRecovery};
+pub use wal::{
+    LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRead, WalRecovery,
+};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_storage::{StorageError, Wal};
+use curlew_storage::{LogEntry, StorageError, Wal};
 use curlew_types::{Epoch, LogIndex, NodeName};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,6 +44,7 @@ enum Event {
     Timer,
     Sync,
     Apply,
+    WalRead(LogIndex, Vec<LogEntry>),
     /// A checkpoint has arrived from a peer.
     Fetched(State),
     Installed(State),
@@ -62,11 +63,13 @@ pub struct Cluster {
     /// The share of messages that is lost, and the share that is repeated out of order.
     pub loss_rate: f64,
     pub duplication_rate: f64,
+    /// The rate of each connection. Replication has a connection of its own.
+    pub link_bytes_per_s: f64,
     pub blocked_links: BTreeSet<(usize, usize)>,
     pub filter: Filter,
     pub transfer_duration: Duration,
     held_messages: Vec<(usize, usize, Vec<u8>)>,
-    link_busy_until: BTreeMap<(usize, usize), Duration>,
+    link_busy_until: BTreeMap<(usize, usize, bool), Duration>,
 
     /// The state hash after each committed entry, by `get_history_key` and index.
     pub hashes: BTreeMap<(u64, LogIndex), u64>,
@@ -103,6 +106,7 @@ impl Cluster {
             latency: Duration::from_micros(50)..Duration::from_micros(300),
             loss_rate: 0.0,
             duplication_rate: 0.0,
+            link_bytes_per_s: f64::INFINITY,
             blocked_links: BTreeSet::new(),
             filter: Box::new(|_, _, _| Route::Deliver),
             transfer_duration: milliseconds(50),
@@ -149,7 +153,11 @@ impl Cluster {
     pub fn kill(&mut self, index: usize) {
         self.nodes[index].crash();
         for peer in self.get_others(&[index]) {
-            self.schedule_in_order(index, peer, Event::Disconnected { from: index });
+            // The transport reports a disconnect once both connections have closed.
+            let replication_end = self.link_busy_until.get(&(index, peer, true)).copied().unwrap_or_default();
+            let control_end = self.link_busy_until.entry((index, peer, false)).or_default();
+            *control_end = replication_end.max(*control_end);
+            self.schedule_in_order((index, peer, false), 0, Event::Disconnected { from: index });
         }
     }
 
@@ -414,6 +422,7 @@ impl Cluster {
                 }
             }
             Event::Apply => self.apply_entries(index),
+            Event::WalRead(first_index, entries) => consensus.handle_wal_read(first_index, entries),
             Event::Fetched(state) => {
                 process.is_fetching = false;
                 if consensus.begin_checkpoint_install(&state.applied).is_ok() {
@@ -516,6 +525,12 @@ impl Cluster {
                 process.unsynced_write = Some(id);
             }
             Output::CompactWal { through } => process.wal.as_mut().unwrap().compact(through).unwrap(),
+            Output::ReadWal { first_index } => {
+                let read = process.wal.as_ref().unwrap().plan_read(first_index);
+                let entries = read.and_then(|read| read.run().ok()).unwrap_or_default();
+                self.count(if entries.is_empty() { "WAL read failed" } else { "WAL read" });
+                self.schedule(milliseconds(2), index, Event::WalRead(first_index, entries));
+            }
             Output::CreateWal => {
                 process.wal = None;
                 node.disk.set_capacity_bytes(None);
@@ -580,6 +595,13 @@ impl Cluster {
             None | Some(GroupMessage::Heartbeat(_) | GroupMessage::HeartbeatResponse(_)) => {}
             Some(_) => self.count("message other than a heartbeat"),
         }
+        match group_message {
+            Some(GroupMessage::Commit { .. }) => self.count("commit message"),
+            Some(GroupMessage::Append { entries, .. }) => {
+                entries.iter().for_each(|_| self.count("entry sent"))
+            }
+            _ => {}
+        }
         let route = (self.filter)(from, to, group_message);
         let is_lost = to >= self.nodes.len()
             || self.blocked_links.contains(&(from, to))
@@ -595,13 +617,19 @@ impl Cluster {
             let delay = self.rng.random_range(Duration::ZERO..seconds(2));
             self.schedule(delay, to, Event::Deliver { from, bytes: bytes.clone() });
         }
-        self.schedule_in_order(from, to, Event::Deliver { from, bytes });
+        self.schedule_in_order(
+            (from, to, message.is_replication()),
+            bytes.len(),
+            Event::Deliver { from, bytes },
+        );
     }
 
-    fn schedule_in_order(&mut self, from: usize, to: usize, event: Event) {
-        let busy_until = self.link_busy_until.entry((from, to)).or_default();
-        *busy_until = (*busy_until).max(self.now + self.rng.random_range(self.latency.clone()));
+    /// A `connection` is its sender, its receiver, and whether it carries replication.
+    fn schedule_in_order(&mut self, connection: (usize, usize, bool), size_bytes: usize, event: Event) {
+        let busy_until = self.link_busy_until.entry(connection).or_default();
+        *busy_until = (*busy_until).max(self.now + self.rng.random_range(self.latency.clone()))
+            + Duration::from_secs_f64(size_bytes as f64 / self.link_bytes_per_s);
         let delay = *busy_until - self.now;
-        self.schedule(delay, to, event);
+        self.schedule(delay, connection.1, event);
     }
 }

@@ -41,7 +41,9 @@ fn decode_all(bytes: &[u8]) -> [bool; 4] {
     [
         Membership::decode(bytes).is_some(),
         postcard::from_bytes::<AppliedState>(bytes).is_ok(),
-        postcard::from_bytes::<Message>(bytes).is_ok_and(|message| message.get_entry_bytes() <= bytes.len()),
+        postcard::from_bytes::<Message>(bytes).is_ok_and(|mut message| {
+            message.list_entry_data_mut().map(|data| data.len()).sum::<usize>() <= bytes.len()
+        }),
         matches!(StoredState::decode(bytes), Ok(Some(_))),
     ]
 }

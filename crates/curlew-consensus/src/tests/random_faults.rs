@@ -127,6 +127,7 @@ impl Run {
                     let retention_bytes = cluster.rng.random_range(0..2000);
                     cluster.write_checkpoint(index, retention_bytes);
                 }
+                cluster.call(index, |consensus, _| consensus.evict_entries(2000));
             }
             let pause = Duration::from_micros(cluster.rng.random_range(100..30_000));
             cluster.run_for(pause);

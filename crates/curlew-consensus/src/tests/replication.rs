@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_protocol::link::Role;
 use curlew_types::LogIndex;
+use rand::Rng;
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use crate::message::{GroupMessage, WireEntry};
@@ -40,7 +41,11 @@ fn measure_failover(round_trip: Duration, closes_connections: bool) -> (Duration
     cluster.latency = round_trip * 4 / 10..round_trip * 6 / 10;
     let measure_stall = |_| {
         run_load(&mut cluster, milliseconds(50));
-        let leader = cluster.get_leader();
+        // The last append reaches only some of the followers, so their logs differ.
+        let (leader, reached_mask) = (cluster.get_leader(), cluster.rng.random_range(0..32));
+        cluster.blocked_links.extend((0..5).filter(|to| reached_mask >> to & 1 == 0).map(|to| (leader, to)));
+        cluster.propose(leader);
+        cluster.heal();
         if closes_connections {
             cluster.kill(leader)
         } else {
@@ -63,10 +68,41 @@ fn measure_failover(round_trip: Duration, closes_connections: bool) -> (Duration
 #[test]
 fn failover_meets_its_simulated_deadlines() {
     for round_trip in [Duration::from_micros(200), milliseconds(3), milliseconds(10)] {
+        // Four round trips and three syncs follow the detection, and the last follower waits 15 ms longer.
+        let election_bound = round_trip * 5 + milliseconds(5);
         let (silent_median, silent_max) = measure_failover(round_trip, false);
-        assert!(silent_median <= milliseconds(150) && silent_max <= milliseconds(300));
+        assert!(silent_median <= milliseconds(100) + election_bound);
+        assert!(silent_max <= milliseconds(115) + election_bound);
         let (median, max) = measure_failover(round_trip, true);
-        assert!(median <= milliseconds(60) && max <= milliseconds(300));
+        assert!(median <= election_bound && max <= milliseconds(8) + election_bound);
+    }
+}
+
+#[test]
+fn pre_vote_that_precedes_the_disconnect_is_answered_after_it() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let [first, second] = cluster.get_others(&[leader])[..] else { unreachable!("there are two followers") };
+    // Only `first` can win, and it notices the disconnect 10 ms sooner.
+    cluster.blocked_links.insert((leader, second));
+    cluster.commit(1);
+    cluster.nodes[leader].crash();
+    cluster.call(first, |consensus, now| consensus.handle_peer_disconnected(now, &get_name(leader)));
+    cluster.run_for(milliseconds(10));
+    cluster.call(second, |consensus, now| consensus.handle_peer_disconnected(now, &get_name(leader)));
+    assert!(cluster.wait_until("it leads", |cluster| cluster.find_leader() == Some(first)) < milliseconds(5));
+}
+
+#[test]
+fn simultaneous_campaigns_do_not_split_the_vote() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start(5, seed);
+        cluster.latency = milliseconds(8)..milliseconds(9);
+        let (leader, term) = (cluster.get_leader(), cluster.get_status(0).term);
+        cluster.kill(leader);
+        let duration = cluster.wait_until("a node leads", |cluster| cluster.find_leader().is_some());
+        assert!(duration < milliseconds(55), "seed {seed} took {duration:?}");
+        assert_eq!(cluster.get_status(cluster.get_leader()).term.0, term.0 + 1);
     }
 }
 
@@ -99,6 +135,42 @@ fn retained_entries_are_readable_and_bounded() {
     assert_eq!(read_all(&cluster)[9].index, cluster.get_committed_index());
 }
 
+/// Returns a cluster whose leader has evicted the 1,000 entries that the returned, stopped follower lacks.
+fn evict_entries_of_stopped_follower() -> (Cluster, usize, usize) {
+    let mut cluster = Cluster::start(3, 1);
+    let (leader, follower) = (cluster.get_leader(), (cluster.get_leader() + 1) % 3);
+    cluster.kill(follower);
+    cluster.commit(1000);
+    cluster.call(leader, |consensus, _| consensus.evict_entries(1280));
+    assert_eq!(cluster.get_process(leader).consensus.get_retained_bytes(), 1280);
+    (cluster, leader, follower)
+}
+
+#[test]
+fn follower_catches_up_on_evicted_entries_from_the_wal() {
+    let (mut cluster, leader, follower) = evict_entries_of_stopped_follower();
+    cluster.restart(follower);
+    cluster.wait_until_converged();
+    assert!((3..10).contains(&cluster.get_count("WAL read")), "{:?}", cluster.counts);
+    assert_eq!(cluster.get_count("WAL read failed") + cluster.get_count("checkpoint installed"), 0);
+    assert!(cluster.get_process(leader).consensus.get_retained_bytes() < 2000);
+}
+
+#[test]
+fn checkpoint_replaces_evicted_entries_that_are_damaged_in_the_wal() {
+    let (mut cluster, leader, follower) = evict_entries_of_stopped_follower();
+    let disk = &cluster.nodes[leader].disk;
+    let segment_name =
+        disk.get_file_sizes().into_iter().map(|(name, _)| name).find(|name| name.ends_with("03"));
+    disk.edit_file(&segment_name.unwrap(), |bytes| bytes[10_000..10_016].fill(0xff));
+    cluster.restart(follower);
+    cluster.wait_until("it asks for one", |cluster| cluster.get_process(leader).consensus.needs_checkpoint());
+    cluster.write_checkpoint(leader, 1280);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_count("checkpoint installed"), 1);
+    assert!(!cluster.get_process(leader).consensus.needs_checkpoint());
+}
+
 #[test]
 fn lone_proposal_costs_three_messages_per_follower() {
     let mut cluster = Cluster::start(5, 1);
@@ -108,6 +180,33 @@ fn lone_proposal_costs_three_messages_per_follower() {
     assert!(cluster.wait_until("all apply it", Cluster::is_converged) <= milliseconds(1));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.get_count("message other than a heartbeat"), 3 * 4);
+}
+
+#[test]
+fn commit_index_rides_on_overlapping_rounds_and_follows_the_last_at_once() {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.latency = milliseconds(1)..Duration::from_micros(1200);
+    cluster.run_for(seconds(1));
+    cluster.counts.clear();
+    run_load(&mut cluster, milliseconds(200));
+    assert!(cluster.wait_until("all apply the last round", Cluster::is_converged) <= milliseconds(4));
+    assert_eq!((cluster.get_count("commit message"), cluster.get_count("entry sent")), (4, 4 * 200));
+}
+
+#[test]
+fn entries_that_outlast_the_election_timeout_cause_no_election_and_are_sent_once() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let writable = cluster.get_status(leader).writable.unwrap();
+    // Each entry takes 400 ms.
+    cluster.link_bytes_per_s = 250e3;
+    cluster.counts.clear();
+    for _ in 0..5 {
+        propose_in(&mut cluster, leader, writable, Bytes::from(vec![1; 100_000])).unwrap();
+        cluster.run_for(milliseconds(500));
+    }
+    assert!(cluster.is_converged());
+    assert_eq!((cluster.get_status(leader).term, cluster.get_count("entry sent")), (writable.term, 2 * 5));
 }
 
 #[test]

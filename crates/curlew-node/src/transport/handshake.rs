@@ -13,8 +13,9 @@ use curlew_types::{ClusterSecret, NodeName};
 use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
 
+use super::lane::{CONNECTION_COUNT, ConnectionIndex};
 use super::record::{Decoder, Encoder, append_record, read_record};
-use super::{Lane, TransportConfig, TransportError};
+use super::{TransportConfig, TransportError};
 
 const MAGIC: [u8; 8] = *b"CURLEWPP";
 const VERSION: u16 = 1;
@@ -30,7 +31,7 @@ const STATUS_REFUSED: u8 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// The messages of another node.
-    Peer(Lane),
+    Peer(ConnectionIndex),
     /// The link of a gateway that has the cluster secret.
     GatewayLink,
     /// The link of a gateway that has only a gateway credential.
@@ -42,20 +43,16 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    pub(super) const ALL: [Self; 6] = [
-        Self::Peer(Lane::Control),
-        Self::Peer(Lane::Bulk),
-        Self::GatewayLink,
-        Self::RestrictedLink,
-        Self::TokenChecks,
-        Self::RelayedLink,
-    ];
+    pub(super) fn list_all() -> impl Iterator<Item = Self> {
+        let peer_purposes = (0..CONNECTION_COUNT).map(|index| Self::Peer(ConnectionIndex(index)));
+        peer_purposes.chain([Self::GatewayLink, Self::RestrictedLink, Self::TokenChecks, Self::RelayedLink])
+    }
 
     /// Returns the last byte of the dialer's preamble.
     pub(super) fn get_code(self) -> u8 {
         match self {
-            Self::Peer(Lane::Control) => 1,
-            Self::Peer(Lane::Bulk) => 2,
+            Self::Peer(ConnectionIndex(index @ 0..2)) => index as u8 + 1,
+            Self::Peer(ConnectionIndex(index)) => index as u8 + 16,
             Self::GatewayLink => 3,
             Self::RestrictedLink => 4,
             Self::TokenChecks => 5,
@@ -176,7 +173,7 @@ pub(super) fn read_request(
     config: &TransportConfig,
 ) -> Result<(HandshakeState, Purpose, Hello, [u8; 32]), TransportError> {
     let code = read_preamble(input)?;
-    let purpose = Purpose::ALL.into_iter().find(|purpose| purpose.get_code() == code);
+    let purpose = Purpose::list_all().find(|purpose| purpose.get_code() == code);
     let purpose = purpose.ok_or(TransportError::UnknownProtocol)?;
     let mut record = Vec::new();
     read_record(input, &mut record)?;

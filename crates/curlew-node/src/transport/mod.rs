@@ -1,11 +1,12 @@
 //! Authenticated, encrypted TCP connections between nodes, and from gateways to nodes.
 //!
-//! [`PeerTransport`] owns a node's peer port. It keeps two connections to each peer and may lose
+//! [`PeerTransport`] owns a node's peer port. It keeps a connection for each [`Lane`] to each peer, and may lose
 //! messages, as Raft permits. A gateway link is one [`Connection`], which closes instead of losing one.
 
 mod connection;
 mod error;
 mod handshake;
+mod lane;
 mod listener;
 #[cfg(feature = "oracles")]
 pub mod oracles;
@@ -22,9 +23,10 @@ use curlew_types::{ClusterSecret, NodeName};
 pub use self::connection::Connection;
 pub use self::error::{SendError, TransportError};
 pub use self::handshake::Purpose;
-pub use self::peers::{Lane, PeerTransport, TransportHandler};
+pub use self::lane::Lane;
+pub use self::peers::{PeerTransport, TransportHandler};
 pub use self::polled::PolledConnection;
-pub use self::sender::MessageSender;
+pub use self::sender::{MessageSender, OutgoingMessage};
 pub use self::sessions::OpenSessions;
 
 /// The size of one message.

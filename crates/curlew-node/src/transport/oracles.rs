@@ -38,7 +38,7 @@ fn write_request(purpose: Purpose, hello: &[u8]) -> Option<(HandshakeState, Vec<
 /// them as an encrypted hello exactly unless a byte of that request changes.
 pub fn check_handshake(bytes: &[u8]) -> bool {
     assert!(read_request(&mut &bytes[..], &CONFIG).is_err());
-    let purpose = Purpose::ALL[bytes.len() % Purpose::ALL.len()];
+    let purpose = Purpose::list_all().nth(bytes.len() % Purpose::list_all().count()).expect("it is in range");
     let Some((_, mut request)) = write_request(purpose, bytes) else { return false };
     let received =
         read_request(&mut &request[..], &CONFIG).ok().map(|(_, purpose, hello, _)| (purpose, hello.name));

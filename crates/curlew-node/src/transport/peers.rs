@@ -1,41 +1,36 @@
 //! Keeps a node connected to its peers, and routes messages to them by name.
 //!
 //! A connection carries both directions, so acknowledgements ride on replies, and a peer is reachable
-//! the moment that it connects. Either end dials when a lane has no connection. If both do so at once,
+//! the moment that it connects. Either end dials a connection that is missing. If both do so at once,
 //! both connections stay open, and both ends send on the one that the lower name dialed.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use curlew_types::NodeName;
 use parking_lot::{Condvar, Mutex};
 
 use super::handshake::{self, Purpose, Session};
+use super::lane::{CONNECTION_COUNT, ConnectionIndex, Lane};
 use super::listener::Listener;
-use super::{Connection, MessageSender, SendError, TransportConfig, TransportError, spawn_thread};
+use super::{
+    Connection, MessageSender, OutgoingMessage, SendError, TransportConfig, TransportError, spawn_thread,
+};
 
 /// The time between dials doubles from the first value to the second.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_DIAL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Each lane has its own connection and queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Raft messages and reports.
-    Control,
-    /// Checkpoint transfers, which must not delay `Control`.
-    Bulk,
-}
 
 /// Receives what arrives at the peer port. Every method runs on a connection's own reader thread.
 pub trait TransportHandler: Send + Sync + 'static {
     /// Handles a peer's message. While it blocks, that connection is not read.
     fn handle_message(&self, peer: &NodeName, lane: Lane, message: Vec<u8>);
 
-    /// Reports that the last `Control` connection to `peer` has closed or timed out.
+    /// Reports that the `Control` and `Replication` connections to `peer` have all closed or timed out, after
+    /// their last message.
     fn handle_peer_disconnected(&self, peer: &NodeName);
 
     /// Serves a gateway's link, usually by calling [`Connection::receive_messages`] on this thread.
@@ -44,7 +39,7 @@ pub trait TransportHandler: Send + Sync + 'static {
 
 /// A node's peer port and its connections. Dropping it closes them all, gateway links included.
 ///
-/// Messages on one lane arrive in order while its connection lasts. Around a reconnect they may be lost
+/// Messages on one connection arrive in order while it lasts. Around a reconnect they may be lost
 /// or reordered, but never duplicated.
 pub struct PeerTransport {
     shared: Arc<SharedTransport>,
@@ -61,7 +56,7 @@ struct SharedTransport {
 
 #[derive(Default)]
 struct TransportState {
-    /// The listed peers. Each has one dialer thread for each lane.
+    /// The listed peers. Each has one dialer thread for each connection.
     targets: BTreeMap<NodeName, Arc<DialTarget>>,
     /// The connected peers, listed or not.
     routes: BTreeMap<NodeName, Route>,
@@ -73,13 +68,16 @@ struct DialTarget {
     name: NodeName,
     address: String,
     last_error: Mutex<Option<String>>,
+    /// Starts the dialers of `Lane::Bulk`'s further connections.
+    bulk_dialers: Once,
 }
 
 #[derive(Default)]
 struct Route {
     advertised_address: Option<String>,
-    /// For each lane, the connection that the lower name dialed, then the one that the higher dialed.
-    senders: [[Option<MessageSender>; 2]; 2],
+    /// For each index, the connection that the lower name dialed, then the one that the higher dialed.
+    senders: [[Option<MessageSender>; 2]; CONNECTION_COUNT],
+    bulk_message_count: usize,
 }
 
 impl PeerTransport {
@@ -121,20 +119,49 @@ impl PeerTransport {
         self.shared.has_changed.notify_all();
         addresses.retain(|name, _| !state.targets.contains_key(name));
         for (name, address) in addresses {
-            let target = Arc::new(DialTarget { name: name.clone(), address, last_error: Mutex::default() });
-            for lane in [Lane::Control, Lane::Bulk] {
-                let (shared, target) = (Arc::clone(&self.shared), Arc::clone(&target));
-                spawn_thread("net-dialer", move || shared.run_dialer(&target, lane))?;
+            let (last_error, bulk_dialers) = (Mutex::default(), Once::new());
+            let target = Arc::new(DialTarget { name: name.clone(), address, last_error, bulk_dialers });
+            for lane in Lane::ALL {
+                self.spawn_dialer(&target, lane.get_first_connection())?;
             }
             state.targets.insert(name, target);
         }
         Ok(())
     }
 
+    fn spawn_dialer(&self, target: &Arc<DialTarget>, index: ConnectionIndex) -> io::Result<()> {
+        let (shared, target) = (Arc::clone(&self.shared), Arc::clone(target));
+        spawn_thread("net-dialer", move || shared.run_dialer(&target, index)).map(drop)
+    }
+
     /// Sends `message` to `peer` without blocking. On an error the message is dropped.
-    pub fn send(&self, peer: &str, lane: Lane, message: Vec<u8>) -> Result<(), SendError> {
-        let sender = self.shared.state.lock().find_sender(peer, lane).cloned();
-        sender.ok_or(SendError::Disconnected)?.send_or_drop(message)
+    pub fn send(&self, peer: &str, lane: Lane, message: impl Into<OutgoingMessage>) -> Result<(), SendError> {
+        let sender = match lane {
+            Lane::Bulk => self.choose_bulk_sender(peer),
+            _ => self.shared.state.lock().find_sender(peer, lane.get_first_connection()).cloned(),
+        };
+        sender.ok_or(SendError::Disconnected)?.send_or_drop(message.into())
+    }
+
+    /// Returns the open connections of `Lane::Bulk` in turn. The first call for `peer` dials all of them.
+    fn choose_bulk_sender(&self, peer: &str) -> Option<MessageSender> {
+        let indexes = Lane::Bulk.get_connection_range().map(ConnectionIndex);
+        let target = self.shared.state.lock().targets.get(peer).cloned();
+        if let Some(target) = &target {
+            target.bulk_dialers.call_once(|| {
+                if let Err(error) =
+                    indexes.clone().skip(1).try_for_each(|index| self.spawn_dialer(target, index))
+                {
+                    tracing::warn!(%peer, %error, "cannot open more connections for a checkpoint transfer");
+                }
+            });
+        }
+        let mut state = self.shared.state.lock();
+        let route = state.routes.get_mut(peer)?;
+        route.bulk_message_count += 1;
+        let turn = route.bulk_message_count;
+        let senders = Vec::from_iter(indexes.filter_map(|index| state.find_sender(peer, index)));
+        Some(senders[turn.checked_rem(senders.len())?].clone())
     }
 
     /// Sends `message` on [`Lane::Control`] to every connected peer that has room for it.
@@ -147,7 +174,7 @@ impl PeerTransport {
 
     /// Returns whether `lane` has an open connection to `peer`.
     pub fn is_connected(&self, peer: &str, lane: Lane) -> bool {
-        self.shared.state.lock().find_sender(peer, lane).is_some()
+        self.shared.state.lock().find_sender(peer, lane.get_first_connection()).is_some()
     }
 
     /// Returns the address that a connected `peer` gave in its handshake.
@@ -158,7 +185,8 @@ impl PeerTransport {
     /// Returns why the last dial to a listed, disconnected `peer` failed.
     pub fn get_dial_error(&self, peer: &str) -> Option<String> {
         let state = self.shared.state.lock();
-        let target = state.targets.get(peer).filter(|_| state.find_sender(peer, Lane::Control).is_none())?;
+        let is_connected = state.find_sender(peer, Lane::Control.get_first_connection()).is_some();
+        let target = state.targets.get(peer).filter(|_| !is_connected)?;
         target.last_error.lock().clone()
     }
 }
@@ -175,50 +203,55 @@ impl Drop for PeerTransport {
 }
 
 impl TransportState {
-    fn find_sender(&self, peer: &str, lane: Lane) -> Option<&MessageSender> {
-        self.routes.get(peer)?.senders[lane as usize].iter().flatten().next()
+    fn find_sender(&self, peer: &str, index: ConnectionIndex) -> Option<&MessageSender> {
+        self.routes.get(peer)?.senders[index.0].iter().flatten().next()
     }
 
-    /// Removes `sender` unless it was replaced, and returns whether that left `lane` without a connection.
-    fn remove_sender(&mut self, peer: &str, lane: Lane, sender: &MessageSender) -> bool {
+    /// Removes `sender` unless it was replaced, and returns whether that left `index` without a connection.
+    fn remove_sender(&mut self, peer: &str, index: ConnectionIndex, sender: &MessageSender) -> bool {
         let Some(route) = self.routes.get_mut(peer) else { return false };
-        let mut slots = route.senders[lane as usize].iter_mut();
+        let mut slots = route.senders[index.0].iter_mut();
         let was_removed = slots.any(|slot| slot.take_if(|other| other.is_same_connection(sender)).is_some());
         if route.senders.iter().flatten().all(Option::is_none) {
             self.routes.remove(peer);
         }
-        was_removed && self.find_sender(peer, lane).is_none()
+        was_removed && self.find_sender(peer, index).is_none()
     }
 }
 
 impl SharedTransport {
-    fn run_dialer(&self, target: &Arc<DialTarget>, lane: Lane) {
+    fn run_dialer(&self, target: &Arc<DialTarget>, index: ConnectionIndex) {
         let mut dial_interval = MIN_DIAL_INTERVAL;
         let mut next_dial = Instant::now();
-        while self.wait_until_dial_is_due(target, lane, next_dial) {
+        while self.wait_until_dial_is_due(target, index, next_dial) {
             // An interval that counts from the start of an attempt adds nothing to one that timed out.
             next_dial = Instant::now() + dial_interval;
             let result = handshake::dial(
                 &self.config,
                 &target.address,
-                Purpose::Peer(lane),
+                Purpose::Peer(index),
                 Some(target.name.clone()),
             )
             .and_then(|session| self.serve_session(session, true));
             let has_lasted = result.is_ok() && Instant::now() > next_dial;
             dial_interval =
                 if has_lasted { MIN_DIAL_INTERVAL } else { MAX_DIAL_INTERVAL.min(dial_interval * 2) };
-            if lane == Lane::Control {
+            if index.get_lane() == Lane::Control {
                 target.record_error(result.err());
             }
         }
     }
 
-    /// Waits until `lane` has no connection and `next_dial` has passed. Returns false if `target` is obsolete.
-    fn wait_until_dial_is_due(&self, target: &Arc<DialTarget>, lane: Lane, next_dial: Instant) -> bool {
+    /// Waits until `index` has no connection and `next_dial` has passed. Returns false if `target` is obsolete.
+    fn wait_until_dial_is_due(
+        &self,
+        target: &Arc<DialTarget>,
+        index: ConnectionIndex,
+        next_dial: Instant,
+    ) -> bool {
         let mut state = self.state.lock();
         while state.targets.get(&target.name).is_some_and(|current| Arc::ptr_eq(current, target)) {
-            if state.find_sender(&target.name, lane).is_some() {
+            if state.find_sender(&target.name, index).is_some() {
                 self.has_changed.wait(&mut state);
             } else if Instant::now() < next_dial {
                 self.has_changed.wait_until(&mut state, next_dial);
@@ -238,7 +271,7 @@ impl SharedTransport {
         if state.is_stopped {
             return Ok(());
         }
-        let Purpose::Peer(lane) = purpose else {
+        let Purpose::Peer(index) = purpose else {
             state.gateway_links.retain(|link| !link.is_closed());
             state.gateway_links.push(sender);
             drop(state);
@@ -249,19 +282,23 @@ impl SharedTransport {
         route.advertised_address = advertised_address;
         let slot = usize::from(is_dialer != (self.config.name < peer));
         // An end dials only when it has no connection, so its earlier one is dead.
-        if let Some(replaced) = route.senders[lane as usize][slot].replace(sender.clone()) {
+        if let Some(replaced) = route.senders[index.0][slot].replace(sender.clone()) {
             replaced.close();
         }
         drop(state);
 
+        let lane = index.get_lane();
         tracing::debug!(%peer, ?lane, "connected to a peer");
         let reason = connection.receive_messages(|message| self.handler.handle_message(&peer, lane, message));
 
         let mut state = self.state.lock();
-        let is_disconnected = state.remove_sender(&peer, lane, &sender) && !state.is_stopped;
+        let is_disconnected = state.remove_sender(&peer, index, &sender) && !state.is_stopped;
+        let has_consensus_lane = [Lane::Control, Lane::Replication]
+            .into_iter()
+            .any(|lane| state.find_sender(&peer, lane.get_first_connection()).is_some());
         drop(state);
         self.has_changed.notify_all();
-        if is_disconnected && lane == Lane::Control {
+        if is_disconnected && lane != Lane::Bulk && !has_consensus_lane {
             tracing::info!(%peer, %reason, "lost the connection to a peer");
             self.handler.handle_peer_disconnected(&peer);
         }

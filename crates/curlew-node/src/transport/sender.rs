@@ -9,6 +9,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::net::SendFlags;
 
@@ -28,6 +29,30 @@ const DIRECT_SEND_FLAGS: SendFlags = SendFlags::DONTWAIT;
 #[cfg(not(target_vendor = "apple"))]
 const DIRECT_SEND_FLAGS: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
 
+/// A message, whose end may be shared with other messages instead of copied into each.
+pub struct OutgoingMessage {
+    /// The first bytes.
+    pub head: Vec<u8>,
+    /// The bytes that follow them.
+    pub shared_parts: Vec<Bytes>,
+}
+
+impl From<Vec<u8>> for OutgoingMessage {
+    fn from(head: Vec<u8>) -> Self {
+        Self { head, shared_parts: Vec::new() }
+    }
+}
+
+impl OutgoingMessage {
+    fn list_parts(&self) -> impl Iterator<Item = &[u8]> {
+        std::iter::once(&self.head[..]).chain(self.shared_parts.iter().map(|part| &part[..]))
+    }
+
+    fn len(&self) -> usize {
+        self.list_parts().map(<[u8]>::len).sum()
+    }
+}
+
 /// Sends messages on one connection, from any thread. Clones refer to the same connection.
 #[derive(Clone)]
 pub struct MessageSender(Arc<SharedSender>);
@@ -43,7 +68,7 @@ struct SharedSender {
 struct SenderState {
     /// The thread that takes the encoder has the sole right to write to the socket.
     encoder: Option<Encoder>,
-    queue: VecDeque<Vec<u8>>,
+    queue: VecDeque<OutgoingMessage>,
     queued_bytes: usize,
     /// Whether anything was sent in the current keepalive interval.
     has_sent: bool,
@@ -80,7 +105,7 @@ impl MessageSender {
     /// Sends `message` without blocking. If it fails, the connection is closed, so the receiver always
     /// gets a prefix of the messages.
     pub fn send(&self, message: Vec<u8>) -> Result<(), SendError> {
-        let mut state = self.0.state.lock();
+        let (message, mut state) = (OutgoingMessage::from(message), self.0.state.lock());
         match self.check_capacity(&state, &message) {
             Ok(()) => self.write_or_enqueue(state, message),
             Err(error) => {
@@ -91,7 +116,7 @@ impl MessageSender {
     }
 
     /// Like [`MessageSender::send`], but a failure drops only `message`.
-    pub(super) fn send_or_drop(&self, message: Vec<u8>) -> Result<(), SendError> {
+    pub(super) fn send_or_drop(&self, message: OutgoingMessage) -> Result<(), SendError> {
         let state = self.0.state.lock();
         self.check_capacity(&state, &message)?;
         self.write_or_enqueue(state, message)
@@ -136,7 +161,7 @@ impl MessageSender {
         }
     }
 
-    fn check_capacity(&self, state: &SenderState, message: &[u8]) -> Result<(), SendError> {
+    fn check_capacity(&self, state: &SenderState, message: &OutgoingMessage) -> Result<(), SendError> {
         if state.is_closed {
             Err(SendError::Disconnected)
         } else if message.len() > MAX_MESSAGE_BYTES {
@@ -151,7 +176,7 @@ impl MessageSender {
     fn write_or_enqueue(
         &self,
         mut state: MutexGuard<'_, SenderState>,
-        message: Vec<u8>,
+        message: OutgoingMessage,
     ) -> Result<(), SendError> {
         state.has_sent = true;
         let may_write = state.queue.is_empty() && message.len() <= MAX_DIRECT_MESSAGE_BYTES;
@@ -173,9 +198,9 @@ impl MessageSender {
     }
 
     /// Writes as much as the socket accepts at once, and leaves the rest in `encoder.output`.
-    fn write_directly(&self, encoder: &mut Encoder, message: &[u8]) -> io::Result<()> {
+    fn write_directly(&self, encoder: &mut Encoder, message: &OutgoingMessage) -> io::Result<()> {
         encoder.begin_message(message.len());
-        encoder.append_bytes(message);
+        message.list_parts().for_each(|part| encoder.append_bytes(part));
         encoder.seal_record();
         let written_bytes = match rustix::net::send(&self.0.socket, &encoder.output, DIRECT_SEND_FLAGS) {
             Err(rustix::io::Errno::AGAIN | rustix::io::Errno::INTR) => 0,
@@ -210,12 +235,12 @@ impl MessageSender {
     }
 
     /// Writes the encoder's leftover output and then `batch`. An empty batch gives a keepalive.
-    fn write_batch(&self, encoder: &mut Encoder, batch: &mut Vec<Vec<u8>>) -> io::Result<()> {
+    fn write_batch(&self, encoder: &mut Encoder, batch: &mut Vec<OutgoingMessage>) -> io::Result<()> {
         let flush_output =
             |encoder: &mut Encoder| (&*self.0.socket).write_all(encoder.output.drain(..).as_slice());
         for message in batch.drain(..) {
             encoder.begin_message(message.len());
-            for part in message.chunks(MAX_PLAINTEXT_BYTES) {
+            for part in message.list_parts().flat_map(|part| part.chunks(MAX_PLAINTEXT_BYTES)) {
                 encoder.append_bytes(part);
                 if encoder.output.len() >= WRITE_BATCH_BYTES {
                     flush_output(encoder)?;

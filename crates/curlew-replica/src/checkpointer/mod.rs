@@ -112,11 +112,12 @@ impl Checkpointer {
     ) -> Result<(), LoadCheckpointError> {
         match input {
             CheckpointerInput::Write(version, applied) => {
+                tracing::info!(index = applied.index.0, "writing a checkpoint");
                 let (source, metadata) = (VersionSource(version), encode_metadata(&applied).into());
                 let writer =
                     CheckpointWriter::new(&self.store, source, applied.index, metadata, self.config)?;
                 // The files of a restore that was abandoned for `init` become garbage.
-                (self.write, self.restore) = (Some(PacedWrite { writer, step_at: now }), None);
+                (self.write, self.restore) = (Some(PacedWrite::new(writer, now)), None);
             }
             CheckpointerInput::Fetch { min_index, peers } => match &mut self.fetch {
                 Some(fetch) => fetch.renew_request(now, min_index, peers),

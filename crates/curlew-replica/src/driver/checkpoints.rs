@@ -1,4 +1,4 @@
-//! Decides when to write, install or discard a checkpoint, and keeps those three apart.
+//! Starts to write, install or discard a checkpoint, and keeps those three apart.
 //!
 //! The applier and the checkpointer report in the order in which they were asked. So a report that
 //! belongs to an activity that was superseded arrives before its successor ends, and is ignored.
@@ -6,9 +6,13 @@
 use std::time::Duration;
 
 use curlew_consensus::{AppliedState, Consensus, Status};
+use curlew_protocol::link::Role;
 use curlew_state::Version;
 use curlew_types::{LogIndex, NodeName};
 
+use super::checkpoint_policy::{
+    CheckpointPolicy, FOLLOWER_RANK_COUNT, NOTICE_INTERVAL, PolicyInput, UncoveredLog,
+};
 use super::convert_admin_error;
 use crate::bulk_sessions::create_precondition_error;
 use crate::checkpointer::VerifiedBackup;
@@ -16,25 +20,13 @@ use crate::{
     ApplierInput, CheckpointerInput, Measurement, Outbox, Output, PeerMessage, ReplicaConfig, ReplyAddress,
 };
 
-/// A checkpoint is due once the log since the last one is this fraction of that one's size, so that
-/// writing checkpoints costs a bounded multiple of writing the log.
-const CHECKPOINT_BYTES_PER_LOG_BYTE: u64 = 8;
-/// But the log since the last checkpoint, which a restart replays, stays within these bounds.
-const MIN_LOG_BYTES: u64 = 64 << 20;
-const MAX_LOG_BYTES: u64 = 256 << 20;
-/// A checkpoint that is due waits for its turn, until the log is this multiple of the threshold.
-const OVERDUE_FACTOR: u64 = 4;
-/// After a checkpoint, the next waits for this multiple of its duration, so that a high rate of writes
-/// does not keep the disk busy with checkpoints.
-const REST_FACTOR: u32 = 3;
-/// How often a node that writes a checkpoint tells its peers and measures the cluster's load. Peers wait,
-/// so that a majority always has a quiet disk.
-const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
-/// With less log than this in one such interval, a checkpoint is not throttled.
+/// With less log than this in one `NOTICE_INTERVAL`, a checkpoint is not throttled.
 const MAX_IDLE_LOG_BYTES: u64 = 4 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
-/// How often the log that was kept for a lagging peer is considered for compaction again.
-const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the log is considered for compaction and eviction. Each frees what one interval has added.
+const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
+/// The driver runs at least once per heartbeat. A longer gap was a pause of the process, and is not replay time.
+const MAX_STEP_GAP: Duration = Duration::from_millis(100);
 
 /// The size and position of a durable checkpoint.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,15 +40,15 @@ pub(super) struct CheckpointScheduler {
     phase: Phase,
     latest: CheckpointSummary,
     retention_bytes: u64,
-    /// Between 75 and 100: the percentage of the threshold at which this node writes, so that the
-    /// nodes' checkpoints drift apart.
-    threshold_percent: u64,
-    log_bytes_since_checkpoint: u64,
+    /// The size of the newest log that stays in memory.
+    memory_bytes: u64,
+    policy: CheckpointPolicy,
+    uncovered: UncoveredLog,
+    /// The time of the last step, if the applier was busy then.
+    applier_busy_at: Option<Duration>,
     /// Whether a backup waits for a checkpoint that has not started yet.
     is_requested: bool,
     next_write_at: Duration,
-    /// The end of this node's rest, or of a peer's checkpoint.
-    next_turn_at: Duration,
     next_compaction_at: Duration,
 }
 
@@ -68,7 +60,7 @@ enum Phase {
     /// A checkpoint must not be ahead of the local log, or a crash would leave them disconnected.
     AwaitingDurability(Version, AppliedState),
     Writing {
-        covered_log_bytes: u64,
+        covered: UncoveredLog,
         started_at: Duration,
         /// The time of the last notice to the peers, and the size of the log then.
         notice: (Duration, u64),
@@ -82,17 +74,18 @@ enum Phase {
 }
 
 impl CheckpointScheduler {
-    pub fn new(latest: CheckpointSummary, config: &ReplicaConfig, threshold_percent: u64) -> Self {
+    pub fn new(latest: CheckpointSummary, config: &ReplicaConfig, seed: u64) -> Self {
         Self {
             name: config.name.clone(),
             phase: Phase::Idle,
             latest,
             retention_bytes: config.log_retention_bytes,
-            threshold_percent,
-            log_bytes_since_checkpoint: 0,
+            memory_bytes: config.log_retention_bytes.saturating_add(config.extra_log_memory_bytes),
+            policy: CheckpointPolicy::new(config.log_retention_bytes, (seed % FOLLOWER_RANK_COUNT) as u32),
+            uncovered: UncoveredLog::default(),
+            applier_busy_at: None,
             is_requested: false,
             next_write_at: Duration::ZERO,
-            next_turn_at: Duration::ZERO,
             next_compaction_at: Duration::ZERO,
         }
     }
@@ -103,7 +96,7 @@ impl CheckpointScheduler {
     }
 
     pub fn add_log_bytes(&mut self, size_bytes: u64) {
-        self.log_bytes_since_checkpoint += size_bytes;
+        self.uncovered.decompressed_bytes += size_bytes;
     }
 
     pub fn handle_pinned(&mut self, version: Version, applied: AppliedState) {
@@ -116,7 +109,7 @@ impl CheckpointScheduler {
 
     /// Notes the end of a write, which failed if there is no `summary`.
     pub fn handle_written(&mut self, now: Duration, summary: Option<CheckpointSummary>, outbox: &mut Outbox) {
-        let Phase::Writing { covered_log_bytes, started_at, .. } = self.phase else { return };
+        let Phase::Writing { covered, started_at, .. } = self.phase else { return };
         self.phase = Phase::Idle;
         outbox.record(Measurement::CheckpointWritten(
             now - started_at,
@@ -125,9 +118,10 @@ impl CheckpointScheduler {
         match summary {
             Some(summary) => {
                 self.latest = summary;
-                self.log_bytes_since_checkpoint -= covered_log_bytes;
+                self.uncovered.decompressed_bytes -= covered.decompressed_bytes;
+                self.uncovered.replay_time -= covered.replay_time;
                 self.next_compaction_at = now;
-                self.next_turn_at = self.next_turn_at.max(now + (now - started_at) * REST_FACTOR);
+                self.policy.record_own_checkpoint(started_at, now);
             }
             None => {
                 self.next_write_at = now + RETRY_DELAY;
@@ -148,10 +142,8 @@ impl CheckpointScheduler {
         self.is_requested = true;
     }
 
-    /// Postpones this node's checkpoint. The waiting nodes' delays differ, so that one of them starts first.
-    pub fn handle_peer_writing(&mut self, now: Duration) {
-        let delay = NOTICE_INTERVAL * 2 + Duration::from_millis(self.threshold_percent % 26 * 10);
-        self.next_turn_at = self.next_turn_at.max(now + delay);
+    pub fn handle_peer_writing(&mut self, now: Duration, peer: NodeName) {
+        self.policy.record_peer_notice(now, peer);
     }
 
     pub fn begin_restore(
@@ -233,7 +225,7 @@ impl CheckpointScheduler {
         outbox: &mut Outbox,
     ) {
         self.latest.index = applied.index;
-        self.log_bytes_since_checkpoint = 0;
+        self.uncovered = UncoveredLog::default();
         match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Installing { must_discard: false } => consensus.install_checkpoint(now, applied),
             Phase::Installing { must_discard: true } => self.discard(outbox),
@@ -254,26 +246,27 @@ impl CheckpointScheduler {
         status: &Status,
         outbox: &mut Outbox,
     ) {
-        let log_bytes = self.log_bytes_since_checkpoint;
+        if let Some(busy_at) = self.applier_busy_at {
+            self.uncovered.replay_time += now.saturating_sub(busy_at).min(MAX_STEP_GAP);
+        }
+        self.applier_busy_at = consensus.is_applier_busy().then_some(now);
+        let log_bytes = self.uncovered.decompressed_bytes;
         match &self.phase {
-            Phase::Idle if self.is_checkpoint_due(now) => {
+            Phase::Idle if self.is_checkpoint_due(now, consensus, status) => {
                 self.phase = Phase::Pinning { is_requested: std::mem::take(&mut self.is_requested) };
                 self.next_write_at = now + Duration::from_millis(50);
                 outbox.push(Output::Applier(ApplierInput::PinVersion));
             }
             Phase::AwaitingDurability(version, applied) if applied.index <= status.durable_index => {
                 outbox.push(Output::Checkpointer(CheckpointerInput::Write(version.clone(), applied.clone())));
-                self.phase = Phase::Writing {
-                    covered_log_bytes: log_bytes,
-                    started_at: now,
-                    notice: (now, log_bytes),
-                };
+                self.phase =
+                    Phase::Writing { covered: self.uncovered, started_at: now, notice: (now, log_bytes) };
                 self.send_notices(status, false, outbox);
             }
-            &Phase::Writing { covered_log_bytes, started_at, notice: (noticed_at, noticed_bytes) }
+            &Phase::Writing { covered, started_at, notice: (noticed_at, noticed_bytes) }
                 if now >= noticed_at + NOTICE_INTERVAL =>
             {
-                self.phase = Phase::Writing { covered_log_bytes, started_at, notice: (now, log_bytes) };
+                self.phase = Phase::Writing { covered, started_at, notice: (now, log_bytes) };
                 self.send_notices(status, log_bytes - noticed_bytes < MAX_IDLE_LOG_BYTES, outbox);
             }
             _ => {}
@@ -284,6 +277,7 @@ impl CheckpointScheduler {
         {
             self.next_compaction_at = now + COMPACTION_INTERVAL;
             consensus.compact(self.latest.index, self.retention_bytes);
+            consensus.evict_entries(self.memory_bytes);
         }
     }
 
@@ -294,13 +288,19 @@ impl CheckpointScheduler {
         }
     }
 
-    fn is_checkpoint_due(&self, now: Duration) -> bool {
-        let min_bytes = MIN_LOG_BYTES.min(self.retention_bytes);
-        let threshold_bytes =
-            (self.latest.size_bytes / CHECKPOINT_BYTES_PER_LOG_BYTE).clamp(min_bytes, MAX_LOG_BYTES);
-        let factor = if now >= self.next_turn_at { 1 } else { OVERDUE_FACTOR };
-        let due_bytes = factor * threshold_bytes * self.threshold_percent / 100;
-        now >= self.next_write_at && (self.is_requested || self.log_bytes_since_checkpoint > due_bytes)
+    fn is_checkpoint_due(&self, now: Duration, consensus: &Consensus, status: &Status) -> bool {
+        let input = PolicyInput {
+            uncovered: self.uncovered,
+            stored_bytes: consensus.count_log_bytes_after(self.latest.index),
+            checkpoint_bytes: self.latest.size_bytes,
+            is_leader: status.role == Role::Leader,
+            is_catching_up: consensus.is_catching_up(),
+            voter_count: status.membership.get_members().filter(|member| member.is_voter).count(),
+        };
+        now >= self.next_write_at
+            && (self.is_requested
+                || consensus.needs_checkpoint()
+                || self.policy.is_checkpoint_due(now, &input))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Connects consensus to the other machines. It runs no application code and touches no disk, so
 //! nothing slow can delay a heartbeat.
 
+mod checkpoint_policy;
 mod checkpoints;
 mod log_reader;
 mod stall;
@@ -15,6 +16,7 @@ use curlew_consensus::{
 };
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::{Batch, BatchId, Version};
+use curlew_storage::LogEntry;
 use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
@@ -57,6 +59,8 @@ pub enum DriverInput {
         /// The log's count of completed syncs.
         sync_count: u64,
     },
+    /// Answers [`LogWriterInput::Read`] of this index. There are no entries if the read failed.
+    WalRead(LogIndex, Vec<LogEntry>),
     /// A write waits for disk space.
     DiskFull,
     /// The applier has applied this entry.
@@ -86,7 +90,7 @@ pub enum DriverInput {
     /// A backup needs a new checkpoint.
     CheckpointRequested,
     /// A peer is writing a checkpoint.
-    PeerWritingCheckpoint,
+    PeerWritingCheckpoint(NodeName),
     /// An admin has sent a backup to found the cluster on.
     BackupVerified(ReplyAddress, VerifiedBackup),
 }
@@ -136,7 +140,7 @@ impl Driver {
     ) -> Self {
         Self {
             consensus,
-            checkpoints: CheckpointScheduler::new(latest, config, 75 + seed % 26),
+            checkpoints: CheckpointScheduler::new(latest, config, seed),
             configured_addresses: config.peers.clone(),
             execution: None,
             stall_detector: StallDetector::default(),
@@ -214,6 +218,7 @@ impl Driver {
             ConsensusOutput::Send { to, message } => Output::Peer(to, PeerMessage::Consensus(message)),
             ConsensusOutput::Write { id, batch } => Output::LogWriter(LogWriterInput::Write(id, batch)),
             ConsensusOutput::CompactWal { through } => Output::LogWriter(LogWriterInput::Compact(through)),
+            ConsensusOutput::ReadWal { first_index } => Output::LogWriter(LogWriterInput::Read(first_index)),
             ConsensusOutput::CreateWal => Output::LogWriter(LogWriterInput::Create),
             ConsensusOutput::AdoptWalFiles => Output::LogWriter(LogWriterInput::AdoptFiles),
             ConsensusOutput::Committed(entries) => {
@@ -319,6 +324,7 @@ impl StateMachine for Driver {
             DriverInput::WriteCompleted { id, sync_count } => {
                 consensus.handle_write_completed(now, id, sync_count)
             }
+            DriverInput::WalRead(first_index, entries) => consensus.handle_wal_read(first_index, entries),
             DriverInput::DiskFull => consensus.handle_disk_full(now),
             DriverInput::Applied(_) if self.checkpoints.is_replacing_state() => {}
             DriverInput::Applied(index) => {
@@ -347,7 +353,7 @@ impl StateMachine for Driver {
                 self.checkpoints.handle_received(consensus, applied, outbox)
             }
             DriverInput::CheckpointRequested => self.checkpoints.request_checkpoint(),
-            DriverInput::PeerWritingCheckpoint => self.checkpoints.handle_peer_writing(now),
+            DriverInput::PeerWritingCheckpoint(peer) => self.checkpoints.handle_peer_writing(now, peer),
             DriverInput::BackupVerified(address, backup) => {
                 self.checkpoints.begin_restore(now, consensus, (address, backup), outbox)
             }

@@ -93,6 +93,7 @@ impl World {
         let config = ReplicaConfig {
             timeouts: self.config.timeouts,
             log_retention_bytes: self.config.log_retention_bytes,
+            extra_log_memory_bytes: 0,
             checkpoint_bytes_per_s: self.config.checkpoint_bytes_per_s,
             wal: self.config.wal,
             checkpoint: self.config.checkpoint,

@@ -12,6 +12,8 @@ use crate::error::{Result, StorageError};
 
 /// The timeout doubles up to this multiple of its configured value, so that a slow link is not flooded.
 const MAX_TIMEOUT_FACTOR: u32 = 16;
+/// Nothing more is requested while this many complete files wait for the disk.
+const MAX_UNWRITTEN_FILE_COUNT: usize = 8;
 
 /// The flow control of a transfer.
 #[derive(Clone, Copy, Debug)]
@@ -251,9 +253,13 @@ impl TransferReceiver {
     fn fetch_files(&mut self, now: Duration, deadline: Duration) -> Result<ReceiverStep> {
         let Phase::Fetching(fetch) = &mut self.phase else { unreachable!("files are fetched in one phase") };
         let checkpoint_id = fetch.checkpoint.get_id();
-        if let Some((&hash, download)) =
-            fetch.downloads.iter().find(|(_, download)| download.missing_bytes == 0)
-        {
+        let mut complete_downloads =
+            fetch.downloads.iter().filter(|(_, download)| download.missing_bytes == 0);
+        // Requests go first, so that the network works while a file is written.
+        let can_request = fetch.requested_chunks.len() < fetch.window_chunks
+            && !(fetch.unrequested_chunks.is_empty() && fetch.remaining_ranges.is_empty())
+            && complete_downloads.clone().count() < MAX_UNWRITTEN_FILE_COUNT;
+        if !can_request && let Some((&hash, download)) = complete_downloads.next() {
             let range_index = download.range_index;
             if compute_hash(&download.contents) != hash {
                 fetch.downloads.remove(&hash);
@@ -265,7 +271,7 @@ impl TransferReceiver {
             self.stored_hashes.insert(hash);
             return Ok(ReceiverStep::Advanced);
         }
-        if fetch.requested_chunks.len() < fetch.window_chunks {
+        if can_request {
             if let Some((range_index, offset)) = fetch.unrequested_chunks.pop_first() {
                 if fetch.requested_chunks.is_empty() {
                     self.timer_start = now;

@@ -5,6 +5,7 @@
 
 mod maintenance;
 mod marker;
+mod reader;
 mod recovery;
 mod segment;
 mod tail;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::maintenance::SharedLog;
 pub use self::maintenance::WalMaintenance;
 use self::marker::Marker;
+pub use self::reader::WalRead;
 use self::segment::{FIRST_FRAME_OFFSET, SegmentHeader, encode_frame};
 use self::tail::{IndexRange, LogTail};
 use crate::directory::{Directory, File};
@@ -268,6 +270,12 @@ impl Wal {
                 self.range.base_index = self.range.base_index.max(self.tail.get_first_base_index());
             }
         }
+    }
+
+    /// Locates the durable entries from `first_index`, unless they are compacted. It does no I/O.
+    pub fn plan_read(&self, first_index: LogIndex) -> Option<WalRead> {
+        let segments = self.tail.find_segments(first_index, self.shared.active_segment.load(SeqCst))?;
+        Some(WalRead { directory: self.shared.directory.clone(), segments, first_index })
     }
 
     /// Returns the handle with which another thread prepares and removes segments.

@@ -1,0 +1,168 @@
+//! What a leader sends each follower: entries from memory or from the WAL, and the commit index.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use curlew_storage::LogEntry;
+use curlew_types::LogIndex;
+use raft::ProgressState;
+
+use crate::api::Output;
+use crate::consensus::Consensus;
+use crate::log::Log;
+use crate::membership::{LogPosition, RaftId};
+use crate::message::{GroupMessage, WireEntry};
+use crate::writes::MEMBERSHIP_KIND;
+
+/// The unacknowledged bytes after which nothing more is sent to a follower.
+const MAX_BYTES_IN_FLIGHT: u64 = 4 << 20;
+/// The size of an append, unless its first entry alone is larger.
+const MAX_APPEND_BYTES: u64 = 512 << 10;
+/// The size of a probe, which has no entry if the first is larger. Probes are repeated, and often rejected.
+const MAX_PROBE_BYTES: u64 = 64 << 10;
+/// The time after which a read of the WAL is requested again.
+const WAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the leader has sent one follower, beyond what `raft` tracks.
+#[derive(Default)]
+pub(crate) struct Replication {
+    /// The latest round before the last append. Heartbeat responses up to it say nothing about that append.
+    append_round: u64,
+    sent_commit_index: u64,
+    /// Consecutive evicted entries that were read from the WAL and are not sent yet.
+    loaded_entries: VecDeque<LogEntry>,
+    /// The first index of the pending read of the WAL, and its deadline in `run_time`.
+    pending_read: Option<(u64, Duration)>,
+}
+
+impl Replication {
+    /// Returns the entries from `first_index` that fit `max_bytes`, as far as their data is in memory.
+    fn take_entries(&mut self, log: &Log, first_index: u64, max_bytes: u64) -> Vec<WireEntry> {
+        while self.loaded_entries.pop_front_if(|entry| entry.index.0 < first_index).is_some() {}
+        (first_index..=log.get_last_index())
+            .take_while(|&index| log.count_bytes(first_index - 1, index) <= max_bytes)
+            .map_while(|index| {
+                if index > log.get_evicted_index() {
+                    return Some(log.get_entry(index).clone());
+                }
+                let LogEntry { term, kind, data, .. } =
+                    self.loaded_entries.pop_front_if(|entry| entry.index.0 == index)?;
+                Some(WireEntry { term: term.0, is_membership: kind == MEMBERSHIP_KIND, data })
+            })
+            .collect()
+    }
+
+    /// Returns whether a read from `first_index` must be requested, and if so notes it as pending.
+    fn begin_read(&mut self, run_time: Duration, first_index: u64) -> bool {
+        let is_pending =
+            self.pending_read.is_some_and(|(index, deadline)| index == first_index && run_time < deadline);
+        if !is_pending {
+            self.pending_read = Some((first_index, run_time + WAL_READ_TIMEOUT));
+        }
+        !is_pending
+    }
+}
+
+impl Consensus {
+    /// Answers an [`Output::ReadWal`]. `entries` is empty if the read failed.
+    pub fn handle_wal_read(&mut self, first_index: LogIndex, mut entries: Vec<LogEntry>) {
+        let log = self.raft.store();
+        // Two entries with the same index and term are the same entry.
+        let is_expected = |(entry, index): &(&LogEntry, u64)| {
+            entry.index.0 == *index
+                && *index <= log.get_evicted_index()
+                && log.contains(LogPosition { term: entry.term.0, index: *index })
+        };
+        entries.truncate(entries.iter().zip(first_index.0..).take_while(is_expected).count());
+        let Some(leadership) = &mut self.leadership else { return };
+        for replication in leadership.followers.values_mut().map(|follower| &mut follower.replication) {
+            if replication.pending_read.is_none_or(|(index, _)| index != first_index.0) {
+                continue;
+            }
+            if !entries.is_empty() {
+                (replication.loaded_entries, replication.pending_read) = (entries.clone().into(), None);
+            } else if first_index.0 > log.get_base().index {
+                tracing::warn!(
+                    index = first_index.0,
+                    "the log is unreadable, and a checkpoint will replace it"
+                );
+                self.catch_up.unreadable_index = self.catch_up.unreadable_index.max(first_index.0);
+            }
+        }
+        self.needs_flush = true;
+    }
+
+    /// Handles the follower `id`'s answer to the heartbeat of `round`, which tells whether its log held the
+    /// last entry that it had been sent.
+    pub(crate) fn check_follower_position(&mut self, id: RaftId, round: u64, is_missing_entries: bool) {
+        let commit_index = self.get_commit_index();
+        let Some(leadership) = &mut self.leadership else { return };
+        let replication = &mut leadership.followers.entry(id).or_default().replication;
+        let Some(progress) = self.raft.prs().get(id).filter(|_| round > replication.append_round) else {
+            return;
+        };
+        let previous = self.raft.store().get_position(progress.next_idx - 1);
+        let progress = self.raft.mut_prs().get_mut(id).expect("the id is a follower");
+        match (progress.state, is_missing_entries, previous) {
+            // The heartbeat may have overtaken the entries. An empty append travels behind them, and is
+            // rejected only if they are lost.
+            (ProgressState::Replicate, true, Some(previous)) => {
+                replication.append_round = leadership.round;
+                let append = GroupMessage::Append { previous, commit_index, entries: Vec::new() };
+                self.send_to_id(id, self.raft.term, append);
+            }
+            (ProgressState::Replicate, true, None) => progress.become_probe(),
+            (ProgressState::Probe, true, _) => progress.resume(),
+            // The probe's acknowledgement may be waiting for a slow disk, but the logs match.
+            (ProgressState::Probe, false, _) => progress.state = ProgressState::Replicate,
+            _ => {}
+        }
+    }
+
+    /// Sends the follower `id` its new entries, or else the new commit index.
+    pub(crate) fn replicate_to(&mut self, id: RaftId) {
+        while let Some(append) = self.build_append(id) {
+            self.send_to_id(id, self.raft.term, append);
+        }
+        let commit_index = self.get_commit_index();
+        // While rounds overlap, the commit index rides on the next append or heartbeat. The last round of a
+        // burst leaves nothing uncommitted, so its commit index is sent at once.
+        if commit_index < self.get_log().get_last_index() {
+            return;
+        }
+        let is_probing = self.raft.prs().get(id).expect("the id is a follower").state == ProgressState::Probe;
+        let Some(leadership) = &mut self.leadership else { return };
+        let replication = &mut leadership.followers.entry(id).or_default().replication;
+        if std::mem::replace(&mut replication.sent_commit_index, commit_index) < commit_index && !is_probing {
+            self.send_to_id(id, self.raft.term, GroupMessage::Commit { index: commit_index });
+        }
+    }
+
+    /// Returns the next append for the follower `id`, if flow control allows one, and records it as sent.
+    fn build_append(&mut self, id: RaftId) -> Option<GroupMessage> {
+        let commit_index = self.get_commit_index();
+        let leadership = self.leadership.as_mut()?;
+        let replication = &mut leadership.followers.entry(id).or_default().replication;
+        let (log, progress) = (self.raft.store(), self.raft.prs().get(id).expect("the id is a follower"));
+        let previous = log.get_position(progress.next_idx - 1).filter(|_| !progress.is_paused())?;
+        let is_probing = progress.state == ProgressState::Probe;
+        let has_room = previous.index < log.get_last_index()
+            && log.count_bytes(progress.matched, previous.index) < MAX_BYTES_IN_FLIGHT;
+        if !is_probing && !has_room {
+            return None;
+        }
+        let first_entry_bytes = log.count_bytes(previous.index, previous.index + 1);
+        let max_bytes = if is_probing { MAX_PROBE_BYTES } else { MAX_APPEND_BYTES.max(first_entry_bytes) };
+        let entries = replication.take_entries(log, previous.index + 1, max_bytes);
+        if entries.is_empty() && !is_probing {
+            if replication.begin_read(self.run_time, previous.index + 1) {
+                self.outputs.push_back(Output::ReadWal { first_index: LogIndex(previous.index + 1) });
+            }
+            return None;
+        }
+        (replication.sent_commit_index, replication.append_round) = (commit_index, leadership.round);
+        let progress = self.raft.mut_prs().get_mut(id).expect("the id is a follower");
+        progress.update_state(previous.index + entries.len() as u64);
+        Some(GroupMessage::Append { previous, commit_index, entries })
+    }
+}
