@@ -30,6 +30,21 @@ impl BlockHeader {
     pub(super) fn locate<T>(block: *mut T) -> *mut Self {
         block.cast::<Self>().wrapping_sub(1)
     }
+
+    /// Adds `change` to the reference count of `block`, unless that is immortal.
+    ///
+    /// # Safety
+    /// `block` must be live and have a reference count, which must stay positive.
+    #[inline(always)]
+    pub(super) unsafe fn count_references<T>(block: *mut T, change: i32) {
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            let header = Self::locate(block);
+            if (*header).reference_count < qjs::JS_MIN_IMMORTAL_COUNT {
+                (*header).reference_count += change;
+            }
+        }
+    }
 }
 
 /// `JSArena`, which `block_count` blocks of one size follow.

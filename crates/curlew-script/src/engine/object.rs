@@ -48,8 +48,8 @@ impl<'s> Scope<'s> {
             (0..property_count).for_each(|index| slots.add(index).write(qjs::JS_UNDEFINED));
             let empty_shape = BlockHeader::locate((*object).shape);
             assert!((*empty_shape).reference_count > 1, "`verify_layout` pins the empty shape");
-            (*empty_shape).reference_count -= 1;
-            (*BlockHeader::locate(shape)).reference_count += 1;
+            BlockHeader::count_references((*object).shape, -1);
+            BlockHeader::count_references(shape, 1);
             ((*object).shape, (*object).slots) = (shape, slots);
             for (index, value) in (0..property_count).zip(values) {
                 slots.add(index).write(value?.into_raw());

@@ -220,6 +220,7 @@ impl Runtime {
         unsafe {
             let threshold = engine.allocator.get_used_bytes() + COLLECTION_THRESHOLD_BYTES;
             qjs::JS_SetGCThreshold(runtime, threshold as _);
+            qjs::JS_MakeImmortal(runtime);
         }
         let snapshot_bytes = engine.allocator.get_used_bytes().next_multiple_of(self.memory.get_page_bytes());
         engine.allocator.reset(snapshot_bytes);
@@ -349,7 +350,7 @@ impl<'s> Scope<'s> {
         Pinned(values.len() - 1)
     }
 
-    /// Borrows a pinned value. Counting a reference would write to its page, which would then need restoring.
+    /// Borrows a pinned value, without counting a reference.
     pub(crate) fn get_pinned(self, pinned: Pinned) -> impl Deref<Target = Value<'s>> {
         // SAFETY: the list holds a reference to each of its values, all of this runtime. The result never
         // releases it, and cannot be taken out of its opaque type.

@@ -116,7 +116,7 @@ impl<'s> Value<'s> {
         // SAFETY: guaranteed by the caller.
         unsafe {
             if qjs::JS_VALUE_HAS_REF_COUNT(raw) {
-                (*BlockHeader::locate(qjs::JS_VALUE_GET_PTR(raw))).reference_count += 1;
+                BlockHeader::count_references(qjs::JS_VALUE_GET_PTR(raw), 1);
             }
         }
         Self { raw, scope }
@@ -354,8 +354,9 @@ impl Drop for Value<'_> {
         // SAFETY: this releases the one reference that the value owns.
         unsafe {
             if qjs::JS_VALUE_HAS_REF_COUNT(self.raw) {
-                match &mut (*BlockHeader::locate(qjs::JS_VALUE_GET_PTR(self.raw))).reference_count {
-                    count @ 2.. => *count -= 1,
+                let block = qjs::JS_VALUE_GET_PTR(self.raw);
+                match (*BlockHeader::locate(block)).reference_count {
+                    2.. => BlockHeader::count_references(block, -1),
                     _ => free_value(self.scope, self.raw),
                 }
             }
