@@ -8,9 +8,21 @@ pub use rquickjs_sys::*;
 
 /// The reference count from which a value is immortal.
 pub const JS_MIN_IMMORTAL_COUNT: i32 = 1 << 29;
+/// In the `magic` of a native closure: the result is dropped at once.
+pub const JS_CALL_FLAG_RESULT_UNUSED: c_int = 1 << 16;
+/// In the `magic` of a native closure: the result becomes that of [`JS_CallHandler`], with no code in between.
+pub const JS_CALL_FLAG_RESULT_RETURNED: c_int = 1 << 17;
 
 #[allow(unsafe_code, reason = "the patches define these functions")]
 unsafe extern "C" {
     /// Makes the values that exist now immortal: they are never freed, and their reference counts are not written.
     pub fn JS_MakeImmortal(runtime: *mut JSRuntime);
+
+    /// Like [`JS_Call`] with an `undefined` receiver, and gives [`JS_CALL_FLAG_RESULT_RETURNED`] to a tail call.
+    pub fn JS_CallHandler(
+        context: *mut JSContext,
+        function: JSValue,
+        count: c_int,
+        arguments: *mut JSValue,
+    ) -> JSValue;
 }

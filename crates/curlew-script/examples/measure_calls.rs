@@ -1,4 +1,4 @@
-//! Prints the time per call of typical procedures, in a small application and in one of 300 procedures.
+//! Prints the CPU time per call of typical procedures, in a small application and in one of 300 procedures.
 //!
 //! Run it with `cargo run --release -p curlew-script --example measure_calls`. The times include the transaction
 //! on an in-memory store of 1,000 jobs, but no commit: each write is rolled back.
@@ -14,11 +14,12 @@ mod fixture;
 
 use std::fmt::Write;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use curlew_script::CallContext;
 use curlew_types::{Dialect, Payload, Procedure, check_payload};
 use fixture::{Fixture, START_TIME_MS};
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 
 #[global_allocator]
@@ -102,6 +103,10 @@ export const write_N = mutation({
 export const reject_N = mutation({ args: { id: t.int() }, handler: () => checkJob_N(null) });
 "#;
 
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
 /// Prints the nanoseconds per call of `workload`. Calls rotate through `procedures`, and `create_arguments` returns the
 /// JSON for an id.
 fn measure_calls(
@@ -121,15 +126,15 @@ fn measure_calls(
     let context = CallContext { auth: &fixture.auth, random_seed: [0; 32] };
     let mut calls = procedures.iter().cycle().zip(arguments.iter().cycle());
     let mut times_ns = [(); RUN_COUNT].map(|()| {
-        let (start, mut call_count) = (Instant::now(), 0);
-        while call_count % CALLS_PER_CLOCK_READING != 0 || start.elapsed() < RUN_TIME {
+        let (start, mut call_count) = (read_cpu_time(), 0);
+        while call_count % CALLS_PER_CLOCK_READING != 0 || read_cpu_time() - start < RUN_TIME {
             let (procedure, arguments) = calls.next().expect("the workload has a procedure");
             call_count += 1;
             let mut transaction = fixture.overlay.begin(fixture.time_ms);
             let result = fixture.interpreter.run_procedure(&mut transaction, procedure, arguments, &context);
             assert_eq!(result.is_err(), procedure.name.starts_with("reject"), "{result:?}");
         }
-        start.elapsed().as_nanos() / call_count as u128
+        (read_cpu_time() - start).as_nanos() / call_count as u128
     });
     times_ns.sort_unstable();
     let (best, median, worst) = (times_ns[0], times_ns[RUN_COUNT / 2], times_ns[RUN_COUNT - 1]);

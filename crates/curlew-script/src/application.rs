@@ -13,9 +13,8 @@ use curlew_types::{
 
 use crate::bindings::{Bindings, Prelude};
 use crate::call::Call;
-use crate::convert::encode_value;
-
-use crate::database::Database;
+use crate::convert::{RESULT_NAME, encode_value};
+use crate::database::{Buffers, Database};
 use crate::decode::Decoder;
 use crate::engine::{Kind, Pinned, Runtime, Scope, Value};
 use crate::failure::{Failure, get_detail};
@@ -28,7 +27,7 @@ const BUNDLE_FORMAT_VERSION: f64 = 1.0;
 const LOAD_TIMEOUT: Duration = Duration::from_millis(10 * MAX_CALL_DURATION_MS);
 /// The source of what the top level logs.
 const TOP_LEVEL_NAME: &str = "(top level)";
-/// The capacity of the encoding buffer that is kept between calls.
+/// The capacity of each encoding buffer that is kept between calls.
 const MAX_KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// A result of this size is left to the reset, which costs less than freeing its objects one by one.
 const MIN_LEAKED_RESULT_BYTES: usize = 1 << 10;
@@ -63,7 +62,7 @@ pub(crate) struct Application {
     prelude: Prelude,
     bindings: Bindings,
     translator: StackTranslator,
-    buffer: Vec<u8>,
+    buffers: Buffers,
 }
 
 impl Application {
@@ -92,7 +91,7 @@ impl Application {
             prelude,
             bindings,
             translator: StackTranslator::default(),
-            buffer: Vec::new(),
+            buffers: Buffers::default(),
         })
     }
 
@@ -135,8 +134,8 @@ impl Application {
         })?;
         let decoder = functions.map_or(&Decoder::Untyped, |functions| &functions.arguments);
         let may_write = matches!(entry, Entry::Task | Entry::Handler { may_write: true, .. });
-        let buffer = std::mem::take(&mut self.buffer);
-        let database = Database::new(transaction, &self.catalog, &self.bindings, may_write, buffer);
+        let buffers = std::mem::take(&mut self.buffers);
+        let database = Database::new(transaction, &self.catalog, &self.bindings, may_write, buffers);
         let call =
             Call::new(host, name, (!matches!(entry, Entry::Publish)).then_some((invocation, &database)));
         call.set_prelude(self.prelude);
@@ -144,8 +143,11 @@ impl Application {
         let result = self.runtime.enter(&call, deadline, |scope| {
             let run_function = || {
                 let arguments = decoder.decode_value(scope, &arguments.0)?;
-                let result =
-                    scope.get_pinned(function).call([&scope.get_pinned(self.prelude.ctx), &arguments])?;
+                let (function, ctx) = (scope.get_pinned(function), scope.get_pinned(self.prelude.ctx));
+                let result = match entry {
+                    Entry::Handler { .. } => function.call_handler([&ctx, &arguments])?,
+                    _ => function.call([&ctx, &arguments])?,
+                };
                 check_synchronous(scope, &result, name)?;
                 let payload = convert_result(&result, entry, name, &database)?;
                 if payload.0.len() >= MIN_LEAKED_RESULT_BYTES {
@@ -157,8 +159,9 @@ impl Application {
                 self.translator.translate_stack(&self.bundle.source_map, stack)
             })
         });
-        self.buffer = database.into_buffer();
-        self.buffer.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        self.buffers = database.into_buffers();
+        self.buffers.arguments.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        self.buffers.result.shrink_to(MAX_KEPT_BUFFER_BYTES);
         result
     }
 }
@@ -185,17 +188,14 @@ fn convert_result(
         Entry::Publish => {
             convert_result(result, Entry::Handler { returns: None, may_write: false }, name, database)
         }
-        Entry::Handler { returns, .. } => database.use_buffer(|buffer| {
-            match result.get_kind() {
-                Kind::Undefined => buffer.extend_from_slice(&Payload::NULL.0),
-                _ => encode_value(result, "result", buffer)?,
-            }
+        Entry::Handler { returns, .. } => {
+            let bytes = database.encode_result(result)?;
             match returns {
-                Some(returns) => check_payload(returns, buffer, Dialect::Native)
-                    .map_err(|error| Failure::from_invalid_value(error.in_field("result"))),
-                None => Ok(Payload::copy_from_slice(buffer)),
+                Some(returns) => check_payload(returns, &bytes, Dialect::Native)
+                    .map_err(|error| Failure::from_invalid_value(error.in_field(RESULT_NAME))),
+                None => Ok(Payload::copy_from_slice(&bytes)),
             }
-        }),
+        }
     }
 }
 

@@ -6,9 +6,10 @@ use curlew_types::{Catalog, Name, TableId, TaskId};
 use rustc_hash::FxHashMap;
 
 use crate::call::Native;
-use crate::decode::{Decoder, DecoderBuilder, ObjectDecoder};
+use crate::decode::{Decoder, DecoderBuilder};
 use crate::engine::{Kind, Pinned, Scope, Thrown, Value};
 use crate::options::OPTION_NAMES;
+use crate::rows::RowConverter;
 
 /// The export whose handler runs the tables' `publish` functions. `sdk/server/src/link.ts` adds it.
 pub(crate) const PUBLISH_EXPORT: &str = "(publish)";
@@ -63,8 +64,7 @@ pub(crate) enum Declaration {
 
 pub(crate) struct TableBinding {
     pub(crate) id: TableId,
-    /// It has a field for each live column.
-    pub(crate) row_decoder: ObjectDecoder,
+    pub(crate) converter: RowConverter,
 }
 
 /// The functions of a procedure, task or room.
@@ -103,11 +103,10 @@ impl Bindings {
         let mut decoders = DecoderBuilder::new(scope);
         OPTION_NAMES.iter().try_for_each(|name| scope.pin_atom(name).map(drop))?;
         for table in catalog.tables() {
-            let row_decoder = decoders
-                .build_object_decoder(table.columns().map(|column| (&column.name, &column.value_type)))?;
+            let converter = RowConverter::new(&mut decoders, table)?;
             bind_export(
                 &table.name,
-                Some(Declaration::Table(TableBinding { id: table.id, row_decoder })),
+                Some(Declaration::Table(TableBinding { id: table.id, converter })),
                 Decoder::Untyped,
             )?;
         }

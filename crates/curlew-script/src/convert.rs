@@ -7,17 +7,26 @@ use curlew_types::msgpack::{self, MAX_SAFE_INTEGER, PendingHeader};
 use crate::engine::{Kind, Scope, Thrown, Value};
 use crate::failure::Failure;
 
+/// The root of the paths in errors about a handler's result.
+pub(crate) const RESULT_NAME: &str = "result";
 /// The most characters of a property name that an error's path quotes.
 const MAX_PATH_NAME_CHARS: usize = 64;
 
 /// Appends `value` to `output`. An error's path starts with `root_name`.
 pub(crate) fn encode_value(value: &Value<'_>, root_name: &str, output: &mut Vec<u8>) -> Result<(), Failure> {
-    encode_nested(value, 0, output).map_err(|error| match *error {
+    encode_at_depth(value, root_name, 0, output)
+}
+
+/// Like [`encode_value`], for a value that is nested in `depth` arrays and objects.
+pub(crate) fn encode_at_depth(
+    value: &Value<'_>,
+    root_name: &str,
+    depth: usize,
+    output: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    encode_nested(value, depth, output).map_err(|error| match *error {
         EncodeError::Thrown => Failure::Thrown,
-        EncodeError::TooLarge => Failure::from_limit(
-            SystemCode::LimitExceeded,
-            format!("{root_name} is larger than the limit of {MAX_OUTPUT_BYTES_PER_CALL} bytes"),
-        ),
+        EncodeError::TooLarge => create_size_error(root_name),
         EncodeError::TooDeep => Failure::from_invalid_value(format!(
             "{root_name} has a cycle, or is nested more than {MAX_NESTING_DEPTH} levels deep"
         )),
@@ -25,6 +34,11 @@ pub(crate) fn encode_value(value: &Value<'_>, root_name: &str, output: &mut Vec<
             Failure::from_invalid_value(format!("{root_name}{path}: {given} cannot be stored or sent"))
         }
     })
+}
+
+pub(crate) fn create_size_error(root_name: &str) -> Failure {
+    let message = format!("{root_name} is larger than the limit of {MAX_OUTPUT_BYTES_PER_CALL} bytes");
+    Failure::from_limit(SystemCode::LimitExceeded, message)
 }
 
 /// It is returned in a box, so that a result fits a register.
@@ -89,7 +103,8 @@ fn encode_nested(value: &Value<'_>, depth: usize, output: &mut Vec<u8>) -> Resul
 }
 
 /// Returns `number` as an integer if that loses nothing. Negative zero stays a float.
-fn convert_to_integer(number: f64) -> Option<i64> {
+#[inline]
+pub(crate) fn convert_to_integer(number: f64) -> Option<i64> {
     let integer = number as i64;
     let is_exact = (integer as f64).to_bits() == number.to_bits();
     (is_exact && integer.unsigned_abs() <= MAX_SAFE_INTEGER.unsigned_abs()).then_some(integer)

@@ -6,17 +6,21 @@
 use std::cell::{Cell, RefCell, RefMut};
 
 use curlew_state::{ScanOptions, Transaction};
-use curlew_types::{Catalog, CronSchedule, Payload};
+use curlew_types::{Catalog, CronSchedule, Payload, TableSchema, msgpack};
 
 use crate::bindings::{Bindings, Declaration, TableBinding};
-use crate::convert::{create_object, encode_value, read_text};
+use crate::convert::{RESULT_NAME, create_object, encode_value, read_text};
 use crate::decode::decode_value;
-use crate::engine::{Arguments, Kind, Scope, Thrown, Value};
+use crate::engine::{Arguments, Kind, ResultUse, Scope, Thrown, Value};
 use crate::failure::Failure;
 use crate::options::{parse_scan_options, parse_schedule_options};
 
-/// What reading one row counts as against the time limit, besides its bytes.
-const WORK_PER_ROW: usize = 256;
+/// The buffers that an application keeps between calls, all empty.
+#[derive(Default)]
+pub(crate) struct Buffers {
+    pub(crate) arguments: Vec<u8>,
+    pub(crate) result: Vec<u8>,
+}
 
 /// A transaction, as the running function may use it.
 pub(crate) struct Database<'d, 't> {
@@ -25,6 +29,9 @@ pub(crate) struct Database<'d, 't> {
     bindings: &'d Bindings,
     may_write: bool,
     buffer: Cell<Vec<u8>>,
+    result_buffer: RefCell<Vec<u8>>,
+    /// It is set once the handler's last call has encoded its rows into `result_buffer`, in place of returning them.
+    returned_rows: Cell<Option<Result<(), Failure>>>,
 }
 
 /// Appends `value`, or `omitted` if it is `undefined`. Returns the new length of `output`.
@@ -51,23 +58,38 @@ impl<'d, 't> Database<'d, 't> {
         catalog: &'d Catalog,
         bindings: &'d Bindings,
         may_write: bool,
-        buffer: Vec<u8>,
+        buffers: Buffers,
     ) -> Self {
         Self {
             transaction: RefCell::new(transaction),
             catalog,
             bindings,
             may_write,
-            buffer: Cell::new(buffer),
+            buffer: Cell::new(buffers.arguments),
+            result_buffer: RefCell::new(buffers.result),
+            returned_rows: Cell::new(None),
         }
     }
 
-    pub(crate) fn into_buffer(self) -> Vec<u8> {
-        self.buffer.into_inner()
+    pub(crate) fn into_buffers(self) -> Buffers {
+        let mut result = self.result_buffer.into_inner();
+        result.clear();
+        Buffers { arguments: self.buffer.into_inner(), result }
+    }
+
+    /// Returns the encoded result of a function that has returned `value`.
+    pub(crate) fn encode_result(&self, value: &Value<'_>) -> Result<RefMut<'_, Vec<u8>>, Failure> {
+        // A getter of `value` may call `ctx`, but never as the handler's last call, which alone uses this buffer.
+        let mut output = self.result_buffer.borrow_mut();
+        match self.returned_rows.take() {
+            Some(outcome) => outcome?,
+            None => _ = encode_optional(value, RESULT_NAME, &Payload::NULL.0, &mut output)?,
+        }
+        Ok(output)
     }
 
     /// Lends an empty buffer to `run`. A reentrant call gets a new one.
-    pub(crate) fn use_buffer<T>(&self, run: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    fn use_buffer<T>(&self, run: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         let mut buffer = self.buffer.take();
         let result = run(&mut buffer);
         buffer.clear();
@@ -99,15 +121,39 @@ impl<'d, 't> Database<'d, 't> {
         }
     }
 
-    fn decode_row<'s>(
+    fn get_schema(&self, table: &TableBinding) -> &TableSchema {
+        self.catalog.get_table_by_id(table.id).expect("bindings are made from this catalog")
+    }
+
+    /// Returns the result of a function of `ctx.db`. It creates that only if the application's code can read it.
+    #[inline(always)]
+    fn create_result<'s>(
         &self,
         scope: Scope<'s>,
+        arguments: Arguments<'s>,
+        decode: impl FnOnce() -> Result<Value<'s>, Thrown>,
+        encode: impl FnOnce(&mut Vec<u8>) -> Result<(), Failure>,
+    ) -> Result<Value<'s>, Failure> {
+        match arguments.result_use {
+            ResultUse::Read => return Ok(decode()?),
+            ResultUse::Dropped => {}
+            // A failure waits until the handler has returned, which must not be able to catch it.
+            ResultUse::Returned => self.returned_rows.set(Some(encode(&mut self.result_buffer.borrow_mut()))),
+        }
+        Ok(scope.create_undefined())
+    }
+
+    fn create_row_result<'s>(
+        &self,
+        scope: Scope<'s>,
+        arguments: Arguments<'s>,
         table: &TableBinding,
         row: &[u8],
-    ) -> Result<Value<'s>, Thrown> {
-        scope.charge_work(WORK_PER_ROW + row.len())?;
-        let schema = self.catalog.get_table_by_id(table.id).expect("bindings are made from this catalog");
-        table.row_decoder.decode_fields(scope, schema.read_fields(row).map(|(_, value)| value))
+    ) -> Result<Value<'s>, Failure> {
+        let decode = || table.converter.decode_row(scope, self.get_schema(table), row);
+        let encode =
+            |output: &mut _| table.converter.encode_row(scope, self.get_schema(table), row, 0, output);
+        self.create_result(scope, arguments, decode, encode)
     }
 
     pub(crate) fn get_row<'s>(
@@ -119,9 +165,8 @@ impl<'d, 't> Database<'d, 't> {
         self.use_buffer(|key| {
             encode_value(&arguments.get(1), "key", key)?;
             let mut transaction = self.transaction.borrow_mut();
-            Ok(transaction
-                .get(table.id, key)?
-                .map_or(Ok(scope.create_null()), |row| self.decode_row(scope, table, row))?)
+            let row = transaction.get(table.id, key)?;
+            row.map_or(Ok(scope.create_null()), |row| self.create_row_result(scope, arguments, table, row))
         })
     }
 
@@ -143,11 +188,15 @@ impl<'d, 't> Database<'d, 't> {
         arguments: Arguments<'s>,
     ) -> Result<Value<'s>, Failure> {
         self.read_range(arguments, |transaction, table, options| {
-            let rows = transaction
-                .scan(table.id, options)?
-                .into_iter()
-                .map(|row| self.decode_row(scope, table, row));
-            Ok(scope.create_array(rows.collect::<Result<_, _>>()?)?)
+            let (rows, schema) = (transaction.scan(table.id, options)?, self.get_schema(table));
+            let decode = || {
+                let objects = rows.iter().map(|row| table.converter.decode_row(scope, schema, row));
+                scope.create_array(objects.collect::<Result<_, _>>()?)
+            };
+            self.create_result(scope, arguments, decode, |output| {
+                msgpack::write_array_len(output, rows.len() as u32);
+                rows.iter().try_for_each(|row| table.converter.encode_row(scope, schema, row, 1, output))
+            })
         })
     }
 
@@ -176,7 +225,7 @@ impl<'d, 't> Database<'d, 't> {
             } else {
                 transaction.insert(table.id, object)
             };
-            Ok(self.decode_row(scope, table, row?)?)
+            self.create_row_result(scope, arguments, table, row?)
         })
     }
 
@@ -191,7 +240,12 @@ impl<'d, 't> Database<'d, 't> {
             let key_length = buffer.len();
             encode_value(&arguments.get(2), "patch", buffer)?;
             let (key, patch) = buffer.split_at(key_length);
-            Ok(self.decode_row(scope, table, self.borrow_writable()?.update(table.id, key, patch)?)?)
+            self.create_row_result(
+                scope,
+                arguments,
+                table,
+                self.borrow_writable()?.update(table.id, key, patch)?,
+            )
         })
     }
 

@@ -21,6 +21,7 @@ mod failure;
 mod host;
 mod interpreter;
 mod options;
+mod rows;
 mod source_map;
 mod test_file;
 mod web;

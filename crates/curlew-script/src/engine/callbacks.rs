@@ -23,22 +23,45 @@ pub(crate) trait Natives {
     ) -> Result<Value<'s>, Thrown>;
 }
 
+/// What becomes of the result of a native function.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ResultUse {
+    /// The application's code may read it.
+    Read,
+    /// It is dropped at once.
+    Dropped,
+    /// It becomes the result of [`Value::call_handler`], and no code runs before that returns.
+    Returned,
+}
+
 /// The arguments of a native function.
 #[derive(Clone, Copy)]
 pub(crate) struct Arguments<'s> {
     scope: Scope<'s>,
     values: &'s [qjs::JSValue],
+    pub(crate) result_use: ResultUse,
 }
 
 impl<'s> Arguments<'s> {
     /// # Safety
     /// The parameters must be those of a running call from `context`.
-    unsafe fn from_call(context: *mut qjs::JSContext, count: c_int, values: *const qjs::JSValue) -> Self {
+    unsafe fn from_call(
+        context: *mut qjs::JSContext,
+        count: c_int,
+        values: *const qjs::JSValue,
+        magic: c_int,
+    ) -> Self {
+        let result_use = match magic & !c_int::from(u16::MAX) {
+            qjs::JS_CALL_FLAG_RESULT_UNUSED => ResultUse::Dropped,
+            qjs::JS_CALL_FLAG_RESULT_RETURNED => ResultUse::Returned,
+            _ => ResultUse::Read,
+        };
         // SAFETY: the context's opaque pointer is its engine, and the caller keeps the values alive.
         unsafe {
             let scope = Scope::new(&*qjs::JS_GetContextOpaque(context).cast::<Engine>());
             Self {
                 scope,
+                result_use,
                 values: if count == 0 { &[] } else { std::slice::from_raw_parts(values, count as usize) },
             }
         }
@@ -171,17 +194,17 @@ pub(super) unsafe extern "C" fn dispatch_native(
     _this: qjs::JSValue,
     count: c_int,
     values: *mut qjs::JSValue,
-    id: c_int,
+    magic: c_int,
     _opaque: *mut c_void,
 ) -> qjs::JSValue {
     // SAFETY: these are the parameters of this call.
-    let arguments = unsafe { Arguments::from_call(context, count, values) };
+    let arguments = unsafe { Arguments::from_call(context, count, values, magic) };
     let scope = arguments.scope;
     let natives = scope.engine.natives.get().expect("code runs only inside `Runtime::enter`");
     // SAFETY: the engine calls this function, and `Runtime::enter` borrows the natives for as long as they are set.
     unsafe {
         scope.engine.call_host(|| {
-            let result = natives.as_ref().call_native(scope, id as usize, arguments);
+            let result = natives.as_ref().call_native(scope, usize::from(magic as u16), arguments);
             result.map_or(qjs::JS_EXCEPTION, Value::into_raw)
         })
     }

@@ -22,7 +22,7 @@ mod timer;
 mod value;
 
 pub(crate) use budget::Limit;
-pub(crate) use callbacks::{Arguments, Natives};
+pub(crate) use callbacks::{Arguments, Natives, ResultUse};
 pub(crate) use object::Template;
 pub(crate) use runtime::{Atom, Pinned, Runtime, Scope};
 pub use signals::set_crash_handler;

@@ -329,6 +329,16 @@ impl<'s> Value<'s> {
         }
     }
 
+    /// Like [`Self::call`], and tells a native function if its result becomes the result of this call.
+    pub(crate) fn call_handler(&self, arguments: [&Self; 2]) -> Result<Self, Thrown> {
+        let mut arguments = arguments.map(|argument| argument.raw);
+        let arguments = arguments.as_mut_ptr();
+        // SAFETY: as in `call`.
+        unsafe {
+            Self::from_call(self.scope, || qjs::JS_CallHandler(self.get_context(), self.raw, 2, arguments))
+        }
+    }
+
     /// Makes this value the pending exception.
     pub(crate) fn throw(self) -> Thrown {
         let this = ManuallyDrop::new(self);

@@ -8,6 +8,7 @@ mod errors;
 mod fixture;
 mod isolation;
 mod limits;
+mod result_use;
 mod schema;
 mod values;
 mod web;
