@@ -92,12 +92,48 @@ Four ways to restore, alternating every 200 calls in the same cluster, in µs (a
 
 Nearly all pages are unchanged, so comparing looked certain to win by writing nothing. It lost, in a loop too.
 
+## Patching the engine for speed
+
+Once [the engine was patched](engine-patches.md) anyway, two of the rejected ideas had cheap, exact forms. In prototype figures, the heap
+reset cost the executor 0.8 µs of a transfer and 2.7 to 3.6 µs of a dispatch write, and converting rows 0.8 to 1.0 and 2.0 to 2.5 µs.
+
+10. **The snapshot's values are immortal.** Nearly every restored page was written only by a reference count that went up and down again.
+    Before the snapshot each count is set to 2^30, and the engine's hot paths leave such a count alone. Any path that was not patched
+    still changes it, which is harmless: it stays far from zero, and its page is restored as before. Isolation therefore does not
+    depend on this change. By `strace`, `getJob` restores 3 pages in place of 9, and a transfer 4 in place of 11.
+11. **`-fno-semantic-interposition`**, so that GCC inlines the engine's public functions. It looked certain, because `JS_FreeValueRT` and
+    `js_malloc_rt` were high in the profile. It gained nothing, and was not kept. `cc` already passes `-O3`.
+12. **The engine tells a native function what becomes of its result.** If the next instruction drops it, `ctx.db` builds no object. If the call
+    ends a chain of tail calls from the handler, the stored bytes go straight into the result. No code can run in between, so nothing
+    can tell. The bytes are the same too: a whole float becomes an integer, and nested values and tables with numeric column names still
+    pass through objects. A first design inspected the stack frames instead of passing a flag. It was wrong, because the engine calls
+    a proxy's getters without a frame.
+
+`cargo run --release -p curlew-script --example measure_calls`, without LTO, on the same machine at a load average of about 110. All four
+builds shared one core in each of three runs, and the times are medians of thread CPU time. **Compare figures at the same position.** Sharing
+a core on that machine makes each about 1.7 times that of the best undisturbed run. They include the transaction, but no commit.
+
+| µs per call | Before | Change 10 | And change 11 | And change 12 |
+|---|---|---|---|---|
+| `getJob` | 3.2 / 3.7 / 3.7 | 2.8 / 3.1 / 3.0 | 2.8 / 3.2 / 3.1 | 2.1 / 2.4 / 2.4 |
+| `listOpenJobs`, 20 rows | 31.7 / 32.4 / 28.5 | 30.0 / 30.7 / 26.8 | 29.4 / 30.8 / 26.8 | 16.9 / 17.4 / 15.3 |
+| `acceptJob` | 23.8 / 23.4 / 20.8 | 20.5 / 20.8 / 18.8 | 20.7 / 20.6 / 18.5 | 20.6 / 20.8 / 18.5 |
+| `updateLocation` | 12.3 / 12.4 / 10.6 | 9.5 / 9.5 / 8.6 | 9.6 / 9.5 / 8.6 | 9.0 / 9.0 / 8.2 |
+| Transfer | 7.1 / 6.5 / 7.3 | 6.6 / 6.1 / 6.5 | 6.5 / 6.0 / 6.5 | 6.2 / 5.8 / 6.2 |
+| Empty handler | 1.4 / 1.2 / 1.5 | 1.2 / 1.1 / 1.3 | 1.2 / 1.1 / 1.3 | 1.2 / 1.1 / 1.3 |
+| Rejection | 8.1 / 8.0 / 4.4 | 6.0 / 5.9 / 3.3 | 6.0 / 5.8 / 3.3 | 6.0 / 5.9 / 3.3 |
+| Nested objects, read and returned | 21.8 / 13.1 / 13.9 | 19.6 / 12.2 / 13.1 | 19.6 / 11.8 / 13.2 | 20.1 / 11.9 / 13.5 |
+| Scan of 1,000 rows | 804.3 / 456.6 / 460.4 | 806.1 / 431.9 / 439.2 | 798.4 / 447.7 / 456.6 | 295.0 / 138.2 / 139.5 |
+| Write, 300 procedures | 10.6 / 15.6 / 12.2 | 9.1 / 12.9 / 11.2 | 9.4 / 13.3 / 11.3 | 8.5 / 13.2 / 10.6 |
+| Rejection, 300 procedures | 10.7 / 6.3 / 7.9 | 6.6 / 4.1 / 4.7 | 6.9 / 4.0 / 4.9 | 6.9 / 4.0 / 4.9 |
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| Lazy rows, and returning unchanged rows without conversion | It would save at most 0.3 µs a row, and a list of 20 is already at half its budget. An exotic object differs from a plain one in ways that applications can see. |
+| Lazy rows | An exotic object differs from a plain one in ways that applications can see. Change 12 gets the gain where a handler returns rows unread. |
+| Keeping the shapes of object literals from the parser on, with a fast path for their fields | It was tried after change 12. In three paired runs `acceptJob` took 21.2 / 21.3 / 20.5 µs without it and 19.7 / 20.2 / 19.5 with it, but calls of builtins and rejections took 2 to 10% longer. That did not justify a patch to the parser that leaks on purpose. |
 | Checking the heap once for many calls | Unsound: one call can set a variable, and the next read and clear it. |
 | A checksum of each page instead of a copy | It makes isolation probabilistic. |
 | Skipping the reset of handlers that are proved not to write | The proof must cover getters, coercions and every builtin, and run on the node. It would save 1 to 2 µs warm and 4 to 6 µs cold. |
-| A write barrier inside the engine | It is the only way to reach the 2 cache lines, and needs a fork of the engine. |
+| A write barrier inside the engine | It is the only way to reach the 2 cache lines, and would touch every store in the engine. After change 10 a simple call restores 3 or 4 pages. |
