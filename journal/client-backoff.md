@@ -46,7 +46,9 @@ second. A burst fails calls once its excess takes over 5 s to drain, as the 1 s 
 
 One TypeScript client also loaded three real nodes of a debug build, on a busy machine, with 1,000 mutations of about 20 ms each. With four in
 flight, which the gateway never refuses, two runs took 17.8 and 24.8 s. With all 1,000 pipelined, the alternating runs took 17.1 and 25.1 s,
-sent 3,424 and 2,816 frames, and failed no call.
+sent 3,424 and 2,816 frames, and failed no call. With 10,000 mutations of under 1 ms, the connection was never idle, but pipelining all of
+them took 9.1 to 16.6 s against 5.3 to 8.8 s with 64 in flight. The client used 5 to 9 s of CPU time against 1 to 2 s. The likely cause, which
+was not profiled, is that it walks its 1,023 unanswered requests after each reply, as it did before this change.
 
 ## What failed
 
