@@ -3,7 +3,7 @@
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import type { Page } from "playwright-core";
+import type { Page, Request } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { doubleClick, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import {
@@ -207,6 +207,33 @@ test("a mutation commits once after a lost response, a refused retry, a reload a
   await page.getByRole("button", { name: "counters" }).click();
   await pollTexts(page, "tbody td").toEqual(["double", "1", "lost", "1", "old", "1"]);
   expect(problems).toEqual([]);
+});
+
+test("the stored count shows one commit for a repeated run of one intent", async () => {
+  const { page, callProcedure } = await openConsole(1);
+  const runButton = page.getByRole("button", { name: "Run mutation" });
+  const enterCall = async (name: string) => {
+    await page.getByRole("link", { name: "Procedures" }).click();
+    await page.getByLabel("Procedure").selectOption("increment");
+    await page.getByLabel("Arguments").fill(JSON.stringify({ name }));
+  };
+  const waitForSuccess = () => pollTexts(page, "#result .badge").toEqual(["ok"]);
+  await enterCall("double");
+  await doubleClick(runButton, waitForSuccess);
+  await waitForSuccess();
+
+  await enterCall("lost");
+  await dropNextResponse(page, "increment");
+  const isIncrement = (request: Request) => request.url().endsWith("/increment");
+  await Promise.all([page.waitForEvent("requestfailed", isIncrement), runButton.click()]);
+  await page.getByRole("link", { name: "Tables" }).click();
+  await page.getByRole("button", { name: "counters" }).waitFor();
+  await enterCall("lost");
+  await runButton.click();
+  await waitForSuccess();
+
+  const getCount = async (name: string) => Number(await callProcedure("getCount", { name }));
+  expect({ double: await getCount("double"), lost: await getCount("lost") }).toEqual({ double: 1, lost: 1 });
 });
 
 test("a double click on Retry retries one task, and a lost cancellation spares the key's next task", async () => {

@@ -1,6 +1,6 @@
 // Appends the shelves of a live list's rows to the page, for each snapshot.
 
-import { CurlewClient, LiveList } from "@curlew/client";
+import { CurlewClient, LiveList } from "../../../../src/index.ts";
 
 const { urls, token } = await (await fetch("/config.json?subject=ann&role=writer")).json();
 const list = new LiveList<{ id: string; part: string; shelf: number }>(new CurlewClient({ urls, token }), {
