@@ -4,7 +4,7 @@ use curlew_client::{EndpointsError, HttpError};
 use curlew_launcher::LaunchError;
 use curlew_types::CallError;
 
-/// Why a run or the demo's simulation ended without a result.
+/// Why a run ended without a result.
 #[derive(Debug, thiserror::Error)]
 pub enum BenchError {
     /// The options contradict each other, or pass a limit.

@@ -1,4 +1,4 @@
-//! The load generator and history checker behind `curlew-bench`, the fault tests and `curlew demo`.
+//! The load generator and history checker behind `curlew-bench` and the fault tests.
 //!
 //! [`run_on_cluster`] runs a [`Workload`] on a local cluster while a closure injects faults, and returns a
 //! [`Summary`] with the violations. Underneath, workers drive the clients and record a
@@ -16,7 +16,6 @@ mod clock;
 mod closed_loop;
 mod cluster;
 mod dataset;
-pub mod demo;
 mod error;
 mod fan_out;
 mod fault_cost;

@@ -1,23 +1,19 @@
 //! The workload's data as a pure function of the seed, so that no process has to store the seeded rows.
 
-mod text;
-
 use std::ops::Range;
 
+use curlew_dispatch::{ZoneArea, generate_driver_name};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::app::{Degrees, DriverId, DriverRow, JobId, JobPhase, JobRow, Location, Order, ZoneId, ZoneRow};
+use crate::app::{DriverId, DriverRow, JobId, JobPhase, JobRow, Location, Order, ZoneId, ZoneRow};
 
 const MAX_ZONES_PER_CITY: u32 = 40;
 const MIN_ZONES_PER_DASHBOARD: u32 = 4;
 const CITY_ZIPF_EXPONENT: f64 = 1.0;
 const ZONE_ZIPF_EXPONENT: f64 = 0.8;
-const ZONES_PER_GRID_ROW: u32 = 3;
-const ZONE_HEIGHT_DEGREES: f64 = 0.016;
-const ZONE_WIDTH_DEGREES: f64 = 0.024;
 /// The share of jobs that are raced just as they time out, and also the share that are abandoned.
 pub(crate) const TIMEOUT_SHARE: f64 = 0.05;
 /// With one mean lifetime, how long after its planned next step a job's timeout is due.
@@ -148,7 +144,7 @@ impl Dataset {
     }
 
     pub(crate) fn get_city(&self, zone: ZoneId) -> usize {
-        (zone / self.zones_per_city) as usize
+        self.get_area(zone).get_city() as usize
     }
 
     /// Returns the ids of the seeded live jobs. New jobs' ids follow them.
@@ -189,25 +185,12 @@ impl Dataset {
         (first..first + zone_count).map(|zone| city_start + zone % self.zones_per_city).collect()
     }
 
-    /// Returns the point that is `north` and `east` zone sizes away from the center of `zone`.
-    fn locate_point(&self, zone: ZoneId, north: f64, east: f64) -> (Degrees, Degrees) {
-        let (city, index) = (self.get_city(zone), zone % self.zones_per_city);
-        let row = f64::from(index / ZONES_PER_GRID_ROW) + north;
-        let column = f64::from(index % ZONES_PER_GRID_ROW) + east;
-        let lat = 48.0 - (city % 30) as f64 + row * ZONE_HEIGHT_DEGREES;
-        let lng = 11.0 + (city / 30 % 160) as f64 + column * ZONE_WIDTH_DEGREES;
-        let round = |degrees: f64| Degrees((degrees * 1e6).round() / 1e6);
-        (round(lat), round(lng))
-    }
-
-    pub(crate) fn sample_point(&self, rng: &mut SmallRng, zone: ZoneId) -> (Degrees, Degrees) {
-        self.locate_point(zone, rng.random_range(-0.5..0.5), rng.random_range(-0.5..0.5))
+    fn get_area(&self, id: ZoneId) -> ZoneArea {
+        ZoneArea { id, zones_per_city: self.zones_per_city }
     }
 
     pub(crate) fn build_zone_row(&self, id: ZoneId) -> ZoneRow {
-        let name = text::generate_name(&mut self.create_rng(Stream::Zone, id.into()));
-        let (lat, lng) = self.locate_point(id, 0.0, 0.0);
-        ZoneRow { id, city: self.get_city(id) as u32, name, lat, lng }
+        self.get_area(id).generate_row(&mut self.create_rng(Stream::Zone, id.into()))
     }
 
     pub(crate) fn get_driver_zone(&self, driver: DriverId) -> ZoneId {
@@ -228,7 +211,7 @@ impl Dataset {
 
     pub(crate) fn build_location(&self, driver: DriverId, sampled_at_ms: u64) -> Location {
         let mut rng = self.create_rng(Stream::Location, sampled_at_ms ^ u64::from(driver.0) << 41);
-        let (lat, lng) = self.sample_point(&mut rng, self.get_driver_zone(driver));
+        let (lat, lng) = self.get_area(self.get_driver_zone(driver)).sample_point(&mut rng);
         let (heading_degrees, speed_kph) = (rng.random_range(0..360), rng.random_range(0..60));
         Location { lat, lng, heading_degrees, speed_kph, sampled_at_ms }
     }
@@ -239,7 +222,7 @@ impl Dataset {
         let location = self.build_location(id, state.sampled_at_ms);
         DriverRow {
             id,
-            name: format!("{} {}", text::generate_name(&mut rng), text::generate_name(&mut rng)),
+            name: generate_driver_name(&mut rng),
             zone,
             revision: state.revision,
             lat: location.lat,
@@ -255,10 +238,7 @@ impl Dataset {
     }
 
     pub(crate) fn build_order(&self, id: JobId, zone: ZoneId, timeout_ms: u32) -> Order {
-        let mut rng = self.create_rng(Stream::Order, id.into());
-        let (lat, lng) = self.sample_point(&mut rng, zone);
-        let (address, note) = (text::generate_address(&mut rng), text::generate_note(&mut rng));
-        Order { id, zone, address, note, lat, lng, fee_cents: rng.random_range(350..4_000), timeout_ms }
+        self.get_area(zone).generate_order(&mut self.create_rng(Stream::Order, id.into()), id, timeout_ms)
     }
 
     pub(crate) fn build_job_row(&self, id: JobId, state: &JobState) -> JobRow {

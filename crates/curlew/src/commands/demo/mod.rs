@@ -1,5 +1,6 @@
 //! `curlew demo`: five nodes, the dispatch example, simulated couriers and a live dashboard.
 
+mod couriers;
 mod dashboard;
 
 use std::time::Duration;
@@ -31,7 +32,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let cluster = &supervisor.cluster;
 
     let app_directory = cluster.directory().join("dispatch");
-    curlew_bench::app::write_sources(&app_directory).context("cannot write the example's source files")?;
+    curlew_dispatch::write_files(&app_directory, curlew_dispatch::SOURCES)
+        .context("cannot write the example's source files")?;
     cluster.deploy(&app_directory)?;
     let (urls, secret) = (cluster.urls(), read_secret(cluster.secret_file())?);
     let dashboard = Dashboard::build(&cluster.directory().join("dashboard"), urls.clone(), &secret)?;
@@ -41,7 +43,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     print_result(dashboard_url)?;
     let work = async {
         tokio::select! {
-            result = curlew_bench::demo::run_couriers(&urls, &secret) => match result? {},
+            result = couriers::run_couriers(&urls, &secret) => match result? {},
             never = serve_pages(listener, |uri| dashboard.get_resource(uri)) => match never {},
         }
     };

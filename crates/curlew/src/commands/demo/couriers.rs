@@ -4,8 +4,13 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use curlew_client::Client;
-use curlew_gateway::token::read_unix_time_ms;
+use anyhow::Context;
+use curlew_client::{Client, ClientOptions, CoreConfig, Endpoints, TokenSource};
+use curlew_dispatch::{
+    Degrees, DriverId, DriverRow, JobRow, Location, Rows, ZoneArea, ZoneId, encode_arguments,
+    generate_driver_name,
+};
+use curlew_gateway::token::{TokenKey, read_unix_time_ms};
 use curlew_types::{ADMIN_ROLE, ClusterSecret, Payload, SystemCode};
 use futures_util::future::join_all;
 use rand::rngs::SmallRng;
@@ -14,12 +19,8 @@ use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::app::{Degrees, DriverId, DriverRow, JobRow, Location, Rows, ZoneId, encode_arguments};
-use crate::cluster::require_success;
-use crate::{BenchError, ClusterAccess, Dataset, DatasetSpec};
-
 /// The city's zones have the ids from 0 up to this.
-pub const ZONE_COUNT: u32 = 6;
+const ZONE_COUNT: u32 = 6;
 const COURIERS_PER_ZONE: u32 = 7;
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Far faster than real traffic, so that a delivery takes seconds.
@@ -31,41 +32,58 @@ const MEAN_ORDER_INTERVAL_MS: u64 = 450;
 const OPEN_TIMEOUTS_MS: Range<u32> = 8_000..30_000;
 const DELIVERY_TIMEOUT_MS: u32 = 40_000;
 const RETENTION_MS: u64 = 10 * 60_000;
+/// Long enough for a call to outlast an outage.
+const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+const TOKEN_TTL: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 /// Seeds the city, unless it exists, and simulates it until the future is dropped.
 ///
 /// The dispatch application must be deployed at `urls`. The simulation carries on through any outage.
-pub async fn run_couriers(urls: &[String], secret: &ClusterSecret) -> Result<Infallible, BenchError> {
-    let access = ClusterAccess::new(urls, secret)?;
-    let now_ms = read_unix_time_ms();
-    let dataset = Dataset::new(DatasetSpec {
-        seed: 1,
-        driver_count: ZONE_COUNT * COURIERS_PER_ZONE,
-        dashboard_count: ZONE_COUNT,
-        finished_job_count: 0,
-        live_job_count: 0,
-        lifetime_ms: 0,
-        seeded_at_ms: now_ms,
-        live_origin_ms: now_ms,
-        has_timer_burst: false,
-    });
+pub async fn run_couriers(urls: &[String], secret: &ClusterSecret) -> anyhow::Result<Infallible> {
+    let (endpoints, token_key) = (Endpoints::parse(urls)?, TokenKey::new(secret));
+    let connect_client = |subject: &str, role: &str| {
+        let token = token_key.mint(subject, &[role.to_owned()], read_unix_time_ms(), TOKEN_TTL);
+        let token = TokenSource::Fixed(token.expect("the demo's subjects and roles are within the limits"));
+        let core = CoreConfig { call_timeout: CALL_TIMEOUT, ..CoreConfig::default() };
+        Client::new(endpoints.clone(), ClientOptions { token, core, ..ClientOptions::default() })
+    };
+    let drivers = seed_city(&connect_client("demo", ADMIN_ROLE)).await?;
     let couriers =
-        seed_city(&access, &dataset).await?.into_iter().map(|row| Courier::new(&access, &dataset, row));
-    let dispatcher = access.connect_client("order-desk", "dispatcher");
-    let (never, _) =
-        tokio::join!(create_orders(&dispatcher, &dataset), join_all(couriers.map(Courier::run_shift)));
+        drivers.into_iter().map(|row| Courier::new(connect_client(&row.id.to_string(), "driver"), row));
+    let dispatcher = connect_client("order-desk", "dispatcher");
+    let (never, _) = tokio::join!(create_orders(&dispatcher), join_all(couriers.map(Courier::run_shift)));
     Ok(never)
 }
 
-async fn seed_city(access: &ClusterAccess, dataset: &Dataset) -> Result<Vec<DriverRow>, BenchError> {
-    let mut drivers = dataset.build_seeded_driver_rows(0..dataset.spec.driver_count);
-    let mut rng = SmallRng::seed_from_u64(dataset.spec.seed);
-    for driver in &mut drivers {
-        driver.zone = driver.id.0 % ZONE_COUNT;
-        (driver.lat, driver.lng) = dataset.sample_point(&mut rng, driver.zone);
+fn get_area(id: ZoneId) -> ZoneArea {
+    ZoneArea { id, zones_per_city: ZONE_COUNT }
+}
+
+fn generate_driver(rng: &mut SmallRng, index: u32) -> DriverRow {
+    let (zone, now_ms) = (index % ZONE_COUNT, read_unix_time_ms());
+    let (lat, lng) = get_area(zone).sample_point(rng);
+    DriverRow {
+        id: DriverId(index),
+        name: generate_driver_name(rng),
+        zone,
+        revision: 1,
+        lat,
+        lng,
+        heading_degrees: 0,
+        speed_kph: 0,
+        sampled_at_ms: now_ms,
+        accepted_count: 0,
+        completed_count: 0,
+        expired_count: 0,
+        updated_at_ms: now_ms,
     }
-    let zones = (0..ZONE_COUNT).map(|id| dataset.build_zone_row(id)).collect();
-    let admin = access.connect_client("demo", ADMIN_ROLE);
+}
+
+async fn seed_city(admin: &Client) -> anyhow::Result<Vec<DriverRow>> {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let zones = (0..ZONE_COUNT).map(|id| get_area(id).generate_row(&mut rng)).collect();
+    let drivers: Vec<_> =
+        (0..ZONE_COUNT * COURIERS_PER_ZONE).map(|index| generate_driver(&mut rng, index)).collect();
     for (name, arguments) in [
         ("seedZones", encode_arguments(&Rows { rows: zones })),
         ("seedDrivers", encode_arguments(&Rows { rows: drivers.clone() })),
@@ -73,29 +91,28 @@ async fn seed_city(access: &ClusterAccess, dataset: &Dataset) -> Result<Vec<Driv
     ] {
         let reply = admin.mutate(name, arguments).await;
         if !reply.result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::DuplicateKey)) {
-            require_success(name, reply)?;
+            reply.result.with_context(|| format!("{name} failed"))?;
         }
     }
     Ok(drivers)
 }
 
-async fn create_orders(dispatcher: &Client, dataset: &Dataset) -> Infallible {
+async fn create_orders(dispatcher: &Client) -> Infallible {
     let mut rng = SmallRng::from_os_rng();
     // Ids count tenths of a second, so that a restarted demo does not repeat recent ones.
     let mut id = (read_unix_time_ms() / 100 % 1_000_000) as u32;
     loop {
         id += 1;
-        let order =
-            dataset.build_order(id, rng.random_range(0..ZONE_COUNT), rng.random_range(OPEN_TIMEOUTS_MS));
+        let (zone, timeout_ms) = (rng.random_range(0..ZONE_COUNT), rng.random_range(OPEN_TIMEOUTS_MS));
+        let order = get_area(zone).generate_order(&mut rng, id, timeout_ms);
         // An order that fails is skipped.
         dispatcher.mutate("createJob", encode_arguments(&order)).await;
         tokio::time::sleep(Duration::from_millis(rng.random_range(0..2 * MEAN_ORDER_INTERVAL_MS))).await;
     }
 }
 
-struct Courier<'a> {
+struct Courier {
     client: Client,
-    dataset: &'a Dataset,
     rng: SmallRng,
     zone: ZoneId,
     position: (Degrees, Degrees),
@@ -107,12 +124,11 @@ fn decode_result<T: DeserializeOwned>(result: Result<Payload, curlew_types::Call
     result.ok()?.to_value().ok()
 }
 
-impl<'a> Courier<'a> {
-    fn new(access: &ClusterAccess, dataset: &'a Dataset, row: DriverRow) -> Self {
-        let DriverRow { id: id @ DriverId(index), zone, lat, lng, .. } = row;
+impl Courier {
+    fn new(client: Client, row: DriverRow) -> Self {
+        let DriverRow { id: DriverId(index), zone, lat, lng, .. } = row;
         Self {
-            client: access.connect_client(&id.to_string(), "driver"),
-            dataset,
+            client,
             rng: SmallRng::seed_from_u64(index.into()),
             zone,
             position: (lat, lng),
@@ -135,7 +151,7 @@ impl<'a> Courier<'a> {
                 // The call is rejected if the job has expired meanwhile, and the courier moves on.
                 self.client.mutate("completeJob", encode_arguments(&json!({"jobId": job.id}))).await;
             } else {
-                self.destination = self.dataset.sample_point(&mut self.rng, self.zone);
+                self.destination = get_area(self.zone).sample_point(&mut self.rng);
             }
         }
     }
