@@ -331,18 +331,23 @@ impl OutcomeAccounting<'_> {
                 calls.push_key(OUTCOMES_TREE, &build_root_key(call.subject, &call.call_id), record);
             }
         }
+        let mut subjects = KeyList::default();
         calls.visit_prefetched(self.trees, |trees, _, root_key, call| {
             let write = write_outcome(trees, config, root_key, call);
-            OutcomeAccounting { trees, total_bytes: self.total_bytes }.add_outcome(
-                root_key,
-                write,
-                call.time_ms,
-            );
+            let mut accounting = OutcomeAccounting { trees, total_bytes: self.total_bytes };
+            let added_bytes = accounting.add_outcome(root_key, write, call.time_ms);
+            if added_bytes != OutcomeBytes::ZERO {
+                subjects.push_key(SUBJECT_BYTES_TREE, get_subject_key(root_key), added_bytes);
+            }
+        });
+        subjects.visit_prefetched(self.trees, |trees, _, subject_key, added_bytes| {
+            OutcomeAccounting { trees, total_bytes: self.total_bytes }.count_bytes(subject_key, *added_bytes);
         });
     }
 
-    /// Counts a stored outcome, schedules its expiry, and frees what its session no longer needs.
-    fn add_outcome(&mut self, root_key: &[u8], write: OutcomeWrite, time_ms: u64) {
+    /// Schedules the expiry of a stored outcome, and frees what its session no longer needs. Returns the bytes
+    /// that the caller must count for its subject.
+    fn add_outcome(&mut self, root_key: &[u8], write: OutcomeWrite, time_ms: u64) -> OutcomeBytes {
         let OutcomeWrite { is_root_new, expires_ms, mut added_bytes, low_mark } = write;
         // An existing root keeps its earlier index entry, which `remove_expired` moves when it is due.
         if is_root_new {
@@ -355,7 +360,7 @@ impl OutcomeAccounting<'_> {
                 number < low_mark || expires_ms <= time_ms
             });
         }
-        self.add_subject_bytes(root_key, added_bytes);
+        added_bytes
     }
 
     /// Removes entries that have expired by `time_ms`, in about `budget` steps.
@@ -459,21 +464,29 @@ impl OutcomeAccounting<'_> {
     }
 
     fn add_subject_bytes(&mut self, root_key: &[u8], added_bytes: OutcomeBytes) {
-        if added_bytes == OutcomeBytes::ZERO {
-            return;
+        if added_bytes != OutcomeBytes::ZERO {
+            self.count_bytes(get_subject_key(root_key), added_bytes);
         }
+    }
+
+    fn count_bytes(&mut self, subject_key: &[u8], added_bytes: OutcomeBytes) {
         let add = |mut bytes: OutcomeBytes| {
             bytes += added_bytes;
             assert!(bytes.small >= 0 && bytes.large >= 0, "only counted bytes are removed");
             bytes
         };
         *self.total_bytes = add(*self.total_bytes);
-        let (_kind, subject): (u8, Option<&str>) = decode_value(root_key);
-        self.trees.update(SUBJECT_BYTES_TREE, &encode_value(&subject), |value| {
+        self.trees.update(SUBJECT_BYTES_TREE, subject_key, |value| {
             let bytes = add(value.map_or(OutcomeBytes::ZERO, decode_value));
             (bytes != OutcomeBytes::ZERO).then(|| encode_value(&bytes)).into()
         });
     }
+}
+
+/// Returns the encoded subject that follows the kind in `root_key`, which is its key in `SUBJECT_BYTES_TREE`.
+fn get_subject_key(root_key: &[u8]) -> &[u8] {
+    let (_, call_id) = split_value::<(u8, Option<&[u8]>)>(root_key);
+    &root_key[1..root_key.len() - call_id.len()]
 }
 
 /// Returns the earliest time at which [`OutcomeAccounting::remove_expired`] has work.
