@@ -43,6 +43,13 @@ nothing to a call or a delivery. A scrape's check has a link of its own, because
 
 `iat` has whole seconds, so logging in again straight after a revocation would fail. Minted tokens also carry `iat_ms`.
 
+A revocation's time is cluster time, which trailed the wall clocks by the delay of the members' latest reports. On a busy machine,
+a token that was minted just before `ctx.revoke` therefore survived it. Each member's clock is now taken from the least delayed of
+its last ten reports, and the median still outvotes one wrong clock. Side by side on a busy machine, `ctx.now` was before the call's
+send time in 91 of 2,384 calls, by up to 5 ms, and then in 1 of 2,282, by 1 ms. Taking the leader's own clock would have let that one clock
+lock subjects out. The least delay and the issuer's clock error remain, so a caller that revokes itself moves the revocation up to
+its own token's issue time, by at most a minute. A later revocation never lowers that time.
+
 ## Rotation
 
 The file is reloaded, since three rolling restarts of large nodes are slow. Further secrets have a prefix because an existing secret

@@ -1,6 +1,10 @@
 //! Estimates cluster time as the median of the reachable voters' wall clocks.
 
+use std::collections::VecDeque;
 use std::time::Duration;
+
+/// How many of a member's reports [`RecentOffsets`] keeps: one second's.
+const RECENT_OFFSET_COUNT: usize = 10;
 
 /// What to add to this process's monotonic time, in milliseconds, to get some wall clock's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +25,25 @@ impl ClockOffset {
     pub(crate) fn to_monotonic(self, time_ms: u64) -> Duration {
         let time_ms = i64::try_from(time_ms).unwrap_or(i64::MAX);
         Duration::from_millis(time_ms.saturating_sub(self.0).max(0) as u64)
+    }
+}
+
+/// The offsets of one member's latest reports.
+#[derive(Default)]
+pub(crate) struct RecentOffsets(VecDeque<ClockOffset>);
+
+impl RecentOffsets {
+    /// Adds the offset of a new report, and drops the oldest past [`RECENT_OFFSET_COUNT`].
+    pub fn push_offset(&mut self, offset: ClockOffset) {
+        if self.0.len() == RECENT_OFFSET_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back(offset);
+    }
+
+    /// Returns the offset of the least delayed report. A delay only lowers an offset, so that is the greatest.
+    pub fn get_least_delayed(&self) -> Option<ClockOffset> {
+        self.0.iter().copied().max()
     }
 }
 

@@ -166,7 +166,9 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             Native::ScheduleTask => {
                 get_database()?.schedule_task(arguments).map(|()| scope.create_undefined())?
             }
-            Native::Revoke => get_database()?.revoke_subject(arguments).map(|()| scope.create_undefined())?,
+            Native::Revoke => {
+                get_database()?.revoke_subject(arguments, get_auth()?).map(|()| scope.create_undefined())?
+            }
             Native::CancelTask => scope.create_bool(get_database()?.cancel_task(arguments)?),
             Native::GetTask => get_database()?.get_task(scope, arguments)?,
             Native::GetNow => scope.create_number(get_database()?.get_time_ms() as f64),

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell, RefMut};
 
 use curlew_state::{ScanOptions, Transaction};
-use curlew_types::{Catalog, CronSchedule, Payload, TableSchema, msgpack};
+use curlew_types::{Auth, Catalog, CronSchedule, Payload, TableSchema, msgpack};
 
 use crate::bindings::{Bindings, Declaration, TableBinding};
 use crate::convert::{RESULT_NAME, create_object, encode_value, read_text};
@@ -288,9 +288,9 @@ impl<'d, 't> Database<'d, 't> {
         })
     }
 
-    pub(crate) fn revoke_subject(&self, arguments: Arguments<'_>) -> Result<(), Failure> {
+    pub(crate) fn revoke_subject(&self, arguments: Arguments<'_>, caller: &Auth) -> Result<(), Failure> {
         read_text(&arguments.get(0), "subject", |subject| {
-            Ok(self.borrow_writable()?.revoke_subject(subject)?)
+            Ok(self.borrow_writable()?.revoke_subject(subject, caller)?)
         })
     }
 

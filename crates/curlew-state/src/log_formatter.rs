@@ -81,6 +81,7 @@ impl<'a> LogFormatter<'a> {
                 }
                 Effect::AdvanceSerial { .. }
                 | Effect::Revoke { .. }
+                | Effect::RevokeThrough { .. }
                 | Effect::WriteTask { .. }
                 | Effect::SetSizeLimit(_)
                 | Effect::SetPaused { .. }

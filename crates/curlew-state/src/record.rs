@@ -136,4 +136,11 @@ pub enum Effect<'a> {
         /// Whether it is paused from now on.
         is_paused: bool,
     },
+    /// Like [`Self::Revoke`], with a time that is later than the record's.
+    RevokeThrough {
+        /// The subject.
+        subject: &'a str,
+        /// The latest issue time that is refused.
+        time_ms: u64,
+    },
 }

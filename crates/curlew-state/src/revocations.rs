@@ -7,9 +7,12 @@ use crate::encoding::{build_numbered_key, decode_value, encode_value, split_numb
 use crate::store::{REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, ReadStore, WriteStore};
 use crate::{Overlay, Version};
 
-/// Stores a revocation's time, which is all that later calls on an overlay read.
-pub(crate) fn write_pending_revocation(store: &mut impl WriteStore, subject: &str, time_ms: u64) {
+/// Stores a revocation's time, which is all that later calls on an overlay read, and returns it. That is
+/// `time_ms`, or the time of the subject's previous revocation if it is later: no token becomes valid again.
+pub(crate) fn write_pending_revocation(store: &mut impl WriteStore, subject: &str, time_ms: u64) -> u64 {
+    let time_ms = time_ms.max(get_revocation_time_ms(store, subject).unwrap_or(0));
     store.put(REVOCATIONS_TREE, subject.as_bytes(), &encode_value(&time_ms));
+    time_ms
 }
 
 /// Applies the revocation of `subject` by record `seq`.
@@ -31,7 +34,11 @@ pub(crate) fn apply_revocation(store: &mut impl WriteStore, subject: &str, seq: 
 }
 
 fn check_revocation(store: &impl ReadStore, auth: &Auth) -> Result<(), CallError> {
-    auth.check_revocation(|subject| store.get(REVOCATIONS_TREE, subject.as_bytes()).map(decode_value))
+    auth.check_revocation(|subject| get_revocation_time_ms(store, subject))
+}
+
+fn get_revocation_time_ms(store: &impl ReadStore, subject: &str) -> Option<u64> {
+    store.get(REVOCATIONS_TREE, subject.as_bytes()).map(decode_value)
 }
 
 impl Overlay {

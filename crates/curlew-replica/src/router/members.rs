@@ -8,7 +8,7 @@ use curlew_state::SizeLimit;
 use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
-use crate::cluster_clock::{ClockOffset, choose_median};
+use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_median};
 use crate::message::Now;
 use crate::peer_message::MemberReport;
 
@@ -24,14 +24,15 @@ pub(super) struct Members {
 struct ReceivedReport {
     report: MemberReport,
     received_at: Duration,
-    offset: ClockOffset,
+    offsets: RecentOffsets,
 }
 
 impl Members {
     /// Records a report. A node records its own too.
     pub fn insert(&mut self, now: Duration, name: NodeName, report: MemberReport) {
-        let offset = ClockOffset::new(report.wall_ms, now);
-        self.reports.insert(name, ReceivedReport { report, received_at: now, offset });
+        let mut offsets = self.reports.remove(&name).map(|received| received.offsets).unwrap_or_default();
+        offsets.push_offset(ClockOffset::new(report.wall_ms, now));
+        self.reports.insert(name, ReceivedReport { report, received_at: now, offsets });
     }
 
     /// Forgets stale reports and estimates cluster time from the rest. Without a majority of
@@ -46,7 +47,7 @@ impl Members {
         self.reports.retain(|_, received| now.saturating_sub(received.received_at) < REPORT_LIFETIME);
         let voters = || members.iter().filter(|member| member.voter);
         let mut samples: Vec<_> =
-            voters().filter_map(|voter| Some(self.reports.get(&voter.name)?.offset)).collect();
+            voters().filter_map(|voter| self.reports.get(&voter.name)?.offsets.get_least_delayed()).collect();
         // While an epoch starts, its founder is the only voter, and its clock may be the wrong one.
         let voter_count = voters().count().max(if is_settled_voter { 1 } else { 2 });
         // After a restart there is no estimate to outvote a slow clock with, but the last record's time is one.
@@ -145,6 +146,26 @@ mod tests {
         members.insert(Duration::ZERO, correct.name.clone(), report);
         let clock = members.update_clock(Duration::ZERO, &[slow, correct], true, 8000);
         assert_eq!(clock, Some(ClockOffset::new(8000, Duration::ZERO)));
+    }
+
+    #[test]
+    fn delayed_reports_and_one_fast_clock_do_not_move_cluster_time() {
+        const START_MS: u64 = 1_000_000;
+        let (members, member) = report_one_leader();
+        let report = members.reports[&member.name].report.clone();
+        let voters = ["n1", "n2", "n3"].map(|name| MemberStatus { name: name.into(), ..member.clone() });
+        // Each error is that of n2 or n3, while n1 is exact. After the first report, both are delayed by 40 ms.
+        for clock_errors_ms in [[0, 0], [0, 9_000_000]] {
+            let mut members = Members::default();
+            for (elapsed_ms, delay_ms) in [(0, 0), (100, 40), (200, 40)] {
+                let (now, time_ms) = (Duration::from_millis(elapsed_ms), START_MS + elapsed_ms);
+                let [second_ms, third_ms] = clock_errors_ms.map(|error_ms| time_ms + error_ms - delay_ms);
+                for (voter, wall_ms) in voters.iter().zip([time_ms, second_ms, third_ms]) {
+                    members.insert(now, voter.name.clone(), MemberReport { wall_ms, ..report.clone() });
+                }
+                assert_eq!(members.update_clock(now, &voters, true, 0), Some(ClockOffset::new(time_ms, now)));
+            }
+        }
     }
 
     #[test]

@@ -1,13 +1,17 @@
 //! Emitting events, and revoking subjects, of which gateways are told along with the events.
 
 use curlew_types::limits::{MAX_EVENT_BYTES, MAX_IDENTIFIER_BYTES};
-use curlew_types::{CallError, Dialect, SystemCode, check_value};
+use curlew_types::{Auth, CallError, Dialect, SystemCode, check_value};
 
 use super::{
     Buffers, Resource, Transaction, convert_type_error, create_invalid_value_error, create_private_error,
 };
 use crate::Effect;
 use crate::revocations::write_pending_revocation;
+
+/// How far the issue time of a caller's token can move its revocation past cluster time. The bound keeps an
+/// issuer's wrong clock from locking the subject out for longer.
+const MAX_REVOCATION_LEAD_MS: u64 = 60_000;
 
 impl Transaction<'_> {
     /// Emits the event `name` with `data` to the room exported as `room`. `key` is null for a room
@@ -33,8 +37,9 @@ impl Transaction<'_> {
         self.push_event(room, name)
     }
 
-    /// Refuses the tokens of `subject` that were issued by now. It counts as one event.
-    pub fn revoke_subject(&mut self, subject: &str) -> Result<(), CallError> {
+    /// Refuses the tokens of `subject` that were issued by now, or by the issue time of `caller`'s token if that
+    /// is one of them. It counts as one event.
+    pub fn revoke_subject(&mut self, subject: &str, caller: &Auth) -> Result<(), CallError> {
         let overlay = self.source.get_overlay()?;
         if !(1..=MAX_IDENTIFIER_BYTES).contains(&subject.len()) {
             return Err(create_invalid_value_error(format!(
@@ -42,8 +47,15 @@ impl Transaction<'_> {
             )));
         }
         self.usage.charge_output(Resource::Events, subject.len())?;
-        write_pending_revocation(&mut overlay.store, subject, self.time_ms);
-        overlay.effects.push(&Effect::Revoke { subject });
+        let issue_time_ms =
+            if caller.subject.as_deref() == Some(subject) { caller.get_issue_time_ms() } else { 0 };
+        let time_ms = issue_time_ms.clamp(self.time_ms, self.time_ms + MAX_REVOCATION_LEAD_MS);
+        let time_ms = write_pending_revocation(&mut overlay.store, subject, time_ms);
+        overlay.effects.push(&if time_ms == self.time_ms {
+            Effect::Revoke { subject }
+        } else {
+            Effect::RevokeThrough { subject, time_ms }
+        });
         Ok(())
     }
 

@@ -128,3 +128,25 @@ fn a_revocation_reaches_a_node_through_a_checkpoint() {
     Socket::open(&urls[2], Some(&mint_token(&secret, "ann", "metrics"))).read_frame("welcome");
     cluster.run_admin_command(["verify"]).unwrap();
 }
+
+#[test]
+fn a_caller_revokes_its_own_token_even_if_the_issuers_clock_is_ahead() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (key, now_ms) = (TokenKey::new(&read_secret(&cluster)), read_unix_time_ms());
+    let create_caller_ahead = |lead_ms: u64| {
+        let token = key.mint("ann", &["admin".into()], now_ms + lead_ms, Duration::from_secs(3600)).unwrap();
+        Caller::new(&cluster.urls()[0]).with_token(Some(&token))
+    };
+    let (caller, later_caller) = (create_caller_ahead(50_000), create_caller_ahead(3_600_000));
+    let expect_refusal = || {
+        caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
+    };
+    caller.call("revokeSubject", r#"{"subject": "ann"}"#);
+    expect_refusal();
+    // Another caller's revocation has an earlier time, and must not make the token valid again.
+    create_caller(&cluster, "root", "admin").call("revokeSubject", r#"{"subject": "ann"}"#);
+    expect_refusal();
+    // A clock that is an hour ahead does not lock the subject out for that hour.
+    later_caller.call("revokeSubject", r#"{"subject": "ann"}"#);
+    create_caller_ahead(1_800_000).call("getCount", "{}");
+}
