@@ -73,16 +73,20 @@ impl NodeMetrics {
         for code in SystemCode::ALL.iter().map(|code| code.as_str()).chain([SUCCESS_CODE, APPLICATION_CODE]) {
             calls.with_label_values(&[code]);
         }
+        let call_durations = public.add_histograms(
+            "curlew_call_duration_seconds",
+            "kind",
+            "The time from a call's arrival at this node to its answer.",
+        );
+        for kind in [ProcedureKind::Query, ProcedureKind::Mutation] {
+            call_durations.with_label_values(&[get_kind_label(kind)]);
+        }
         Self {
             shared: shared.clone(),
             started_at,
             procedures: Mutex::default(),
             calls,
-            call_durations: public.add_histograms(
-                "curlew_call_duration_seconds",
-                "kind",
-                "The time from a call's arrival at this node to its answer.",
-            ),
+            call_durations,
             procedure_calls: application.add_counters(
                 "curlew_procedure_calls_total",
                 &["procedure", "code"],
@@ -163,13 +167,12 @@ impl NodeMetrics {
         let mut procedures = self.procedures.lock();
         let index = procedures.iter().position(|known| (&known.name, known.kind) == (name, *kind));
         let index = index.unwrap_or_else(|| {
-            let kind_label = if *kind == ProcedureKind::Query { "query" } else { "mutation" };
             procedures.push(Arc::new(ProcedureMetrics {
                 name: Arc::clone(name),
                 kind: *kind,
                 durations: [
                     self.procedure_durations.with_label_values(&[&**name]),
-                    self.call_durations.with_label_values(&[kind_label]),
+                    self.call_durations.with_label_values(&[get_kind_label(*kind)]),
                 ],
                 successes: self.get_call_counters(name, SUCCESS_CODE),
                 run_time: self.procedure_run_times.with_label_values(&[&**name]),
@@ -273,6 +276,10 @@ impl MetricsObserver {
                 .set(version.get_rows(table.id).len() as i64);
         }
     }
+}
+
+fn get_kind_label(kind: ProcedureKind) -> &'static str {
+    if kind == ProcedureKind::Query { "query" } else { "mutation" }
 }
 
 fn get_code_label(error: &CallError) -> &'static str {

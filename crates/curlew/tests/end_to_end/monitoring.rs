@@ -30,12 +30,14 @@ impl Scrape {
     }
 }
 
+fn read_sum(urls: &[String], token: &str, series: &str) -> Option<f64> {
+    let read_value = |url: &String| Scrape::fetch(url, Some(token)).values.get(series).copied();
+    urls.iter().filter_map(read_value).reduce(|sum, value| sum + value)
+}
+
 #[track_caller]
 fn wait_for_sum(urls: &[String], token: &str, series: &str, is_expected: impl Fn(f64) -> bool) {
-    let read_value = |url: &String| Scrape::fetch(url, Some(token)).values.get(series).copied();
-    wait_until(series, || {
-        urls.iter().filter_map(read_value).reduce(|sum, value| sum + value).is_some_and(&is_expected)
-    });
+    wait_until(series, || read_sum(urls, token, series).is_some_and(&is_expected));
 }
 
 /// Returns the metrics that a file of the repository names, without a histogram's suffix.
@@ -53,9 +55,25 @@ fn list_named_metrics(relative_path: &str) -> BTreeSet<String> {
 
 #[test]
 fn metrics_follow_calls_tasks_and_listeners_and_match_their_documentation() {
-    let (cluster, admin) = start_cluster(3);
+    check_metrics(1);
+    check_metrics(3);
+}
+
+fn read_term(cluster: &LocalCluster) -> Option<u64> {
+    cluster.get_statuses().unwrap().iter().flatten().map(|status| status.term).max()
+}
+
+fn check_metrics(node_count: usize) {
+    let (cluster, admin) = start_cluster(node_count);
     let (urls, token) = (cluster.urls(), cluster.mint_token("prometheus", &["metrics"]).unwrap());
     let expect_sum = |series: &str, expected: f64| wait_for_sum(&urls, &token, series, |sum| sum == expected);
+    // After an election, two nodes may answer one call's attempts, and a task's attempt may be counted by both
+    // leaders or by neither. One node has no election, so its counts are always checked.
+    let initial_term = read_term(&cluster);
+    let has_new_leader = || node_count > 1 && read_term(&cluster) > initial_term;
+    let expect_count = |series: &str, expected: f64| {
+        wait_until(series, || read_sum(&urls, &token, series) == Some(expected) || has_new_leader());
+    };
     let mut ticks = admin.open_events("room=ticks", &[]).unwrap();
     for url in &urls {
         admin.with_url(url).call("increment", json!({ "name": "a" }));
@@ -69,22 +87,22 @@ fn metrics_follow_calls_tasks_and_listeners_and_match_their_documentation() {
     }
     ticks.read_data();
 
-    expect_sum(r#"curlew_procedure_calls_total{code="ok",procedure="increment"}"#, 3.0);
-    expect_sum(r#"curlew_procedure_calls_total{code="invalid_arguments",procedure="increment"}"#, 1.0);
-    expect_sum(r#"curlew_procedure_calls_total{code="app",procedure="acceptJob"}"#, 1.0);
-    expect_sum(r#"curlew_procedure_calls_total{code="ok",procedure="getCount"}"#, 1.0);
-    expect_sum(r#"curlew_task_attempts_total{result="failed",task="tick"}"#, 3.0);
-    expect_sum(r#"curlew_task_attempts_total{result="ok",task="tick"}"#, 1.0);
-    expect_sum("curlew_task_lateness_seconds_count", 2.0);
+    expect_count(r#"curlew_procedure_calls_total{code="ok",procedure="increment"}"#, node_count as f64);
+    expect_count(r#"curlew_procedure_calls_total{code="invalid_arguments",procedure="increment"}"#, 1.0);
+    expect_count(r#"curlew_procedure_calls_total{code="app",procedure="acceptJob"}"#, 1.0);
+    expect_count(r#"curlew_procedure_calls_total{code="ok",procedure="getCount"}"#, 1.0);
+    expect_count(r#"curlew_task_attempts_total{result="failed",task="tick"}"#, 3.0);
+    expect_count(r#"curlew_task_attempts_total{result="ok",task="tick"}"#, 1.0);
+    expect_count("curlew_task_lateness_seconds_count", 2.0);
     for series in [
         r#"curlew_tasks{state="pending"}"#,
         r#"curlew_tasks{state="failed"}"#,
         r#"curlew_table_rows{table="counters"}"#,
         "curlew_ready",
     ] {
-        expect_sum(series, 3.0);
+        expect_sum(series, node_count as f64);
     }
-    expect_sum(r#"curlew_member_lag_records{member="n2"}"#, 0.0);
+    expect_sum(&format!(r#"curlew_member_lag_records{{member="n{node_count}"}}"#), 0.0);
     expect_sum("curlew_is_leader", 1.0);
     expect_sum("curlew_connections", 1.0);
     let stages = ["queue", "execute", "replicate", "sync", "apply", "emit", "query_queue", "query"];
