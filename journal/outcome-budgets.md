@@ -32,5 +32,9 @@ A session now counts for at least 192 bytes. With 256, two hours of 583 sessions
 
 ## What remains
 
-Callers without a token share one subject, so one of them can use up new sessions for the others. The last eighth of the table holds
+Callers without a token share one subject, so one of them can use up new sessions for the others. A share for each address group would
+need the group in the stored outcome, and not in its key, since a client's address changes between retries. With 16 groups it would stop only
+a caller that has few addresses. A gateway's rate limit cannot tell one caller from a proxy, and 777 sessions a second fill the share. Neither was built.
+
+The last eighth of the table holds
 1 KiB for each of about 250,000 subjects, and more subjects than that can fill it. Admins go on in both cases.

@@ -41,3 +41,6 @@ address space that is never touched. A node now takes half of that value. With 6
 and queries, deletes and inserts all worked after a restart. Under the 4 GiB cap, a node of the previous release aborted after 41 s.
 
 A cgroup counts only touched pages. Its files are covered by unit tests, and no run had a real cgroup limit.
+
+Under an `RLIMIT_DATA` of 1 GiB, a node on 32 cores had reserved 0.9 GiB when it refused growth, and its first query then could not map an
+interpreter's heap. Half of so small a cap is still too much. The test of the default limit uses 3 GiB.

@@ -123,6 +123,16 @@ fn a_csv_file_gets_serial_keys_in_order_and_can_replace_rows() {
 }
 
 #[test]
+fn a_padded_csv_file_is_trimmed_in_every_row() {
+    let importer = Importer::start(1);
+    let text = "zone, code, state\n1, a, open\n2, b,\"open\"\n";
+    run_successful(&mut importer.create_import("jobs", "jobs.csv", text));
+    let expected =
+        [r#"{"id":1,"zone":1,"state":"open","code":"a"}"#, r#"{"id":2,"zone":2,"state":"open","code":"b"}"#];
+    assert_eq!(importer.export_table("jobs"), expected.join("\n"));
+}
+
+#[test]
 fn an_import_commits_each_row_once_when_the_leader_dies() {
     let mut importer = Importer::start(3);
     let text: String =
@@ -270,6 +280,15 @@ fn tables_with_forward_and_cyclic_references_round_trip() {
         }
     }
     assert_eq!(target.admin.send("deleteFromRing", json!({})).body["error"]["code"], "broken_reference");
+}
+
+#[test]
+fn one_exported_table_whose_rows_refer_to_later_rows_is_imported() {
+    let [source, target] = [(); 2].map(|()| Importer::start_with_source(LINKED_TABLES));
+    source.admin.call("insertRows", json!({}));
+    let stops = source.export_table("stops");
+    run_successful(&mut target.create_import("stops", "stops.jsonl", &stops));
+    assert_eq!(target.export_table("stops"), stops);
 }
 
 #[test]

@@ -71,6 +71,35 @@ fn a_full_cluster_refuses_only_growth_also_after_a_restart() {
     cluster.run_admin_command(["verify"]).unwrap();
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_without_size_flags_refuses_growth_before_it_runs_out_of_memory() {
+    use std::os::unix::fs::PermissionsExt;
+
+    const ROW_BYTES: u32 = 500_000;
+    let directory = tempfile::TempDir::new().unwrap();
+    let binary = directory.path().join("curlew");
+    std::fs::write(&binary, format!("#!/bin/sh\nulimit -d 3145728 && exec '{BINARY}' \"$@\"\n")).unwrap();
+    std::fs::set_permissions(&binary, std::fs::Permissions::from_mode(0o755)).unwrap();
+    // Each interpreter reserves address space, and their default number grows with the machine's cores.
+    let node_arguments = ["--query-threads=1", "--speculation-threads=0"].map(Into::into).into();
+    let config = ClusterConfig { timeout: TIMEOUT, node_arguments, ..ClusterConfig::new(binary, 1) };
+    let cluster = LocalCluster::start(config).unwrap();
+    run_successful(
+        std::process::Command::new(BINARY)
+            .arg("deploy")
+            .arg(create_application(SOURCE).path())
+            .args(["--url", &cluster.urls()[0], "--secret-file"])
+            .arg(cluster.secret_file()),
+    );
+
+    let user = create_caller(&cluster, "ann", "user");
+    let mut responses = (0..10_000).map(|id| user.send("put", json!({ "id": id, "length": ROW_BYTES })));
+    responses.find(|response| response.status != 200).unwrap().expect_error(507, "storage_full", "rejected");
+    assert_eq!(user.call("getLength", json!({ "id": 0 })), ROW_BYTES);
+    assert_eq!(user.call("remove", json!({ "id": 0 })), true);
+}
+
 #[test]
 fn large_results_use_up_only_their_subjects_share_of_a_small_node() {
     let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=64MB"]);

@@ -121,3 +121,36 @@ test("the to-do page shows only committed changes during an outage, and saves ea
   await pollTexts(page, "li").toEqual([longTitle, "Cook"].map((title) => expect.stringContaining(title)));
   expect(await page.getByRole("checkbox").first().isChecked()).toBe(true);
 });
+
+test("a double click on Cancel spares the booking that moves under the pointer", async () => {
+  const page = await (await startBookingExample()).openPage("ann");
+  await page.getByLabel("Meeting room").selectOption("B1");
+  const bookDay = async (day: number) => {
+    await page.getByLabel("Title").fill(`Meeting ${day}`);
+    await page.getByLabel("Start").fill(`2099-01-0${day}T09:00`);
+    await page.getByRole("button", { name: "Book" }).click();
+    await page.locator("li", { hasText: `Meeting ${day}` }).waitFor();
+  };
+  for (const day of [1, 2]) await bookDay(day);
+  await doubleClick(page.getByRole("button", { name: "Cancel" }).first(), () =>
+    pollTexts(page, "li").toHaveLength(1),
+  );
+  // One client's mutations commit in order, so a second cancellation would precede this booking.
+  await bookDay(3);
+  const expectedRows = ["Meeting 2", "Meeting 3"].map((title) => expect.stringContaining(title));
+  expect(await page.locator("li").allInnerTexts()).toEqual(expectedRows);
+});
+
+test("a tick that has not committed is not shown, even before the page notices the outage", async () => {
+  const shell = new Shell();
+  await shell.runSuccessful("curlew new .");
+  const { dev, openPage } = await startPage(shell);
+  const page = await openPage("ann");
+  await page.getByLabel("Title").fill("Cook");
+  await page.getByRole("button", { name: "Add" }).click();
+  await pollTexts(page, "li").toHaveLength(1);
+  await dev.runWithFrozenNodes(["n1"], async () => {
+    await page.getByRole("checkbox").click();
+    expect(await page.getByRole("checkbox").isChecked()).toBe(false);
+  });
+});

@@ -208,3 +208,24 @@ test("a row that moves between a list's rooms is in every snapshot that Chromium
   }
   await pollTexts(page, "li").toEqual(expected);
 });
+
+test("a list with the JSON codec orders bigint keys as numbers", async () => {
+  const client = (await startListCluster(1)).createClient();
+  const values = Object.fromEntries(Object.entries(VALUES).map(([field, choices]) => [field, choices[0]]));
+  const rows = [8n, 9n, 10n, 11n].map((id) => ({ ...values, id, part: BYTES[0], shelf: 0, revision: 1 }));
+  await client.mutate("writeItems", { upserts: rows.slice(0, 2), deletes: [] });
+  const list = new LiveList<Item>(client, {
+    rooms: ["shelf:0", "shelf:1"],
+    query: { name: "listItems", args: { field: "id", isTop: true } },
+    table: "items",
+    primaryKey: ["id", "part"],
+    orderBy: ["id"],
+    order: "desc",
+    limit: 3,
+  });
+  onTestFinished(list.subscribe(() => {}));
+  await expect.poll(() => list.getSnapshot().status, WAIT_OPTIONS).toBe("live");
+  await client.mutate("writeItems", { upserts: rows.slice(2), deletes: [] });
+  await expect.poll(() => list.getSnapshot().rows, WAIT_OPTIONS).toHaveLength(3);
+  expect(list.getSnapshot().rows.map((row) => row.id)).toEqual(["11", "10", "9"]);
+});

@@ -87,3 +87,8 @@ test("countUtf8Bytes agrees with Buffer", () => {
   const text = "a\u007f\u0080\u07ff\u0800\uffff🐦";
   expect(countUtf8Bytes(text)).toBe(Buffer.byteLength(text));
 });
+
+test.each([0, 300])("MessagePack keeps a leading U+FEFF before %i more characters", (length) => {
+  const text = `\ufeff${"x".repeat(length)}`;
+  expect(decodeHex(encodeHex(text))).toBe(text);
+});

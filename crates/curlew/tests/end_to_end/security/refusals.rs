@@ -80,9 +80,9 @@ fn a_caller_that_may_call_nothing_adds_nothing_to_the_log() {
                 code,
                 "not_executed",
             );
+            assert_eq!(count_logged_calls(&cluster), start_count, "the logged calls after {name}");
         }
     }
-    assert_eq!(count_logged_calls(&cluster), start_count);
 }
 
 #[test]
