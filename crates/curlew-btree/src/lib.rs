@@ -37,6 +37,7 @@ pub use forest::{Forest, Snapshot};
 pub use loader::{ForestLoader, LoadError};
 pub use mapping::supply_tree_memory;
 pub use memory::{MemoryConfig, MemoryUsage};
+pub use node::prefetch_value;
 pub use view::{TreeId, TreeView};
 
 /// The length of the longest key. Three keys must fit within a node's 16-bit offsets.

@@ -146,22 +146,36 @@ impl NodePointer {
     /// Starts to load the node's bytes in `range` into the cache. The range may exceed the node.
     #[inline]
     pub(crate) fn prefetch(self, range: Range<usize>) {
-        for offset in range.step_by(CACHE_LINE_BYTES) {
-            let address = self.0.as_ptr().wrapping_add(offset);
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: A prefetch never faults, and every x86-64 processor has SSE.
-            unsafe {
-                std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-            }
-            #[cfg(not(target_arch = "x86_64"))]
-            let _ = address;
-        }
+        range
+            .step_by(CACHE_LINE_BYTES)
+            .for_each(|offset| prefetch_line(self.0.as_ptr().wrapping_add(offset)));
     }
 
     /// Prefetches what a search reads, so that it waits for one cache miss and not for a chain of them.
     #[inline]
     pub(crate) fn prefetch_for_search(self) {
         self.prefetch(0..SEARCH_PREFETCH_BYTES);
+    }
+}
+
+#[inline]
+fn prefetch_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch never faults, and every x86-64 processor has SSE.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+/// Starts to load `value` into this core's cache, without what it points to.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let (start, size_bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    let misalignment_bytes = start.addr() % CACHE_LINE_BYTES;
+    for offset in (0..misalignment_bytes + size_bytes).step_by(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_add(offset));
     }
 }
 

@@ -50,7 +50,7 @@ pub const BUGS: &[Bug] = &[
         name: "skip-speculation-validation",
         edits: &[(
             "curlew-state/src/store/pending.rs",
-            "&& footprint.list_read_keys().all(is_key_unchanged)",
+            "&& footprint.list_read_hashes().all(is_key_unchanged)",
             "",
         )],
     },

@@ -12,8 +12,8 @@ use crate::pauses::find_runnable_task;
 use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
-    Admission, BatchId, CallOrigin, DueTask, Origin, SizeLimit, Speculation, Transaction, Version, history,
-    outcomes, tasks,
+    Admission, BatchId, CallOrigin, DueTask, Origin, SerialCounts, SizeLimit, Speculation, Transaction,
+    Version, history, outcomes, tasks,
 };
 
 /// A batch takes no further record once it has this size, so that one Raft entry stays small.
@@ -63,6 +63,12 @@ pub struct Overlay {
     pub(crate) growth_bytes: i64,
     /// By how much the pending records grow the data, apart from deploys and their backfills.
     pub(crate) pending_growth_bytes: i64,
+    /// The serial keys that the open record has taken.
+    pub(crate) serial_counts: SerialCounts,
+    /// The same for the last record.
+    pub(crate) last_serial_counts: SerialCounts,
+    /// The size of the last batch that was taken, which predicts that of the next.
+    last_batch_bytes: usize,
     /// The size limit after the last record.
     pub(crate) size_limit: SizeLimit,
     pub(crate) blocked_tasks: BlockedTasks,
@@ -73,6 +79,8 @@ pub struct Overlay {
     oldest_speculation_seq: Option<Seq>,
     /// What a speculator's overlay holds instead of a record.
     pub(crate) speculation: Option<Speculation>,
+    /// Scratch space for the encoding of that record.
+    pub(crate) record_body: Vec<u8>,
 }
 
 impl Overlay {
@@ -88,11 +96,15 @@ impl Overlay {
             taken_batches: VecDeque::new(),
             growth_bytes: 0,
             pending_growth_bytes: 0,
+            serial_counts: SerialCounts::default(),
+            last_serial_counts: SerialCounts::default(),
+            last_batch_bytes: 0,
             blocked_tasks: BlockedTasks::None,
             is_deploy_pending: false,
             backfill_pace: BackfillPace::default(),
             oldest_speculation_seq: None,
             speculation: None,
+            record_body: Vec::new(),
         }
     }
 
@@ -299,6 +311,7 @@ impl Overlay {
         let predecessor = self.taken_batches.back().map_or(self.base().last_batch_id(), |(id, _)| *id);
         assert_ne!(id, predecessor, "a batch id must not be reused");
         self.taken_batches.push_back((id, growth_bytes));
+        self.last_batch_bytes = builder.size_bytes().min(TARGET_BATCH_BYTES);
         Some(EncodedBatch { id, last_seq, bytes: builder.finish(id, predecessor) })
     }
 
@@ -306,18 +319,33 @@ impl Overlay {
     pub(crate) fn roll_back(&mut self) {
         self.store.roll_back();
         self.growth_bytes = 0;
+        self.serial_counts.clear();
         self.effects.clear();
     }
 
     /// Finishes the open record. This is the point from which later transactions see its effects.
     pub(crate) fn append_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
-        assert!(!self.is_deploy_pending, "no record may follow a pending deploy");
-        if let Some(seq) = self.capture_record(time_ms, origin, result) {
-            return seq;
+        if self.store.is_speculative() {
+            return self.capture_record(time_ms, origin, result);
         }
+        let call = if let Origin::Call(call) = origin { Some(call) } else { None };
+        self.finish_record(time_ms, call, |effects, output| {
+            effects.append_record_body(origin, result, output)
+        })
+    }
+
+    /// Like [`Self::append_record`], with a function that appends the record's body to its batch.
+    pub(crate) fn finish_record(
+        &mut self,
+        time_ms: u64,
+        call: Option<&CallOrigin>,
+        append_body: impl FnOnce(&EffectBuffer, &mut Vec<u8>),
+    ) -> Seq {
+        assert!(!self.is_deploy_pending, "no record may follow a pending deploy");
         self.time_ms = self.time_ms.max(time_ms);
+        self.last_serial_counts = std::mem::take(&mut self.serial_counts);
         let seq = self.last_seq().next();
-        if let Origin::Call(call) = origin {
+        if let Some(call) = call {
             let config = *self.base().config();
             // Admission never reads the result.
             outcomes::store_outcome(&mut self.store, &config, call, (seq, self.time_ms), &Ok(Payload::NULL));
@@ -325,7 +353,8 @@ impl Overlay {
         self.store.finish_record();
 
         if !self.unsent_batches.back().is_some_and(|batch| batch.is_open) {
-            let builder = BatchBuilder::with_capacity(INITIAL_BATCH_CAPACITY_BYTES);
+            let builder =
+                BatchBuilder::with_capacity(INITIAL_BATCH_CAPACITY_BYTES + self.last_batch_bytes / 4 * 5);
             self.unsent_batches.push_back(UnsentBatch {
                 builder,
                 last_seq: seq,
@@ -334,7 +363,7 @@ impl Overlay {
             });
         }
         let batch = self.unsent_batches.back_mut().expect("an open batch was just ensured");
-        batch.builder.push_record(seq, self.time_ms, origin, result, &self.effects);
+        batch.builder.push_record(seq, self.time_ms, |output| append_body(&self.effects, output));
         batch.last_seq = seq;
         batch.growth_bytes += self.growth_bytes;
         self.pending_growth_bytes += std::mem::take(&mut self.growth_bytes);

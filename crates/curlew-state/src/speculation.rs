@@ -3,11 +3,48 @@
 //! A transaction is a function of its time, its inputs and what it reads. If no record since the version
 //! has written to any key or range that it read, then running it on the overlay would repeat its effects.
 
-use curlew_types::{CallResult, Seq};
+use curlew_btree::prefetch_value;
+use curlew_types::limits::MAX_SMALL_RESULT_BYTES;
+use curlew_types::msgpack::MAX_SAFE_INTEGER;
+use curlew_types::{CallError, CallResult, Seq, TableId};
+use smallvec::SmallVec;
 
-use crate::batch::EffectBuffer;
-use crate::store::Footprint;
-use crate::{Origin, Overlay, Version};
+use crate::encoding::encode_value;
+use crate::rows::read_serial;
+use crate::store::{Footprint, SERIALS_TREE};
+use crate::{CallOrigin, Origin, Overlay, Version};
+
+/// For each of some tables, the number of serial keys that one or more records take.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SerialCounts(SmallVec<[(TableId, i64); 1]>);
+
+impl SerialCounts {
+    /// Adds `count`, which may be negative, to that of `table`.
+    pub fn add_count(&mut self, table: TableId, count: i64) {
+        match self.0.iter_mut().find(|entry| entry.0 == table) {
+            Some(entry) => entry.1 = entry.1.wrapping_add(count),
+            None => self.0.push((table, count)),
+        }
+    }
+
+    /// Returns each table with its count.
+    pub fn list_counts(&self) -> impl Iterator<Item = (TableId, i64)> {
+        self.0.iter().copied()
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+/// What a transaction is expected to find in its turn, although no version has it yet. A speculation that has
+/// used a part of it is valid only if that part proves true.
+pub struct Prediction {
+    /// The number of its record.
+    seq: Seq,
+    /// The highest serial keys before it.
+    highest_serials: SerialCounts,
+}
 
 /// A transaction that has run and is not yet in the order.
 pub struct Speculation {
@@ -17,10 +54,19 @@ pub struct Speculation {
     required_seq: Option<Seq>,
     time_ms: u64,
     footprint: Footprint,
-    effects: EffectBuffer,
     growth_bytes: i64,
-    origin: Origin,
-    result: CallResult,
+    serial_counts: SerialCounts,
+    /// Set if the result counts against the budget for large ones.
+    large_result: Option<Box<(Origin, CallResult)>>,
+}
+
+impl Speculation {
+    /// Starts to load what [`Overlay::commit_speculation`] reads into this core's cache.
+    pub fn prefetch(&self) {
+        const MAX_PREFETCHED_BYTES: usize = 1 << 10;
+        let bytes = self.footprint.get_bytes();
+        prefetch_value(&bytes[..bytes.len().min(MAX_PREFETCHED_BYTES)]);
+    }
 }
 
 /// Runs transactions on one version, each as if it were the only one. Any thread may have one.
@@ -32,56 +78,95 @@ impl Speculator {
         Self(Overlay::new(base))
     }
 
-    /// Returns the transaction that `execute` commits, if any. Its record is expected to become `seq`.
-    pub fn run(&mut self, seq: Seq, execute: impl FnOnce(&mut Overlay)) -> Option<Speculation> {
-        self.0.store.begin_speculation(seq);
+    /// Returns the transaction that `execute` commits, if any.
+    pub fn run(
+        &mut self,
+        prediction: &Prediction,
+        execute: impl FnOnce(&mut Overlay),
+    ) -> Option<Speculation> {
+        self.0.store.begin_speculation(prediction.seq);
+        for (table, serial) in prediction.highest_serials.list_counts() {
+            self.0.store.predict_value(SERIALS_TREE, &table.0.to_be_bytes(), &encode_value(&serial));
+        }
         execute(&mut self.0);
         self.0.speculation.take()
     }
 }
 
 impl Overlay {
-    /// If this is a speculator's overlay, sets the open record aside and returns the number that it expects.
-    pub(crate) fn capture_record(
-        &mut self,
-        time_ms: u64,
-        origin: &Origin,
-        result: &CallResult,
-    ) -> Option<Seq> {
-        let (footprint, required_seq) = self.store.get_speculation()?;
+    /// Returns the serial keys that the last record took.
+    pub fn get_last_serial_counts(&self) -> &SerialCounts {
+        &self.last_serial_counts
+    }
+
+    /// Predicts the turn of a transaction that takes serial keys of the tables in `own_counts`, and follows
+    /// `earlier_record_count` more records, which take `earlier_counts`.
+    pub fn predict_turn(
+        &self,
+        earlier_record_count: usize,
+        earlier_counts: &SerialCounts,
+        own_counts: &SerialCounts,
+    ) -> Prediction {
+        let mut highest_serials = SerialCounts::default();
+        for (table, _) in own_counts.list_counts() {
+            let earlier_count =
+                earlier_counts.list_counts().find(|entry| entry.0 == table).map_or(0, |entry| entry.1);
+            let serial = read_serial(&self.store, table).saturating_add(earlier_count);
+            // A table that has held no key stores no value, and an explicit key can make any count absurd.
+            if (1..MAX_SAFE_INTEGER).contains(&serial) {
+                highest_serials.add_count(table, serial);
+            }
+        }
+        Prediction { seq: Seq(self.last_seq().0 + earlier_record_count as u64 + 1), highest_serials }
+    }
+
+    /// Sets the open record of a speculator's overlay aside, and returns the number that it expects.
+    pub(crate) fn capture_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
+        self.record_body.clear();
+        self.effects.append_record_body(origin, result, &mut self.record_body);
+        let (footprint, required_seq) = self.store.build_footprint(&self.record_body);
+        let is_large = result.as_ref().map_or_else(CallError::size_bytes, |value| value.0.len())
+            > MAX_SMALL_RESULT_BYTES;
         self.speculation = Some(Speculation {
             base_seq: self.base().seq(),
             required_seq,
             time_ms,
             footprint,
-            effects: self.effects.clone(),
             growth_bytes: self.growth_bytes,
-            origin: origin.clone(),
-            result: result.clone(),
+            serial_counts: std::mem::take(&mut self.serial_counts),
+            large_result: is_large.then(|| Box::new((origin.clone(), result.clone()))),
         });
         self.roll_back();
-        Some(self.last_seq().next())
+        self.last_seq().next()
     }
 
-    /// Adds the record of `speculation` if it is what running the transaction now would produce, and
-    /// returns whether it did. The caller has admitted the call, or found the task to be the next one due.
+    /// Adds the record of `speculation` if it is what running the transaction now would produce, and returns
+    /// whether it did. The caller has admitted `call`, which it ran. Without one, it ran the next task that is due.
     ///
     /// # Panics
     /// If a deploy is pending.
-    pub fn commit_speculation(&mut self, speculation: Speculation) -> bool {
-        let Speculation { base_seq, required_seq, time_ms, footprint, effects, growth_bytes, origin, result } =
-            speculation;
-        let is_valid = time_ms >= self.time_ms()
+    pub fn commit_speculation(&mut self, speculation: &Speculation, call: Option<&CallOrigin>) -> bool {
+        let Speculation {
+            base_seq,
+            required_seq,
+            time_ms,
+            footprint,
+            growth_bytes,
+            serial_counts,
+            large_result,
+        } = speculation;
+        let is_within_budget = |(origin, result): &(Origin, CallResult)| {
+            self.base().check_result_budget(origin, result, false).is_ok()
+        };
+        let is_valid = *time_ms >= self.time_ms()
             && required_seq.is_none_or(|seq| seq == self.last_seq().next())
-            && self.has_capacity_for_growth(growth_bytes)
-            && self.base().check_result_budget(&origin, &result, false).is_ok()
-            && self.store.is_unchanged_since(base_seq, &footprint);
+            && self.has_capacity_for_growth(*growth_bytes)
+            && large_result.as_deref().is_none_or(is_within_budget)
+            && self.store.is_unchanged_since(*base_seq, footprint);
         if is_valid {
-            self.store.install_writes(&footprint);
-            self.growth_bytes = growth_bytes;
-            let own_buffer = std::mem::replace(&mut self.effects, effects);
-            self.append_record(time_ms, &origin, &result);
-            self.effects = own_buffer;
+            self.store.install_writes(footprint);
+            (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
+            self.finish_record(*time_ms, call, |_, output| output.extend_from_slice(footprint.get_record()));
         }
         is_valid
     }

@@ -77,7 +77,7 @@ impl<'a> Batch<'a> {
 }
 
 /// The encoded effects of the record that is being executed.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct EffectBuffer {
     effect_count: usize,
     bytes: Vec<u8>,
@@ -92,6 +92,13 @@ impl EffectBuffer {
     pub(crate) fn clear(&mut self) {
         self.effect_count = 0;
         self.bytes.clear();
+    }
+
+    /// Appends the encoding of the [`Record`] with these effects to `output`, from its origin on.
+    pub(crate) fn append_record_body(&self, origin: &Origin, result: &CallResult, output: &mut Vec<u8>) {
+        // Postcard encodes a struct as its fields, and a list as its length and its elements.
+        append_encoded(output, &(origin, result, self.effect_count));
+        output.extend_from_slice(&self.bytes);
     }
 }
 
@@ -111,18 +118,10 @@ impl BatchBuilder {
         self.bytes.len()
     }
 
-    /// Appends the encoding of the [`Record`] with these fields.
-    pub(crate) fn push_record(
-        &mut self,
-        seq: Seq,
-        time_ms: u64,
-        origin: &Origin,
-        result: &CallResult,
-        effects: &EffectBuffer,
-    ) {
-        // Postcard encodes a struct as its fields, and a list as its length and its elements.
-        append_encoded(&mut self.bytes, &(seq, time_ms, origin, result, effects.effect_count));
-        self.bytes.extend_from_slice(&effects.bytes);
+    /// Appends a [`Record`]. `append_body` adds the bytes of [`EffectBuffer::append_record_body`].
+    pub(crate) fn push_record(&mut self, seq: Seq, time_ms: u64, append_body: impl FnOnce(&mut Vec<u8>)) {
+        append_encoded(&mut self.bytes, &(seq, time_ms));
+        append_body(&mut self.bytes);
     }
 
     pub(crate) fn finish(mut self, id: BatchId, predecessor: BatchId) -> Vec<u8> {

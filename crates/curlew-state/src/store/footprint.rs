@@ -1,8 +1,10 @@
 //! What a speculative transaction read and wrote, packed for another thread to validate and install.
 
 use curlew_btree::KeyRange;
+use curlew_types::Seq;
 
 use super::TreeId;
+use super::write_log::{Write, hash_key};
 
 /// The length that stands for an absent second part.
 const ABSENT_LENGTH: u32 = u32::MAX;
@@ -17,74 +19,128 @@ pub(crate) fn append_access(bytes: &mut Vec<u8>, (tree, key, second): Access<'_>
     bytes.extend_from_slice(second.unwrap_or_default());
 }
 
+/// Removes the access at the start of `bytes`.
+#[inline]
+fn take_access<'a>(bytes: &mut &'a [u8]) -> Option<Access<'a>> {
+    let mut read_word = || Some(u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?));
+    let (tree, key_length, second_length) = (read_word()?, read_word()?, read_word()?);
+    let key = bytes.split_off(..key_length as usize)?;
+    let second = (second_length != ABSENT_LENGTH).then(|| bytes.split_off(..second_length as usize));
+    Some((tree, key, second.flatten()))
+}
+
 pub(crate) fn list_accesses(mut bytes: &[u8]) -> impl Iterator<Item = Access<'_>> {
-    std::iter::from_fn(move || {
-        let mut read_word = || Some(u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?));
-        let (tree, key_length, second_length) = (read_word()?, read_word()?, read_word()?);
-        let key = bytes.split_off(..key_length as usize)?;
-        let second = (second_length != ABSENT_LENGTH).then(|| bytes.split_off(..second_length as usize));
-        Some((tree, key, second.flatten()))
-    })
+    std::iter::from_fn(move || take_access(&mut bytes))
 }
 
 /// The reads of the open record that its own writes did not answer.
 #[derive(Default)]
 pub(super) struct ReadSet {
-    keys: Vec<u8>,
-    /// Where the last of `keys` starts. A procedure usually reads a row and then updates it.
-    last_key_offset: usize,
+    /// Two keys with one hash only cause a needless conflict.
+    key_hashes: Vec<[u8; 8]>,
     ranges: Vec<u8>,
+    /// Where the last of `ranges` starts.
+    last_range_offset: usize,
+    /// The keys whose predicted values were read, with those values.
+    predictions: Vec<u8>,
     pub has_read_seq: bool,
 }
 
 impl ReadSet {
     pub fn add_key(&mut self, tree: TreeId, key: &[u8]) {
-        if list_accesses(&self.keys[self.last_key_offset..]).next() != Some((tree, key, None)) {
-            self.last_key_offset = self.keys.len();
-            append_access(&mut self.keys, (tree, key, None));
+        let hash = hash_key(tree, key).to_le_bytes();
+        // A procedure usually reads a row and then updates it.
+        if !self.key_hashes.iter().rev().take(4).any(|other| *other == hash) {
+            self.key_hashes.push(hash);
         }
     }
 
     pub fn add_range(&mut self, tree: TreeId, range: KeyRange<'_>) {
+        self.last_range_offset = self.ranges.len();
         append_access(&mut self.ranges, (tree, range.start, range.end));
     }
 
+    pub fn replace_last_range(&mut self, tree: TreeId, range: KeyRange<'_>) {
+        self.ranges.truncate(self.last_range_offset);
+        self.add_range(tree, range);
+    }
+
+    pub fn add_prediction(&mut self, prediction: Access<'_>) {
+        append_access(&mut self.predictions, prediction);
+    }
+
     pub fn clear(&mut self) {
-        self.keys.clear();
+        self.key_hashes.clear();
         self.ranges.clear();
-        (self.last_key_offset, self.has_read_seq) = (0, false);
+        self.predictions.clear();
+        (self.last_range_offset, self.has_read_seq) = (0, false);
     }
 }
 
-/// The keys and ranges that were read, and then the writes, in one allocation.
+/// The keys, ranges and predictions that were read, the writes and the encoded record, in one allocation.
 pub(crate) struct Footprint {
-    bytes: Vec<u8>,
+    bytes: Box<[u8]>,
     ranges_offset: usize,
+    predictions_offset: usize,
     writes_offset: usize,
+    record_offset: usize,
 }
 
 impl Footprint {
-    pub(super) fn new<'a>(reads: &ReadSet, writes: impl Iterator<Item = Access<'a>>) -> Self {
-        /// Holds the writes of a typical call.
-        const WRITE_CAPACITY_BYTES: usize = 768;
-        let (ranges_offset, writes_offset) = (reads.keys.len(), reads.keys.len() + reads.ranges.len());
-        let mut bytes = Vec::with_capacity(writes_offset + WRITE_CAPACITY_BYTES);
-        bytes.extend_from_slice(&reads.keys);
-        bytes.extend_from_slice(&reads.ranges);
-        writes.for_each(|write| append_access(&mut bytes, write));
-        Self { bytes, ranges_offset, writes_offset }
+    pub(super) fn new<'a>(
+        reads: &ReadSet,
+        writes: impl Iterator<Item = Write<'a>> + Clone,
+        record: &[u8],
+    ) -> Self {
+        /// A write's hash and the header of its access.
+        const WRITE_HEADER_BYTES: usize = 8 + 12;
+        let count_bytes =
+            |write: Write<'_>| WRITE_HEADER_BYTES + write.key.len() + write.value.map_or(0, <[u8]>::len);
+        let ranges_offset = reads.key_hashes.as_flattened().len();
+        let predictions_offset = ranges_offset + reads.ranges.len();
+        let writes_offset = predictions_offset + reads.predictions.len();
+        let record_offset = writes_offset + writes.clone().map(count_bytes).sum::<usize>();
+        let mut bytes = Vec::with_capacity(record_offset + record.len());
+        for part in [reads.key_hashes.as_flattened(), &reads.ranges, &reads.predictions] {
+            bytes.extend_from_slice(part);
+        }
+        for Write { hash, tree, key, value, .. } in writes {
+            bytes.extend_from_slice(&hash.to_le_bytes());
+            append_access(&mut bytes, (tree, key, value));
+        }
+        assert_eq!(bytes.len(), record_offset);
+        bytes.extend_from_slice(record);
+        Self { bytes: bytes.into(), ranges_offset, predictions_offset, writes_offset, record_offset }
     }
 
-    pub(super) fn list_read_keys(&self) -> impl Iterator<Item = (TreeId, &[u8])> {
-        list_accesses(&self.bytes[..self.ranges_offset]).map(|(tree, key, _)| (tree, key))
+    pub(super) fn list_read_hashes(&self) -> impl Iterator<Item = u64> {
+        self.bytes[..self.ranges_offset].as_chunks().0.iter().copied().map(u64::from_le_bytes)
     }
 
     pub(super) fn list_read_ranges(&self) -> impl Iterator<Item = (TreeId, KeyRange<'_>)> {
-        list_accesses(&self.bytes[self.ranges_offset..self.writes_offset])
+        list_accesses(&self.bytes[self.ranges_offset..self.predictions_offset])
             .map(|(tree, start, end)| (tree, KeyRange { start, end }))
     }
 
-    pub(super) fn list_writes(&self) -> impl Iterator<Item = Access<'_>> {
-        list_accesses(&self.bytes[self.writes_offset..])
+    pub(super) fn list_read_predictions(&self) -> impl Iterator<Item = Access<'_>> {
+        list_accesses(&self.bytes[self.predictions_offset..self.writes_offset])
+    }
+
+    /// Returns the writes, as those of record `seq`.
+    pub(super) fn list_writes(&self, seq: Seq) -> impl Iterator<Item = Write<'_>> {
+        let mut bytes = &self.bytes[self.writes_offset..self.record_offset];
+        std::iter::from_fn(move || {
+            let hash = u64::from_le_bytes(*bytes.split_off(..8)?.first_chunk()?);
+            let (tree, key, value) = take_access(&mut bytes)?;
+            Some(Write { seq, hash, tree, key, value })
+        })
+    }
+
+    pub(crate) fn get_record(&self) -> &[u8] {
+        &self.bytes[self.record_offset..]
+    }
+
+    pub(crate) fn get_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 }

@@ -5,8 +5,8 @@ use std::cell::RefCell;
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::Seq;
 
-use super::footprint::{Footprint, ReadSet};
-use super::write_log::{Write, WriteLog};
+use super::footprint::{Footprint, ReadSet, append_access, list_accesses};
+use super::write_log::{Write, WriteLog, hash_key};
 use super::{PAUSES_TREE, ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
@@ -24,6 +24,8 @@ pub(crate) struct PendingStore {
     task_search_start: Key,
     /// Only a speculative store tracks them.
     reads: Option<RefCell<ReadSet>>,
+    /// The values that a speculation reads instead of the base's, as a list of accesses.
+    predictions: Vec<u8>,
 }
 
 impl PendingStore {
@@ -35,6 +37,7 @@ impl PendingStore {
             writes: WriteLog::default(),
             task_search_start: Key::new(),
             reads: None,
+            predictions: Vec::new(),
         }
     }
 
@@ -98,19 +101,26 @@ impl PendingStore {
     pub(crate) fn begin_speculation(&mut self, seq: Seq) {
         self.last_seq = Seq(seq.0 - 1);
         self.reads.get_or_insert_default().get_mut().clear();
+        self.predictions.clear();
     }
 
-    /// If reads are tracked, returns the open record's footprint, and its number if it has used that.
-    pub(crate) fn get_speculation(&self) -> Option<(Footprint, Option<Seq>)> {
-        let reads = self.reads.as_ref()?.borrow();
-        let writes = self.writes.list_writes().map(|write| (write.tree, write.key, write.value));
-        Some((Footprint::new(&reads, writes), reads.has_read_seq.then(|| self.last_seq.next())))
+    /// Makes the speculation read `value` at `key`, and be valid only if the key then has it. `tree` is never scanned.
+    pub(crate) fn predict_value(&mut self, tree: TreeId, key: &[u8], value: &[u8]) {
+        append_access(&mut self.predictions, (tree, key, Some(value)));
     }
 
-    /// Returns true only if no record after `base_seq` has written to what `footprint` read.
+    /// Returns the footprint of the speculation whose encoding is `record`, and its number if it has used that.
+    pub(crate) fn build_footprint(&self, record: &[u8]) -> (Footprint, Option<Seq>) {
+        let reads = self.reads.as_ref().expect("only a speculative store has a footprint").borrow();
+        (
+            Footprint::new(&reads, self.writes.list_writes(), record),
+            reads.has_read_seq.then(|| self.last_seq.next()),
+        )
+    }
+
+    /// Returns true only if no record after `base_seq` has written to what `footprint` read, and its predictions hold.
     pub(crate) fn is_unchanged_since(&self, base_seq: Seq, footprint: &Footprint) -> bool {
-        let is_key_unchanged =
-            |(tree, key)| self.writes.find_write(tree, key).is_none_or(|write| write.seq <= base_seq);
+        let is_key_unchanged = |hash| !self.writes.has_write_after(hash, base_seq);
         let is_range_unchanged = |(tree, range)| {
             let Some(mut cursor) = self.writes.scan(tree, range, Direction::Ascending) else { return true };
             while cursor.current.is_some_and(|write| write.seq <= base_seq) {
@@ -119,13 +129,35 @@ impl PendingStore {
             cursor.current.is_none()
         };
         base_seq >= self.pruned_seq
-            && footprint.list_read_keys().all(is_key_unchanged)
+            && footprint.list_read_hashes().all(is_key_unchanged)
+            && footprint.list_read_predictions().all(|(tree, key, value)| self.get(tree, key) == value)
             && footprint.list_read_ranges().all(is_range_unchanged)
     }
 
     /// Makes the writes of `footprint` in the open record.
     pub(crate) fn install_writes(&mut self, footprint: &Footprint) {
-        footprint.list_writes().for_each(|(tree, key, value)| self.write(tree, key, value));
+        footprint.list_writes(self.last_seq.next()).for_each(|write| self.append_write(write));
+    }
+
+    /// Notes that the last scan, which was of `range`, stopped at `last_key`. What follows that key was not read.
+    pub(crate) fn shorten_last_scan(
+        &self,
+        tree: TreeId,
+        range: KeyRange<'_>,
+        direction: Direction,
+        last_key: &[u8],
+    ) {
+        self.track_read(|reads| {
+            let mut successor = Key::from_slice(last_key);
+            successor.push(0);
+            reads.replace_last_range(
+                tree,
+                match direction {
+                    Direction::Ascending => KeyRange { end: Some(&successor), ..range },
+                    Direction::Descending => KeyRange { start: last_key, ..range },
+                },
+            );
+        });
     }
 
     fn track_read(&self, update: impl FnOnce(&mut ReadSet)) {
@@ -143,12 +175,17 @@ impl PendingStore {
     }
 
     fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) {
+        self.append_write(Write { seq: self.last_seq.next(), hash: hash_key(tree, key), tree, key, value });
+    }
+
+    fn append_write(&mut self, write: Write<'_>) {
+        let Write { tree, key, value, .. } = write;
         if tree == TASKS_BY_TIME_TREE && value.is_some() && key < self.task_search_start.as_slice() {
             self.task_search_start = Key::from_slice(key);
         } else if tree == PAUSES_TREE && value.is_none() {
             self.restore_skipped_tasks();
         }
-        self.writes.append(Write { seq: self.last_seq.next(), tree, key, value });
+        self.writes.append(write);
     }
 }
 
@@ -156,6 +193,12 @@ impl ReadStore for PendingStore {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
         if let Some(write) = self.writes.find_write(tree, key) {
             return write.value;
+        }
+        if let Some(prediction) =
+            list_accesses(&self.predictions).find(|other| (other.0, other.1) == (tree, key))
+        {
+            self.track_read(|reads| reads.add_prediction(prediction));
+            return prediction.2;
         }
         self.track_read(|reads| reads.add_key(tree, key));
         self.base.store().get(tree, key)
@@ -168,12 +211,9 @@ impl ReadStore for PendingStore {
 
     /// Only the range through the found key counts as read, since unique checks pass no upper bound.
     fn get_first_key(&self, tree: TreeId, range: KeyRange<'_>) -> Option<Key> {
-        let cursor = self.open_cursor(tree, range, Direction::Ascending);
-        let key = cursor.get_entry().map(|(key, _)| Key::from_slice(key));
-        self.track_read(|reads| {
-            let successor = key.as_ref().map(|key| [key.as_slice(), &[0]].concat());
-            reads.add_range(tree, KeyRange { end: successor.as_deref().or(range.end), ..range });
-        });
+        let key =
+            self.range(tree, range, Direction::Ascending).get_entry().map(|(key, _)| Key::from_slice(key));
+        key.as_ref().inspect(|key| self.shorten_last_scan(tree, range, Direction::Ascending, key));
         key
     }
 }

@@ -1,17 +1,19 @@
 //! The pending writes in their order, with an index by key.
 //!
-//! A write is an append and a hash table insertion, and allocates nothing. Most trees are never scanned by
-//! a mutation, so a tree's keys are sorted only from its first scan until a while after its last.
+//! Each write links to the previous one in its hash bucket, and a link to a removed write ends the chain. So a
+//! write is an append that compares no key and allocates nothing, and removing old writes changes no bucket.
+//! Most trees are never scanned by a mutation, so a tree's keys are sorted only from its first scan until a
+//! while after its last.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::btree_map::Range;
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
+use std::sync::LazyLock;
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::Seq;
-use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::DefaultHashBuilder;
 use smallvec::SmallVec;
 
 use super::TreeId;
@@ -19,17 +21,33 @@ use super::TreeId;
 /// A tree stays sorted for this many writes after a scan, plus the length of the log. Sorting it again
 /// reads the whole log, so that costs a constant for each write.
 const SORTED_RETENTION_WRITES: u64 = 1024;
+const MIN_BUCKET_COUNT: usize = 64;
 
-/// Counts all writes that were ever appended and not rolled back.
+/// Counts all writes that were ever appended and not rolled back, from 1.
 type WriteIndex = u64;
+/// Precedes every write.
+const NO_WRITE: WriteIndex = 0;
 
 /// Shorter than `Key`, because a map node holds its keys inline.
 type SortedKey = SmallVec<[u8; 32]>;
+
+/// Returns the hash by which every log of this process finds `key`. Its seed is random, so callers cannot choose
+/// keys that share a bucket.
+#[inline]
+pub(super) fn hash_key(tree: TreeId, key: &[u8]) -> u64 {
+    static HASH_BUILDER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
+    let mut hasher = HASH_BUILDER.build_hasher();
+    hasher.write_u64(u64::from(tree) << 32 | key.len() as u64);
+    hasher.write(key);
+    hasher.finish()
+}
 
 /// The write of one key.
 #[derive(Clone, Copy)]
 pub(super) struct Write<'a> {
     pub seq: Seq,
+    /// The [`hash_key`] of `tree` and `key`.
+    pub hash: u64,
     pub tree: TreeId,
     pub key: &'a [u8],
     /// `None` for a deletion.
@@ -40,6 +58,8 @@ pub(super) struct Write<'a> {
 struct Header {
     seq: Seq,
     hash: u64,
+    /// The previous write in the same bucket.
+    previous: WriteIndex,
     /// Where the key starts, in all bytes that were ever appended. The value follows it.
     offset: u64,
     tree: TreeId,
@@ -47,12 +67,28 @@ struct Header {
     value_length: Option<u32>,
 }
 
-#[derive(Default)]
 struct Entries {
     headers: VecDeque<Header>,
     first_index: WriteIndex,
     bytes: Vec<u8>,
     first_offset: u64,
+    /// The latest write in each bucket. Their number is a power of two, and at least twice that of `headers`.
+    buckets: Vec<WriteIndex>,
+    /// The end of the log when the number of buckets last changed.
+    resized_at: WriteIndex,
+}
+
+impl Default for Entries {
+    fn default() -> Self {
+        Self {
+            headers: VecDeque::new(),
+            first_index: NO_WRITE + 1,
+            bytes: Vec::new(),
+            first_offset: 0,
+            buckets: vec![NO_WRITE; MIN_BUCKET_COUNT],
+            resized_at: NO_WRITE,
+        }
+    }
 }
 
 impl Entries {
@@ -65,20 +101,53 @@ impl Entries {
     }
 
     fn get_write(&self, index: WriteIndex) -> Write<'_> {
-        let Header { seq, offset, tree, key_length, value_length, .. } = *self.get_header(index);
+        let Header { seq, hash, offset, tree, key_length, value_length, .. } = *self.get_header(index);
         let (key, rest) = self.bytes[(offset - self.first_offset) as usize..].split_at(key_length as usize);
-        Write { seq, tree, key, value: value_length.map(|length| &rest[..length as usize]) }
+        Write { seq, hash, tree, key, value: value_length.map(|length| &rest[..length as usize]) }
     }
 
-    fn has_key(&self, index: WriteIndex, tree: TreeId, key: &[u8]) -> bool {
-        let write = self.get_write(index);
-        write.tree == tree && write.key == key
+    fn get_bucket_index(&self, hash: u64) -> usize {
+        hash as usize & (self.buckets.len() - 1)
+    }
+
+    /// Returns the writes with `hash`, latest first.
+    fn list_indexes(&self, hash: u64) -> impl Iterator<Item = WriteIndex> {
+        let mut next_index = self.buckets[self.get_bucket_index(hash)];
+        std::iter::from_fn(move || {
+            while next_index >= self.first_index {
+                let header = self.get_header(next_index);
+                let index = std::mem::replace(&mut next_index, header.previous);
+                if header.hash == hash {
+                    return Some(index);
+                }
+            }
+            None
+        })
+    }
+
+    fn find_latest_index(&self, hash: u64, tree: TreeId, key: &[u8]) -> Option<WriteIndex> {
+        self.list_indexes(hash).find(|&index| {
+            let write = self.get_write(index);
+            write.tree == tree && write.key == key
+        })
+    }
+
+    /// Sets the number of buckets to between four and eight for each write.
+    #[cold]
+    fn resize_buckets(&mut self) {
+        let bucket_count = (4 * self.headers.len()).next_power_of_two().max(MIN_BUCKET_COUNT);
+        (self.buckets, self.resized_at) = (vec![NO_WRITE; bucket_count], self.get_end_index());
+        for (index, header) in (self.first_index..).zip(&mut self.headers) {
+            let bucket = &mut self.buckets[header.hash as usize & (bucket_count - 1)];
+            header.previous = std::mem::replace(bucket, index);
+        }
     }
 }
 
 #[derive(Default)]
 struct TreeIndex {
-    write_count: usize,
+    /// No write of the tree is later.
+    last_index: WriteIndex,
     /// The latest write of each key.
     sorted: OnceCell<BTreeMap<SortedKey, WriteIndex>>,
     /// The end of the log at the last scan.
@@ -88,29 +157,31 @@ struct TreeIndex {
 #[derive(Default)]
 pub(super) struct WriteLog {
     entries: Entries,
-    /// The latest write of each key. It is never iterated, so its order cannot affect behaviour.
-    latest: HashTable<WriteIndex>,
-    hasher: DefaultHashBuilder,
     /// By tree id.
     trees: Vec<TreeIndex>,
-    /// What each write that can still be rolled back replaced. It is parallel to the tail of the log.
-    undo_log: Vec<Option<WriteIndex>>,
+    /// The number of writes at the end of the log that can still be rolled back.
+    open_write_count: usize,
 }
 
 impl WriteLog {
     fn find_written_tree(&self, tree: TreeId) -> Option<&TreeIndex> {
-        self.trees.get(tree as usize).filter(|index| index.write_count > 0)
+        let Entries { headers, first_index, .. } = &self.entries;
+        self.trees.get(tree as usize).filter(|index| index.last_index >= *first_index && !headers.is_empty())
     }
 
     /// Returns the latest write of `key`.
     pub fn find_write(&self, tree: TreeId, key: &[u8]) -> Option<Write<'_>> {
         self.find_written_tree(tree)?;
-        let hash = self.hasher.hash_one((tree, key));
-        let index = self.latest.find(hash, |&index| self.entries.has_key(index, tree, key))?;
-        Some(self.entries.get_write(*index))
+        let index = self.entries.find_latest_index(hash_key(tree, key), tree, key)?;
+        Some(self.entries.get_write(index))
     }
 
-    /// Returns the latest write of each key in `range`, or `None` if the tree has no writes.
+    /// Returns whether a record after `seq` has written any key with `hash`.
+    pub fn has_write_after(&self, hash: u64, seq: Seq) -> bool {
+        self.entries.list_indexes(hash).next().is_some_and(|index| self.entries.get_header(index).seq > seq)
+    }
+
+    /// Returns the latest write of each key in `range`. It may be `None` if the tree has no writes.
     pub fn scan(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> Option<PendingCursor<'_>> {
         let (tree_index, entries) = (self.find_written_tree(tree)?, &self.entries);
         tree_index.scanned_at.set(entries.get_end_index());
@@ -130,37 +201,34 @@ impl WriteLog {
     }
 
     /// Returns all writes, oldest first.
-    pub fn list_writes(&self) -> impl Iterator<Item = Write<'_>> {
+    pub fn list_writes(&self) -> impl Iterator<Item = Write<'_>> + Clone {
         (self.entries.first_index..self.entries.get_end_index()).map(|index| self.entries.get_write(index))
     }
 
-    pub fn append(&mut self, Write { seq, tree, key, value }: Write<'_>) {
+    pub fn append(&mut self, Write { seq, hash, tree, key, value }: Write<'_>) {
         let entries = &mut self.entries;
-        let (index, hash) = (entries.get_end_index(), self.hasher.hash_one((tree, key)));
+        if entries.headers.len() >= entries.buckets.len() / 2 {
+            entries.resize_buckets();
+        }
+        let (index, bucket_index) = (entries.get_end_index(), entries.get_bucket_index(hash));
         entries.headers.push_back(Header {
             seq,
             hash,
+            previous: std::mem::replace(&mut entries.buckets[bucket_index], index),
             offset: entries.first_offset + entries.bytes.len() as u64,
             tree,
             key_length: key.len() as u32,
             value_length: value.map(|value| value.len() as u32),
         });
         entries.bytes.extend_from_slice(key);
-        entries.bytes.extend_from_slice(value.unwrap_or_default());
+        value.inspect(|value| entries.bytes.extend_from_slice(value));
+        self.open_write_count += 1;
 
-        let has_key = |&other: &WriteIndex| entries.has_key(other, tree, key);
-        self.undo_log.push(match self.latest.entry(hash, has_key, |&other| entries.get_header(other).hash) {
-            Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), index)),
-            Entry::Vacant(entry) => {
-                entry.insert(index);
-                None
-            }
-        });
         if self.trees.len() <= tree as usize {
             self.trees.resize_with(tree as usize + 1, TreeIndex::default);
         }
         let tree_index = &mut self.trees[tree as usize];
-        tree_index.write_count += 1;
+        tree_index.last_index = index;
         if let Some(sorted) = tree_index.sorted.get_mut() {
             let retention = SORTED_RETENTION_WRITES + entries.headers.len() as u64;
             if index > tree_index.scanned_at.get() + retention {
@@ -173,50 +241,65 @@ impl WriteLog {
 
     /// Ends the possibility of rolling back the writes so far.
     pub fn keep_writes(&mut self) {
-        self.undo_log.clear();
+        self.open_write_count = 0;
     }
 
     /// Removes the writes since [`Self::keep_writes`].
     pub fn roll_back(&mut self) {
-        while let Some(replaced) = self.undo_log.pop() {
-            self.remove_from_indexes(self.entries.get_end_index() - 1, replaced);
-            let header = self.entries.headers.pop_back().expect("each undo entry has a write");
-            self.entries.bytes.truncate((header.offset - self.entries.first_offset) as usize);
+        let entries = &mut self.entries;
+        for _ in 0..std::mem::take(&mut self.open_write_count) {
+            let index = entries.get_end_index() - 1;
+            let Header { hash, previous, offset, tree, .. } = *entries.get_header(index);
+            let bucket_index = entries.get_bucket_index(hash);
+            entries.buckets[bucket_index] = previous;
+            if let Some(sorted) = self.trees[tree as usize].sorted.get_mut() {
+                let key = entries.get_write(index).key;
+                match entries.find_latest_index(hash, tree, key) {
+                    Some(replaced) => sorted.insert(SortedKey::from_slice(key), replaced),
+                    None => sorted.remove(key),
+                };
+            }
+            entries.headers.pop_back();
+            entries.bytes.truncate((offset - entries.first_offset) as usize);
         }
     }
 
     /// Removes the writes of the records through `seq`, none of which can be rolled back.
     pub fn remove_through(&mut self, seq: Seq) {
-        while self.entries.headers.front().is_some_and(|header| header.seq <= seq) {
-            self.remove_from_indexes(self.entries.first_index, None);
-            self.entries.headers.pop_front();
-            self.entries.first_index += 1;
+        let entries = &mut self.entries;
+        let removed_count = entries.headers.partition_point(|header| header.seq <= seq);
+        let first_index = entries.first_index + removed_count as u64;
+        for (tree, tree_index) in (0..).zip(&mut self.trees) {
+            let Some(sorted) = tree_index.sorted.get_mut() else { continue };
+            // One pass over the map is cheaper than a search for each key, unless few are removed.
+            if removed_count >= entries.headers.len() / 8 {
+                sorted.retain(|_, index| *index >= first_index);
+                continue;
+            }
+            for index in
+                (entries.first_index..first_index).filter(|&index| entries.get_header(index).tree == tree)
+            {
+                let Write { hash, key, .. } = entries.get_write(index);
+                if entries.find_latest_index(hash, tree, key) == Some(index) {
+                    sorted.remove(key);
+                }
+            }
         }
-        let Entries { headers, bytes, first_offset, .. } = &mut self.entries;
+        entries.headers.drain(..removed_count);
+        entries.first_index = first_index;
+        let Entries { headers, bytes, first_offset, .. } = entries;
         let unused_bytes =
             headers.front().map_or(bytes.len(), |header| (header.offset - *first_offset) as usize);
-        if unused_bytes >= bytes.len() / 2 {
+        if unused_bytes >= bytes.len() / 4 * 3 {
             bytes.drain(..unused_bytes);
             *first_offset += unused_bytes as u64;
         }
-    }
-
-    /// If the write at `index` is its key's latest, makes `replacement` the latest instead.
-    fn remove_from_indexes(&mut self, index: WriteIndex, replacement: Option<WriteIndex>) {
-        let Header { hash, tree, .. } = *self.entries.get_header(index);
-        let tree_index = &mut self.trees[tree as usize];
-        tree_index.write_count -= 1;
-        let Ok(mut entry) = self.latest.find_entry(hash, |&latest| latest == index) else { return };
-        match replacement {
-            Some(replacement) => *entry.get_mut() = replacement,
-            None => drop(entry.remove()),
-        }
-        if let Some(sorted) = tree_index.sorted.get_mut() {
-            let key = self.entries.get_write(index).key;
-            match replacement {
-                Some(replacement) => sorted.insert(SortedKey::from_slice(key), replacement),
-                None => sorted.remove(key),
-            };
+        // The buckets of a past burst would no longer fit the processor's cache.
+        let bucket_count = entries.buckets.len() as u64;
+        if entries.get_end_index() > entries.resized_at + 16 * bucket_count
+            && 32 * (removed_count + entries.headers.len() + MIN_BUCKET_COUNT) < bucket_count as usize
+        {
+            entries.resize_buckets();
         }
     }
 }
@@ -273,6 +356,7 @@ mod tests {
                     let value = random.random_bool(0.7).then(|| random.random());
                     log.append(Write {
                         seq,
+                        hash: hash_key(tree, &[key]),
                         tree,
                         key: &[key],
                         value: value.as_ref().map(std::slice::from_ref),

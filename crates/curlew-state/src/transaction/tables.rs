@@ -162,15 +162,22 @@ impl Transaction<'_> {
             ScanOrder::Ascending => Direction::Ascending,
             ScanOrder::Descending => Direction::Descending,
         };
-        let mut cursor = source.range(tree, KeyRange::between(&bounds.lower, &bounds.upper), direction);
+        let range = KeyRange::between(&bounds.lower, &bounds.upper);
+        let mut cursor = source.range(tree, range, direction);
         let mut row_count = 0;
-        while let Some((key, value)) = cursor.get_entry().filter(|_| options.limit != Some(row_count)) {
+        while let Some((key, value)) = cursor.get_entry().filter(|_| options.limit != Some(0)) {
             usage.charge(Resource::RowsRead, 1)?;
             match index {
                 Some(index) => visit(schema.extract_primary_key(index, key), None),
                 None => visit(key, Some(value)),
             }
             row_count += 1;
+            if options.limit == Some(row_count) {
+                if let Source::Overlay(overlay) = source {
+                    overlay.store.shorten_last_scan(tree, range, direction, key);
+                }
+                break;
+            }
             cursor.advance();
         }
         Ok((source, row_count))
@@ -196,6 +203,7 @@ impl Transaction<'_> {
         buffers.record_row_write(overlay, schema, false, usage)?;
         if let Some(serial) = schema.read_serial(&buffers.value).filter(|serial| *serial > highest_serial) {
             write_serial(&mut overlay.store, table, serial);
+            overlay.serial_counts.add_count(table, serial - highest_serial);
             overlay.effects.push(&Effect::AdvanceSerial { table, serial });
         }
         Ok(&buffers.value)

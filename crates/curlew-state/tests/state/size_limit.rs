@@ -1,6 +1,6 @@
 //! The leader refuses growth past the size limit, and nothing else.
 
-use curlew_state::{ScheduleOptions, SizeLimit, Speculator, StateConfig, Transaction};
+use curlew_state::{ScheduleOptions, SerialCounts, SizeLimit, Speculator, StateConfig, Transaction};
 use curlew_types::{Payload, RUN_TASK_PROCEDURE, SystemCode};
 use serde_json::json;
 
@@ -68,10 +68,11 @@ fn pending_records_and_speculations_never_pass_the_limit() {
     let mut fixture = Fixture::new();
     fixture.set_free_bytes(2_000);
     let (mut speculator, call) = (Speculator::new(fixture.drain()), fixture.create_next_call());
-    let speculation = speculator.run(fixture.overlay.last_seq().next(), |overlay| {
+    let prediction = fixture.overlay.predict_turn(0, &SerialCounts::default(), &SerialCounts::default());
+    let speculation = speculator.run(&prediction, |overlay| {
         let mut transaction = overlay.begin(START_MS);
         transaction.insert_json("notes", json!({ "text": "x".repeat(200) })).unwrap();
-        transaction.commit_call(call, Ok(Payload::NULL));
+        transaction.commit_call(call.clone(), Ok(Payload::NULL));
     });
     for id in 0..60 {
         fixture.execute(|transaction| {
@@ -79,7 +80,7 @@ fn pending_records_and_speculations_never_pass_the_limit() {
             schedule_task(transaction, ScheduleOptions::default()).unwrap();
         });
     }
-    assert!(!fixture.overlay.commit_speculation(speculation.unwrap()));
+    assert!(!fixture.overlay.commit_speculation(&speculation.unwrap(), Some(&call)));
     let version = fixture.drain();
     assert!((1_850..=2_000).contains(&version.data_bytes()), "{}", version.data_bytes());
     let copy = load_copy(&version).publish();

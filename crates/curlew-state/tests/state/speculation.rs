@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
-use curlew_state::{CallOrigin, Overlay, ScanOptions, ScheduleOptions, Speculation, Speculator, Transaction};
-use curlew_types::{CallResult, Payload, ScanRange, Seq};
+use curlew_state::{
+    CallOrigin, Overlay, Prediction, ScanOptions, ScheduleOptions, SerialCounts, Speculation, Speculator,
+    Transaction,
+};
+use curlew_types::{CallResult, Payload, ScanOrder, ScanRange, Seq};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::fixture::*;
 
@@ -21,8 +24,9 @@ fn run_procedure(transaction: &mut Transaction<'_>, seed: u64) -> CallResult {
             [&id, &format!("[{zone}]")].map(|text| Payload::from_json(text).unwrap().0);
         let row =
             Payload::from_json(format!(r#"{{"id":{id},"zone":{zone},"driver":"{driver}"}}"#)).unwrap().0;
-        let range = ScanRange { prefix: Some(&zone_prefix), ..ScanRange::default() };
-        let scan = ScanOptions { index: Some("byZone"), range, limit: Some(2) };
+        let order = if random.random() { ScanOrder::Ascending } else { ScanOrder::Descending };
+        let range = ScanRange { prefix: Some(&zone_prefix), order, ..ScanRange::default() };
+        let scan = ScanOptions { index: Some("byZone"), range, limit: Some(random.random_range(0..4)) };
         let schedule =
             ScheduleOptions { key: random.random_bool(0.8).then_some(&*driver), ..Default::default() };
         reads.push(match random.random_range(0..10) {
@@ -62,6 +66,74 @@ impl Work {
     }
 }
 
+/// Predicts that the `record_count` records ahead insert `note_count` notes.
+fn predict_notes(fixture: &Fixture, record_count: usize, note_count: i64) -> Prediction {
+    let mut counts = SerialCounts::default();
+    counts.add_count(fixture.overlay.base().catalog().get_table("notes").unwrap().id, note_count);
+    fixture.overlay.predict_turn(record_count, &counts, &counts)
+}
+
+/// Runs `run` on the base of `fixture`, as a call that returns what `run` returns.
+fn speculate_call(
+    fixture: &mut Fixture,
+    prediction: &Prediction,
+    run: impl FnOnce(&mut Transaction<'_>) -> Value,
+) -> (Speculation, CallOrigin) {
+    let call = fixture.create_next_call();
+    let speculation = Speculator::new(fixture.overlay.base().clone()).run(prediction, |overlay| {
+        let mut transaction = overlay.begin(fixture.time_ms);
+        let result = run(&mut transaction);
+        transaction.commit_call(call.clone(), Ok(Payload::from_value(&result).unwrap()));
+    });
+    (speculation.unwrap(), call)
+}
+
+fn commit_insert(fixture: &mut Fixture, table: &str, row: Value) {
+    let call = fixture.create_next_call();
+    let mut transaction = fixture.overlay.begin(fixture.time_ms);
+    transaction.insert_json(table, row).unwrap();
+    transaction.commit_call(call, Ok(Payload::NULL));
+}
+
+#[test]
+fn an_insert_with_a_serial_key_is_valid_if_the_earlier_inserts_were_predicted() {
+    let mut fixture = Fixture::new();
+    commit_insert(&mut fixture, "notes", json!({ "text": "" }));
+    let speculations = [0, 1, 3, 2].map(|earlier_count| {
+        let prediction = predict_notes(&fixture, 0, earlier_count);
+        speculate_call(&mut fixture, &prediction, |transaction| {
+            transaction.insert_json("notes", json!({ "text": "" })).unwrap()
+        })
+    });
+    let validities =
+        speculations.map(|(speculation, call)| fixture.overlay.commit_speculation(&speculation, Some(&call)));
+    assert_eq!(validities, [true, true, false, true]);
+    let notes = fixture.overlay.begin(fixture.time_ms).scan_json("notes", &ScanOptions::default());
+    assert_eq!(Vec::from_iter(notes.iter().map(|note| note["id"].as_u64().unwrap())), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_scan_conflicts_only_with_writes_before_its_limit() {
+    use ScanOrder::{Ascending, Descending};
+    for (order, new_id, is_valid) in
+        [(Ascending, 15, false), (Ascending, 21, true), (Descending, 25, false), (Descending, 19, true)]
+    {
+        let mut fixture = Fixture::new();
+        for id in [10, 20, 30] {
+            commit_insert(&mut fixture, "jobs", json!({ "id": id, "zone": 1 }));
+        }
+        fixture.drain();
+        let scan =
+            ScanOptions { index: None, range: ScanRange { order, ..ScanRange::default() }, limit: Some(2) };
+        let prediction = predict_notes(&fixture, 0, 0);
+        let (speculation, call) = speculate_call(&mut fixture, &prediction, |transaction| {
+            transaction.scan_json("jobs", &scan).into()
+        });
+        commit_insert(&mut fixture, "jobs", json!({ "id": new_id, "zone": 1 }));
+        assert_eq!(fixture.overlay.commit_speculation(&speculation, Some(&call)), is_valid, "{new_id}");
+    }
+}
+
 #[test]
 fn speculation_does_not_change_the_log() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -75,15 +147,17 @@ fn speculation_does_not_change_the_log() {
                 serial.time_ms += 1;
                 let work = Work { call, time_ms: serial.time_ms - random.random_range(0..2) * 2, seed };
                 let base = speculative.overlay.base().clone();
-                let seq = Seq(speculative.overlay.last_seq().0 + window.len() as u64 + 1);
-                let speculation = Speculator::new(base.clone()).run(seq, |overlay| work.run(overlay));
+                let prediction = predict_notes(&speculative, window.len(), random.random_range(0..2));
+                let speculation = Speculator::new(base.clone()).run(&prediction, |overlay| work.run(overlay));
                 window.push_back((work, base.seq(), speculation));
             }
             2 | 3 => {
                 let Some((work, _, speculation)) = window.pop_front() else { continue };
                 work.run(&mut serial.overlay);
                 let overlay = &mut speculative.overlay;
-                if speculation.is_some_and(|speculation| overlay.commit_speculation(speculation)) {
+                if speculation
+                    .is_some_and(|speculation| overlay.commit_speculation(&speculation, work.call.as_ref()))
+                {
                     committed_count += 1;
                 } else {
                     refused_count += 1;
