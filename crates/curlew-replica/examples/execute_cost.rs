@@ -1,4 +1,4 @@
-//! Prints the executor's time for each call and task, with the production interpreter.
+//! Prints the executor's CPU time for each call and task, with the production interpreter.
 //!
 //! `cargo run --release -p curlew-replica --example execute_cost -- [WORKER_COUNT [JOB_COUNT [WORKLOAD]]]`
 //!
@@ -6,7 +6,7 @@
 //! was executed, so one to two rounds are always pending.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,14 +15,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
+use curlew_protocol::link::LinkResponse;
 use curlew_queue::Share;
 use curlew_replica::{
     ClockOffset, DriverInput, Executor, ExecutorInput, LinkId, Mutation, Now, Outbox, Output, Permit,
-    ReceivedMutation, ReplyAddress, SharedInterpreter, SpeculationConfig, SpeculationJob, SpeculationWorker,
-    StateMachine,
+    ReceivedMutation, ReplyAddress, RouterInput, SharedInterpreter, SpeculationConfig, SpeculationJob,
+    SpeculationWorker, StateMachine,
 };
 use curlew_script::{Host, Interpreter, LogLevel};
-use curlew_state::{State, StateConfig};
+use curlew_state::{State, StateConfig, Version};
 use curlew_types::{
     Arguments, Auth, CallId, Dialect, Epoch, LogIndex, Payload, SessionCall, SessionId, Term,
 };
@@ -36,9 +37,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const EPOCH: Epoch = Epoch(1);
 const START_MS: u64 = 1_800_000_000_000;
 const ROUND_LENGTH: usize = 1_000;
+/// Makes the batch that the last round left open due.
+const ROUND_GAP: Duration = Duration::from_millis(1);
 const ROUND_COUNT: usize = 200;
 const SESSION_COUNT: usize = 50_000;
 const ACCOUNT_COUNT: usize = 100_000;
+const THREAD_COUNT: usize = 100_000;
 const ZONE_COUNT: usize = 12_000;
 const LIVE_JOB_COUNT: usize = 400_000;
 const ROWS_PER_SEED_CALL: usize = 500;
@@ -96,14 +100,30 @@ struct Leader {
     executor: Executor,
     jobs: Sender<SpeculationJob>,
     state: State,
+    /// The version that the executor gets next.
+    version: Version,
     random: ChaCha8Rng,
-    /// The time that the executor has run for, which is also its monotonic time.
+    /// The CPU time of the executor's steps.
     busy_time: Duration,
+    /// Its monotonic time, which also advances between rounds.
+    now: Duration,
     clock_ms: u64,
     /// The number of each session's last call.
     call_numbers: Vec<u64>,
+    /// The number of each session's first call in this round.
+    lowest_numbers: HashMap<usize, u64>,
     calls: Vec<ReceivedMutation>,
+    /// They hold the executed calls, which the router frees.
+    router_inputs: Vec<RouterInput>,
     unapplied_batches: Vec<Bytes>,
+}
+
+/// Returns the CPU time of this thread, on Linux.
+fn read_cpu_time() -> Duration {
+    // The kernel updates the figure when it schedules.
+    std::thread::yield_now();
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(statistics.split(' ').next().unwrap().parse().unwrap())
 }
 
 fn format_driver_id(index: usize) -> String {
@@ -116,17 +136,22 @@ impl Leader {
             executor: Executor::new(create_interpreter(), [0; 32]),
             jobs: spawn_workers(worker_count),
             state: State::new(),
+            version: State::new().publish(),
             random: ChaCha8Rng::seed_from_u64(1),
             busy_time: Duration::ZERO,
+            now: Duration::ZERO,
             clock_ms: START_MS,
             call_numbers: vec![0; SESSION_COUNT],
+            lowest_numbers: HashMap::new(),
             calls: Vec::new(),
+            router_inputs: Vec::new(),
             unapplied_batches: Vec::new(),
         };
         if worker_count > 0 {
             leader.executor.enable_speculation(SpeculationConfig::default());
         }
         leader.state.set_epoch(EPOCH, StateConfig::default());
+        leader.version = leader.state.publish();
         let permit = Permit { term: Term(1), generation: 1, start_index: LogIndex(0) };
         leader.run_executor(vec![ExecutorInput::SetPermit(Some(permit))]);
         let curlew_bundler::Bundle { code, source_map, .. } =
@@ -140,7 +165,7 @@ impl Leader {
     fn add_call(&mut self, session: usize, role: &str, name: &str, arguments: Value) {
         self.call_numbers[session] += 1;
         let (subject, number) = (Some(format_driver_id(session).into()), self.call_numbers[session]);
-        let mutation = Mutation {
+        let mut mutation = Mutation {
             auth: Arc::new(Auth { subject, roles: vec![role.to_owned()], ..Auth::ANONYMOUS }),
             name: name.into(),
             arguments: Arguments {
@@ -148,25 +173,25 @@ impl Leader {
                 dialect: Dialect::Native,
             },
             call_id: CallId::Session { session: SessionId((session as u128).reverse_bits()), number },
-            order: Some(SessionCall { previous: 0, lowest: number }),
+            order: Some(SessionCall {
+                previous: number - 1,
+                lowest: *self.lowest_numbers.entry(session).or_insert(number),
+            }),
             epoch: EPOCH,
             first_sent_ms: self.clock_ms,
             fingerprint: self.random.random(),
             refusal: None,
+            preparation: None,
         };
+        mutation.prepare_execution(&self.version);
         let share = Share::Calls(Arc::clone(&mutation.name));
-        self.calls.push(ReceivedMutation::new(
-            Duration::ZERO,
-            mutation,
-            share,
-            ReplyAddress::new(LinkId(0), 0),
-        ));
+        self.calls.push(ReceivedMutation::new(self.now, mutation, share, ReplyAddress::new(LinkId(0), 0)));
     }
 
     /// Steps the executor until it has no work, and returns its batches.
     fn run_executor(&mut self, mut inputs: Vec<ExecutorInput>) -> Vec<Bytes> {
         let (mut outbox, mut batches) = (Outbox::new("n1".into()), Vec::new());
-        let started_at = Instant::now() - self.busy_time;
+        let (started_at, start_cpu_time) = (Instant::now() - self.now, read_cpu_time());
         loop {
             let now = Now { monotonic: started_at.elapsed(), wall_ms: 0 };
             inputs.drain(..).for_each(|input| self.executor.handle_input(now, input, &mut outbox));
@@ -175,11 +200,15 @@ impl Leader {
                 match output {
                     Output::Driver(DriverInput::Propose { batch, .. }) => batches.push(batch),
                     Output::SpeculationWorker(job) => self.jobs.send(job).unwrap(),
+                    Output::Router(input) => self.router_inputs.push(input),
+                    Output::Driver(DriverInput::ExecutorIdle)
+                    | Output::Link(_, LinkResponse::Reply { result: Ok(_), .. }) => {}
                     _ => unreachable!("the executor keeps its permit"),
                 }
             }
             if wake_at.is_none_or(|wake_at| wake_at > now.monotonic) {
-                self.busy_time = started_at.elapsed();
+                self.busy_time += read_cpu_time() - start_cpu_time;
+                self.now = started_at.elapsed() + ROUND_GAP;
                 return batches;
             }
         }
@@ -187,16 +216,19 @@ impl Leader {
 
     /// Executes the added calls and the due tasks, and then applies the previous round.
     fn run_round(&mut self) {
+        self.router_inputs.clear();
+        self.lowest_numbers.clear();
         // The applier and the router drop these last, so that is not the executor's time.
-        let (version, calls) = (self.state.publish(), std::mem::take(&mut self.calls));
+        let (version, calls) = (self.version.clone(), std::mem::take(&mut self.calls));
         let batches = self.run_executor(vec![
-            ExecutorInput::SetClock(ClockOffset::new(self.clock_ms, self.busy_time)),
+            ExecutorInput::SetClock(ClockOffset::new(self.clock_ms, self.now)),
             ExecutorInput::Published(version.clone(), LogIndex(0), Duration::ZERO),
             ExecutorInput::Calls(calls.clone()),
         ]);
         for batch in std::mem::replace(&mut self.unapplied_batches, batches) {
             assert!(!self.state.apply_batch(&batch).unwrap().is_skipped);
         }
+        self.version = self.state.publish();
         self.clock_ms += 10;
     }
 
@@ -255,20 +287,47 @@ impl Leader {
     }
 }
 
+type DrawIndex = fn(&mut Leader, usize) -> usize;
+const DISTRIBUTIONS: [(&str, DrawIndex); 3] = [
+    ("uniform", |leader, count| leader.random.random_range(0..count)),
+    ("Zipf", Leader::draw_zipf),
+    ("one account", |_, _| 0),
+];
+
 fn measure_transfers(worker_count: usize) {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), TRANSFER_APPLICATION).unwrap();
     let mut leader = Leader::start(directory.path(), worker_count);
     leader.seed_table("seed", ACCOUNT_COUNT, |_, id| json!({ "id": id, "balance": 1_000_000 }));
-    let draw_uniform = |leader: &mut Leader, count| leader.random.random_range(0..count);
-    type DrawIndex = fn(&mut Leader, usize) -> usize;
-    let distributions: [(_, DrawIndex); 3] =
-        [("uniform", draw_uniform), ("Zipf", Leader::draw_zipf), ("one account", |_, _| 0)];
-    for (name, draw_index) in distributions {
+    for (name, draw_index) in DISTRIBUTIONS {
         leader.measure_calls(&format!("transfer, {name}"), |leader| {
             let [from, to] = [(); 2].map(|()| draw_index(leader, ACCOUNT_COUNT));
             let session = leader.draw_session();
             leader.add_call(session, "driver", "transfer", json!({ "from": from, "to": to, "amount": 1 }));
+        });
+    }
+}
+
+/// The application and the mix of the benchmark's `forum` profile.
+fn measure_forum(worker_count: usize) {
+    let mut leader =
+        Leader::start(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../curlew-bench/src/forum"), worker_count);
+    for (name, draw_index) in &DISTRIBUTIONS[..2] {
+        leader.measure_calls(&format!("forum, {name}"), |leader| {
+            let (slug, session) =
+                (format!("thread-{:08x}", draw_index(leader, THREAD_COUNT)), leader.draw_session());
+            if leader.random.random_bool(0.2) {
+                let board = format!("board-{}", leader.random.random_range(0..3));
+                return leader.add_call(
+                    session,
+                    "member",
+                    "addVote",
+                    json!({ "slug": slug, "board": board }),
+                );
+            }
+            let lengths = if leader.random.random_bool(0.01) { 1_000..=60_000 } else { 20..=400 };
+            let body = "b".repeat(leader.random.random_range(lengths));
+            leader.add_call(session, "member", "addPost", json!({ "slug": slug, "body": body }));
         });
     }
 }
@@ -332,10 +391,14 @@ fn main() {
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
     let (worker_count, job_count, workload) =
         (get_argument(1, 4), get_argument(2, 1_000_000), std::env::args().nth(3));
-    if workload.as_deref() != Some("dispatch") {
+    let is_selected = |name| workload.as_deref().is_none_or(|workload| workload == name);
+    if is_selected("transfer") {
         measure_transfers(worker_count);
     }
-    if workload.as_deref() != Some("transfer") {
+    if is_selected("forum") {
+        measure_forum(worker_count);
+    }
+    if is_selected("dispatch") {
         measure_dispatch(worker_count, job_count);
     }
 }

@@ -23,6 +23,21 @@ pub fn check_call<'a>(
     name: &str,
     arguments: &Arguments,
 ) -> Result<(&'a Procedure, Payload), CallError> {
+    let procedure = find_procedure(catalog, kind, auth, name)?;
+    let validated =
+        check_payload(&procedure.args, &arguments.payload.0, arguments.dialect).map_err(|error| {
+            CallError::system(SystemCode::InvalidArguments, error.in_field("args").to_string())
+        })?;
+    Ok((procedure, validated))
+}
+
+/// The part of [`check_call`] that does not read the arguments.
+pub(crate) fn find_procedure<'a>(
+    catalog: &'a Catalog,
+    kind: ProcedureKind,
+    auth: &Auth,
+    name: &str,
+) -> Result<&'a Procedure, CallError> {
     let procedure = catalog.get_procedure(name).ok_or_else(|| {
         let message = format!("the application has no query or mutation named {name:?}");
         CallError::system(SystemCode::UnknownProcedure, message)
@@ -36,11 +51,7 @@ pub fn check_call<'a>(
         };
         return Err(CallError::system(SystemCode::WrongProcedureKind, message));
     }
-    let validated =
-        check_payload(&procedure.args, &arguments.payload.0, arguments.dialect).map_err(|error| {
-            CallError::system(SystemCode::InvalidArguments, error.in_field("args").to_string())
-        })?;
-    Ok((procedure, validated))
+    Ok(procedure)
 }
 
 /// Returns the share of the node's time that `call` counts against.

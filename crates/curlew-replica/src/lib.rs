@@ -55,7 +55,7 @@ pub use inspector::{Inspector, InspectorInput};
 pub use link_receiver::LinkReceiver;
 pub use log_writer::{LogMaintainer, LogMaintainerInput, LogWriter, LogWriterInput};
 pub use message::{LinkId, Now, Outbox, Output, ReplyAddress, StateMachine};
-pub use mutation::{Mutation, ReceivedMutation};
+pub use mutation::{Mutation, Preparation, ReceivedMutation};
 pub use observer::{CallStart, Measurement, Observer, Queue, Stage};
 pub use peer_message::{PeerMessage, PeerMessageError};
 pub use query_queue::QueryQueue;

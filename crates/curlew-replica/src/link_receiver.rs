@@ -89,7 +89,9 @@ impl LinkReceiver {
                 Route::Mutate if is_leader => {
                     let (address, share) =
                         (outbox.start_call(now, address, catalog, &call.name), choose_share(catalog, &call));
-                    mutations.push(ReceivedMutation::new(now, Mutation::from_call(call), share, address));
+                    let mut mutation = Mutation::from_call(call);
+                    mutation.prepare_execution(&version);
+                    mutations.push(ReceivedMutation::new(now, mutation, share, address));
                 }
                 Route::Mutate => outbox.redirect(address, false),
                 Route::Read if now <= available_until => {

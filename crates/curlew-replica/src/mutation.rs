@@ -3,12 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_btree::prefetch_value;
 use curlew_protocol::link::{Call, CallMode};
 use curlew_queue::{Caller, QueueItem, Share};
-use curlew_state::{Admission, CallOrigin, Version};
-use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Epoch, SessionCall, SystemCode};
+use curlew_state::{Admission, CallOrigin, Overlay, PreparedAdmission, Version};
+use curlew_types::{
+    Arguments, Auth, CallError, CallId, Cursor, Epoch, Payload, Seq, SessionCall, SystemCode, check_payload,
+};
 
 use crate::{Outbox, ReplyAddress};
+
+/// Larger arguments are checked in the call's turn, where that time counts against its caller's share.
+const MAX_PREPARED_ARGUMENT_BYTES: usize = 1 << 10;
 
 /// A call that the leader is to run.
 #[derive(Clone, Debug)]
@@ -31,6 +37,17 @@ pub struct Mutation {
     pub fingerprint: u128,
     /// See [`Call::refusal`].
     pub refusal: Option<Box<CallError>>,
+    /// The result of [`Mutation::prepare_execution`]. Without it, the executor does that work itself.
+    pub preparation: Option<Preparation>,
+}
+
+/// What a mutation's turn needs, and what another thread can compute from a committed version.
+#[derive(Clone, Debug)]
+pub struct Preparation {
+    pub(crate) admission: PreparedAdmission,
+    /// The record that deployed the catalog that `checked_arguments` match.
+    deploy_seq: Seq,
+    checked_arguments: Option<Payload>,
 }
 
 impl Mutation {
@@ -45,7 +62,58 @@ impl Mutation {
             }
             CallMode::Query { .. } => unreachable!("a query is never routed as a mutation"),
         };
-        Self { auth, name, arguments, call_id, order, epoch, first_sent_ms, fingerprint, refusal }
+        Self {
+            auth,
+            name,
+            arguments,
+            call_id,
+            order,
+            epoch,
+            first_sent_ms,
+            fingerprint,
+            refusal,
+            preparation: None,
+        }
+    }
+
+    /// Searches `version` for the call's session, and checks small arguments. It decides nothing.
+    pub fn prepare_execution(&mut self, version: &Version) {
+        let check_arguments = || {
+            let procedure = version.catalog().get_procedure(&self.name)?;
+            let checked =
+                check_payload(&procedure.args, &self.arguments.payload.0, self.arguments.dialect).ok()?;
+            // Defaults can make it far larger than what the queue counts.
+            (checked.0.len() <= 2 * MAX_PREPARED_ARGUMENT_BYTES).then_some(checked)
+        };
+        self.preparation = (version.epoch() == self.epoch).then(|| Preparation {
+            admission: version.prepare_admission(self.auth.subject.as_deref(), &self.call_id),
+            deploy_seq: version.get_deploy_seq(),
+            checked_arguments: (self.arguments.payload.0.len() <= MAX_PREPARED_ARGUMENT_BYTES)
+                .then(check_arguments)
+                .flatten(),
+        });
+    }
+
+    /// Returns the arguments if they were checked against the catalog of `overlay`.
+    pub(crate) fn get_checked_arguments(&self, overlay: &Overlay) -> Option<&Payload> {
+        let Preparation { deploy_seq, checked_arguments, .. } = self.preparation.as_ref()?;
+        checked_arguments
+            .as_ref()
+            .filter(|_| (self.epoch, *deploy_seq) == (overlay.base().epoch(), overlay.get_deploy_seq()))
+    }
+
+    /// Starts to load the identity and the name, which another core has written, into this core's cache.
+    pub(crate) fn prefetch_names(&self) {
+        prefetch_value(&*self.name);
+        self.auth.subject.as_deref().inspect(|subject| prefetch_value(*subject));
+    }
+
+    /// Starts to load what running the call reads besides.
+    pub(crate) fn prefetch_arguments(&self) {
+        let arguments =
+            self.preparation.as_ref().and_then(|preparation| preparation.checked_arguments.as_ref());
+        arguments.inspect(|arguments| prefetch_value(&*arguments.0));
+        prefetch_value(&*self.auth.roles);
     }
 
     /// Returns the size of the parts that a caller can make large.
@@ -113,6 +181,13 @@ impl ReceivedMutation {
     pub fn new(now: Duration, mutation: Mutation, share: Share, address: ReplyAddress) -> Self {
         Self { mutation: Arc::new(mutation), address, share, received_at: now }
     }
+}
+
+/// Starts to load what queueing `calls` reads. The cache misses of all calls overlap, one level of pointers at a time.
+pub(crate) fn prefetch_calls(calls: &[ReceivedMutation]) {
+    calls.iter().for_each(|call| prefetch_value(&*call.mutation));
+    calls.iter().for_each(|call| prefetch_value(&*call.mutation.auth));
+    calls.iter().for_each(|call| call.mutation.prefetch_names());
 }
 
 impl QueueItem for ReceivedMutation {

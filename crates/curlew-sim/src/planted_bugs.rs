@@ -55,6 +55,10 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "trust-prepared-admission",
+        edits: &[("curlew-state/src/outcomes/pending.rs", "&& last_write_seq <= prepared.version_seq", "")],
+    },
+    Bug {
         name: "forget-outcomes-in-checkpoint",
         edits: &[(
             "curlew-state/src/loader.rs",
@@ -139,9 +143,9 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "run-key-twice",
         edits: &[(
-            "curlew-state/src/outcomes.rs",
-            "if outcome.is_some() {",
-            "if outcome.and(session).is_some() {",
+            "curlew-state/src/outcomes/pending.rs",
+            "session.is_none_or(is_new)",
+            "call.order.is_none() || session.is_none_or(is_new)",
         )],
     },
     Bug {

@@ -9,11 +9,15 @@
 //! expiry time, and admission ignores an entry from that time on. So when an entry is actually
 //! removed affects no decision, and the executor's overlay never has to remove any.
 
+mod pending;
+
 use curlew_btree::{Change, Direction, Forest, KeyRange, MAX_KEY_BYTES};
 use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_SMALL_RESULT_BYTES};
 use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall};
 use serde::{Deserialize, Serialize};
 
+pub use self::pending::PreparedAdmission;
+pub(crate) use self::pending::RootIndex;
 use crate::StateConfig;
 use crate::batch::{OriginView, RecordView};
 use crate::encoding::{
@@ -60,13 +64,32 @@ pub struct Outcome {
     pub result: CallResult,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Session {
     highest_executed: u64,
     /// The client awaits no lower call, so none runs and none needs its outcome.
     low_mark: u64,
     /// The outcomes that have spilled since the client last awaited none.
     spill_count: u64,
+}
+
+impl Session {
+    /// Returns the session after its call `number` at `time_ms`. `old` is the session before, with its expiry time.
+    fn advance(old: Option<(u64, Self)>, number: u64, order: Option<SessionCall>, time_ms: u64) -> Self {
+        // A mark above the call itself would free the outcome before the client can get it.
+        let mut low_mark = order.map_or(0, |order| order.lowest.min(number));
+        let mut spill_count = 0;
+        if let Some((_, old)) = old.filter(|(expires_ms, _)| *expires_ms > time_ms) {
+            low_mark = low_mark.max(old.low_mark);
+            spill_count = if old.highest_executed >= low_mark { old.spill_count + 1 } else { 0 };
+        }
+        Self { highest_executed: number, low_mark, spill_count }
+    }
+
+    /// Returns whether the last call made the outcome before it spill.
+    fn has_spilled(self) -> bool {
+        self.spill_count > 0
+    }
 }
 
 /// The stored form of an [`Outcome`], which ends the value of its entry or of its session's.
@@ -175,13 +198,23 @@ pub(crate) fn admit_call(
     time_ms: u64,
 ) -> Admission {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
+    match find_outcome(store, &root_key, &call.call_id, time_ms) {
+        (_, Some(_)) => Admission::AlreadyExecuted,
+        (session, None) => admit_new_call(config, call, &root_key, session, time_ms),
+    }
+}
+
+/// Decides on a call that has no outcome.
+fn admit_new_call(
+    config: &StateConfig,
+    call: &CallOrigin,
+    root_key: &[u8],
+    session: Option<Session>,
+    time_ms: u64,
+) -> Admission {
     // Gateways refuse far shorter ids. Storing this one would stop every replica.
     if root_key.len() > MAX_KEY_BYTES / 2 {
         return Admission::Expired;
-    }
-    let (session, outcome) = find_outcome(store, &root_key, &call.call_id, time_ms);
-    if outcome.is_some() {
-        return Admission::AlreadyExecuted;
     }
     // Anybody may acknowledge, so doing that must not create an entry.
     if session.is_none() && &*call.procedure == ACKNOWLEDGE_PROCEDURE {
@@ -242,18 +275,6 @@ fn compute_root_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {
 }
 
 /// Stores the outcome of an admitted call, and advances its session.
-pub(crate) fn store_outcome(
-    store: &mut impl WriteStore,
-    config: &StateConfig,
-    call: &CallOrigin,
-    (seq, time_ms): (Seq, u64),
-    result: &CallResult,
-) {
-    let CallOrigin { ref call_id, order, fingerprint, .. } = *call;
-    let record = CallRecord { call_id, order, fingerprint, seq, time_ms, result: &encode_value(result) };
-    write_outcome(store, config, &build_root_key(call.subject.as_deref(), call_id), &record);
-}
-
 fn write_outcome(
     store: &mut impl WriteStore,
     config: &StateConfig,
@@ -268,15 +289,10 @@ fn write_outcome(
     append_encoded(&mut value, &expires_ms);
     store.update(OUTCOMES_TREE, root_key, |old_root| {
         if let CallId::Session { number, .. } = *call.call_id {
-            // A mark above the call itself would free the outcome before the client can get it.
-            let mark = call.order.map_or(0, |order| order.lowest.min(number));
-            let mut session = Session { highest_executed: number, low_mark: mark, spill_count: 0 };
-            if let Some(((old_expires_ms, old), old_outcome)) = old_root.map(split_value::<(u64, Session)>) {
-                if old_expires_ms > time_ms {
-                    session.low_mark = mark.max(old.low_mark);
-                }
-                if old_expires_ms > time_ms && old.highest_executed >= session.low_mark {
-                    session.spill_count = old.spill_count + 1;
+            let old_root = old_root.map(split_value::<(u64, Session)>);
+            let session = Session::advance(old_root.map(|(old, _)| old), number, call.order, time_ms);
+            if let Some(((old_expires_ms, old), old_outcome)) = old_root {
+                if session.has_spilled() {
                     spilled =
                         Some((old.highest_executed, [&encode_value(&old_expires_ms), old_outcome].concat()));
                 }

@@ -8,6 +8,7 @@ use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::blocked_tasks::BlockedTasks;
 use crate::deploy::BackfillPace;
 use crate::encoding::{Key, decode_value, split_numbered_key};
+use crate::outcomes::RootIndex;
 use crate::pauses::find_runnable_task;
 use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::transaction::Buffers;
@@ -54,6 +55,9 @@ pub struct Overlay {
     pub(crate) store: PendingStore,
     pub(crate) effects: EffectBuffer,
     pub(crate) buffers: Buffers,
+    pub(crate) roots: RootIndex,
+    /// That of every base, since the overlay starts anew after a deploy.
+    deploy_seq: Seq,
     /// The time of the last record, pending or applied.
     time_ms: u64,
     unsent_batches: VecDeque<UnsentBatch>,
@@ -89,6 +93,8 @@ impl Overlay {
         Self {
             time_ms: base.time_ms(),
             size_limit: base.size_limit(),
+            roots: RootIndex::new(base.seq()),
+            deploy_seq: base.get_deploy_seq(),
             store: PendingStore::new(base),
             effects: EffectBuffer::default(),
             buffers: Buffers::default(),
@@ -111,6 +117,11 @@ impl Overlay {
     /// Returns the committed version below the pending records.
     pub fn base(&self) -> &Version {
         self.store.base()
+    }
+
+    /// Returns [`Version::get_deploy_seq`] of the base, without a search.
+    pub fn get_deploy_seq(&self) -> Seq {
+        self.deploy_seq
     }
 
     /// Returns the last record, pending or applied.
@@ -346,9 +357,7 @@ impl Overlay {
         self.last_serial_counts = std::mem::take(&mut self.serial_counts);
         let seq = self.last_seq().next();
         if let Some(call) = call {
-            let config = *self.base().config();
-            // Admission never reads the result.
-            outcomes::store_outcome(&mut self.store, &config, call, (seq, self.time_ms), &Ok(Payload::NULL));
+            self.store_pending_outcome(call, seq);
         }
         self.store.finish_record();
 

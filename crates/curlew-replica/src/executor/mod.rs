@@ -32,11 +32,13 @@ pub use self::speculation::{SpeculationJob, SpeculationWorker};
 pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
+use crate::mutation::prefetch_calls;
 use crate::{
     DriverInput, Measurement, Now, Outbox, Output, Queue, ReceivedMutation, SharedInterpreter, StateMachine,
 };
 
 const MAX_QUEUED_MARKERS: usize = 64;
+const PREFETCHED_CALL_COUNT: usize = 32;
 
 /// An input of the [`Executor`].
 pub enum ExecutorInput {
@@ -228,8 +230,13 @@ impl StateMachine for Executor {
             }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
             ExecutorInput::Calls(calls) => {
-                for call in calls {
-                    self.scheduler.calls.push(call, outbox);
+                let mut calls = calls.into_iter();
+                while calls.len() > 0 {
+                    prefetch_calls(&calls.as_slice()[..calls.len().min(PREFETCHED_CALL_COUNT)]);
+                    calls
+                        .by_ref()
+                        .take(PREFETCHED_CALL_COUNT)
+                        .for_each(|call| self.scheduler.calls.push(call, outbox));
                 }
             }
             ExecutorInput::CommitMarker(marker_id) => {

@@ -1,11 +1,12 @@
 //! What each procedure has lately cost the executor, and whether running it ahead has paid.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_state::SerialCounts;
 use curlew_types::Catalog;
+use hashbrown::HashMap;
 
 /// The speculations over which the share of valid ones is measured.
 const SAMPLE_COUNT: u32 = 256;
@@ -13,6 +14,9 @@ const SAMPLE_COUNT: u32 = 256;
 const MIN_VALID_COUNT: u32 = SAMPLE_COUNT * 2 / 5;
 /// The calls that are then not offered. It is 32 windows, so that trying again wastes about 3%.
 const BACKOFF_CALL_COUNT: u32 = 32 * super::window::MAX_ITEM_COUNT as u32;
+
+/// A procedure that changes its number of serial keys is predicted right again after this many runs.
+const MAX_SERIAL_LEAD: u8 = 8;
 
 /// Names a procedure's profile. All tasks share one.
 #[derive(Clone, Copy)]
@@ -26,6 +30,9 @@ impl ProfileId {
 pub(super) struct Profile {
     /// The moving average of the runs on the executor's own thread.
     pub run_time: Option<Duration>,
+    /// The serial keys that most recent runs took, and by how many runs that majority leads.
+    pub serial_counts: SerialCounts,
+    serial_lead: u8,
     speculation_count: u32,
     valid_count: u32,
     backoff_count: u32,
@@ -36,6 +43,16 @@ impl Profile {
         // One long run is more often a preempted thread than a change in the procedure.
         let update = |average: Duration| (average * 7 + run_time.min(average * 4)) / 8;
         self.run_time = Some(self.run_time.map_or(run_time, update));
+    }
+
+    pub fn record_serial_counts(&mut self, counts: &SerialCounts) {
+        if self.serial_counts == *counts {
+            self.serial_lead = MAX_SERIAL_LEAD.min(self.serial_lead + 1);
+        } else if self.serial_lead > 0 {
+            self.serial_lead -= 1;
+        } else {
+            self.serial_counts = counts.clone();
+        }
     }
 
     pub fn record_speculation(&mut self, is_valid: bool) {

@@ -8,7 +8,7 @@ use curlew_state::{CallOrigin, DueTask, Overlay, Version};
 use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
-use crate::call::check_call;
+use crate::call::{check_call, find_procedure};
 use crate::failure_log::is_application_bug;
 use crate::import::run_import;
 use crate::{Mutation, SharedInterpreter};
@@ -47,7 +47,8 @@ impl Runner {
             deploy::commit_deploy(overlay, time_ms, origin, manifest.map(|manifest| (arguments, manifest)));
             return Ok(None);
         }
-        let catalog = Arc::clone(overlay.base().catalog());
+        let (catalog, checked_arguments) =
+            (Arc::clone(overlay.base().catalog()), call.get_checked_arguments(overlay));
         let mut transaction = overlay.begin(time_ms);
         transaction.set_admin(call.auth.is_admin());
         let mut run_procedure = || {
@@ -55,6 +56,10 @@ impl Runner {
             if &*call.name == IMPORT_PROCEDURE {
                 run_import(&mut transaction, &call.auth, &call.arguments.payload)?;
                 return interpreter.publish_rows(&mut transaction, &context);
+            }
+            if let Some(arguments) = checked_arguments {
+                let procedure = find_procedure(&catalog, ProcedureKind::Mutation, &call.auth, &call.name)?;
+                return interpreter.run_procedure(&mut transaction, procedure, arguments, &context);
             }
             let (procedure, arguments) =
                 check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;

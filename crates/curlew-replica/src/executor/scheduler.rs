@@ -15,7 +15,6 @@ use super::pipeline::Pipeline;
 use super::profiles::{ProfileId, Profiles};
 use super::queue::CallQueue;
 use super::runner::{Inputs, Runner};
-use super::speculation::Attempt;
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
 use crate::failure_log::FailureLog;
@@ -148,14 +147,14 @@ impl Scheduler {
                 );
             }
         }
-        let (item, attempt) = self.window.pop().expect("the window has an item");
+        let (item, last_seq) = (self.window.pop().expect("the window has an item"), overlay.last_seq());
         if let Work::Call(queued) = &item.work {
             outbox.record(Measurement::MutationDequeued(now.saturating_sub(queued.received_at)));
         }
         let has_run = match &item.work {
-            Work::Call(queued) => self.execute_call(now, pipeline, (&item, attempt), queued, outbox),
+            Work::Call(queued) => self.execute_call(now, pipeline, &item, queued, outbox),
             Work::Task(position) if first_task.as_ref() != Some(position) => false,
-            Work::Task(_) if self.commit_attempt(overlay, &item, attempt) => false,
+            Work::Task(_) if self.commit_attempt(overlay, &item, None) => false,
             Work::Task(position) => {
                 let task = overlay.read_task_at(position).expect("each time index entry has its task");
                 let id = WorkId::from_task(position);
@@ -173,6 +172,10 @@ impl Scheduler {
                 true
             }
         };
+        self.window.finish_item();
+        if let Some(id) = item.profile.filter(|_| pipeline.overlay.last_seq() > last_seq) {
+            self.profiles.get_mut(id).record_serial_counts(pipeline.overlay.get_last_serial_counts());
+        }
         self.last_run = has_run.then_some((item, now));
     }
 
@@ -181,14 +184,18 @@ impl Scheduler {
         &mut self,
         now: Duration,
         Pipeline { overlay, answers, .. }: &mut Pipeline,
-        (item, attempt): (&Item, Attempt),
+        item: &Item,
         received: &ReceivedMutation,
         outbox: &mut Outbox,
     ) -> bool {
         let (call, origin) = (&*received.mutation, received.mutation.to_origin());
         let is_same_epoch = call.epoch == overlay.base().epoch();
-        let admission =
-            if is_same_epoch { overlay.admit_call(&origin, item.inputs.time_ms) } else { Admission::Expired };
+        let prepared = call.preparation.as_ref().map(|preparation| &preparation.admission);
+        let admission = if is_same_epoch {
+            overlay.admit_prepared_call(&origin, prepared, item.inputs.time_ms)
+        } else {
+            Admission::Expired
+        };
         let mut has_run = false;
         match admission {
             Admission::AlreadyExecuted | Admission::Expired => {
@@ -210,7 +217,7 @@ impl Scheduler {
                 );
                 return false;
             }
-            _ if self.commit_attempt(overlay, item, attempt) => {
+            _ if self.commit_attempt(overlay, item, Some(&origin)) => {
                 answers.add_executed(overlay, received.clone())
             }
             _ => {
@@ -288,12 +295,10 @@ impl Scheduler {
     }
 
     /// Commits a worker's result for `item` if there is a valid one, and returns whether it did.
-    fn commit_attempt(&mut self, overlay: &mut Overlay, item: &Item, attempt: Attempt) -> bool {
-        let is_valid = match attempt {
-            Attempt::Missing => return false,
-            Attempt::Discarded => false,
-            Attempt::Finished(speculation) => overlay.commit_speculation(*speculation),
-        };
+    fn commit_attempt(&mut self, overlay: &mut Overlay, item: &Item, call: Option<&CallOrigin>) -> bool {
+        let Some(attempt) = self.window.get_attempt() else { return false };
+        let is_valid =
+            attempt.as_ref().is_some_and(|speculation| overlay.commit_speculation(speculation, call));
         *if is_valid { &mut self.counts.valid_count } else { &mut self.counts.repeated_count } += 1;
         if let Some(id) = item.profile {
             self.profiles.get_mut(id).record_speculation(is_valid);

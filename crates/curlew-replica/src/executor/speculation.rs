@@ -6,11 +6,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
-use curlew_state::{Overlay, Speculation, Speculator, TaskPosition, Version};
+use curlew_btree::prefetch_value;
+use curlew_state::{Overlay, Prediction, Speculation, Speculator, TaskPosition, Version};
 use curlew_types::Seq;
-use parking_lot::Mutex;
 
 use super::blame::WorkId;
 use super::runner::{Inputs, Runner};
@@ -21,23 +21,14 @@ pub(super) enum OfferedWork {
     Task(TaskPosition),
 }
 
-/// What a worker made of an offer.
-#[derive(Default)]
-pub(super) enum Attempt {
-    /// No worker has finished it.
-    #[default]
-    Missing,
-    /// It has no result that the executor may use.
-    Discarded,
-    Finished(Box<Speculation>),
-}
+/// What a worker made of an offer: `None` if it has no result that the executor may use.
+pub(super) type Attempt = Option<Speculation>;
 
 pub(super) struct Offer {
     pub work: OfferedWork,
     pub inputs: Inputs,
-    /// The number that its record gets if each item before it adds one.
-    pub expected_seq: Seq,
-    pub attempt: Mutex<Attempt>,
+    pub prediction: Prediction,
+    pub attempt: OnceLock<Attempt>,
 }
 
 struct Job {
@@ -47,16 +38,21 @@ struct Job {
     taken_count: AtomicUsize,
 }
 
-/// The input of a [`SpeculationWorker`]. It holds nothing once the executor has passed the job.
-pub struct SpeculationJob(Weak<Job>);
+/// The input of a [`SpeculationWorker`].
+pub struct SpeculationJob {
+    /// It holds nothing once the executor has dropped the job.
+    job: Weak<Job>,
+    /// Jobs that the executor has passed, and whose memory the worker frees.
+    passed_jobs: Vec<JobHandle>,
+}
 
 /// The executor's end of a job. Dropping it cancels the job.
 pub(super) struct JobHandle(Arc<Job>);
 
 impl JobHandle {
-    pub fn new(base: Version, offers: Vec<Offer>) -> (Self, SpeculationJob) {
+    pub fn new(base: Version, offers: Vec<Offer>, passed_jobs: Vec<Self>) -> (Self, SpeculationJob) {
         let job = Arc::new(Job { base, offers, taken_count: AtomicUsize::new(0) });
-        let input = SpeculationJob(Arc::downgrade(&job));
+        let input = SpeculationJob { job: Arc::downgrade(&job), passed_jobs };
         (Self(job), input)
     }
 
@@ -64,16 +60,29 @@ impl JobHandle {
         self.0.base.seq()
     }
 
-    pub fn is_exhausted(&self) -> bool {
-        self.0.taken_count.load(Ordering::Relaxed) == self.0.offers.len()
+    /// Passes the next offer.
+    pub fn take_offer(&self) {
+        self.0.taken_count.store(self.0.taken_count.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
     }
 
-    /// Takes the attempt of the next offer.
-    pub fn take_attempt(&self) -> Attempt {
-        let index = self.0.taken_count.load(Ordering::Relaxed);
-        self.0.taken_count.store(index + 1, Ordering::Relaxed);
-        std::mem::take(&mut self.0.offers[index].attempt.lock())
+    /// Returns the attempt of the offer that was taken last, if a worker has finished it.
+    pub fn get_taken_attempt(&self) -> Option<&Attempt> {
+        self.0.offers[self.0.taken_count.load(Ordering::Relaxed) - 1].attempt.get()
     }
+
+    /// Returns the offers that are not yet taken.
+    pub fn list_offers(&self) -> &[Offer] {
+        &self.0.offers[self.0.taken_count.load(Ordering::Relaxed)..]
+    }
+}
+
+/// Starts to load the results of the next `offers` from the workers' caches: first an offer, and a turn later what it
+/// points to.
+pub(super) fn prefetch_attempts<'a>(mut offers: impl Iterator<Item = &'a Offer>) {
+    if let Some(Some(speculation)) = offers.next().and_then(|offer| offer.attempt.get()) {
+        speculation.prefetch();
+    }
+    offers.next().inspect(|offer| prefetch_value(&offer.attempt));
 }
 
 impl Drop for JobHandle {
@@ -114,25 +123,30 @@ impl SpeculationWorker {
             OfferedWork::Call(call) => WorkId::from_call(call),
             OfferedWork::Task(position) => WorkId::from_task(position),
         };
-        let speculation = id.run_work(|| speculator.run(offer.expected_seq, execute));
+        let speculation = id.run_work(|| speculator.run(&offer.prediction, execute));
         // A procedure's bug and a task's failure are logged too.
         let is_logged = self.has_logged.take() || has_failed;
-        speculation.filter(|_| !is_logged).map(Box::new).map_or(Attempt::Discarded, Attempt::Finished)
+        speculation.filter(|_| !is_logged)
     }
 }
 
 impl StateMachine for SpeculationWorker {
     type Input = SpeculationJob;
 
-    fn handle_input(&mut self, _now: Now, SpeculationJob(job): SpeculationJob, _outbox: &mut Outbox) {
+    fn handle_input(
+        &mut self,
+        _now: Now,
+        SpeculationJob { job, passed_jobs }: SpeculationJob,
+        _outbox: &mut Outbox,
+    ) {
+        drop(passed_jobs);
         let Some(job) = job.upgrade() else { return };
         let mut speculator = Speculator::new(job.base.clone());
         for (index, offer) in job.offers.iter().enumerate().rev() {
             if index < job.taken_count.load(Ordering::Relaxed) {
                 return;
             }
-            let attempt = self.run_offer(&mut speculator, offer);
-            *offer.attempt.lock() = attempt;
+            offer.attempt.get_or_init(|| self.run_offer(&mut speculator, offer));
         }
     }
 }

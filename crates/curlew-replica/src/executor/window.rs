@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_state::{Overlay, TaskPosition};
+use curlew_state::{Overlay, SerialCounts, TaskPosition};
 use curlew_types::Seq;
 
 use super::blame::WorkId;
 use super::profiles::{Profile, ProfileId};
 use super::runner::Inputs;
-use super::speculation::{Attempt, JobHandle, Offer, OfferedWork};
+use super::speculation::{Attempt, JobHandle, Offer, OfferedWork, prefetch_attempts};
 use crate::{Outbox, Output, ReceivedMutation};
 
 pub(super) const MAX_ITEM_COUNT: usize = 1024;
@@ -65,6 +65,8 @@ struct Entry {
     /// The offers of `jobs`, followed by `unsent_offers`, are those of the offered entries in their order.
     is_offered: bool,
     run_time: Duration,
+    /// The serial keys that it is predicted to take.
+    serial_counts: SerialCounts,
 }
 
 #[derive(Default)]
@@ -74,10 +76,16 @@ pub(super) struct Window {
     entries: VecDeque<Entry>,
     /// The predicted run time of `entries`.
     run_time: Duration,
+    /// The predicted serial keys of `entries`.
+    serial_counts: SerialCounts,
     /// The offers of the next job, and their predicted run time.
     unsent_offers: VecDeque<Offer>,
     unsent_time: Duration,
     jobs: VecDeque<JobHandle>,
+    /// The jobs that have no offer left. They leave with the next job, so that this thread frees no worker's result.
+    passed_jobs: Vec<JobHandle>,
+    /// Whether the item that was popped last is the last taken offer of the first job.
+    has_popped_offer: bool,
     /// The last task that entered, while it is in the window.
     last_task: Option<TaskPosition>,
 }
@@ -126,6 +134,7 @@ impl Window {
         item.inputs.time_ms = item.inputs.time_ms.max(last_time_ms).max(overlay.time_ms());
         // Nothing enters behind work of unknown length, such as a deploy or a procedure's first call.
         let run_time = profile.as_ref().and_then(|profile| profile.run_time).unwrap_or(MAX_RUN_TIME);
+        let serial_counts = profile.as_ref().map(|profile| profile.serial_counts.clone()).unwrap_or_default();
         let is_offered = self.config.is_some_and(|config| self.run_time >= config.min_lead)
             && run_time < MAX_RUN_TIME
             && profile.is_some_and(Profile::should_offer);
@@ -137,7 +146,7 @@ impl Window {
                     Work::Task(position) => OfferedWork::Task(position.clone()),
                 },
                 inputs: item.inputs,
-                expected_seq: Seq(overlay.last_seq().0 + self.entries.len() as u64 + 1),
+                prediction: overlay.predict_turn(self.entries.len(), &self.serial_counts, &serial_counts),
                 attempt: Default::default(),
             });
         }
@@ -145,13 +154,17 @@ impl Window {
             self.last_task = Some(position.clone());
         }
         self.run_time += run_time;
-        self.entries.push_back(Entry { item, is_offered, run_time });
+        serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, count));
+        self.entries.push_back(Entry { item, is_offered, run_time, serial_counts });
 
         let has_job = is_offered && self.config.is_some_and(|config| self.unsent_time >= config.min_job_time);
         if has_job {
             self.unsent_time = Duration::ZERO;
-            let (handle, job) =
-                JobHandle::new(overlay.base().clone(), self.unsent_offers.drain(..).collect());
+            let (handle, job) = JobHandle::new(
+                overlay.base().clone(),
+                self.unsent_offers.drain(..).collect(),
+                std::mem::take(&mut self.passed_jobs),
+            );
             self.jobs.push_back(handle);
             outbox.push(Output::SpeculationWorker(job));
         }
@@ -160,25 +173,52 @@ impl Window {
 
     /// Makes `item` the next. Its time must not be after that of the item behind it.
     pub fn push_front(&mut self, item: Item) {
-        self.entries.push_front(Entry { item, is_offered: false, run_time: Duration::ZERO });
+        self.entries.push_front(Entry {
+            item,
+            is_offered: false,
+            run_time: Duration::ZERO,
+            serial_counts: SerialCounts::default(),
+        });
     }
 
-    /// Removes the next item, with what a worker has made of it so far.
-    pub fn pop(&mut self) -> Option<(Item, Attempt)> {
-        let Entry { item, is_offered, run_time } = self.entries.pop_front()?;
+    /// Removes the next item. [`Self::finish_item`] must follow.
+    pub fn pop(&mut self) -> Option<Item> {
+        let Entry { item, is_offered, run_time, serial_counts } = self.entries.pop_front()?;
         self.run_time -= run_time;
+        serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, -count));
         if let Work::Task(position) = &item.work {
             self.last_task.take_if(|last| last == position);
         }
-        let mut attempt = Attempt::Missing;
         if is_offered && let Some(job) = self.jobs.front() {
-            attempt = job.take_attempt();
-            self.jobs.pop_front_if(|job| job.is_exhausted());
+            job.take_offer();
+            self.has_popped_offer = true;
+            prefetch_attempts(self.jobs.iter().flat_map(JobHandle::list_offers));
         } else if is_offered {
             self.unsent_offers.pop_front();
             self.unsent_time -= run_time;
         }
-        Some((item, attempt))
+        if let Some(Entry { item: Item { work: Work::Call(next), .. }, is_offered, .. }) =
+            self.entries.front()
+        {
+            // A worker that ran the call has taken these lines, by counting its references to them.
+            if *is_offered { next.mutation.prefetch_names() } else { next.mutation.prefetch_arguments() }
+        }
+        Some(item)
+    }
+
+    /// Returns what a worker has made of the item that was popped last, if it has finished that.
+    pub fn get_attempt(&self) -> Option<&Attempt> {
+        self.jobs.front().filter(|_| self.has_popped_offer)?.get_taken_attempt()
+    }
+
+    /// Releases the attempt of the item that was popped last.
+    pub fn finish_item(&mut self) {
+        self.has_popped_offer = false;
+        self.passed_jobs.extend(self.jobs.pop_front_if(|job| job.list_offers().is_empty()));
+        // They pin their versions, and no job may follow for long.
+        if self.jobs.is_empty() {
+            self.passed_jobs.clear();
+        }
     }
 
     /// Cancels the jobs, and returns the calls. The tasks are still in the state.

@@ -68,6 +68,7 @@ fn create_call(name: &str, id: u128) -> Mutation {
         first_sent_ms: START_MS,
         fingerprint: 0,
         refusal: None,
+        preparation: None,
     }
 }
 

@@ -15,6 +15,7 @@ pub(crate) use partitions::{APPLICATION_PARTITION_COUNT, Partitions, Trees, Tree
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList, write_prefetched};
 use write_log::PendingCursor;
+pub(crate) use write_log::hash_key;
 
 use crate::encoding::Key;
 

@@ -34,7 +34,7 @@ type SortedKey = SmallVec<[u8; 32]>;
 /// Returns the hash by which every log of this process finds `key`. Its seed is random, so callers cannot choose
 /// keys that share a bucket.
 #[inline]
-pub(super) fn hash_key(tree: TreeId, key: &[u8]) -> u64 {
+pub(crate) fn hash_key(tree: TreeId, key: &[u8]) -> u64 {
     static HASH_BUILDER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
     let mut hasher = HASH_BUILDER.build_hasher();
     hasher.write_u64(u64::from(tree) << 32 | key.len() as u64);
