@@ -100,6 +100,5 @@ refused. With the validation of read keys removed (`skip-speculation-validation`
 ## Costs and what is left
 
 - A call that hangs in a builtin within a backlog can occupy two threads, a worker and the executor. The watchdog replaces both.
-- Inserts into one table with a serial key always conflict, since the procedure sees the key.
-- A scan counts as reading its whole range, even if its limit ended it early.
+- Inserts with a serial key and scans that a limit ended always conflicted, until [the pipeline](executor-pipeline.md).
 - On a network with long commits more calls conflict, and the executor falls back to one thread's speed.

@@ -1,11 +1,14 @@
 //! Starts the threads that run application code, each with an interpreter of its own.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
-use curlew_replica::{Executor, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker};
+use curlew_replica::{
+    Executor, LogGate, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker,
+};
 use curlew_script::{Host, Interpreter, LogLevel, read_running_time};
 
 use crate::dispatcher::Dispatcher;
@@ -22,9 +25,13 @@ pub(crate) fn spawn_workers(
     speculation_thread_count: usize,
 ) {
     spawn_worker("executor", dispatcher, move |dispatcher| {
-        let mut executor = Executor::new(create_interpreter(None), rand::random());
+        let mut executor =
+            Executor::new(create_interpreter(Some(PreciseClock::start()), None), rand::random());
         if speculation_thread_count > 0 {
-            executor.enable_speculation(SpeculationConfig::default());
+            // Slow calls leave some workers to the others.
+            let slow_worker_count = (speculation_thread_count * 3 / 4).max(1);
+            executor
+                .enable_speculation(SpeculationConfig { slow_worker_count, ..SpeculationConfig::default() });
         }
         run_machine(executor, &dispatcher.mailboxes.executor, MAX_EXECUTOR_INPUTS_PER_STEP, dispatcher);
     });
@@ -32,7 +39,7 @@ pub(crate) fn spawn_workers(
         spawn_worker("query-worker", dispatcher, |dispatcher| {
             let worker = QueryWorker::new(
                 dispatcher.receiver.get_query_queue().clone(),
-                create_interpreter(None),
+                create_interpreter(None, None),
                 rand::random(),
             );
             dispatcher.poller.run_thread(worker, dispatcher);
@@ -40,8 +47,9 @@ pub(crate) fn spawn_workers(
     }
     for _ in 0..speculation_thread_count {
         spawn_worker("speculator", dispatcher, |dispatcher| {
-            let has_logged = Rc::default();
-            let worker = SpeculationWorker::new(create_interpreter(Some(Rc::clone(&has_logged))), has_logged);
+            let log_gate = Rc::default();
+            let worker =
+                SpeculationWorker::new(create_interpreter(None, Some(Rc::clone(&log_gate))), log_gate);
             run_machine(worker, &dispatcher.mailboxes.speculation_workers, 1, dispatcher);
         });
     }
@@ -52,23 +60,52 @@ fn spawn_worker(name: &str, dispatcher: &Arc<Dispatcher>, run: impl FnOnce(&Disp
     spawn_thread(name, move || run(&dispatcher));
 }
 
-/// Creates an interpreter for this thread. It sets any `has_logged` instead of writing to the log.
-fn create_interpreter(has_logged: Option<Rc<Cell<bool>>>) -> SharedInterpreter {
-    Rc::new(RefCell::new(Interpreter::new(WorkerHost { has_logged })))
+/// Creates an interpreter for this thread.
+fn create_interpreter(clock: Option<PreciseClock>, log_gate: Option<Rc<LogGate>>) -> SharedInterpreter {
+    Rc::new(RefCell::new(Interpreter::new(WorkerHost { clock, log_gate })))
+}
+
+/// Measures the executor's limit of a few milliseconds, for which the steps of [`read_running_time`] are too long. Like
+/// that, it hardly advances while the process is paused. A signal handler may read it.
+struct PreciseClock {
+    started_at: Instant,
+    last_reading_ns: AtomicU64,
+    running_time_ns: AtomicU64,
+}
+
+impl PreciseClock {
+    fn start() -> Self {
+        Self {
+            started_at: Instant::now(),
+            last_reading_ns: AtomicU64::new(0),
+            running_time_ns: AtomicU64::new(0),
+        }
+    }
+
+    fn read_time(&self) -> Duration {
+        /// A running call reads the clock at least at each tick of the engine's timer, so a longer gap is a pause.
+        const MAX_GAP_NS: u64 = 60_000_000;
+        let reading_ns = self.started_at.elapsed().as_nanos() as u64;
+        let gap_ns = reading_ns
+            .saturating_sub(self.last_reading_ns.fetch_max(reading_ns, Ordering::Relaxed))
+            .min(MAX_GAP_NS);
+        Duration::from_nanos(self.running_time_ns.fetch_add(gap_ns, Ordering::Relaxed) + gap_ns)
+    }
 }
 
 struct WorkerHost {
-    has_logged: Option<Rc<Cell<bool>>>,
+    clock: Option<PreciseClock>,
+    log_gate: Option<Rc<LogGate>>,
 }
 
 impl Host for WorkerHost {
     fn read_clock(&self) -> Duration {
-        read_running_time()
+        self.clock.as_ref().map_or_else(read_running_time, PreciseClock::read_time)
     }
 
     fn write_log(&self, level: LogLevel, source: &str, text: &str) {
-        if let Some(has_logged) = &self.has_logged {
-            return has_logged.set(true);
+        if self.log_gate.as_ref().is_some_and(|gate| !gate.admit_line()) {
+            return;
         }
         // Both formats escape line breaks and control characters, so the text cannot forge a log line.
         tracing::info!(target: "application", severity = ?level, source, text);

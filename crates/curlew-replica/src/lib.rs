@@ -48,8 +48,8 @@ pub use cluster_clock::ClockOffset;
 pub use config::{EXTRA_LOG_MEMORY_BYTES, ReplicaConfig};
 pub use driver::{Driver, DriverInput};
 pub use executor::{
-    BLAME_RETENTION, Executor, ExecutorInput, Permit, SpeculationConfig, SpeculationCounts, SpeculationJob,
-    SpeculationWorker, WorkId,
+    BLAME_RETENTION, Executor, ExecutorInput, LogGate, Permit, SlowResult, SpeculationConfig,
+    SpeculationCounts, SpeculationJob, SpeculationWorker, WorkId,
 };
 pub use inspector::{Inspector, InspectorInput};
 pub use link_receiver::LinkReceiver;

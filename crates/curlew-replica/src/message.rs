@@ -77,7 +77,7 @@ pub enum Output {
     Router(RouterInput),
     /// An input for the executor.
     Executor(ExecutorInput),
-    /// An input for any one speculation worker. It may be lost.
+    /// An input for any one speculation worker.
     SpeculationWorker(SpeculationJob),
     /// An input for the driver.
     Driver(DriverInput),

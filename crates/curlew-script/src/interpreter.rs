@@ -15,6 +15,7 @@ use crate::Host;
 use crate::application::{self, Application, Entry, EvaluatedBundle, Invocation};
 use crate::bindings::PUBLISH_EXPORT;
 
+const CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
 /// The time for all calls of [`Interpreter::run_with_shared_limit`]. It leaves some after one that reaches its own limit.
 const SHARED_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS * 3 / 2);
 
@@ -41,6 +42,10 @@ pub struct Interpreter {
     described: Option<(u128, EvaluatedBundle)>,
     /// No call runs past it. It is `Duration::MAX` outside [`Self::run_with_shared_limit`].
     shared_deadline: Duration,
+    /// The time for one call, which only [`Self::run_with_time_limit`] lowers.
+    time_limit: Duration,
+    /// The deadline of the last call.
+    last_deadline: Duration,
 }
 
 impl Interpreter {
@@ -51,6 +56,8 @@ impl Interpreter {
             applications: Vec::new(),
             described: None,
             shared_deadline: Duration::MAX,
+            time_limit: CALL_TIME_LIMIT,
+            last_deadline: Duration::MAX,
         }
     }
 
@@ -65,6 +72,19 @@ impl Interpreter {
         let deadline = self.compute_deadline();
         self.shared_deadline = Duration::MAX;
         deadline.map(|_| result)
+    }
+
+    /// Runs the one call of `run` with at most `time_limit`. Returns its result, and whether it failed after that time.
+    pub fn run_with_time_limit(
+        &mut self,
+        time_limit: Duration,
+        run: impl FnOnce(&mut Self) -> CallResult,
+    ) -> (CallResult, bool) {
+        (self.time_limit, self.last_deadline) = (time_limit.min(CALL_TIME_LIMIT), Duration::MAX);
+        let result = run(self);
+        self.time_limit = CALL_TIME_LIMIT;
+        let is_overdue = result.is_err() && self.host.read_clock() > self.last_deadline;
+        (result, is_overdue)
     }
 
     /// Runs the top level of a bundle under a call's limits, and returns its declarations.
@@ -161,6 +181,7 @@ impl Interpreter {
         let index =
             self.find_application(transaction.bundle().ok_or_else(no_application)?, transaction.catalog())?;
         let deadline = self.compute_deadline()?;
+        self.last_deadline = deadline;
         let application = &mut self.applications[index];
         let result = entries.iter().try_fold(Payload::NULL, |_, &entry| {
             application.run_entry(&*self.host, transaction, entry, invocation, deadline)
@@ -186,7 +207,7 @@ impl Interpreter {
             let message = format!("the request passed its limit of {} ms", SHARED_TIME_LIMIT.as_millis());
             return Err(CallError::system(SystemCode::TimeLimitExceeded, message));
         }
-        Ok(self.shared_deadline.min(now + Duration::from_millis(MAX_CALL_DURATION_MS)))
+        Ok(self.shared_deadline.min(now + self.time_limit))
     }
 
     /// Returns the index of the loaded `bundle`. A redeployed bundle may have other ids, so `catalog` must match too.

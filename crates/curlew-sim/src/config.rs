@@ -100,9 +100,15 @@ impl Config {
             state: draw_state_config(random),
             max_data_bytes: u64::MAX,
             max_queued_mutations: random.draw_item(&[8, 1 << 15, 1 << 15]),
-            speculation: random.random_bool(0.8).then(|| SpeculationConfig {
-                min_lead: Duration::from_micros(random.draw_item(&[0, 0, 0, 50])),
-                min_job_time: Duration::from_micros(random.draw_item(&[0, 0, 0, 100])),
+            speculation: random.random_bool(0.8).then(|| {
+                let min_lead = Duration::from_micros(random.draw_item(&[0, 0, 0, 50]));
+                SpeculationConfig {
+                    min_lead,
+                    min_job_time: Duration::from_micros(random.draw_item(&[0, 0, 0, 100])),
+                    slow_worker_count: 2,
+                    // No simulated call takes time. So the runs that seldom offer a call treat every call as slow.
+                    max_slow_trial_count: u8::from(min_lead.is_zero()),
+                }
             }),
             heartbeat_interval: random.draw_millis(400, 3000),
             stall_timeout: random.draw_item(&[Duration::from_millis(500), Duration::from_secs(30)]),

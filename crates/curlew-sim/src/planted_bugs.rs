@@ -55,6 +55,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "forget-writes-behind-slow-call",
+        edits: &[(
+            "curlew-state/src/store/pending.rs",
+            "remove_through(self.pruned_seq)",
+            "remove_through(base.seq())",
+        )],
+    },
+    Bug {
         name: "trust-prepared-admission",
         edits: &[("curlew-state/src/outcomes/pending.rs", "&& last_write_seq <= prepared.version_seq", "")],
     },

@@ -10,8 +10,9 @@ use curlew_types::{CallError, CallResult, Seq, TableId};
 use smallvec::SmallVec;
 
 use crate::encoding::encode_value;
+use crate::revocations::write_pending_revocation;
 use crate::rows::read_serial;
-use crate::store::{Footprint, SERIALS_TREE};
+use crate::store::{Footprint, REVOCATIONS_TREE, SERIALS_TREE};
 use crate::{CallOrigin, Origin, Overlay, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
@@ -146,28 +147,45 @@ impl Overlay {
     /// # Panics
     /// If a deploy is pending.
     pub fn commit_speculation(&mut self, speculation: &Speculation, call: Option<&CallOrigin>) -> bool {
+        speculation.time_ms >= self.time_ms()
+            && self.commit_late_speculation(speculation, call, speculation.time_ms)
+    }
+
+    /// Like [`Overlay::commit_speculation`], but the transaction may have seen an earlier time than its record's, which
+    /// is at least `time_ms`.
+    pub fn commit_late_speculation(
+        &mut self,
+        speculation: &Speculation,
+        call: Option<&CallOrigin>,
+        time_ms: u64,
+    ) -> bool {
         let Speculation {
-            base_seq,
-            required_seq,
-            time_ms,
-            footprint,
-            growth_bytes,
-            serial_counts,
-            large_result,
+            base_seq, required_seq, footprint, growth_bytes, serial_counts, large_result, ..
         } = speculation;
         let is_within_budget = |(origin, result): &(Origin, CallResult)| {
             self.base().check_result_budget(origin, result, false).is_ok()
         };
-        let is_valid = *time_ms >= self.time_ms()
-            && required_seq.is_none_or(|seq| seq == self.last_seq().next())
+        let is_valid = required_seq.is_none_or(|seq| seq == self.last_seq().next())
             && self.has_capacity_for_growth(*growth_bytes)
             && large_result.as_deref().is_none_or(is_within_budget)
             && self.store.is_unchanged_since(*base_seq, footprint);
-        if is_valid {
-            self.store.install_writes(footprint);
-            (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
-            self.finish_record(*time_ms, call, |_, output| output.extend_from_slice(footprint.get_record()));
+        if !is_valid {
+            return false;
         }
-        is_valid
+        self.store.install_writes(footprint);
+        let time_ms = time_ms.max(self.time_ms()).max(speculation.time_ms);
+        if time_ms > speculation.time_ms {
+            // Applying a revocation gives it the record's time.
+            for subject in footprint.list_written_keys(REVOCATIONS_TREE) {
+                write_pending_revocation(
+                    &mut self.store,
+                    str::from_utf8(subject).expect("a subject is UTF-8"),
+                    time_ms,
+                );
+            }
+        }
+        (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
+        self.finish_record(time_ms, call, |_, output| output.extend_from_slice(footprint.get_record()));
+        true
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Work passes from the call queue and the due tasks into the window, and from its front onto the overlay.
 //! There the executor commits a worker's speculation if it is valid, and otherwise runs the work itself.
+//! A mutation that takes long there moves to `slow_calls`.
 //!
 //! Nothing that it computes from the overlay leaves the leader before it commits: see `answers`.
 
@@ -13,6 +14,7 @@ mod profiles;
 mod queue;
 mod runner;
 mod scheduler;
+mod slow_calls;
 mod speculation;
 mod turns;
 mod window;
@@ -28,7 +30,8 @@ use self::pipeline::Pipeline;
 use self::queue::CallQueue;
 use self::runner::Runner;
 use self::scheduler::Scheduler;
-pub use self::speculation::{SpeculationJob, SpeculationWorker};
+pub use self::slow_calls::SlowResult;
+pub use self::speculation::{LogGate, SpeculationJob, SpeculationWorker};
 pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
@@ -55,6 +58,8 @@ pub enum ExecutorInput {
     SetSizeLimit(SizeLimit),
     /// Mutations from gateways.
     Calls(Vec<ReceivedMutation>),
+    /// A worker has run a call that is too slow for the executor's thread.
+    SlowCallFinished(Box<SlowResult>),
     /// A request for a verify marker with this id.
     CommitMarker(u128),
     /// Loads this version's bundle, so that the node's first call as the leader does not wait for that.
@@ -118,6 +123,7 @@ impl Executor {
     /// Makes a new executor send jobs to the host's [`SpeculationWorker`]s.
     pub fn enable_speculation(&mut self, config: SpeculationConfig) {
         self.scheduler.window = Window::new(config);
+        self.scheduler.slow_calls.max_running_count = config.slow_worker_count;
     }
 
     /// Lowers the number of mutations that may wait in a new executor's queue.
@@ -136,6 +142,7 @@ impl Executor {
         self.scheduler.clear_window();
         if let Phase::Running(pipeline) = std::mem::replace(&mut self.phase, phase) {
             pipeline.answers.redirect_all(outbox);
+            self.scheduler.slow_calls.redirect_all(outbox);
             self.scheduler.calls.redirect_all(outbox);
         }
     }
@@ -152,7 +159,9 @@ impl Executor {
                 self.phase = Phase::Running(Box::new(Pipeline::new(*permit, version)));
             }
             Phase::Running(pipeline) => {
-                pipeline.overlay.set_oldest_speculation(self.scheduler.window.get_oldest_base_seq());
+                let Scheduler { window, slow_calls, .. } = &self.scheduler;
+                let base_seqs = [window.get_oldest_base_seq(), slow_calls.get_oldest_base_seq(version.seq())];
+                pipeline.overlay.set_oldest_speculation(base_seqs.into_iter().flatten().min());
                 if !pipeline.advance(version, apply_delay) {
                     self.replace_phase(Phase::Stopped, outbox);
                     outbox.push(Output::Driver(DriverInput::OverlayLost));
@@ -169,7 +178,10 @@ impl Executor {
             return false;
         }
         // A job leaves when the step ends, so no code runs in that step.
-        if self.scheduler.fill_window(now, time_ms, pipeline, outbox) {
+        let slow_calls = &mut self.scheduler.slow_calls;
+        if !slow_calls.is_empty() && slow_calls.start_run(now, time_ms, &pipeline.overlay, outbox)
+            || self.scheduler.fill_window(now, time_ms, pipeline, outbox)
+        {
             return true;
         }
         let (overlay, next_item) = (&mut pipeline.overlay, self.scheduler.window.peek());
@@ -189,7 +201,9 @@ impl Executor {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
-        } else if next_item.is_some() {
+        } else if let Some((call, turn)) = self.scheduler.slow_calls.pop_turn(now) {
+            self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
+        } else if self.scheduler.window.peek().is_some() {
             self.scheduler.execute_item(now, pipeline, outbox);
         } else if overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
             overlay.commit_time(time_ms);
@@ -219,11 +233,13 @@ impl StateMachine for Executor {
                     Phase::Stopped => self.scheduler.calls.redirect_all(outbox),
                     _ => self.scheduler.calls.refuse_expired(now.monotonic, outbox),
                 }
+                self.scheduler.slow_calls.refuse_expired(now.monotonic, outbox);
                 self.scheduler.blamed_work.remove_expired(now.monotonic);
                 outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
                 if let Phase::Running(pipeline) = &self.phase
                     && pipeline.overlay.is_drained()
                     && self.scheduler.is_idle()
+                    && self.scheduler.slow_calls.is_empty()
                 {
                     outbox.push(Output::Driver(DriverInput::ExecutorIdle));
                 }
@@ -238,6 +254,9 @@ impl StateMachine for Executor {
                         .take(PREFETCHED_CALL_COUNT)
                         .for_each(|call| self.scheduler.calls.push(call, outbox));
                 }
+            }
+            ExecutorInput::SlowCallFinished(result) => {
+                self.scheduler.slow_calls.finish_run(now.monotonic, result)
             }
             ExecutorInput::CommitMarker(marker_id) => {
                 if self.marker_ids.len() < MAX_QUEUED_MARKERS {
@@ -284,6 +303,10 @@ impl StateMachine for Executor {
         }
         // Work that could not run waits for the overlay to shrink, and so does everything behind it.
         let time_ms = self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms()).flatten();
-        time_ms.map(|time_ms| clock.to_monotonic(time_ms)).into_iter().chain(proposal_time).min()
+        let turn_time = self.scheduler.slow_calls.get_next_turn_time().filter(|turn_at| *turn_at > now);
+        [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

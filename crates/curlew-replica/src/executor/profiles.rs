@@ -19,7 +19,7 @@ const BACKOFF_CALL_COUNT: u32 = 32 * super::window::MAX_ITEM_COUNT as u32;
 const MAX_SERIAL_LEAD: u8 = 8;
 
 /// Names a procedure's profile. All tasks share one.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct ProfileId(usize);
 
 impl ProfileId {
@@ -33,6 +33,8 @@ pub(super) struct Profile {
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
     pub serial_counts: SerialCounts,
     serial_lead: u8,
+    /// The last calls that were all too slow for the executor's thread.
+    pub slow_call_count: u8,
     speculation_count: u32,
     valid_count: u32,
     backoff_count: u32,
@@ -70,7 +72,7 @@ impl Profile {
     /// Returns whether to offer the next call to the workers.
     pub fn should_offer(&mut self) -> bool {
         self.backoff_count = self.backoff_count.saturating_sub(1);
-        self.backoff_count == 0
+        self.backoff_count == 0 && self.slow_call_count == 0
     }
 }
 

@@ -1,9 +1,10 @@
 //! Runs one call or task on an overlay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
-use curlew_script::CallContext;
+use curlew_script::{CallContext, Interpreter};
 use curlew_state::{CallOrigin, DueTask, Overlay, Version};
 use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
@@ -21,6 +22,19 @@ pub(super) struct Inputs {
     pub random_seed: [u8; 32],
 }
 
+/// Why a run left no trace on the overlay.
+pub(super) enum Unrecorded {
+    Refused(CallError),
+    /// It failed after the time limit that it was given.
+    Overdue(CallError),
+}
+
+impl From<CallError> for Unrecorded {
+    fn from(error: CallError) -> Self {
+        Self::Refused(error)
+    }
+}
+
 pub(super) struct Runner {
     interpreter: SharedInterpreter,
 }
@@ -30,15 +44,16 @@ impl Runner {
         Self { interpreter }
     }
 
-    /// Adds the record of `call`, and returns the error of its procedure if that has a bug. Or it refuses the
-    /// call, which leaves no trace on the overlay.
+    /// Adds the record of `call`, and returns the error of its procedure if that has a bug. Without
+    /// `time_limit`, the failure of a call that passes the usual limit is recorded like any other.
     pub fn run_call(
         &mut self,
         overlay: &mut Overlay,
         Inputs { time_ms, random_seed }: Inputs,
         call: &Mutation,
         origin: CallOrigin,
-    ) -> Result<Option<CallError>, CallError> {
+        time_limit: Option<Duration>,
+    ) -> Result<Option<CallError>, Unrecorded> {
         call.refusal.as_deref().cloned().map_or_else(|| overlay.check_revocation(&call.auth), Err)?;
         let interpreter = &mut *self.interpreter.borrow_mut();
         if &*call.name == DEPLOY_PROCEDURE {
@@ -51,7 +66,7 @@ impl Runner {
             (Arc::clone(overlay.base().catalog()), call.get_checked_arguments(overlay));
         let mut transaction = overlay.begin(time_ms);
         transaction.set_admin(call.auth.is_admin());
-        let mut run_procedure = || {
+        let run_procedure = |interpreter: &mut Interpreter| {
             let context = CallContext { auth: &call.auth, random_seed };
             if &*call.name == IMPORT_PROCEDURE {
                 run_import(&mut transaction, &call.auth, &call.arguments.payload)?;
@@ -65,9 +80,11 @@ impl Runner {
                 check_call(&catalog, ProcedureKind::Mutation, &call.auth, &call.name, &call.arguments)?;
             interpreter.run_procedure(&mut transaction, procedure, &arguments, &context)
         };
-        let result = match run_procedure() {
-            Err(error) if error.outcome == ErrorOutcome::NotExecuted => return Err(error),
-            result => result,
+        let result = match interpreter.run_with_time_limit(time_limit.unwrap_or(Duration::MAX), run_procedure)
+        {
+            (Err(error), true) if time_limit.is_some() => return Err(Unrecorded::Overdue(error)),
+            (Err(error), _) if error.outcome == ErrorOutcome::NotExecuted => return Err(error.into()),
+            (result, _) => result,
         };
         let error = result.as_ref().err().filter(|error| is_application_bug(error)).cloned();
         transaction.commit_call(origin, result);

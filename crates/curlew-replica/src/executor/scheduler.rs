@@ -5,7 +5,7 @@ use std::time::Duration;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_state::{Admission, CallOrigin, Overlay};
 use curlew_types::limits::MAX_PENDING_MUTATIONS;
-use curlew_types::{CallError, SystemCode};
+use curlew_types::{CallError, ErrorOutcome, RESERVED_PREFIX, SystemCode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,16 +14,33 @@ use super::blame::{BlamedWork, WorkId};
 use super::pipeline::Pipeline;
 use super::profiles::{ProfileId, Profiles};
 use super::queue::CallQueue;
-use super::runner::{Inputs, Runner};
+use super::runner::{Inputs, Runner, Unrecorded};
+use super::slow_calls::{SlowCall, SlowCalls, SlowResult, Turn};
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
 use crate::failure_log::FailureLog;
-use crate::{Measurement, Mutation, Outbox, ReceivedMutation};
+use crate::{Measurement, Outbox, ReceivedMutation};
+
+/// How long a mutation may run on this thread while other procedures or tasks use it too.
+const SHARED_TIME_LIMIT: Duration = Duration::from_millis(5);
+/// The same otherwise, as in a bulk load, which a worker would only slow down.
+const EXCLUSIVE_TIME_LIMIT: Duration = Duration::from_millis(50);
+/// The thread counts as shared for this long after it has changed between procedures.
+const SHARING_PERIOD: Duration = Duration::from_secs(1);
+
+/// What a call's turn came to, if the call was not refused.
+#[derive(PartialEq)]
+enum Progress {
+    Recorded,
+    /// It is a slow call, and takes another turn.
+    Postponed,
+}
 
 pub(super) struct Scheduler {
     pub calls: CallQueue,
     pub turns: Turns,
     pub window: Window,
+    pub slow_calls: SlowCalls,
     pub runner: Runner,
     pub blamed_work: BlamedWork,
     failure_log: FailureLog,
@@ -32,6 +49,11 @@ pub(super) struct Scheduler {
     random: ChaCha8Rng,
     /// The item that ran in the last step, and when that began. The next step's time tells how long it took.
     last_run: Option<(Item, Duration)>,
+    /// Whether that item had [`Turn::Serial`].
+    has_run_slow_call: bool,
+    /// The profile of the last item, and until when the thread counts as shared.
+    last_profile: Option<ProfileId>,
+    shared_until: Duration,
 }
 
 impl Scheduler {
@@ -40,6 +62,7 @@ impl Scheduler {
             calls: CallQueue::new(MAX_PENDING_MUTATIONS),
             turns: Turns::default(),
             window: Window::default(),
+            slow_calls: SlowCalls::default(),
             runner,
             blamed_work: BlamedWork::default(),
             failure_log: FailureLog::default(),
@@ -47,6 +70,9 @@ impl Scheduler {
             profiles: Profiles::default(),
             random: ChaCha8Rng::from_seed(seed),
             last_run: None,
+            has_run_slow_call: false,
+            last_profile: None,
+            shared_until: Duration::ZERO,
         }
     }
 
@@ -60,6 +86,9 @@ impl Scheduler {
             let run_time = now.saturating_sub(started_at).max(Duration::from_micros(1));
             if let Some(id) = item.profile {
                 self.profiles.get_mut(id).record_run(run_time);
+            }
+            if std::mem::take(&mut self.has_run_slow_call) && started_at < self.shared_until {
+                self.slow_calls.pause_serial_calls(now, run_time);
             }
             let procedure = match &item.work {
                 Work::Call(queued) if item.profile.is_some() => Some(&queued.mutation.name),
@@ -151,8 +180,11 @@ impl Scheduler {
         if let Work::Call(queued) = &item.work {
             outbox.record(Measurement::MutationDequeued(now.saturating_sub(queued.received_at)));
         }
+        if std::mem::replace(&mut self.last_profile, item.profile) != item.profile {
+            self.shared_until = now + SHARING_PERIOD;
+        }
         let has_run = match &item.work {
-            Work::Call(queued) => self.execute_call(now, pipeline, &item, queued, outbox),
+            Work::Call(queued) => self.execute_call(now, pipeline, (&item, Turn::First), queued, outbox),
             Work::Task(position) if first_task.as_ref() != Some(position) => false,
             Work::Task(_) if self.commit_attempt(overlay, &item, None) => false,
             Work::Task(position) => {
@@ -179,12 +211,29 @@ impl Scheduler {
         self.last_run = has_run.then_some((item, now));
     }
 
-    /// Returns whether the procedure ran on this thread.
+    /// Gives a slow call another turn, ahead of the window.
+    pub fn execute_slow_call(
+        &mut self,
+        (now, time_ms): (Duration, u64),
+        pipeline: &mut Pipeline,
+        (SlowCall { received, profile, random_seed, .. }, turn): (SlowCall, Turn),
+        outbox: &mut Outbox,
+    ) {
+        let (work, inputs) = (Work::Call(received.clone()), Inputs { time_ms, random_seed });
+        let item =
+            Item { work, inputs, profile: Some(profile), charged_time: Duration::ZERO, entered_at: now };
+        let is_serial = matches!(turn, Turn::Serial);
+        if self.execute_call(now, pipeline, (&item, turn), &received, outbox) && is_serial {
+            (self.last_run, self.has_run_slow_call) = (Some((item, now)), true);
+        }
+    }
+
+    /// Returns whether the call was admitted, and no speculation of the window took its place.
     fn execute_call(
         &mut self,
         now: Duration,
         Pipeline { overlay, answers, .. }: &mut Pipeline,
-        item: &Item,
+        (item, turn): (&Item, Turn),
         received: &ReceivedMutation,
         outbox: &mut Outbox,
     ) -> bool {
@@ -222,12 +271,13 @@ impl Scheduler {
             }
             _ => {
                 has_run = true;
-                match self.run_call(overlay, item.inputs, call, origin) {
+                match self.run_call(now, overlay, (item, turn), (received, origin), outbox) {
+                    Ok(Progress::Postponed) => return true,
                     // The record may only start the deploy.
-                    Ok(()) if &*call.name == DEPLOY_PROCEDURE => {
+                    Ok(Progress::Recorded) if &*call.name == DEPLOY_PROCEDURE => {
                         answers.add_decision(overlay, received.clone(), None);
                     }
-                    Ok(()) => answers.add_executed(overlay, received.clone()),
+                    Ok(Progress::Recorded) => answers.add_executed(overlay, received.clone()),
                     // A deploy has made an HTTP call's procedure a query since the call was routed.
                     Err(error)
                         if call.order.is_none()
@@ -239,7 +289,11 @@ impl Scheduler {
                         // After any other refusal the client sends the call again, with a new token or later.
                         let is_final = !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok();
                         let error =
-                            if self.calls.has_parked_attempt(call) { error.into_unknown() } else { error };
+                            if self.calls.has_parked_attempt(call) || self.slow_calls.has_attempt(call) {
+                                error.into_unknown()
+                            } else {
+                                error
+                            };
                         answers.add_decision(overlay, received.clone(), Some(error));
                         if !is_final {
                             return true;
@@ -261,25 +315,65 @@ impl Scheduler {
         has_run
     }
 
-    /// Adds the record of `call`, or returns its refusal.
+    /// Takes the turn of an admitted call, or returns its refusal.
     fn run_call(
         &mut self,
+        now: Duration,
         overlay: &mut Overlay,
-        inputs: Inputs,
-        call: &Mutation,
-        origin: CallOrigin,
-    ) -> Result<(), CallError> {
+        (&Item { inputs, profile, .. }, turn): (&Item, Turn),
+        (received, origin): (&ReceivedMutation, CallOrigin),
+        outbox: &mut Outbox,
+    ) -> Result<Progress, CallError> {
+        let call = &*received.mutation;
         let id = WorkId::from_call(call);
-        let bug = if self.blamed_work.contains(|| id) {
-            overlay.begin(inputs.time_ms).commit_call(origin, Err(CallError::from_node_crash()));
-            Some(CallError::from_node_crash())
-        } else {
-            id.run_work(|| self.runner.run_call(overlay, inputs, call, origin))?
+        let time_limit = if now < self.shared_until { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT };
+        // Set if the call may move to a worker.
+        let profile = profile.filter(|_| {
+            self.slow_calls.max_running_count > 0
+                && !matches!(turn, Turn::Serial)
+                && !call.name.starts_with(RESERVED_PREFIX)
+        });
+        let max_trial_count = self.window.config.map_or(0, |config| config.max_slow_trial_count);
+        let mut slow_call_count = profile.map(|id| &mut self.profiles.get_mut(id).slow_call_count);
+        // `None` postpones the call.
+        let (ending, conflict_count) = match turn {
+            _ if self.blamed_work.contains(|| id) => {
+                (Some(Ok(commit_failure(overlay, inputs, origin, CallError::from_node_crash()))), 0)
+            }
+            Turn::Returned { result, run_time, conflict_count } => {
+                slow_call_count.filter(|_| run_time < time_limit).into_iter().for_each(|count| *count = 0);
+                call.refusal.as_deref().cloned().map_or_else(|| overlay.check_revocation(&call.auth), Err)?;
+                (commit_slow_result(overlay, inputs, origin, *result), conflict_count + 1)
+            }
+            Turn::First if slow_call_count.as_ref().is_some_and(|count| **count >= max_trial_count) => {
+                (None, 0)
+            }
+            Turn::First | Turn::Serial => {
+                let time_limit = profile.map(|_| time_limit);
+                let ending =
+                    match id.run_work(|| self.runner.run_call(overlay, inputs, call, origin, time_limit)) {
+                        Ok(bug) => Some(Ok(bug)),
+                        Err(Unrecorded::Refused(error)) => Some(Err(error)),
+                        Err(Unrecorded::Overdue(_)) => None,
+                    };
+                if let Some(count) = &mut slow_call_count {
+                    **count = if ending.is_none() { **count + 1 } else { 0 };
+                }
+                (ending, 0)
+            }
         };
-        if let Some(error) = bug {
+        let Some(ending) = ending else {
+            let (received, profile) =
+                (received.clone(), profile.expect("only a call with a profile is postponed"));
+            let (random_seed, min_base_seq) = (inputs.random_seed, overlay.last_seq());
+            self.slow_calls
+                .push(SlowCall { received, profile, random_seed, conflict_count, min_base_seq }, outbox);
+            return Ok(Progress::Postponed);
+        };
+        if let Some(error) = ending? {
             self.failure_log.log_call_failure(inputs.time_ms, &call.name, &error);
         }
-        Ok(())
+        Ok(Progress::Recorded)
     }
 
     /// Makes `work` the next item, with the time and the age of its neighbour.
@@ -304,5 +398,36 @@ impl Scheduler {
             self.profiles.get_mut(id).record_speculation(is_valid);
         }
         is_valid
+    }
+}
+
+/// Adds a record with only `error`, and returns that for the log.
+fn commit_failure(
+    overlay: &mut Overlay,
+    inputs: Inputs,
+    origin: CallOrigin,
+    error: CallError,
+) -> Option<CallError> {
+    overlay.begin(inputs.time_ms).commit_call(origin, Err(error.clone()));
+    Some(error)
+}
+
+/// Adds the record of a worker's `result` and returns any error for the log, or returns the call's refusal. With `None`,
+/// the call must run again.
+fn commit_slow_result(
+    overlay: &mut Overlay,
+    inputs: Inputs,
+    origin: CallOrigin,
+    SlowResult { speculation, ending, .. }: SlowResult,
+) -> Option<Result<Option<CallError>, CallError>> {
+    match ending {
+        // Running it again would take the whole limit again.
+        Err(Unrecorded::Overdue(error)) if error.outcome == ErrorOutcome::NotExecuted => Some(Err(error)),
+        Err(Unrecorded::Overdue(error)) => Some(Ok(commit_failure(overlay, inputs, origin, error))),
+        // No footprint shows that the refusal still holds.
+        Err(Unrecorded::Refused(_)) => None,
+        Ok(bug) => {
+            overlay.commit_late_speculation(&speculation?, Some(&origin), inputs.time_ms).then_some(Ok(bug))
+        }
     }
 }

@@ -2,11 +2,14 @@
 //!
 //! The executor never waits for a worker. It takes a job's items from the front, and runs any that has no
 //! valid result itself. The worker takes them from the back, so the two duplicate at most one item.
+//!
+//! The same workers run the calls of `slow_calls`, whose results they send back.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use curlew_btree::prefetch_value;
 use curlew_state::{Overlay, Prediction, Speculation, Speculator, TaskPosition, Version};
@@ -14,7 +17,11 @@ use curlew_types::Seq;
 
 use super::blame::WorkId;
 use super::runner::{Inputs, Runner};
-use crate::{Mutation, Now, Outbox, SharedInterpreter, StateMachine};
+use super::slow_calls::SlowResult;
+use crate::{ExecutorInput, Mutation, Now, Outbox, Output, SharedInterpreter, StateMachine};
+
+/// The executor has passed an offered call long before this.
+const MAX_OFFER_TIME: Duration = Duration::from_millis(25);
 
 pub(super) enum OfferedWork {
     Call(Arc<Mutation>),
@@ -39,11 +46,30 @@ struct Job {
 }
 
 /// The input of a [`SpeculationWorker`].
-pub struct SpeculationJob {
-    /// It holds nothing once the executor has dropped the job.
-    job: Weak<Job>,
-    /// Jobs that the executor has passed, and whose memory the worker frees.
-    passed_jobs: Vec<JobHandle>,
+pub struct SpeculationJob(JobKind);
+
+enum JobKind {
+    Window {
+        /// It holds nothing once the executor has dropped the job.
+        job: Weak<Job>,
+        /// Jobs that the executor has passed, and whose memory the worker frees.
+        passed_jobs: Vec<JobHandle>,
+    },
+    Slow(Box<SlowJob>),
+}
+
+pub(super) struct SlowJob {
+    pub id: u64,
+    pub base: Version,
+    pub mutation: Arc<Mutation>,
+    pub inputs: Inputs,
+    pub prediction: Prediction,
+}
+
+impl From<SlowJob> for SpeculationJob {
+    fn from(job: SlowJob) -> Self {
+        Self(JobKind::Slow(Box::new(job)))
+    }
 }
 
 /// The executor's end of a job. Dropping it cancels the job.
@@ -52,7 +78,7 @@ pub(super) struct JobHandle(Arc<Job>);
 impl JobHandle {
     pub fn new(base: Version, offers: Vec<Offer>, passed_jobs: Vec<Self>) -> (Self, SpeculationJob) {
         let job = Arc::new(Job { base, offers, taken_count: AtomicUsize::new(0) });
-        let input = SpeculationJob { job: Arc::downgrade(&job), passed_jobs };
+        let input = SpeculationJob(JobKind::Window { job: Arc::downgrade(&job), passed_jobs });
         (Self(job), input)
     }
 
@@ -91,17 +117,47 @@ impl Drop for JobHandle {
     }
 }
 
+/// Decides whether a worker's host writes a procedure's line to the log.
+///
+/// A line of an offered item is dropped, and the executor then runs the item itself. So the log shows each run that
+/// counts, and no other. Only a slow call logs on a worker.
+#[derive(Default)]
+pub struct LogGate {
+    is_open: Cell<bool>,
+    has_dropped_line: Cell<bool>,
+}
+
+impl LogGate {
+    /// Returns whether to write the line that the procedure has just logged.
+    pub fn admit_line(&self) -> bool {
+        self.has_dropped_line.set(!self.is_open.get());
+        self.is_open.get()
+    }
+}
+
 /// The state machine that runs [`SpeculationJob`]s. Several share one queue.
 pub struct SpeculationWorker {
     runner: Runner,
-    has_logged: Rc<Cell<bool>>,
+    log_gate: Rc<LogGate>,
 }
 
 impl SpeculationWorker {
-    /// Creates a worker. The interpreter's host sets `has_logged` instead of writing a line to the log.
-    /// The executor then runs the procedure itself, so the log shows each run that counts, and no other.
-    pub fn new(interpreter: SharedInterpreter, has_logged: Rc<Cell<bool>>) -> Self {
-        Self { runner: Runner::new(interpreter), has_logged }
+    /// Creates a worker. The interpreter's host asks `log_gate` before it writes a line to the log.
+    pub fn new(interpreter: SharedInterpreter, log_gate: Rc<LogGate>) -> Self {
+        Self { runner: Runner::new(interpreter), log_gate }
+    }
+
+    fn run_slow_call(&mut self, SlowJob { id, base, mutation, inputs, prediction }: SlowJob) -> SlowResult {
+        let mut ending = Ok(None);
+        let execute = |overlay: &mut Overlay| {
+            ending =
+                self.runner.run_call(overlay, inputs, &mutation, mutation.to_origin(), Some(Duration::MAX));
+        };
+        self.log_gate.is_open.set(true);
+        let speculation =
+            WorkId::from_call(&mutation).run_work(|| Speculator::new(base).run(&prediction, execute));
+        self.log_gate.is_open.set(false);
+        SlowResult { job_id: id, speculation, ending }
     }
 
     fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {
@@ -110,7 +166,7 @@ impl SpeculationWorker {
             OfferedWork::Call(call) => {
                 has_failed = self
                     .runner
-                    .run_call(overlay, offer.inputs, call, call.to_origin())
+                    .run_call(overlay, offer.inputs, call, call.to_origin(), Some(MAX_OFFER_TIME))
                     .is_ok_and(|bug| bug.is_some());
             }
             OfferedWork::Task(position) => {
@@ -125,7 +181,7 @@ impl SpeculationWorker {
         };
         let speculation = id.run_work(|| speculator.run(&offer.prediction, execute));
         // A procedure's bug and a task's failure are logged too.
-        let is_logged = self.has_logged.take() || has_failed;
+        let is_logged = self.log_gate.has_dropped_line.take() || has_failed;
         speculation.filter(|_| !is_logged)
     }
 }
@@ -133,13 +189,17 @@ impl SpeculationWorker {
 impl StateMachine for SpeculationWorker {
     type Input = SpeculationJob;
 
-    fn handle_input(
-        &mut self,
-        _now: Now,
-        SpeculationJob { job, passed_jobs }: SpeculationJob,
-        _outbox: &mut Outbox,
-    ) {
-        drop(passed_jobs);
+    fn handle_input(&mut self, _now: Now, SpeculationJob(job): SpeculationJob, outbox: &mut Outbox) {
+        let job = match job {
+            JobKind::Window { job, passed_jobs } => {
+                drop(passed_jobs);
+                job
+            }
+            JobKind::Slow(job) => {
+                let result = Box::new(self.run_slow_call(*job));
+                return outbox.push(Output::Executor(ExecutorInput::SlowCallFinished(result)));
+            }
+        };
         let Some(job) = job.upgrade() else { return };
         let mut speculator = Speculator::new(job.base.clone());
         for (index, offer) in job.offers.iter().enumerate().rev() {

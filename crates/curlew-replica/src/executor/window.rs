@@ -29,11 +29,20 @@ pub struct SpeculationConfig {
     pub min_lead: Duration,
     /// The work in one job. Waking a worker costs the executor several microseconds.
     pub min_job_time: Duration,
+    /// The workers that may run slow calls at once. With 0, every call stays on the executor's thread.
+    pub slow_worker_count: usize,
+    /// After this many slow calls of a procedure in a row, its next call goes to a worker without a trial.
+    pub max_slow_trial_count: u8,
 }
 
 impl Default for SpeculationConfig {
     fn default() -> Self {
-        Self { min_lead: Duration::from_micros(150), min_job_time: Duration::from_micros(300) }
+        Self {
+            min_lead: Duration::from_micros(150),
+            min_job_time: Duration::from_micros(300),
+            slow_worker_count: 1,
+            max_slow_trial_count: 3,
+        }
     }
 }
 
@@ -72,7 +81,7 @@ struct Entry {
 #[derive(Default)]
 pub(super) struct Window {
     /// `None` if the host runs no workers.
-    config: Option<SpeculationConfig>,
+    pub config: Option<SpeculationConfig>,
     entries: VecDeque<Entry>,
     /// The predicted run time of `entries`.
     run_time: Duration,

@@ -4,6 +4,7 @@ mod executor;
 mod export;
 mod query_queue;
 mod router;
+mod slow_calls;
 mod speculation;
 
 use std::sync::Arc;
@@ -34,6 +35,16 @@ const APPLICATION: &str = r#"
         return ctx.db.upsert(counters, { id, count: (ctx.db.get(counters, id)?.count ?? 0) + 1 }).count;
       },
     });
+    export const spin = mutation({
+      args: { id: t.int(), isEndless: t.bool() },
+      access: "public",
+      handler(ctx, { id, isEndless }) {
+        console.log(isEndless ? "endless" : "slow");
+        for (let step = 0; step < 100_000 || isEndless; step++);
+        return ctx.db.upsert(counters, { id, count: (ctx.db.get(counters, id)?.count ?? 0) + 1 }).count;
+      },
+    });
+    export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });
     export const schedule = mutation({
       access: "public",
       handler: (ctx) => ["a", "b"].forEach((key) => ctx.tasks.schedule(work, {}, { key, everyMs: 1 })),

@@ -1,6 +1,6 @@
 //! An executor with a speculation worker that finishes each job before the executor's next step.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use curlew_types::{Arguments, Auth, CallId, Dialect, LogIndex, Payload, SessionC
 
 use super::{START_MS, TestHost, create_call, create_now, create_state, receive_call};
 use crate::{
-    ClockOffset, DriverInput, Executor, ExecutorInput, Mutation, Outbox, Output, Permit, SpeculationConfig,
-    SpeculationCounts, SpeculationWorker, StateMachine,
+    ClockOffset, DriverInput, Executor, ExecutorInput, LogGate, Mutation, Outbox, Output, Permit,
+    SpeculationConfig, SpeculationCounts, SpeculationWorker, StateMachine,
 };
 
 const STEP_TIME: Duration = Duration::from_micros(20);
@@ -34,14 +34,14 @@ struct Leader {
 impl Leader {
     /// Returns a leader that has timed the procedure `add`.
     fn start() -> Self {
-        let (log_lines, has_logged) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
-        let (lines, flag) = (Rc::clone(&log_lines), Rc::clone(&has_logged));
+        let (log_lines, log_gate) = (Rc::new(RefCell::new(Vec::new())), Rc::new(LogGate::default()));
+        let (lines, gate) = (Rc::clone(&log_lines), Rc::clone(&log_gate));
         let interpreter =
             Interpreter::new(TestHost(move |line: &str| lines.borrow_mut().push(line.to_owned())));
-        let worker_interpreter = Interpreter::new(TestHost(move |_: &str| flag.set(true)));
+        let worker_interpreter = Interpreter::new(TestHost(move |_: &str| assert!(!gate.admit_line())));
         let mut leader = Self {
             executor: Executor::new(Rc::new(interpreter.into()), [0; 32]),
-            worker: SpeculationWorker::new(Rc::new(worker_interpreter.into()), has_logged),
+            worker: SpeculationWorker::new(Rc::new(worker_interpreter.into()), log_gate),
             state: create_state(),
             now: Duration::ZERO,
             call_count: 0,

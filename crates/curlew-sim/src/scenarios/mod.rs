@@ -26,6 +26,7 @@ mod wrong_clock_during_restart;
 use std::time::Duration;
 
 use curlew_consensus::{Status, Timeouts};
+use curlew_replica::SpeculationConfig;
 use curlew_state::StateConfig;
 use rand::SeedableRng;
 
@@ -48,7 +49,9 @@ fn ms(milliseconds: u64) -> Duration {
 
 /// Creates a world with no process running, in which nothing happens at random except short delays.
 fn create_calm_world(member_count: usize, seed: u64) -> World {
+    let drawn = Config::draw(&mut Random::seed_from_u64(seed));
     let config = Config {
+        speculation: drawn.speculation.map(|config| SpeculationConfig { max_slow_trial_count: 1, ..config }),
         member_count,
         timeouts: Timeouts::with_election_timeout(ms(400)),
         state: StateConfig { backfill_rows_per_record: 1, ..StateConfig::default() },
@@ -60,7 +63,7 @@ fn create_calm_world(member_count: usize, seed: u64) -> World {
         max_sync_delay_us: 1000,
         preemption_probability: 0.0,
         faults: Vec::new(),
-        ..Config::draw(&mut Random::seed_from_u64(seed))
+        ..drawn
     };
     World::new(config, seed, true)
 }

@@ -136,6 +136,10 @@ impl Footprint {
         })
     }
 
+    pub(crate) fn list_written_keys(&self, tree: TreeId) -> impl Iterator<Item = &[u8]> {
+        self.list_writes(Seq(0)).filter(move |write| write.tree == tree).map(|write| write.key)
+    }
+
     pub(crate) fn get_record(&self) -> &[u8] {
         &self.bytes[self.record_offset..]
     }

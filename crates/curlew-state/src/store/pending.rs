@@ -120,6 +120,8 @@ impl PendingStore {
 
     /// Returns true only if no record after `base_seq` has written to what `footprint` read, and its predictions hold.
     pub(crate) fn is_unchanged_since(&self, base_seq: Seq, footprint: &Footprint) -> bool {
+        let write_hashes = footprint.list_writes(self.last_seq).map(|write| write.hash);
+        footprint.list_read_hashes().chain(write_hashes).for_each(|hash| self.writes.prefetch_bucket(hash));
         let is_key_unchanged = |hash| !self.writes.has_write_after(hash, base_seq);
         let is_range_unchanged = |(tree, range)| {
             let Some(mut cursor) = self.writes.scan(tree, range, Direction::Ascending) else { return true };

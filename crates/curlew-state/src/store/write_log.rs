@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, Hasher};
 use std::sync::LazyLock;
 
-use curlew_btree::{Direction, KeyRange};
+use curlew_btree::{Direction, KeyRange, prefetch_value};
 use curlew_types::Seq;
 use hashbrown::DefaultHashBuilder;
 use smallvec::SmallVec;
@@ -174,6 +174,11 @@ impl WriteLog {
         self.find_written_tree(tree)?;
         let index = self.entries.find_latest_index(hash_key(tree, key), tree, key)?;
         Some(self.entries.get_write(index))
+    }
+
+    /// Starts to load the bucket of `hash` into the cache.
+    pub fn prefetch_bucket(&self, hash: u64) {
+        prefetch_value(&self.entries.buckets[self.entries.get_bucket_index(hash)]);
     }
 
     /// Returns whether a record after `seq` has written any key with `hash`.

@@ -1,12 +1,14 @@
 //! Admission, session order, and the retention of outcomes.
 
-use curlew_state::{Admission, CallOrigin, StateConfig};
+use curlew_state::{Admission, CallOrigin, Overlay, StateConfig};
 use curlew_types::limits::{
     CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_FORWARDED_CALL_AGE_MS, SESSION_RETENTION_MS,
 };
 use curlew_types::{CallId, Epoch, SessionCall, SessionId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 
@@ -44,6 +46,39 @@ fn rejection_is_stored_for_its_subject_only() {
     for subject in [None, Some("".into()), Some("bob".into())] {
         assert_eq!(fixture.submit_call(&CallOrigin { subject, ..call.clone() }), Admission::Run);
     }
+}
+
+#[test]
+fn admission_prepared_on_any_version_decides_as_the_overlay_does() {
+    let (mut fixture, mut random) = (Fixture::new(), ChaCha8Rng::seed_from_u64(1));
+    let (mut versions, mut run_count) = (vec![fixture.drain()], 0);
+    for step in 0..5_000u64 {
+        let number = step / 8 + random.random_range(1..6);
+        let call_id = match random.random_range(0..4) {
+            0 => CallId::Generated(number.into()),
+            session => CallId::Session { session: SessionId(session), number },
+        };
+        let call = CallOrigin { call_id, ..create_session_call(number, number - 1, (step / 8).max(1)) };
+        let version = &versions[versions.len().saturating_sub(random.random_range(1..5))];
+        let prepared = version.prepare_admission(call.subject.as_deref(), &call.call_id);
+        let expected = fixture.overlay.admit_call(&call, fixture.time_ms);
+        assert_eq!(fixture.overlay.admit_prepared_call(&call, Some(&prepared), fixture.time_ms), expected);
+        if expected == Admission::Run {
+            run_count += 1;
+            fixture.overlay.begin(fixture.time_ms).commit_call(call.clone(), create_failure());
+        }
+        if random.random_bool(0.1) {
+            let expected = fixture.overlay.admit_call(&call, fixture.time_ms);
+            let version = fixture.drain();
+            assert_eq!(version.admit_call(&call, fixture.time_ms), expected);
+            // A new leader has not seen the records after an older version.
+            if random.random_bool(0.2) {
+                fixture.overlay = Overlay::new(version.clone());
+            }
+            versions.push(version);
+        }
+    }
+    assert!(run_count > 500, "{run_count}");
 }
 
 #[test]

@@ -18,29 +18,36 @@ fn read_cpu_ticks(node: &ServerProcess) -> Result<u64> {
     Ok(times.map(str::parse::<u64>).sum::<Result<_, _>>()?)
 }
 
-/// Raises `SIGABRT` in the executor of `node`, as a panic there does.
+/// Raises `SIGABRT` in the thread of `node` that runs a mutation or a task, as a panic there does.
 #[allow(unsafe_code)]
-fn abort_executor(node: &ServerProcess) -> Result<()> {
+fn abort_hanging_thread(node: &ServerProcess, name: &str) -> Result<()> {
     let process_id = node.pid().unwrap();
     let mut threads = fs::read_dir(format!("/proc/{process_id}/task"))?.flatten();
-    let executor = threads
-        .find(|thread| fs::read_to_string(thread.path().join("comm")).is_ok_and(|name| name == "executor\n"));
-    let thread_id: libc::c_long = executor.unwrap().file_name().to_string_lossy().parse()?;
+    let running_status = format!("({name}) R ");
+    let thread = threads.find(|thread| {
+        fs::read_to_string(thread.path().join("stat")).is_ok_and(|text| text.contains(&running_status))
+    });
+    let thread_id: libc::c_long = thread.unwrap().file_name().to_string_lossy().parse()?;
     let [process_id, signal] = [process_id.into(), libc::c_long::from(libc::SIGABRT)];
     // SAFETY: the call takes no pointer, and signals a child of this test.
     assert_eq!(unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) }, 0);
     Ok(())
 }
 
+fn abort_executor(node: &ServerProcess) -> Result<()> {
+    abort_hanging_thread(node, "executor")
+}
+
 fn count_hangs(cluster: &Cluster<'_>) -> [usize; CLUSTER_SIZE] {
     ALL_NODES.map(|index| cluster.count_log_messages(index, HANG_MESSAGE))
 }
 
-/// Runs `start_hang`, applies `crash` to the node that then hangs, and restarts that node after it has exited.
-/// Returns the result of `start_hang`.
+/// Runs `start_hang`, applies `crash` to the node that then hangs for the `run_count`th time, and restarts that node
+/// after it has exited. Returns the result of `start_hang`.
 async fn crash_during_hang<T>(
     cluster: &mut Cluster<'_>,
     start_hang: impl Future<Output = T>,
+    run_count: usize,
     crash: impl FnOnce(&ServerProcess) -> Result<()>,
 ) -> Result<T> {
     let old_counts = count_hangs(cluster);
@@ -48,7 +55,8 @@ async fn crash_during_hang<T>(
         let mut hanging_node = None;
         wait_until("a node hangs", async || {
             let counts = count_hangs(cluster);
-            hanging_node = ALL_NODES.into_iter().find(|&index| counts[index] > old_counts[index]);
+            hanging_node =
+                ALL_NODES.into_iter().find(|&index| counts[index] >= old_counts[index] + run_count);
             hanging_node.is_some()
         })
         .await;
@@ -101,24 +109,26 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
         let client = cluster.connect_to(&ALL_NODES);
         let arguments = json!({ "kind": "loop" });
         let call_hang = async || client.mutate("hangInMutation", encode_arguments(&arguments)).await;
-        let error = crash_during_hang(cluster, call_hang(), abort_executor).await?.result.unwrap_err();
+        // A mutation starts on the executor, and then again on a worker.
+        let abort_worker = |node: &ServerProcess| abort_hanging_thread(node, "speculator");
+        let error = crash_during_hang(cluster, call_hang(), 2, abort_worker).await?.result.unwrap_err();
         assert!(error.is_node_crash(), "{error}");
-        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 1);
+        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 2);
 
         cluster.wait_until_ready()?;
         let schedule_hang = call_mutation(&client, "scheduleHang", arguments.clone());
-        crash_during_hang(cluster, schedule_hang, abort_executor).await?;
+        crash_during_hang(cluster, schedule_hang, 1, abort_executor).await?;
         let read_task = async || call_query(&client, "getTask", json!({ "key": "loop" })).await;
         wait_until("the task has failed", async || read_task().await["failed"] == true).await;
         assert_eq!(read_task().await["attempt"], 1);
-        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 2);
+        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 3);
 
         for signal in [Signal::KILL, Signal::ABORT] {
             cluster.wait_until_ready()?;
             let kill_node = |node: &ServerProcess| {
                 Ok(kill_process(Pid::from_raw(node.pid().unwrap().cast_signed()).unwrap(), signal)?)
             };
-            let error = crash_during_hang(cluster, call_hang(), kill_node).await?.result.unwrap_err();
+            let error = crash_during_hang(cluster, call_hang(), 1, kill_node).await?.result.unwrap_err();
             assert_eq!(&*error.code, "time_limit_exceeded", "{signal:?}");
         }
         Ok(())
@@ -173,6 +183,22 @@ fn endless_procedures_and_poisonous_tasks_cause_no_election() {
         assert_eq!(call_query(&client, "getClaimOwner", json!({})).await, json!(null));
         let terms: Vec<_> = cluster.get_statuses()?.into_iter().flatten().map(|status| status.term).collect();
         assert_eq!(terms, [term; CLUSTER_SIZE]);
+        Ok(())
+    });
+}
+
+#[test]
+fn other_callers_pass_an_endless_mutation() {
+    Setup { has_slow_elections: true, ..Setup::default() }.run_idle(async |cluster| {
+        let leader = cluster.wait_for_leader()?;
+        let [client, other_client] = [(); 2].map(|()| cluster.connect_to(&[leader]));
+        let endless = client.mutate("hangInMutation", encode_arguments(&json!({ "kind": "loop" })));
+        wait_until("the mutation hangs", async || count_hangs(cluster)[leader] > 0).await;
+        cluster.commit_increment().await;
+        let read = other_client.query("getClaimOwner", encode_arguments(&json!({}))).await;
+        let reply = endless.await;
+        assert!(read.seq().unwrap() < reply.seq().unwrap(), "the increment waited for the endless mutation");
+        assert_eq!(&*reply.result.unwrap_err().code, "time_limit_exceeded");
         Ok(())
     });
 }

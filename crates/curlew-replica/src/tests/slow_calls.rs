@@ -1,0 +1,267 @@
+//! An executor whose worker runs a job only when the test says so.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::link::LinkResponse;
+use curlew_script::{Host, Interpreter, LogLevel};
+use curlew_state::State;
+use curlew_types::{
+    Arguments, Auth, CallError, CallId, Dialect, ErrorOutcome, LogIndex, Payload, SessionCall, SessionId,
+    SystemCode, Term,
+};
+
+use super::{START_MS, create_call, create_now, create_state, receive_call};
+use crate::{
+    ClockOffset, DriverInput, Executor, ExecutorInput, Mutation, Outbox, Output, Permit, RouterInput,
+    SharedInterpreter, SpeculationConfig, SpeculationJob, SpeculationWorker, StateMachine,
+};
+
+const SLOW_TIME: Duration = Duration::from_millis(100);
+
+/// A host whose clock advances by what a procedure logs.
+struct ClockHost(Rc<Cell<Duration>>);
+
+impl Host for ClockHost {
+    fn read_clock(&self) -> Duration {
+        self.0.get()
+    }
+
+    fn write_log(&self, _level: LogLevel, _source: &str, message: &str) {
+        match message {
+            "slow" => self.0.set(self.0.get() + SLOW_TIME),
+            "endless" => self.0.set(self.0.get() + Duration::from_secs(2)),
+            _ => {}
+        }
+    }
+}
+
+fn create_interpreter(clock: Rc<Cell<Duration>>) -> SharedInterpreter {
+    Rc::new(Interpreter::new(ClockHost(clock)).into())
+}
+
+struct Leader {
+    executor: Executor,
+    worker: SpeculationWorker,
+    state: State,
+    /// The time that procedures have taken on the executor's thread.
+    serial_time: Rc<Cell<Duration>>,
+    now: Duration,
+    jobs: VecDeque<SpeculationJob>,
+    /// The number of each committed call, with its result's text or its error's code.
+    outcomes: Vec<(u64, String)>,
+    refusals: Vec<CallError>,
+    redirect_count: usize,
+}
+
+fn create_json_call(name: &str, session: u128, number: u64, arguments: &str) -> Mutation {
+    Mutation {
+        arguments: Arguments { payload: Payload::from_json(arguments).unwrap(), dialect: Dialect::Json },
+        call_id: CallId::Session { session: SessionId(session), number },
+        order: Some(SessionCall { previous: 0, lowest: 1 }),
+        ..create_call(name, 0)
+    }
+}
+
+fn create_spin(number: u64, id: u64) -> Mutation {
+    create_json_call("spin", 1, number, &format!(r#"{{"id":{id},"isEndless":false}}"#))
+}
+
+fn create_add(number: u64, id: u64) -> Mutation {
+    create_json_call("add", 2, number, &format!(r#"{{"id":{id},"line":""}}"#))
+}
+
+impl Leader {
+    fn start() -> Self {
+        let serial_time = Rc::default();
+        let mut leader = Self {
+            executor: Executor::new(create_interpreter(Rc::clone(&serial_time)), [0; 32]),
+            worker: SpeculationWorker::new(create_interpreter(Rc::default()), Rc::default()),
+            state: create_state(),
+            serial_time,
+            now: Duration::ZERO,
+            jobs: VecDeque::new(),
+            outcomes: Vec::new(),
+            refusals: Vec::new(),
+            redirect_count: 0,
+        };
+        let config = SpeculationConfig {
+            min_lead: Duration::MAX,
+            slow_worker_count: 2,
+            ..SpeculationConfig::default()
+        };
+        leader.executor.enable_speculation(config);
+        leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
+        leader.grant_permit(1);
+        leader
+    }
+
+    fn grant_permit(&mut self, generation: u32) {
+        let permit = Permit { term: Term(1), generation, start_index: LogIndex(0) };
+        self.send_input(ExecutorInput::SetPermit(Some(permit)));
+    }
+
+    /// Passes `input` to the executor, and commits its batches for 20 ms.
+    fn send_input(&mut self, input: ExecutorInput) {
+        let mut outbox = Outbox::new("n1".into());
+        self.executor.handle_input(create_now(self.now), input, &mut outbox);
+        for _ in 0..40 {
+            let published = ExecutorInput::Published(self.state.publish(), LogIndex(0), Duration::ZERO);
+            self.executor.handle_input(create_now(self.now), published, &mut outbox);
+            self.executor.run_step(create_now(self.now), &mut outbox);
+            self.now += Duration::from_micros(500);
+            outbox.drain().for_each(|output| self.handle_output(output));
+        }
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::SpeculationWorker(job) => self.jobs.push_back(job),
+            Output::Driver(DriverInput::Propose { batch, .. }) => {
+                for call in
+                    self.state.apply_batch(&batch).unwrap().records.into_iter().flat_map(|record| record.call)
+                {
+                    let CallId::Session { number, .. } = call.call_id else {
+                        panic!("each call has a session")
+                    };
+                    let format_value =
+                        |value: Payload| value.to_value::<serde_json::Value>().unwrap().to_string();
+                    self.outcomes.push((
+                        number,
+                        call.outcome.result.map_or_else(|error| error.code.to_string(), format_value),
+                    ));
+                }
+            }
+            Output::Router(RouterInput::Refused(refusals)) => {
+                self.refusals.extend(refusals.into_iter().map(|refusal| refusal.error));
+            }
+            Output::Link(_, LinkResponse::Redirect { may_have_run: false, .. }) => self.redirect_count += 1,
+            _ => {}
+        }
+    }
+
+    fn send_call(&mut self, call: Mutation) {
+        self.send_input(ExecutorInput::Calls(vec![receive_call(self.now, call)]));
+    }
+
+    fn run_job(&mut self) {
+        let mut outbox = Outbox::new("n1".into());
+        self.now += SLOW_TIME;
+        self.worker.handle_input(
+            create_now(self.now),
+            self.jobs.pop_front().expect("a job waits"),
+            &mut outbox,
+        );
+        let Some(Output::Executor(input)) = outbox.drain().next() else { panic!("a slow job has a result") };
+        self.send_input(input);
+    }
+
+    fn list_outcomes(&self) -> Vec<(u64, &str)> {
+        self.outcomes.iter().map(|(number, text)| (*number, text.as_str())).collect()
+    }
+}
+
+#[test]
+fn only_its_own_session_waits_for_a_slow_call() {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    let order = Some(SessionCall { previous: 1, lowest: 1 });
+    leader.send_call(Mutation { order, call_id: create_spin(2, 0).call_id, ..create_add(0, 1) });
+    leader.send_call(create_add(10, 2));
+    assert_eq!(leader.list_outcomes(), [(10, "1")]);
+    leader.run_job();
+    assert_eq!(leader.list_outcomes(), [(10, "1"), (1, "1"), (2, "2")]);
+}
+
+#[test]
+fn a_procedure_that_is_known_to_be_slow_takes_no_serial_time() {
+    let mut leader = Leader::start();
+    for number in 1..=10 {
+        leader.send_call(create_spin(number, 1));
+        leader.run_job();
+    }
+    assert_eq!((leader.list_outcomes()[9], leader.serial_time.get()), ((10, "10"), 3 * SLOW_TIME));
+}
+
+#[test]
+fn two_attempts_of_a_slow_call_commit_once() {
+    let mut leader = Leader::start();
+    // Their rows differ, so that neither conflicts with the other.
+    [1, 2].into_iter().for_each(|id| leader.send_call(create_spin(1, id)));
+    (0..2).for_each(|_| leader.run_job());
+    assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(1, "1")], 0));
+}
+
+#[test]
+fn a_slow_call_that_keeps_conflicting_runs_serially() {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    for number in [10, 11] {
+        leader.send_call(create_add(number, 1));
+        leader.run_job();
+    }
+    assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(10, "1"), (11, "2"), (1, "3")], 0));
+}
+
+#[test]
+fn a_call_that_passes_its_time_limit_on_a_worker_never_runs_again() {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("spin", 1, 1, r#"{"id":1,"isEndless":true}"#));
+    let serial_time = leader.serial_time.get();
+    leader.run_job();
+    assert_eq!(leader.list_outcomes(), [(1, "time_limit_exceeded")]);
+    assert_eq!((leader.serial_time.get(), leader.jobs.len()), (serial_time, 0));
+}
+
+#[test]
+fn a_slow_call_does_not_commit_after_its_callers_revocation() {
+    let mut leader = Leader::start();
+    let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
+    leader.send_call(Mutation { auth, ..create_spin(1, 1) });
+    leader.send_call(create_json_call("revoke", 2, 10, "{}"));
+    leader.run_job();
+    assert_eq!(leader.list_outcomes(), [(10, "null")]);
+    assert_eq!(leader.refusals[0].system_code(), Some(SystemCode::TokenRevoked));
+}
+
+#[test]
+fn a_refusal_does_not_deny_an_attempt_that_is_on_a_worker() {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    leader.send_call(create_json_call("spin", 1, 1, "{}"));
+    assert_eq!(leader.refusals[0].outcome, ErrorOutcome::Unknown);
+    leader.run_job();
+    assert_eq!(leader.list_outcomes(), [(1, "1")]);
+}
+
+#[test]
+fn a_slow_result_is_not_used_under_another_permit() {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    leader.grant_permit(2);
+    leader.run_job();
+    assert_eq!((leader.list_outcomes(), leader.redirect_count), (vec![], 1));
+}
+
+#[test]
+fn arguments_that_were_checked_before_a_deploy_are_not_used() {
+    let (mut state, mut call) = (create_state(), create_add(1, 1));
+    call.prepare_execution(&state.publish());
+    let mut overlay = curlew_state::Overlay::new(state.publish());
+    assert!(call.get_checked_arguments(&overlay).is_some());
+
+    let bundle = Arc::clone(overlay.base().bundle().unwrap());
+    let code = bundle.code.replace("isEndless", "isInfinite");
+    let manifest = create_interpreter(Rc::default()).borrow_mut().describe_bundle(&code, &bundle.source_map);
+    let deploy = overlay.prepare_deploy(manifest.unwrap(), &[]).unwrap();
+    let origin = create_call("$deploy", 1).to_origin();
+    overlay.commit_deploy(START_MS, origin, &deploy, &code, &bundle.source_map, Payload::NULL);
+    state
+        .apply_batch(&overlay.take_batch(curlew_state::BatchId { term: Term(1), number: 2 }).unwrap().bytes)
+        .unwrap();
+    assert!(overlay.advance(state.publish()));
+    assert!(call.get_checked_arguments(&overlay).is_none());
+}
