@@ -77,6 +77,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "checkpoint-misses-override",
+        edits: &[(
+            "curlew-btree/src/view.rs",
+            "1 if node.find_last_change() <= version",
+            "_ if node.header().birth <= version",
+        )],
+    },
+    Bug {
         name: "omit-gap-notice",
         edits: &[("curlew-replica/src/router/streams.rs", "gaps: page.gaps,", "gaps: Vec::new(),")],
     },
