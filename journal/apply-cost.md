@@ -1,5 +1,7 @@
 # The cost of applying a record
 
+[A later round](parallel-apply.md) divides the work among threads, and measures some of the rejected changes again.
+
 ## Problem
 
 Every node applies every record on one thread. 100,000 writes a second leave 10 µs for each, and the aim was 5 µs. The

@@ -55,6 +55,8 @@ thread drops a version last pays the third column. A record took about 390 bytes
 
 ## The packed tree
 
+[Parallel apply](parallel-apply.md) later replaced most path copies by overrides, and joined several forests in one snapshot.
+
 - **One forest, not one tree.** Keeping the API unchanged was a wrong guess. A snapshot for each tree costs an
   allocation or a contended reference count per tree in every publish, and a slab for each tree costs megabytes. So all
   trees share one slab and one version counter, and a snapshot is one array of roots.

@@ -68,11 +68,48 @@ the fastest 60% of each variant's batches were averaged. **The first round had r
 | Prefetching the whole next slot | 13.7 → 11.1, 12.1 → 10.2, 10.3 → 8.4 | 6.1 → 5.2, 5.1 → 4.2, 5.4 → 4.5 |
 | Prefetching 11 lines of a node, not 9 | 13.7 → 12.9, 12.1 → 11.5, 10.3 → 10.1 | 6.1 → 6.0, 5.1 → 5.0, 5.4 → 5.4 |
 | Following the prefetched path | 10.1 → 9.5, 13.2 → 12.6 | 4.9 → 4.8, 6.6 → 6.2 |
+| Updating the subjects' outcome sizes after the outcomes, prefetched | 10.7 → 10.3, 8.2 → 7.8 | 5.7 → 5.2, 4.6 → 4.1 |
 | Encoding on the stack | 9.5 → 9.1, 12.6 → 12.2 | 4.8 → 4.6, 6.2 → 5.9 |
 
-The five forests with borrowed decoding, on one thread, were compared with the old code in three pairs of processes that each
-shared a core. Batches of 128 went from 23.7, 23.6 and 27.0 to 21.0, 20.7 and 23.2. **A batch of one record went from 22 to 29 to
-32 µs,** because its cache misses no longer overlap between kinds of tree, and each forest pins a version.
+The variant without overrides still read them, so their row overstates their gain by a few percent.
 
-These gained nothing clear: prefetching only the first line of the next slot (half the gain), groups of 16 keys instead of 64, two or eight
-leaves of lookahead instead of four, 8,192 cached slots instead of 1,024, and reading the subjects' outcome sizes ahead.
+The five forests with borrowed decoding, on one thread, were compared with the old code in three pairs of processes that each
+shared a core. Batches of 128 went from 23.7, 23.6 and 27.0 to 21.0, 20.7 and 23.2, and a batch of one record from 22 to about 30.
+
+Looking through the overrides costs a cold point read 3 to 4%: 984 against 945 ns, and 947 against 913, on 4 million rows. What
+readers gain from upper levels that stay in their caches was not measured.
+
+These gained nothing clear: groups of 16 keys instead of 64, two or eight leaves of lookahead instead of four, 8,192 cached slots
+instead of 1,024, leaves of 32 entries, and leaves of 448 or 768 bytes for the system trees. Prefetching only the first line of the
+next slot has less than half the gain.
+
+## Results
+
+The old and the new code ran in one process, and took turns with 8,000 to 16,000 records each. The figures are µs a record, for each of
+three runs.
+
+| On one thread, CPU time | Before | After |
+|---|--:|--:|
+| Dispatch, batches of 1 | 16.0, 18.7, 19.2 | 17.8, 21.0, 21.8 |
+| Dispatch, batches of 8 | 15.4, 16.0, 14.7 | 13.1, 13.9, 12.4 |
+| Dispatch, batches of 128 | 17.0, 16.6, 19.1 | 11.0, 10.2, 12.3 |
+| Locations, batches of 512 | 7.4, 7.2, 11.9 | 4.5, 4.2, 7.6 |
+
+| With three helpers | Before, elapsed | After, elapsed | CPU of all threads | CPU of the applier's thread |
+|---|--:|--:|--:|--:|
+| Dispatch, batches of 128 | 15.5, 15.7, 17.3 | 8.4, 8.9, 10.1 | 12.5, 12.0, 12.7 | 4.4, 4.2, 4.5 |
+| The same at `nice -n -15` | 14.3, 13.6, 17.9 | 6.1, 5.0, 11.6 | 12.4, 12.4, 13.5 | 4.0, 3.5, 5.0 |
+| Locations, batches of 512 | 8.9, 7.1, 8.2 | 5.1, 4.0, 4.4 | 5.8, 4.6, 5.5 | 2.1, 1.6, 1.8 |
+| The same at `nice -n -15` | 7.7, 8.6, 8.4 | 3.3, 2.7, 4.4 | 5.7, 6.2, 5.3 | 1.7, 1.7, 1.8 |
+
+Elapsed times are those of the median batch. The load average was 80 to 130, so the helpers often waited for a core. The raised
+priority stands in for free cores, and no run was made on an idle machine, in a cluster, or with 60 million rows. The trees
+reserved 827 MB, against 834.
+
+**The budget of 5 µs on one thread is about met. The budget of 6 µs of CPU is missed: a dispatch record takes 10 to 13.** Tables and
+indexes take 37% of the jobs' time, outcomes 24%, the history 22%, tasks 12%, and the records for the router 5%. The profile is
+mostly the first touch of a leaf and its copy, so only fewer random writes would help much. Leaving out the subjects' outcome sizes
+altogether gained 12%, twice what prefetching them does. Every node still allocates the events and outcomes that it hands to its router.
+
+**A lone record takes about 2.5 µs more than before.** Its cache misses no longer overlap between kinds of tree, and each forest pins a
+version. Those two causes are a guess from the profile.
