@@ -71,6 +71,37 @@ Not tried: io_uring, which would save the system calls' entry but not TCP's work
 
 The checker sorts, matches streams and rebuilds rows on all cores. It took 1.9 s for 2 million calls.
 
+## Ticks, and ten times the peak
+
+A C prototype cost 30 to 50 µs a call with exact timing, and 20 µs on ticks of 250 µs (prototype figures). A worker with 6,000 calls a
+second or more therefore sleeps from tick to tick, outside epoll. **No gain has been shown here.** At 50,000 calls a second, 15,000
+connections and three workers, with a load average of 60, one run each took 2.20 cores before and 2.21 after: 44 µs a call. Three more
+pairs, at a load average near 200, are void, because the server fell seconds behind. The likely reason is that these workers were
+three quarters busy and seldom slept anyway. Beside an overloaded server, four workers took 30 µs a call.
+
+The kernel had 46% of the samples, which is the prototype's 20 µs. The rest is flat: allocation 5%, UTF-8 validation 4%, the client's
+B-trees 5%, probably mostly as cache misses on cold connections. A leaner client would not be the one that users run, and was not built.
+At 44 µs, eight times the peak needs about nine cores. That was not run.
+
+Sends go ahead of reads, so a saturated worker could show a low send lag. The length of its turns now counts towards
+`generator_saturated` too. Past 14,000 connections to one destination, `connect` spent 77% of its time searching for a port in an earlier
+load test, so each worker binds 16 loopback addresses.
+
+Ten minutes at 250,000 calls a second are 150 million calls. By the sizes of the records, not by a run, the coordinator needed about 29 GB
+to receive them. It now takes four workers' histories at a time, and drops the events that several recorded, which leaves about 21 GB with the
+checker's own. The checker's model spent most of its time in B-tree searches, and now has a hash table and builds the rows of reads on all
+cores. On the overloaded machine, 400,000 calls took 6.2, 4.7 and 3.8 s before, and 2.8, 2.8 and 1.5 s after.
+
+Deleting old jobs was capped at 1,000 rows ten times a second, exactly the creation rate at ten times the peak, so it could never catch
+up. Batches now stay at 200 rows and become more frequent.
+
+## Faults from outside
+
+A new term is seen only after the election, so the fault's time is the start of the longest write stall before it. A status that
+times out is not taken as a fault: an overloaded node would then excuse its own late deliveries. For the same reason, `capacity`
+gives its allowance to one fault only. Each of its runs has a new cluster, because the jobs' lifetime is in the seeded rows and
+depends on the multiple.
+
 ## Finding the maximum
 
 Twenty steps of a quarter each reported up to a fifth less than the maximum. A bisection is finer, but one stall in an early

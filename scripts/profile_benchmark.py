@@ -27,7 +27,7 @@ Summary = dict[str, Any]
 ThreadTimes = dict[tuple[str, str], tuple[float, float]]
 
 PERCENTILE_SUFFIXES = ("_p50_ms", "_p99_ms", "_p999_ms", "_max_ms")
-PARAMETER_PATTERN = "profile|seed|duration_s|(row|task|connection|worker)_count"
+PARAMETER_PATTERN = "profile|seed|start_unix_s|duration_s|(row|task|connection|worker)_count"
 MIN_LISTED_CORES = 0.1
 BUSIEST_THREAD_COUNT = 5
 SYMBOL_COUNT = 8
@@ -62,9 +62,9 @@ def format_summary(summary: Summary, omitted_pattern: str) -> str:
     """Joins the p50, p99, p99.9 and maximum of each latency with slashes, and omits zero counts but the violations."""
     words = []
     for name, value in summary.items():
-        if name == "series" or re.fullmatch(f"(peer_)?({PARAMETER_PATTERN})|{omitted_pattern}", name):
+        if name in ("series", "thread_cores") or re.fullmatch(f"(peer_)?({PARAMETER_PATTERN})|{omitted_pattern}", name):
             continue
-        if name.endswith("steps"):
+        if name in ("steps", "peer_steps"):
             words.append(f"{name}={' '.join(map(format_step, value))}")
         elif name.endswith(PERCENTILE_SUFFIXES[0]):
             stem = name.removesuffix(PERCENTILE_SUFFIXES[0])

@@ -8,7 +8,7 @@ use curlew_launcher::LocalCluster;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::app::{SourceEdit, edit_sources, write_files};
+use crate::app::{SourceEdit, write_files};
 use crate::error::require_option;
 use crate::{BenchError, Timeline, Workload};
 
@@ -51,8 +51,7 @@ impl Action {
         match self {
             Self::Deploy | Self::DeployRule => {
                 let edits = if matches!(self, Self::Deploy) { SCHEMA_EDITS } else { RULE_EDITS };
-                let sources = edit_sources(&[workload.get_source_edits(), edits].concat());
-                write_files(directory.path(), &sources)?;
+                write_files(directory.path(), &workload.build_sources(edits))?;
                 command.arg("deploy").arg(directory.path());
             }
             Self::Backup => drop(command.arg("backup").arg(directory.path().join("backup"))),

@@ -18,6 +18,18 @@ fn read_modified_us(path: &Path) -> Option<u64> {
     Some(modified.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_micros() as u64)
 }
 
+/// Returns the times of the checkpoint files in `data_directory`, the manifest included.
+fn list_file_times_us(data_directory: &Path) -> impl Iterator<Item = u64> {
+    let entries = std::fs::read_dir(data_directory).into_iter().flatten().flatten();
+    let files = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FILE_PREFIX));
+    files.filter_map(|entry| read_modified_us(&entry.path()))
+}
+
+/// Returns whether `data_directory` has a checkpoint file that is newer than its manifest.
+pub(crate) fn is_writing_checkpoint(data_directory: &Path) -> bool {
+    list_file_times_us(data_directory).max() > read_modified_us(&data_directory.join(MANIFEST_NAME))
+}
+
 impl CheckpointWatcher {
     pub fn new(data_directory: PathBuf) -> Self {
         let committed_us = read_modified_us(&data_directory.join(MANIFEST_NAME)).unwrap_or(0);
@@ -29,9 +41,7 @@ impl CheckpointWatcher {
         let end_us = read_modified_us(&self.data_directory.join(MANIFEST_NAME))
             .filter(|end_us| *end_us > self.committed_us)?;
         let previous_us = std::mem::replace(&mut self.committed_us, end_us);
-        let entries = std::fs::read_dir(&self.data_directory).ok()?.flatten();
-        let files = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FILE_PREFIX));
-        let times_us = files.filter_map(|entry| read_modified_us(&entry.path()));
+        let times_us = list_file_times_us(&self.data_directory);
         Some(times_us.filter(|time_us| *time_us > previous_us).min()?..end_us)
     }
 }
@@ -55,7 +65,9 @@ mod tests {
         write_file("log", 3);
         write_file("checkpoint-0b", 4);
         assert_eq!(watcher.poll_checkpoint(), None);
+        assert!(is_writing_checkpoint(directory.path()));
         write_file(MANIFEST_NAME, 6);
+        assert!(!is_writing_checkpoint(directory.path()));
         assert_eq!(watcher.poll_checkpoint(), Some(4_000_000..6_000_000));
         assert_eq!(watcher.poll_checkpoint(), None);
     }

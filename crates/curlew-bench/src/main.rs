@@ -77,7 +77,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 180 for gps, 120 for capacity, 90 for overload, 30 for fan-out, transfer and forum, else 60].
+    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 180 for gps, 150 for interference, 120 for capacity, 90 for overload, 30 for fan-out, transfer and forum, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -128,6 +128,12 @@ struct Arguments {
     /// Makes --kills take a follower instead of the leader.
     #[arg(long, requires = "kills")]
     kill_followers: bool,
+    /// Makes --kills pause the node for this long instead, which closes no connection.
+    #[arg(long, value_name = "S", requires = "kills", value_parser = parse_positive)]
+    pause_s: Option<f64>,
+    /// Delays the kill of capacity until the leader writes a checkpoint.
+    #[arg(long, conflicts_with = "url")]
+    kill_in_checkpoint: bool,
     /// Gives the zones' rooms an access function that reads two tables, instead of a role.
     #[arg(long, conflicts_with = "peer")]
     table_access: bool,
@@ -356,6 +362,7 @@ impl Arguments {
                 self.overload != OverloadArguments::default(),
                 profile == Some(Profile::Overload),
             ),
+            ("--kill-in-checkpoint", self.kill_in_checkpoint, profile == Some(Profile::Capacity)),
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
@@ -454,6 +461,8 @@ impl Arguments {
         let options = LocalOptions {
             kill_count: self.kills,
             kills_followers: self.kill_followers,
+            pause: self.pause_s.map(Duration::from_secs_f64),
+            kills_in_checkpoint: self.kill_in_checkpoint,
             node_core_count: self.overload.node_cores.map(usize::from),
             node_count: self.nodes.map(usize::from),
             node_arguments: self.node_argument.clone(),

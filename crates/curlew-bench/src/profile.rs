@@ -8,7 +8,8 @@ use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
 use futures_util::future::OptionFuture;
 
 use crate::affinity::Confinement;
-use crate::cluster::{RECOVERY_TIMEOUT, find_leader};
+use crate::checkpoints::is_writing_checkpoint;
+use crate::cluster::{POLL_INTERVAL, RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
 use crate::run::watch_for_exits;
 use crate::seed_cache::start_seeded_cluster;
@@ -61,6 +62,8 @@ pub enum Profile {
     Locations,
     /// Twice and four times the calls that nodes on a few cores sustain, and then the peak load.
     Overload,
+    /// The peak load, beside slow mutations, endless ones, 1 MB writes and 7 MB records in turn.
+    Interference,
     /// The peak load while each node in turn gets SIGTERM and is restarted.
     RollingRestart,
     /// The peak load while one follower is paused past log retention, and then one is wiped.
@@ -78,6 +81,10 @@ pub struct LocalOptions {
     pub kill_count: Option<u32>,
     /// Whether those kills take a follower instead, which moves gateways to other nodes without an election.
     pub kills_followers: bool,
+    /// How long those nodes are paused, instead of being killed.
+    pub pause: Option<Duration>,
+    /// Whether the kill of `capacity` waits until the leader writes a checkpoint.
+    pub kills_in_checkpoint: bool,
     /// The nodes: five unless given.
     pub node_count: Option<usize>,
     /// The cores that all nodes share in `overload`: four unless given.
@@ -136,6 +143,7 @@ impl Profile {
             Self::Failover => (LoadShape::MassDisconnect, 600),
             Self::MaxWrites => (LoadShape::WriteSearch, 60),
             Self::Gps => (LoadShape::Gps, 180),
+            Self::Interference => (LoadShape::Interference, 150),
             Self::Locations => (LoadShape::Locations, 60),
             Self::Overload => (LoadShape::Overload(Overload::default()), 90),
             Self::RollingRestart => (LoadShape::Steady, 300),
@@ -207,7 +215,7 @@ impl Profile {
         run_on_cluster(workload, &mut cluster, async |cluster, timeline| {
             let faults = async {
                 match self {
-                    Self::Capacity => keep_leader_down(cluster, timeline).await,
+                    Self::Capacity => keep_leader_down(cluster, timeline, options.kills_in_checkpoint).await,
                     Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
                     Self::TimerBurst => {
                         kill_leader_during_burst(cluster, timeline, workload.task_count).await
@@ -222,7 +230,7 @@ impl Profile {
                     }
                     Self::Gps => keep_follower_down(cluster, timeline).await,
                     Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
-                    _ => kill_nodes(cluster, timeline, kill_count, options.kills_followers).await,
+                    _ => kill_nodes(cluster, timeline, kill_count, options).await,
                 }
             };
             let action = action.as_mut().map(|(action, delay)| action.run_command(timeline, *delay));
@@ -264,6 +272,19 @@ async fn kill_and_restart_node(
     start_and_catch_up(cluster, timeline, index).await
 }
 
+async fn pause_and_resume_node(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    index: usize,
+    pause: Duration,
+) -> Result<(), BenchError> {
+    timeline.record_crash();
+    cluster.nodes_mut()[index].pause()?;
+    tokio::time::sleep(pause).await;
+    cluster.nodes_mut()[index].resume()?;
+    watch_for_exits(cluster, timeline.measure_catch_up(index)).await
+}
+
 async fn start_and_catch_up(
     cluster: &mut LocalCluster,
     timeline: &Timeline,
@@ -279,15 +300,18 @@ async fn kill_nodes(
     cluster: &mut LocalCluster,
     timeline: &Timeline,
     kill_count: u32,
-    kills_followers: bool,
+    options: &LocalOptions,
 ) -> Result<(), BenchError> {
     for kill in 1..=kill_count {
         timeline
             .sleep_until_fraction(MASS_DISCONNECT_FRACTION * f64::from(kill) / f64::from(kill_count + 1))
             .await;
         if timeline.is_load_running() {
-            let index = find_follower(cluster, timeline, kills_followers.into()).await?;
-            kill_and_restart_node(cluster, timeline, index).await?;
+            let index = find_follower(cluster, timeline, options.kills_followers.into()).await?;
+            match options.pause {
+                Some(pause) => pause_and_resume_node(cluster, timeline, index, pause).await?,
+                None => kill_and_restart_node(cluster, timeline, index).await?,
+            }
         }
     }
     Ok(())
@@ -304,9 +328,23 @@ async fn find_follower(
 }
 
 /// Kills the leader midway, and restarts it only after the load, so that its state can be compared.
-async fn keep_leader_down(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+async fn keep_leader_down(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    waits_for_checkpoint: bool,
+) -> Result<(), BenchError> {
     timeline.sleep_until_fraction(0.5).await;
-    let (index, _) = timeline.access.wait_for_leader().await?;
+    let index = loop {
+        let (index, _) = timeline.access.wait_for_leader().await?;
+        if !waits_for_checkpoint || is_writing_checkpoint(&cluster.data_directory(index)) {
+            break index;
+        }
+        require_option(
+            timeline.is_load_running(),
+            "the leader wrote no checkpoint in the second half, expected one: raise --duration-s".to_owned(),
+        )?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
     timeline.record_crash();
     cluster.nodes_mut()[index].kill()?;
     timeline.sleep_until_fraction(1.0).await;

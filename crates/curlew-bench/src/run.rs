@@ -7,7 +7,7 @@ use curlew_types::{ADMIN_ROLE, ClusterSecret};
 use futures_util::future::OptionFuture;
 use serde_json::json;
 
-use crate::app::{edit_sources, encode_arguments};
+use crate::app::encode_arguments;
 use crate::broadcast::Broadcast;
 use crate::broadcast::publisher::Destination;
 use crate::broadcast::wire::Protocol;
@@ -18,6 +18,7 @@ use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::fault_cost::read_fault_times;
 use crate::history::EventCache;
+use crate::interference::Interference;
 use crate::pool::{ClockDrift, PoolOptions, WorkerPool};
 use crate::search::search_max_writes;
 use crate::timeline::{Observations, Timeline};
@@ -53,7 +54,7 @@ pub async fn run_on_cluster<E: From<BenchError>>(
         cluster.ca_file(),
     )?;
     let client_urls = list_client_servers(cluster).iter().map(ServerProcess::url).collect();
-    let sources = edit_sources(workload.get_source_edits());
+    let sources = workload.build_sources(&[]);
     access.deploy_sources(cluster.create_command().get_program().as_ref(), &sources).await?;
     let process_ids = list_client_servers(cluster).iter().filter_map(ServerProcess::pid).collect();
     let preparation = Run::prepare(workload, access, client_urls, process_ids);
@@ -81,7 +82,7 @@ pub async fn run_on_urls(
 ) -> Result<Summary, BenchError> {
     let access = ClusterAccess::new(urls, &read_secret(secret_file)?)?;
     workload.build_dataset_spec(0)?;
-    access.deploy_sources(curlew_binary, &edit_sources(workload.get_source_edits())).await?;
+    access.deploy_sources(curlew_binary, &workload.build_sources(&[])).await?;
     let mut run = Run::prepare(workload, access, urls.to_vec(), Vec::new()).await?;
     let mut observations = run.run_load(async |_| Ok::<(), BenchError>(())).await?;
     if let Some(path) = &workload.fault_times_file {
@@ -161,6 +162,7 @@ struct Run<'a> {
     plan: LoadPlan,
     workers: WorkerPool<Worker>,
     hot_room: Option<Broadcast>,
+    interference: Option<Interference>,
     rss_bytes_per_connection: Option<u64>,
 }
 
@@ -200,6 +202,14 @@ impl<'a> Run<'a> {
         let hot_room = connect_hot_room(workload, clock, &access, &client_urls).await?;
         let rss_bytes_per_connection = growth.measure_bytes_per_connection(workload.count_sockets());
 
+        let interference = if workload.shape == LoadShape::Interference {
+            let client_access =
+                ClusterAccess::with_ca_file(&client_urls, &access.secret, access.ca_file.as_deref())?;
+            Some(Interference::prepare(clock, client_access).await?)
+        } else {
+            None
+        };
+
         let live_cost_us = (row_cost_us * LIVE_SEEDING_COST_FACTOR).max(MIN_LIVE_SEEDING_COST_US);
         let burst_start_us = clock.read_us() + live_cost_us * u64::from(workload.task_count) + START_DELAY_US;
         let burst_us = burst_start_us + workload.get_burst_delay_us();
@@ -226,7 +236,17 @@ impl<'a> Run<'a> {
         if spec.has_timer_burst && burst_us < plan.measured_us.start {
             return Err(BenchError::Timeout("the seeding to end before the timer burst".to_owned()));
         }
-        Ok(Self { workload, access, clock, dataset, plan, workers, hot_room, rss_bytes_per_connection })
+        Ok(Self {
+            workload,
+            access,
+            clock,
+            dataset,
+            plan,
+            workers,
+            hot_room,
+            interference,
+            rss_bytes_per_connection,
+        })
     }
 
     async fn run_load<E: From<BenchError>>(
@@ -250,7 +270,11 @@ impl<'a> Run<'a> {
         let hot_process_ids = self.hot_room.iter().flat_map(|hot_room| hot_room.workers.list_process_ids());
         timeline.observations.borrow_mut().generator.process_ids =
             hot_process_ids.chain(self.workers.list_process_ids()).collect();
-        let broadcast = async {
+        let added_load = async {
+            if let Some(interference) = &self.interference {
+                let steps = interference.run_load(&timeline.measured_us).await;
+                timeline.observations.borrow_mut().interference_steps = steps;
+            }
             let Some(hot_room) = &mut self.hot_room else { return Ok(()) };
             Ok(hot_room
                 .run_load(Destination::Cluster(self.access.clone()), timeline.measured_us.start)
@@ -269,7 +293,7 @@ impl<'a> Run<'a> {
             Ok(())
         };
         tokio::select! {
-            result = futures_util::future::try_join3(load, broadcast, inject_faults(&timeline)) => drop(result?),
+            result = futures_util::future::try_join3(load, added_load, inject_faults(&timeline)) => drop(result?),
             never = timeline.monitor_cluster() => match never {},
         }
         if self.plan.ends_with_faults {

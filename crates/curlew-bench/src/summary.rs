@@ -11,6 +11,7 @@ use crate::broadcast::{BroadcastResults, ListenerResults};
 use crate::capacity::{CapacityAttempt, meets_capacity_rule};
 use crate::check::{Verdict, Violations};
 use crate::fault_cost::{compute_fault_costs, detect_leader_failures};
+use crate::interference::InterferenceSummary;
 use crate::latency::Latencies;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
 use crate::overload::OverloadSummary;
@@ -155,6 +156,7 @@ pub struct Summary {
     pub generator_saturated: bool,
     pub clock_error_bound_ms: Option<f64>,
     pub steps: Vec<StepSummary>,
+    pub interference_steps: Vec<InterferenceSummary>,
     #[serde(flatten)]
     pub overload: Option<OverloadSummary>,
     #[serde(skip)]
@@ -338,6 +340,11 @@ impl Summary {
             ),
             clock_error_bound_ms: results.history.clock_error_us.map(convert_to_ms),
             steps,
+            interference_steps: observations
+                .interference_steps
+                .iter()
+                .map(|step| step.build_summary(&measurer))
+                .collect(),
             violations: verdict.violations.clone(),
             ..Self::default()
         };

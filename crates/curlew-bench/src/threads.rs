@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::Clock;
 use crate::usage::{ProcessStat, round_cores};
 
 /// A sample reads a file for each of about a thousand threads, so it is rarer than that of the processes.
@@ -82,6 +83,26 @@ pub(crate) fn read_threads(processes: &[(ProcessClass, u32)]) -> Vec<ThreadReadi
     user_threads.chain(kernel_threads).filter_map(read_thread).collect()
 }
 
+/// Measures the kernel's threads over one period, for a load that has no [`ThreadUsage`] of its own.
+pub(crate) struct KernelMeter {
+    clock: Clock,
+    usage: ThreadUsage,
+}
+
+impl KernelMeter {
+    pub fn start(clock: Clock) -> Self {
+        let mut usage = ThreadUsage::default();
+        usage.record_sample(clock.read_us(), read_threads(&[]));
+        Self { clock, usage }
+    }
+
+    /// Returns `process_cores` plus the cores that the kernel's threads have used since the start.
+    pub fn add_kernel_cores(mut self, process_cores: Option<f64>) -> Option<f64> {
+        self.usage.record_sample(self.clock.read_us(), read_threads(&[]));
+        self.usage.add_kernel_cores(process_cores, &(0..u64::MAX))
+    }
+}
+
 /// Returns `query` for `query-3`, and `kworker` for `kworker/u64:2-flush`.
 fn remove_thread_number(name: &str) -> &str {
     let prefix = name.split('/').next().unwrap_or(name);
@@ -133,6 +154,12 @@ impl ThreadUsage {
                 [thread.cores, thread.max_thread_cores].map(round_cores);
         }
         threads
+    }
+
+    /// Returns `process_cores` plus the cores that the kernel's threads used in `interval_us`.
+    pub fn add_kernel_cores(&self, process_cores: Option<f64>, interval_us: &Range<u64>) -> Option<f64> {
+        let kernel_cores = self.sum_class_cores(interval_us).remove(&ProcessClass::Kernel);
+        Some(round_cores(process_cores? + kernel_cores.unwrap_or(0.0)))
     }
 
     /// Returns the cores that each class used in `interval_us`.

@@ -12,10 +12,11 @@ use crate::Clock;
 use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, find_leader};
 use crate::history::{Isolation, NodeIndex};
+use crate::interference::InterferenceStep;
 use crate::overload::OverloadSchedule;
 use crate::search::SearchStep;
 use crate::threads::{ProcessClass, THREAD_SAMPLE_INTERVAL, ThreadUsage, read_threads};
-use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes, round_cores};
+use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes};
 
 #[derive(Default)]
 pub(crate) struct Observations {
@@ -46,6 +47,7 @@ pub(crate) struct Observations {
     pub checkpoint_watchers: Vec<CheckpointWatcher>,
     /// When some node was writing a checkpoint.
     pub checkpoints_us: Vec<Range<u64>>,
+    pub interference_steps: Vec<InterferenceStep>,
     pub search_steps: Vec<SearchStep>,
     pub overload_schedule: Option<OverloadSchedule>,
 }
@@ -53,8 +55,7 @@ pub(crate) struct Observations {
 impl Observations {
     /// Returns the cores that the local servers and the kernel's threads used in `interval_us`.
     pub fn compute_server_cores(&self, interval_us: &Range<u64>) -> Option<f64> {
-        let kernel_cores = self.threads.sum_class_cores(interval_us).remove(&ProcessClass::Kernel);
-        Some(round_cores(self.servers.compute_core_count(interval_us)? + kernel_cores.unwrap_or(0.0)))
+        self.threads.add_kernel_cores(self.servers.compute_core_count(interval_us), interval_us)
     }
 
     fn list_classified_processes(&self) -> Vec<(ProcessClass, u32)> {

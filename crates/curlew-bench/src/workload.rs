@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::app::{SourceEdit, TABLE_ACCESS_EDITS};
+use crate::app::{SourceEdit, TABLE_ACCESS_EDITS, edit_sources};
 use crate::dataset::DatasetSpec;
 use crate::error::require_option;
 use crate::overload::OVERLOAD_FACTORS;
 use crate::pool::PoolOptions;
 use crate::worker::LoadPlan;
 use crate::worker::traffic::{CREATE_SHARE, LoadStep};
-use crate::{BenchError, BroadcastSpec, Overload};
+use crate::{BenchError, BroadcastSpec, Overload, interference};
 
 const FULL_ROW_COUNT: f64 = 60e6;
 const FULL_TASK_COUNT: f64 = 400e3;
@@ -61,6 +61,8 @@ pub enum LoadShape {
     Locations,
     /// Extra reads and location updates bring twice and then four times what the servers sustain.
     Overload(Overload),
+    /// Other clients make slow and large mutations.
+    Interference,
     /// Nothing, but the summary says whether the run meets the rule of the capacity.
     Capacity,
     /// There is no warm-up, and the load ends when the fault injector returns, or else after the duration.
@@ -128,9 +130,15 @@ impl Workload {
         }
     }
 
-    /// Returns how its application differs from the example.
-    pub(crate) fn get_source_edits(&self) -> &'static [SourceEdit] {
-        if self.has_table_access { TABLE_ACCESS_EDITS } else { &[] }
+    /// Returns the name and the text of each file of its application, after `later_edits`.
+    pub(crate) fn build_sources(&self, later_edits: &[SourceEdit]) -> Vec<(&'static str, String)> {
+        let access_edits = if self.has_table_access { TABLE_ACCESS_EDITS } else { &[] };
+        if self.shape != LoadShape::Interference {
+            return edit_sources(&[access_edits, later_edits].concat());
+        }
+        let mut sources = edit_sources(&[access_edits, &[interference::SOURCE_EDIT], later_edits].concat());
+        sources.push((interference::SOURCE_FILE.0, interference::SOURCE_FILE.1.to_owned()));
+        sources
     }
 
     fn count_dashboards(&self) -> u32 {

@@ -2,12 +2,13 @@
 //!
 //! They need the `curlew` binary, which `cargo test --workspace` builds.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use curlew_bench::{LocalOptions, Profile, Workload, run_on_cluster};
+use curlew_bench::{Clock, LocalOptions, Profile, Workload, run_on_cluster};
 use curlew_launcher::{ClusterConfig, LocalCluster, find_curlew_binary};
 use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 /// Jobs live 3 s, so that a few seconds see every step of their lives, and their deletion.
 fn shrink_workload(workload: Workload) -> Workload {
@@ -155,6 +156,66 @@ fn capacity_multiplies_the_calls_and_charges_the_leaders_death() {
             assert!(summary["class_cores"][class].is_number(), "{class} is missing from {summary}");
         }
     }
+}
+
+#[test]
+fn a_paused_leader_is_a_fault_with_late_seconds() {
+    let summary = run_benchmark(&format!(
+        "peak {SMALL_SIZE} --calls-per-s 500 --duration-s 4 --nodes 3 --kills 1 --pause-s 1"
+    ));
+    // The paused node holds the connections of a third of the clients.
+    assert!(summary["late_seconds"][0].as_f64() > Some(0.0), "{summary}");
+}
+
+#[tokio::test]
+async fn faults_at_a_url_are_found_from_elections_or_read_from_a_file() {
+    for reads_file in [false, true] {
+        let (mut cluster, file) = (start_cluster(3), tempfile::NamedTempFile::new().unwrap());
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_curlew-bench"));
+        command.args(
+            format!("capacity {SMALL_SIZE} --calls-per-s 250 --multiple 2 --duration-s 4 --json").split(' '),
+        );
+        command.args(["--url", &cluster.urls().join(",")]).arg("--secret-file").arg(cluster.secret_file());
+        command.arg("--fault-times-file").arg(file.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.kill_on_drop(true).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        let start_s: f64 = loop {
+            let line = lines.next_line().await.unwrap().expect("the load starts");
+            if let Some(times) = line.strip_prefix("the measured time is from Unix time ") {
+                break times.split(' ').next().unwrap().parse().unwrap();
+            }
+        };
+        let clock = Clock::start();
+        let mut fault_s = 2.0;
+        if reads_file {
+            std::fs::write(file.path(), format!("{}\n", start_s + fault_s)).unwrap();
+        } else {
+            clock.sleep_until(((start_s + 0.5) * 1e6) as u64).await;
+            let index = cluster.wait_for_leader().unwrap();
+            fault_s = clock.read_us() as f64 / 1e6 - start_s;
+            cluster.nodes_mut()[index].kill().unwrap();
+            cluster.wait_for_leader().unwrap();
+            cluster.start_all().unwrap();
+        }
+        let summary: Value = serde_json::from_slice(&child.wait_with_output().await.unwrap().stdout).unwrap();
+        assert_eq!(summary["violation_count"], 0, "{summary}");
+        assert_eq!(summary["late_seconds"].as_array().map(Vec::len), Some(1), "{summary}");
+        // A busy machine can cause an earlier election, to which the kill then belongs.
+        let error_s = summary["crash_times_s"][0].as_f64().unwrap() - fault_s;
+        assert!(if reads_file { error_s.abs() < 0.01 } else { error_s < 1.0 }, "{summary}");
+    }
+}
+
+#[test]
+fn interference_runs_each_kind_beside_the_dispatch_traffic() {
+    let summary =
+        run_benchmark(&format!("interference {SMALL_SIZE} --calls-per-s 500 --duration-s 10 --nodes 1"));
+    let steps = summary["interference_steps"].as_array().unwrap();
+    let kinds = Vec::from_iter(steps.iter().map(|step| step["kind"].as_str().unwrap()));
+    assert_eq!(kinds, ["slow", "endless", "large_writes", "large_records", "slow_contended"]);
+    assert!(steps.iter().all(|step| step["late_share"].is_number()), "{summary}");
+    assert_eq!((&steps[0]["call_count"], &steps[1]["commit_count"]), (&8.into(), &0.into()), "{summary}");
+    assert!(steps.iter().any(|step| step["commit_count"] != 0), "{summary}");
 }
 
 #[test]

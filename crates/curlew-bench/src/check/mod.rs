@@ -134,10 +134,15 @@ pub fn check_history(dataset: &Dataset, history: &History) -> Verdict {
         violations.add(ViolationKind::UnexpectedFrame, format_args!("{anomaly}"));
     }
     check_state_hashes(&history.state_hashes, &mut violations);
-    let records = order::rebuild_order(history, &mut violations);
-    order::check_write_order(history, &mut violations);
-    order::check_isolations(history, &records, &mut violations);
-    let (event_log, unchecked_count) = replay::replay_records(dataset, history, &records, &mut violations);
+    let mut order_violations = Violations::default();
+    let replay_history = || {
+        let records = order::rebuild_order(history, &mut violations);
+        order::check_isolations(history, &records, &mut violations);
+        replay::replay_records(dataset, history, &records, &mut violations)
+    };
+    let ((event_log, unchecked_count), ()) =
+        rayon::join(replay_history, || order::check_write_order(history, &mut order_violations));
+    violations.merge(order_violations);
     streams::check_listeners(history, &event_log, &mut violations);
     Verdict { violations, unchecked_count, event_log }
 }

@@ -1,6 +1,8 @@
 //! A sequential model of the dispatch application: what each change does, returns and emits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, VecDeque};
+
+use foldhash::HashMap;
 
 use crate::app::{
     DeletedEvent, DriverId, JobEvent, JobId, JobPhase, MovedEvent, OPEN_JOBS_PAGE_SIZE, Room, ZoneId,
@@ -19,14 +21,36 @@ pub struct Effects {
     pub event_hash: u32,
 }
 
+/// What decides a query's result. Building a row is most of a comparison's cost, and needs no model.
+pub enum CapturedResult {
+    Known(Digest),
+    SeededJob(JobId),
+    Driver(DriverId, DriverState),
+}
+
+impl CapturedResult {
+    pub fn compute_digest(&self, dataset: &Dataset) -> Digest {
+        match self {
+            Self::Known(digest) => *digest,
+            Self::SeededJob(id) => dataset
+                .get_seeded_job(*id)
+                .map_or(Digest::MISSING, |(state, _)| Digest::from_job(&dataset.build_job_row(*id, &state))),
+            Self::Driver(id, state) => Digest::from_driver(&dataset.build_driver_row(*id, state)),
+        }
+    }
+}
+
 /// The application's state after some prefix of the order.
 pub struct Model<'a> {
     dataset: &'a Dataset,
     /// The live jobs, and the finished ones that differ from the seeded rows. Most reads ask for these.
-    jobs: BTreeMap<JobId, (JobState, Digest)>,
+    jobs: HashMap<JobId, (JobState, Digest)>,
+    /// The keys of `jobs`.
+    job_ids: BTreeSet<JobId>,
     deleted_through: JobId,
     drivers: Vec<DriverState>,
-    open_jobs_by_zone: Vec<BTreeMap<JobId, Digest>>,
+    /// Each in order of id.
+    open_jobs_by_zone: Vec<VecDeque<(JobId, Digest)>>,
 }
 
 impl<'a> Model<'a> {
@@ -34,10 +58,11 @@ impl<'a> Model<'a> {
     pub fn new(dataset: &'a Dataset) -> Self {
         let mut model = Self {
             dataset,
-            jobs: BTreeMap::new(),
+            jobs: HashMap::default(),
+            job_ids: BTreeSet::new(),
             deleted_through: 0,
             drivers: vec![dataset.get_seeded_driver(); dataset.spec.driver_count as usize],
-            open_jobs_by_zone: vec![BTreeMap::new(); dataset.get_zone_count() as usize],
+            open_jobs_by_zone: vec![VecDeque::new(); dataset.get_zone_count() as usize],
         };
         for id in dataset.get_live_job_ids() {
             let (state, _) = dataset.get_seeded_job(id).expect("live jobs are seeded");
@@ -53,25 +78,34 @@ impl<'a> Model<'a> {
 
     /// Returns the live jobs with ids up to `through`.
     pub fn list_live_jobs(&self, through: JobId) -> impl Iterator<Item = (&JobId, &JobState)> {
-        self.jobs
+        self.job_ids
             .range(..=through)
-            .map(|(id, (state, _))| (id, state))
+            .map(|id| (id, &self.jobs[id].0))
             .filter(|(_, state)| state.phase.is_live())
     }
 
     /// Returns the result of a query.
     pub fn read_target(&self, target: ReadTarget) -> Digest {
-        let digest = match target {
-            ReadTarget::Job(id) if let Some((_, digest)) = self.jobs.get(&id) => Some(*digest),
-            ReadTarget::Job(id) => {
-                self.get_job(id).map(|state| Digest::from_job(&self.dataset.build_job_row(id, &state)))
+        self.capture_result(target).compute_digest(self.dataset)
+    }
+
+    /// Returns the result of a query, without building its row yet.
+    pub fn capture_result(&self, target: ReadTarget) -> CapturedResult {
+        let result = match target {
+            ReadTarget::Job(id) if let Some((_, digest)) = self.jobs.get(&id) => {
+                Some(CapturedResult::Known(*digest))
             }
-            ReadTarget::Driver(id) => (self.drivers.get(id.0 as usize))
-                .map(|state| Digest::from_driver(&self.dataset.build_driver_row(id, state))),
-            ReadTarget::OpenJobs(zone) => (self.open_jobs_by_zone.get(zone as usize))
-                .map(|jobs| Digest::from_list(jobs.values().copied().take(OPEN_JOBS_PAGE_SIZE))),
+            ReadTarget::Job(id) => (id > self.deleted_through).then_some(CapturedResult::SeededJob(id)),
+            ReadTarget::Driver(id) => {
+                self.drivers.get(id.0 as usize).map(|state| CapturedResult::Driver(id, *state))
+            }
+            ReadTarget::OpenJobs(zone) => self.open_jobs_by_zone.get(zone as usize).map(|jobs| {
+                CapturedResult::Known(Digest::from_list(
+                    jobs.iter().map(|(_, digest)| *digest).take(OPEN_JOBS_PAGE_SIZE),
+                ))
+            }),
         };
-        digest.unwrap_or(Digest::MISSING)
+        result.unwrap_or(CapturedResult::Known(Digest::MISSING))
     }
 
     /// Returns the error with which the application rejects `change` in this state, if it does.
@@ -112,11 +146,15 @@ impl<'a> Model<'a> {
 
     fn store_job(&mut self, id: JobId, state: JobState, digest: Digest) {
         let open_jobs = &mut self.open_jobs_by_zone[state.zone as usize];
-        match state.phase {
-            JobPhase::Open => open_jobs.insert(id, digest),
-            _ => open_jobs.remove(&id),
-        };
-        self.jobs.insert(id, (state, digest));
+        match (open_jobs.binary_search_by_key(&id, |(id, _)| *id), state.phase) {
+            (Ok(index), JobPhase::Open) => open_jobs[index].1 = digest,
+            (Err(index), JobPhase::Open) => open_jobs.insert(index, (id, digest)),
+            (Ok(index), _) => drop(open_jobs.remove(index)),
+            (Err(_), _) => {}
+        }
+        if self.jobs.insert(id, (state, digest)).is_none() {
+            self.job_ids.insert(id);
+        }
     }
 
     fn change_job(&mut self, id: JobId, state: JobState) -> Effects {
@@ -172,7 +210,10 @@ impl<'a> Model<'a> {
     }
 
     fn delete_jobs(&mut self, through_id: JobId, at_ms: u64) -> Effects {
-        self.jobs = self.jobs.split_off(&through_id.saturating_add(1));
+        let kept_ids = self.job_ids.split_off(&through_id.saturating_add(1));
+        for id in std::mem::replace(&mut self.job_ids, kept_ids) {
+            self.jobs.remove(&id);
+        }
         self.deleted_through = self.deleted_through.max(through_id);
         Effects {
             row: Digest::MISSING,

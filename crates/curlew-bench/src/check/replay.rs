@@ -6,12 +6,15 @@ use curlew_types::{Position, Seq};
 use foldhash::{HashMap, HashMapExt, HashSet};
 use rayon::prelude::*;
 
-use super::model::Model;
+use super::model::{CapturedResult, Model};
 use super::order::Record;
 use super::{ViolationKind, Violations};
 use crate::app::{DriverId, JobId, Room};
 use crate::dataset::Dataset;
 use crate::history::{Change, ClientId, Digest, FinalPage, History, Outcome, Read, ReadTarget, Table};
+
+/// The reads that are compared together, on all cores.
+const READ_BATCH_SIZE: usize = 1 << 16;
 
 /// An event that the model emitted.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +43,17 @@ pub(crate) struct EventLog {
     pub unseen_rooms: HashSet<Room>,
 }
 
+/// A read whose comparison waits for a batch.
+struct PendingRead<'a> {
+    read: &'a Read,
+    expected: CapturedResult,
+    /// Whether the model had seen every change to its target.
+    is_exact: bool,
+}
+
 struct Replay<'a> {
+    dataset: &'a Dataset,
+    pending_reads: Vec<PendingRead<'a>>,
     model: Model<'a>,
     violations: &'a mut Violations,
     log: EventLog,
@@ -55,7 +68,14 @@ pub fn replay_records(
     violations: &mut Violations,
 ) -> (EventLog, u64) {
     let log = EventLog { unseen_rooms: find_unseen_rooms(history), ..EventLog::default() };
-    let mut replay = Replay { model: Model::new(dataset), violations, log, unchecked_count: 0 };
+    let mut replay = Replay {
+        dataset,
+        pending_reads: Vec::new(),
+        model: Model::new(dataset),
+        violations,
+        log,
+        unchecked_count: 0,
+    };
     let mut reads: Vec<(Seq, &Read)> = history.reads.iter().map(|read| (read.seq, read)).collect();
     reads.par_sort_unstable_by_key(|(seq, _)| *seq);
     let mut pages: Vec<&FinalPage> = history.final_pages.iter().collect();
@@ -73,6 +93,7 @@ pub fn replay_records(
         }
         record.inspect(|record| replay.apply_record(record));
     }
+    replay.compare_pending_reads();
     replay.check_due_timeouts(history.due_by_ms);
     (replay.log, replay.unchecked_count)
 }
@@ -117,7 +138,7 @@ fn get_changed_row(change: Change) -> ReadTarget {
     }
 }
 
-impl Replay<'_> {
+impl<'a> Replay<'a> {
     /// Returns whether the model has seen every change to `target`.
     fn is_exact(&self, target: ReadTarget) -> bool {
         let unseen_rooms = &self.log.unseen_rooms;
@@ -146,15 +167,32 @@ impl Replay<'_> {
         }
     }
 
-    fn check_read(&mut self, read: &Read, seeded_seq: Seq) {
+    fn check_read(&mut self, read: &'a Read, seeded_seq: Seq) {
         if read.seq < read.known_seq {
             self.violations.add(ViolationKind::StaleRead, format_args!("{read:?}"));
         }
-        let expected = self.model.read_target(read.target);
         // A lagging node may rightly answer from a prefix that lacks some of the seeded rows.
-        if read.result != expected && read.seq >= seeded_seq {
-            let description = format_args!("{read:?}, expected {expected:?}");
-            self.report_difference(read.target, ViolationKind::WrongResult, description);
+        if read.seq >= seeded_seq {
+            let (expected, is_exact) = (self.model.capture_result(read.target), self.is_exact(read.target));
+            self.pending_reads.push(PendingRead { read, expected, is_exact });
+        }
+        if self.pending_reads.len() == READ_BATCH_SIZE {
+            self.compare_pending_reads();
+        }
+    }
+
+    fn compare_pending_reads(&mut self) {
+        let differs =
+            |pending: &PendingRead<'_>| pending.expected.compute_digest(self.dataset) != pending.read.result;
+        let differing: Vec<_> = self.pending_reads.par_drain(..).filter(differs).collect();
+        for PendingRead { read, expected, is_exact } in differing {
+            if is_exact {
+                let expected = expected.compute_digest(self.dataset);
+                self.violations
+                    .add(ViolationKind::WrongResult, format_args!("{read:?}, expected {expected:?}"));
+            } else {
+                self.unchecked_count += 1;
+            }
         }
     }
 

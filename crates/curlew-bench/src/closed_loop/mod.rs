@@ -21,6 +21,7 @@ use crate::forum::Forum;
 use crate::latency::Latencies;
 use crate::run::{list_client_servers, read_secret, watch_for_exits};
 use crate::summary::{compute_rate, list_percentiles};
+use crate::threads::KernelMeter;
 use crate::transfer::Transfers;
 use crate::usage::{ProcessUsage, SAMPLE_INTERVAL};
 use crate::worker::Partition;
@@ -151,6 +152,7 @@ impl ClosedLoop {
         let start_us = clock.read_us() + WARM_UP_US;
         let measured_us = start_us..start_us + self.duration.as_micros() as u64;
         let middle_us = measured_us.start.midpoint(measured_us.end);
+        let kernel_meter = KernelMeter::start(clock);
         let usages = [process_ids, vec![std::process::id()]].map(ProcessUsage::new);
         let (options, load_access, zipf_us) = (self.clone(), access.clone(), middle_us..measured_us.end);
         let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -159,6 +161,7 @@ impl ClosedLoop {
         });
         let (mut records, [servers, generator]) =
             receiver.await.map_err(|_| BenchError::Worker("it panicked".to_owned()))??;
+        let server_cores = kernel_meter.add_kernel_cores(servers.compute_core_count(&measured_us));
 
         let mut violations = Violations::default();
         order_answers(&mut records.answers, &mut violations);
@@ -175,7 +178,7 @@ impl ClosedLoop {
             "connection_count": self.connection_count,
             "in_flight_count": self.in_flight_count,
             "violation_count": violations.count_all(),
-            "server_cores": servers.compute_core_count(&measured_us),
+            "server_cores": server_cores,
             "max_rss_bytes": servers.max_rss_bytes,
             "generator_cores": generator.compute_core_count(&measured_us),
         }) else {

@@ -23,6 +23,7 @@ use crate::run::{START_DELAY_US, list_client_servers, read_secret, watch_for_exi
 use crate::summary::{
     BroadcastSummary, compute_rate, convert_to_ms, is_generator_saturated, list_fields, list_percentiles,
 };
+use crate::threads::KernelMeter;
 use crate::usage::{MemoryGrowth, ProcessUsage, SAMPLE_INTERVAL};
 use crate::workload::{MAX_SOCKETS_PER_PROCESS, WARM_UP_US};
 use crate::{BenchError, BroadcastSpec, Clock, LocalOptions, Transport, Violations};
@@ -216,6 +217,7 @@ impl FanOut {
                 .await?;
         let rss_bytes_per_connection = growth.measure_bytes_per_connection(self.spec.listener_count);
 
+        let kernel_meter = KernelMeter::start(clock);
         let start_us = clock.read_us() + START_DELAY_US + WARM_UP_US;
         let measured_us = start_us..start_us + self.duration.as_micros() as u64;
         let mut usages = [servers.process_ids, broadcast.workers.list_process_ids()].map(ProcessUsage::new);
@@ -229,6 +231,7 @@ impl FanOut {
             result = broadcast.run_load(servers.destination, start_us) => result?,
             () = sample_usages => {}
         }
+        let server_cores = kernel_meter.add_kernel_cores(usages[0].compute_core_count(&measured_us));
         let BroadcastResults { publisher, listeners, clock_error_us } = broadcast.finish().await?;
         let ([server_usage, generator_usage], writes) = (usages, publisher.writes);
         Ok(ServerSummary {
@@ -246,7 +249,7 @@ impl FanOut {
             gap_count: listeners.gap_count,
             broadcast: BroadcastSummary::new(&listeners),
             server_process_count: server_usage.process_ids.len(),
-            server_cores: server_usage.compute_core_count(&measured_us),
+            server_cores,
             max_rss_bytes: server_usage.max_rss_bytes,
             rss_bytes_per_connection,
             generator_cores: generator_usage.compute_core_count(&measured_us),
