@@ -11,8 +11,10 @@ import {
   table,
   task,
 } from "@curlew/server";
+import { vault } from "./guards";
 import { version } from "./schema-version";
 
+export * from "./guards";
 export * from "./market";
 
 const ACCOUNT_COUNT = 8;
@@ -56,6 +58,7 @@ function commitOperation(ctx: MutationContext, kind: string, args: object, chang
   const entry = { ...head, kind, args, subject: ctx.auth.subject, timeMs: ctx.now, version };
   ctx.db.insert(journal, { position: head.position, entry });
   ctx.emit(ledger, null, "committed", head);
+  ctx.emit(vault, null, "committed", head);
   ctx.emit(branch, head.position % BRANCH_COUNT, "committed", head);
   if (ctx.auth.subject !== null) ctx.emit(owner, ctx.auth.subject, "committed", head);
   const rejectionCode = change();
@@ -63,7 +66,7 @@ function commitOperation(ctx: MutationContext, kind: string, args: object, chang
   return entry;
 }
 
-/** Depends on the state, so a refused attempt would commit if the cluster ran it again. */
+/** Depends on the state, so one attempt of a call may be refused and another one commit. */
 const isAliasChangeAllowed = (ctx: QueryContext) => getHead(ctx).position % ACCESS_PERIOD !== 0;
 
 function defineOperation(

@@ -21,7 +21,7 @@ def main() -> int:
     )
     parser.add_argument("--binary", type=Path, required=True, help="a release build of curlew")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults and operations (default: 1)")
-    parser.add_argument("--duration-s", type=float, default=200, help="time of fault injection (default: 200)")
+    parser.add_argument("--duration-s", type=float, default=240, help="time of fault injection (default: 240)")
     arguments = parser.parse_args()
     output_directory = Path(tempfile.mkdtemp(prefix=f"curlew-audit-{arguments.seed}-"))
     print(f"logs and history: {output_directory}", flush=True)

@@ -18,6 +18,7 @@ THINK_TIME_S = 0.01
 MAX_REPLAY_AGE_S = 300
 # Takes about 7 ms.
 SLOW_CALL_ITERATION_COUNT = 300_000
+RESENT_CODES = ("overloaded", "unavailable", "outcome_unknown")
 Operation = tuple[str, JsonObject]
 
 
@@ -176,7 +177,7 @@ class SessionCaller:
         call_id = reply.pop("id")
         attempt = self.unanswered.pop(call_id)
         attempt.response, attempt.received_s = reply, time.monotonic()
-        if "cursor" in reply:
+        if "cursor" in reply or attempt.error["code"] not in RESENT_CODES:
             self.awaited.pop(call_id, None)
-            if self.newest_reply is None or reply["seq"] > self.newest_reply["seq"]:
-                self.newest_reply = reply
+        if "cursor" in reply and (self.newest_reply is None or reply["seq"] > self.newest_reply["seq"]):
+            self.newest_reply = reply

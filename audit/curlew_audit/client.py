@@ -88,7 +88,9 @@ class Client:
         return attempt
 
     @asynccontextmanager
-    async def open_websocket(self, endpoint: str, is_binary: bool) -> AsyncIterator[tuple[WebSocket, JsonObject]]:
+    async def open_websocket(
+        self, endpoint: str, is_binary: bool, features: JsonObject | None = None
+    ) -> AsyncIterator[tuple[WebSocket, JsonObject]]:
         """Yields an authenticated connection and its `welcome`."""
         async with asyncio.timeout(IDLE_TIMEOUT_S):
             socket = await self.cluster.http.ws_connect(
@@ -96,7 +98,7 @@ class Client:
             )
         async with socket:
             websocket = WebSocket(socket, is_binary)
-            await websocket.send_frame("hello", {"version": 2, "token": self.token})
+            await websocket.send_frame("hello", {"version": 2, "token": self.token, "features": features})
             _, welcome = await websocket.receive_frame()
             yield websocket, welcome
 

@@ -4,12 +4,14 @@ import asyncio
 import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import aiohttp
@@ -171,11 +173,11 @@ class Cluster:
         urls = ",".join(self.get_url(name) for name in nodes)
         return await self.run_command(*arguments, "--url", urls, "--secret-file", str(self.secret_file))
 
-    async def create_token(self, subject: str, *roles: str) -> str:
-        """Returns a token that outlives any run."""
+    async def create_token(self, subject: str, *roles: str, lifetime: str = "24h") -> str:
+        """Returns a token, which by default outlives any run."""
         flags = [f"--role={role}" for role in roles]
         return await self.run_command(
-            "token", "--subject", subject, *flags, "--ttl", "24h", "--secret-file", str(self.secret_file)
+            "token", "--subject", subject, *flags, "--ttl", lifetime, "--secret-file", str(self.secret_file)
         )
 
     async def deploy_version(self, version: int, has_invalid_index: bool = False) -> None:
@@ -228,6 +230,12 @@ class Cluster:
         self.epoch = self.epoch or statuses[0]["epoch"]
         if epochs := {status["epoch"] for status in statuses} - {self.epoch}:
             raise ClusterError(f"the epoch changed from {self.epoch} to {epochs} inside the fault model")
+
+    async def sample_log(self) -> None:
+        """Counts the subjects of the records that one node retains. A compaction may interrupt that."""
+        with suppress(ClusterError):
+            output = await self.run_admin_command("log", nodes=NODES[:1])
+            self.history.logged_subjects.update(re.findall(r'"subject":"([^"]*)"', output))
 
     async def compare_state_hashes(self) -> None:
         """Records a finding if two nodes report different state hashes at one sequence number."""

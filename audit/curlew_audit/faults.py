@@ -14,12 +14,14 @@ from curlew_audit.callers import run_flooding_caller
 from curlew_audit.client import create_client
 from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, Cluster, ClusterError
 from curlew_audit.disk_faults import corrupt_files, restore_copy
-from curlew_audit.history import Fault, Isolation
+from curlew_audit.history import FLOODING_SUBJECT, Fault, Isolation
 from curlew_audit.operations import Operator
 
 Injection = Callable[[], Awaitable[None]]
 FLOODING_CALLER_COUNT = 700
 FLOOD_DURATION_S = 4
+# The faults between two samples of the log.
+LOG_SAMPLE_PERIOD = 4
 
 
 class FaultInjector:
@@ -46,6 +48,7 @@ class FaultInjector:
             "remove_and_add_member": self.remove_and_add_member,
             "deploy_and_kill_leader": self.deploy_and_kill_leader,
             "overload_by_one_caller": self.overload_by_one_caller,
+            "overload_and_kill_leader": self.overload_and_kill_leader,
             "export_and_pause_leader": self.export_and_pause_leader,
             "back_up_and_kill_leader": self.back_up_and_kill_leader,
         }
@@ -86,6 +89,8 @@ class FaultInjector:
             self.cluster.block_links([], reset=self.generator.random() < 0.5)
             await self.cluster.wait_until_ready()
             await self.cluster.compare_state_hashes()
+            if index % LOG_SAMPLE_PERIOD == 0:
+                await self.cluster.sample_log()
             await self.sleep_between(0.2, 1)
 
     async def sleep_between(self, minimum_s: float, maximum_s: float) -> None:
@@ -240,7 +245,14 @@ class FaultInjector:
         leader, follower = await self.choose_nodes(2, with_leader=True)
         await asyncio.gather(self.operator.back_up_and_restore(follower), kill_leader())
 
+    async def overload_and_kill_leader(self) -> None:
+        async def kill_leader() -> None:
+            await self.sleep_between(FLOOD_DURATION_S / 2, FLOOD_DURATION_S)
+            await self.stop_nodes(1, with_leader=True)
+
+        await asyncio.gather(self.overload_by_one_caller(), kill_leader())
+
     async def overload_by_one_caller(self) -> None:
-        client = await create_client(self.cluster, self.seed, "flooding")
+        client = await create_client(self.cluster, self.seed, FLOODING_SUBJECT)
         end_s = time.monotonic() + FLOOD_DURATION_S
         await asyncio.gather(*(run_flooding_caller(client, end_s) for _ in range(FLOODING_CALLER_COUNT)))

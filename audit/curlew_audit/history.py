@@ -7,6 +7,10 @@ from pathlib import Path
 from typing import Any
 
 JsonObject = dict[str, Any]
+# The subject that makes only calls that must be refused.
+REFUSED_SUBJECT = "refused"
+# The subject that overloads the leader.
+FLOODING_SUBJECT = "flooding"
 
 
 @dataclass
@@ -108,6 +112,44 @@ class RevokedToken:
 
 
 @dataclass
+class Withdrawal:
+    """One listener of a room, and the record that withdrew its subject's access for good."""
+
+    subject: str
+    seq: int = 0
+    last_event_seq: int = 0
+    is_told: bool = False
+
+
+@dataclass
+class RecordEnd:
+    """The newest journal position in the ledger and in any branch, when the stream said that record `seq` had ended."""
+
+    endpoint: str
+    seq: int
+    ledger_position: int
+    branch_position: int
+
+
+@dataclass
+class Retry:
+    """An attempt of a committed call. `cause` says why a new call would be refused: expiry, revocation or deploy."""
+
+    cause: str
+    first_response: JsonObject
+    attempt: Attempt
+
+
+@dataclass
+class Pause:
+    """The records that paused and resumed a mutation or a task."""
+
+    name: str
+    start_seq: int
+    end_seq: int
+
+
+@dataclass
 class Finding:
     """A broken promise. A deadline miss is a late answer; anything else is a violation."""
 
@@ -126,6 +168,13 @@ class History:
     market_frames: list[StreamFrame] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
     revoked_tokens: list[RevokedToken] = field(default_factory=list)
+    guard_attempts: list[Attempt] = field(default_factory=list)
+    withdrawals: list[Withdrawal] = field(default_factory=list)
+    record_ends: list[RecordEnd] = field(default_factory=list)
+    retries: list[Retry] = field(default_factory=list)
+    pauses: list[Pause] = field(default_factory=list)
+    # The records of each subject in the samples of `curlew log`.
+    logged_subjects: Counter[str] = field(default_factory=Counter)
     faults: list[Fault] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)
     deploy_times_s: dict[int, float] = field(default_factory=dict)

@@ -5,7 +5,8 @@ from pathlib import Path
 
 from curlew_audit.checks.availability import measure_notice_delays_s
 from curlew_audit.checks.calls import group_operations
-from curlew_audit.history import Finding, History
+from curlew_audit.checks.guards import is_final_refusal
+from curlew_audit.history import FLOODING_SUBJECT, Finding, History
 
 PROMISES = {
     "durable": "An acknowledged write is never lost or rolled back",
@@ -43,8 +44,15 @@ PROMISES = {
     "export": "An export is one committed state, with every earlier write",
     "backup": "A restore has the backup's state and outcomes, and old cursors get a gap",
     "revocation": "A revoked token gets no later commit, read or event; a new one works",
-    "fairness": "One caller's overload gets no other caller refused",
+    "fairness": "One caller's overload gets no call of another procedure refused",
+    "withdrawal": "A listener gets no event after the record that withdrew its access",
+    "record_ends": "The state at each end of a record is a committed one",
+    "honest_refusal": "A committed call's retry is never refused for good: after an expiry, a revocation or a deploy",
+    "refusal_adds_nothing": "A refused caller adds nothing to the log",
+    "order_across_refusals": "Session order holds across refusals, overload and failovers",
+    "pause": "A paused mutation or task does not run",
 }
+RETRY_CAUSES = ("expiry", "revocation", "deploy")
 MAX_PRINTED_FINDINGS = 3
 MAX_PRINTED_MESSAGE_LENGTH = 1000
 # Above the error of the estimate, whose metrics can be 200 ms old.
@@ -79,6 +87,26 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
         "refusals of revoked tokens": sum(
             use.code == "token_revoked" for token in history.revoked_tokens for use in token.uses
         ),
+        "withdrawals": sum(each.is_told and each.last_event_seq > 0 for each in history.withdrawals),
+        "record ends": len(history.record_ends),
+        **{
+            f"retries after {cause}": sum(
+                each.cause == cause and bool(each.attempt.response) for each in history.retries
+            )
+            for cause in RETRY_CAUSES
+        },
+        "final refusals": sum(map(is_final_refusal, history.guard_attempts)),
+        "sampled records": history.logged_subjects.total(),
+        "overloaded session calls": sum(
+            each.session_call_id is not None and each.error.get("code") == "overloaded"
+            for each in history.guard_attempts
+        ),
+        "refusals of the flooded procedure's other callers": sum(
+            each.client != FLOODING_SUBJECT and "more calls of this procedure" in each.error.get("message", "")
+            for each in history.guard_attempts
+        ),
+        "pauses": len(history.pauses),
+        "paused calls": sum(each.error.get("code") == "paused" for each in history.guard_attempts),
         **history.operation_counts,
     }
 
@@ -87,7 +115,7 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
     """Prints the counts, and for each promise its verdict and first findings."""
     coverage = count_coverage(history, output_directory)
     print("counts:", coverage)
-    attempts = [*history.attempts, *history.market_attempts]
+    attempts = [*history.attempts, *history.market_attempts, *history.guard_attempts]
     print("errors:", dict(Counter(attempt.error["code"] for attempt in attempts if attempt.error)))
     print("faults:", dict(Counter(fault.name for fault in history.faults)))
     is_exercised = {
@@ -104,6 +132,12 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
         "backup": history.operation_counts["backup"] > 0,
         "revocation": coverage["refusals of revoked tokens"] > 0,
         "fairness": history.operation_counts["refusals of the flooding caller"] > 0,
+        "withdrawal": coverage["withdrawals"] > 0,
+        "record_ends": coverage["record ends"] > 0,
+        "honest_refusal": all(coverage[f"retries after {cause}"] > 0 for cause in RETRY_CAUSES),
+        "refusal_adds_nothing": coverage["final refusals"] > 0 and coverage["sampled records"] > 0,
+        "order_across_refusals": coverage["overloaded session calls"] > 0,
+        "pause": coverage["paused calls"] > 0,
     }
     for number, (promise, description) in enumerate(PROMISES.items(), 1):
         matching = sorted(

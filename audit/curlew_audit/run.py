@@ -7,11 +7,12 @@ from pathlib import Path
 
 import aiohttp
 
+from curlew_audit import guard_clients
 from curlew_audit.callers import SessionCaller, run_http_caller, run_pinned_caller, settle_operation
 from curlew_audit.client import BACKOFF_S, Client, create_client
 from curlew_audit.cluster import ENDPOINTS, RECOVERY_TIMEOUT_S, Cluster, ClusterError
 from curlew_audit.faults import FaultInjector
-from curlew_audit.history import Attempt, Finding, History, JsonObject
+from curlew_audit.history import FLOODING_SUBJECT, REFUSED_SUBJECT, Attempt, Finding, History, JsonObject
 from curlew_audit.listeners import EventStreamListener, Listener, WebSocketListener
 from curlew_audit.market_clients import BurstCaller, MarketListener
 from curlew_audit.operations import Operator
@@ -78,6 +79,15 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         BurstCaller(await create_client(cluster, seed, f"burst{index}"), is_binary=index % 2 == 0)
         for index in range(BURST_SESSION_COUNT)
     ]
+    refused_client = await create_client(cluster, seed, REFUSED_SUBJECT)
+    mixed_sessions = [
+        guard_clients.MixedSession(await create_client(cluster, seed, name), is_binary, refused_share)
+        for name, is_binary, refused_share in [("mixed", True, 0.3), (FLOODING_SUBJECT, False, 0.1)]
+    ]
+    draining_sessions = [*burst_callers, *mixed_sessions]
+    record_end_listener = guard_clients.RecordEndListener(
+        await create_client(cluster, seed, "recordEnds"), set_up.response["cursor"]
+    )
     listeners: list[Listener] = []
     for index, client in enumerate(clients[:8]):
         rooms = [f"branch:{index % 4}", f"owner:{client.name}", "ledger" if index < 2 else f"branch:{(index + 1) % 4}"]
@@ -86,10 +96,18 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         listeners.append(listener_type(listener_client, rooms, offline_s=15 if index >= 6 else 0))
 
     async with asyncio.TaskGroup() as group:
-        listener_tasks = [group.create_task(listener.run()) for listener in [*listeners, market_listener]]
-        burst_tasks = [group.create_task(caller.run()) for caller in burst_callers]
+        listener_tasks = [
+            group.create_task(listener.run()) for listener in [*listeners, market_listener, record_end_listener]
+        ]
+        draining_tasks = [group.create_task(session.run()) for session in draining_sessions]
         callers = [
             run_revocations(await create_client(cluster, seed, "revoker")),
+            guard_clients.run_withdrawals(await create_client(cluster, seed, "granter")),
+            guard_clients.run_retries(await create_client(cluster, seed, "retryRevoker")),
+            guard_clients.run_refused_caller(refused_client),
+            guard_clients.MixedSession(refused_client, is_binary=False, refused_share=1).run(),
+            guard_clients.run_pauses(operator.admin),
+            guard_clients.run_pausable_caller(await create_client(cluster, seed, "pausable")),
             *map(run_http_caller, clients),
             *map(run_pinned_caller, pinned, ENDPOINTS),
             *(SessionCaller(client, is_binary=index % 2 == 1).run() for index, client in enumerate(sessions)),
@@ -104,10 +122,10 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
             cluster.start_stopped_processes()
         for task in caller_tasks:
             task.cancel()
-        for burst_caller in burst_callers:
-            burst_caller.is_draining = True
+        for session in draining_sessions:
+            session.is_draining = True
         async with asyncio.timeout(RECOVERY_TIMEOUT_S):
-            await asyncio.wait(burst_tasks)
+            await asyncio.wait(draining_tasks)
             await asyncio.sleep(HOLD_TIMEOUT_S)
             last = await settle_operation(auditor, ("writeBlob", {"operationId": "last", "id": 0, "size": 1}))
         history.drained_position = last.response["result"]["position"]

@@ -8,15 +8,20 @@ import pytest
 
 from curlew_audit.checks import check_history
 from curlew_audit.history import (
+    REFUSED_SUBJECT,
     Attempt,
     Fault,
     History,
     Isolation,
     JsonObject,
+    Pause,
+    RecordEnd,
+    Retry,
     RevokedToken,
     Snapshot,
     StreamFrame,
     TokenUse,
+    Withdrawal,
 )
 from curlew_audit.market_model import Market
 from curlew_audit.model import replay_journal
@@ -24,6 +29,7 @@ from curlew_audit.report import PROMISES
 
 TRANSFER, CLAIM, READ, REJECTION = 1, 2, 3, 4
 FILL, MOVE, HOLD, DROP, PRICES, AISLE = range(6)
+FIRST_CALL, REFUSED_CALL, LAST_CALL, FIRST_COUNTS, LAST_COUNTS, PAUSABLE_CALL = range(6)
 OVERLOADED = {"error": {"source": "system", "code": "overloaded", "outcome": "not_executed"}}
 UNAVAILABLE = {"error": {"source": "system", "code": "unavailable", "outcome": "not_executed"}}
 
@@ -74,6 +80,28 @@ def append_market_calls(history: History) -> None:
     history.snapshots.append(Snapshot("backup", 101.9, 101, deepcopy(list(items.values()))))
 
 
+def create_error(code: str, outcome: str) -> JsonObject:
+    return {"error": {"source": "system", "code": code, "outcome": outcome}}
+
+
+def append_guard_records(history: History) -> None:
+    """Appends a session with a refused call, a pause from seq 210 to 220, a retry, a withdrawal and a record end."""
+    for procedure, call_id, response in [
+        ("runSlowly", 1, {"seq": 200, "result": 0}),
+        ("runForbidden", 2, create_error("access_denied", "not_executed")),
+        ("runSlowly", 3, {"seq": 201, "result": 0}),
+        ("readRunCounts", None, {"seq": 210, "result": {"runPausable": 4}}),
+        ("readRunCounts", None, {"seq": 219, "result": {"runPausable": 4}}),
+        ("runPausable", None, {"seq": 221, "result": 5}),
+    ]:
+        history.guard_attempts.append(Attempt("joe", "n1", procedure, {}, 1, 2, response, session_call_id=call_id))
+    history.pauses.append(Pause("runPausable", 210, 220))
+    retry = Attempt("joe", "n2", "runVersioned", {}, 3, 4, create_error("token_expired", "unknown"))
+    history.retries.append(Retry("expiry", {"seq": 230, "result": 1}, retry))
+    history.withdrawals.append(Withdrawal("guest", seq=30, last_event_seq=30))
+    history.record_ends.append(RecordEnd("n1", 30, 3, 3))
+
+
 def create_valid_history() -> History:
     history = History(drained_position=5)
     history.frames.append(StreamFrame("ann", "n1", 0, "started", {"rooms": ["ledger"], "position": 0}))
@@ -89,6 +117,7 @@ def create_valid_history() -> History:
     args = {"operationId": "d", "source": 0, "target": 1, "amount": 60}
     history.attempts.append(Attempt("bob", "n2", "transfer", args, 2.6, 2.7, {"error": error, "seq": 21}, 422))
     append_market_calls(history)
+    append_guard_records(history)
     uses = [TokenUse("event", "n1", 1, 3, 20, None), TokenUse("query", "n1", 3, 4, None, "token_revoked")]
     history.revoked_tokens.append(RevokedToken("bob", uses, 2, 2.5, 20))
     return history
@@ -133,6 +162,18 @@ def refuse_call_during_flood(history: History) -> None:
 
 def add_token_use(history: History, *fields: object) -> None:
     history.revoked_tokens[0].uses.append(TokenUse(*fields))
+
+
+def refuse_retry(history: History, code: str, outcome: str) -> None:
+    history.attempts.append(replace(history.attempts[TRANSFER], sent_s=8, response=create_error(code, outcome)))
+
+
+def commit_abandoned_call_late(history: History) -> None:
+    update_attempt(history, TRANSFER, response={}, session_call_id=9)
+
+
+def replace_response(attempt: Attempt, response: JsonObject) -> None:
+    attempt.response = response
 
 
 PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
@@ -191,6 +232,23 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("revocation", lambda history: add_token_use(history, "query", "n1", 2.6, 3, 19, None)),
     ("revocation", lambda history: add_token_use(history, "query", "n1", 1, 1.5, None, "token_revoked")),
     ("fairness", refuse_call_during_flood),
+    ("session_order", commit_abandoned_call_late),
+    ("same_outcome", lambda history: refuse_retry(history, "call_expired", "unknown")),
+    ("withdrawal", lambda history: vars(history.withdrawals[0]).update(last_event_seq=31)),
+    ("record_ends", lambda history: vars(history.record_ends[0]).update(branch_position=2)),
+    ("honest_refusal", lambda history: history.retries[0].attempt.error.update(outcome="not_executed")),
+    ("honest_refusal", lambda history: replace_response(history.retries[0].attempt, {"seq": 231, "result": 2})),
+    ("honest_refusal", lambda history: refuse_retry(history, "access_denied", "not_executed")),
+    ("refusal_adds_nothing", lambda history: history.logged_subjects.update([REFUSED_SUBJECT])),
+    ("refusal_adds_nothing", lambda history: history.guard_attempts[REFUSED_CALL].response.update(seq=200)),
+    ("error_codes", lambda history: history.guard_attempts[REFUSED_CALL].error.update(code="unknown_procedure")),
+    ("order_across_refusals", lambda history: history.guard_attempts[FIRST_CALL].response.update(seq=202)),
+    (
+        "order_across_refusals",
+        lambda history: replace_response(history.guard_attempts[FIRST_CALL], create_error("call_expired", "unknown")),
+    ),
+    ("pause", lambda history: history.guard_attempts[LAST_COUNTS].response["result"].update(runPausable=5)),
+    ("pause", lambda history: history.guard_attempts[PAUSABLE_CALL].response.update(seq=215)),
 ]
 
 

@@ -1,6 +1,6 @@
 """Pure checks of a recorded history. Each yields the findings for the promises in report.py."""
 
-from curlew_audit.checks import availability, calls, events, journal, market, order, revocations
+from curlew_audit.checks import availability, calls, events, guards, journal, market, order, revocations
 from curlew_audit.history import Finding, History
 from curlew_audit.model import replay_journal
 
@@ -18,10 +18,12 @@ def check_history(history: History) -> list[Finding]:
         *order.check_sequence_numbers(history),
         *order.check_real_time_order(history),
         *order.check_session_order(history.attempts),
+        *order.check_journal_session_order(history),
         *events.check_streams(history),
         *availability.check_isolations(history),
         *availability.check_progress(history),
         *availability.check_fairness(history),
         *market.check_market(history),
         *revocations.check_revocations(history),
+        *guards.check_guards(history),
     ]

@@ -64,3 +64,14 @@ def check_session_order(attempts: list[Attempt]) -> Iterator[Finding]:
         for earlier, later in itertools.pairwise(sorted(sequence_numbers.items())):
             if later[1] <= earlier[1]:
                 yield Finding("session_order", f"{client}: (id, seq) {later} did not run after {earlier}")
+
+
+def check_journal_session_order(history: History) -> Iterator[Finding]:
+    """Unlike the replies, the journal also has the calls that committed after their session gave them up."""
+    call_ids = {each.operation_id: each.session_call_id for each in history.attempts if each.session_call_id}
+    last_ids: dict[str, int] = {}
+    for entry in history.journal:
+        if (call_id := call_ids.get(entry["args"].get("operationId"))) is not None:
+            if call_id <= last_ids.get(entry["subject"], 0):
+                yield Finding("session_order", f"it follows call {last_ids[entry['subject']]} of its session: {entry}")
+            last_ids[entry["subject"]] = call_id
