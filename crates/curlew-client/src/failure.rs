@@ -103,9 +103,12 @@ pub(crate) fn is_transient(error: &CallError) -> bool {
 
 /// Returns whether the leader runs a session's next mutation without the one that ended with `error`.
 pub(crate) fn is_skipped_by_leader(error: &CallError) -> bool {
-    error.outcome == ErrorOutcome::NotExecuted
-        && !is_transient(error)
-        && error.system_code() != Some(SystemCode::RequestTooLarge)
+    match error.system_code() {
+        // The session is past that mutation, or the next one is about as old and expires too.
+        Some(SystemCode::CallExpired) => true,
+        Some(SystemCode::RequestTooLarge) => false,
+        _ => error.outcome == ErrorOutcome::NotExecuted && !is_transient(error),
+    }
 }
 
 /// Returns the error to report for a call that ends without a stored outcome because of `cause`.

@@ -61,6 +61,8 @@ export function isTransient(error: CurlewError): boolean {
 
 /** Returns whether the leader runs a session's next mutation without the one that ended with `error`. */
 export function isSkippedByLeader(error: CurlewError): boolean {
+  // The session is past that mutation, or the next one is about as old and expires too.
+  if (hasSystemCode(error, "call_expired")) return true;
   return (
     error.outcome === "not_executed" && !isTransient(error) && !hasSystemCode(error, "request_too_large")
   );

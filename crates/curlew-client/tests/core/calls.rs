@@ -135,6 +135,19 @@ fn query_passes_the_newest_cursor() {
 }
 
 #[test]
+fn expired_backlog_is_not_sent_again() {
+    let mut harness = Harness::connect();
+    for _ in 0..3 {
+        harness.start_mutation();
+    }
+    for [id, ..] in harness.take_mutations() {
+        harness.refuse_request(id, SystemCode::CallExpired);
+        assert!(harness.take_mutations().is_empty());
+    }
+    assert_eq!(harness.core.pending_count(), 0);
+}
+
+#[test]
 fn retry_precedes_later_mutations_in_a_full_window() {
     let mut harness = Harness::connect();
     for _ in 0..2 * MAX_REQUESTS_PER_CONNECTION {

@@ -55,4 +55,7 @@ def is_transient(error: CurlewError) -> bool:
 
 def is_skipped_by_leader(error: CurlewError) -> bool:
     """Returns whether the leader runs a session's next mutation without the one that ended with `error`."""
+    if has_system_code(error, "call_expired"):
+        # The session is past that mutation, or the next one is about as old and expires too.
+        return True
     return error.outcome == "not_executed" and not (is_transient(error) or has_system_code(error, "request_too_large"))
