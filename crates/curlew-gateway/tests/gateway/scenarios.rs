@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_gateway::core::Output;
 use curlew_gateway::{GatewayConfig, Topology};
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::frame::ClientFrame;
+use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_protocol::link::{Call, CallMode, Role, UnavailableReason};
 use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_ROOMS_PER_CONNECTION};
 use curlew_types::{Arguments, Auth, CallId, Cursor, Dialect, Epoch, Payload, Seq};
@@ -201,6 +201,8 @@ fn gateway_leaves_a_faulty_node_within_500_ms_unnoticed_and_returns() {
         commit_records(&mut simulation, &["a"]);
         check_transcript(&mut simulation, 1_000, &["a 3"]);
         assert_eq!((get_streaming_node(&simulation), simulation.get_link_count()), (Some(0), 4));
+        simulation.run_for_ms(60_000);
+        assert_eq!(simulation.get_link_count(), 2, "a minute without mutations closes the followers' links");
     }
 }
 
@@ -341,6 +343,20 @@ fn resume_drops_the_rooms_that_are_now_refused() {
     commit_records(&mut simulation, &["private", "a"]);
     simulation.reconnect(0, mint_ann_token(&[], 60));
     check_transcript(&mut simulation, 10, &["left private access_denied", "joined 0", "a 2"]);
+}
+
+/// The check for a revocation and a mutation use different links, so either may be answered first.
+#[test]
+fn welcome_precedes_the_reply_to_a_call_that_follows_hello_at_once() {
+    let mut simulation = start_default_simulation();
+    simulation.max_link_delay_ms = 20;
+    for _ in 0..30 {
+        let index = simulation.add_client(mint_ann_token(&[], 60));
+        simulation.call_emit(index, "b");
+        simulation.run_for_ms(100);
+        let frames = &simulation.clients[index].frames;
+        assert!(matches!(frames[..], [ServerFrame::Welcome { .. }, ServerFrame::Reply { .. }]), "{frames:?}");
+    }
 }
 
 #[test]
