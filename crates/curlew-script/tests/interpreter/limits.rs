@@ -78,6 +78,7 @@ fn time_limit_stops_code_that_the_engine_cannot_interrupt() {
         "{ const [left, right] = ['a', 'b'].map((last) => last.padStart(3e7)); expire(); while (left < right); }",
         "{ const text = 'a'.repeat(2e6), sought = 'a'.repeat(1e6) + 'b'; expire(); text.indexOf(sought) }",
         "{ const list = [Array(4e9)]; expire(); list.flat() }",
+        "{ expire(); for (;;) ignoreErrors(() => [].concat(1, Array(4e9))) }",
         "hang()",
         // These are inside a function of `ctx`, the conversion of the result, and that of an error.
         "ctx.db.insert(items, { get id() { return ignoreErrors(() => ctx.db.get(items, { get id() { hang() } })) } })",

@@ -60,7 +60,11 @@ fn start_restricted_gateway(cluster: &LocalCluster) -> (BackgroundCommand, Strin
     ]);
     let gateway = BackgroundCommand::spawn(command.arg(cluster.directory().join("credential")));
     let url = format!("http://{}", gateway.wait_for_notice("listening for clients address="));
-    wait_until("the gateway serves", || Caller::new(&url).send("getCount", "{}").status != 503);
+    wait_until("the gateway serves", || {
+        let response = Caller::new(&url).send("getCount", "{}");
+        // Only a node can say that the deployed application has no such query.
+        response.status == 200 || response.body["error"]["code"] == "unknown_procedure"
+    });
     (gateway, url)
 }
 
