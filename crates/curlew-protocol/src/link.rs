@@ -223,6 +223,11 @@ pub enum LinkResponse {
         /// Whether this attempt may have committed, or may still commit.
         may_have_run: bool,
     },
+    /// Says that a `Call` waits for an earlier call of its session, and not for the executor. Its answer follows later.
+    Parked {
+        /// The request's id.
+        id: RequestId,
+    },
     /// Answers `Authorize`. Its version is at or after the frontier at which the node read the
     /// request. It is not in stream order: the frontier may be before or after that version.
     Authorized {

@@ -133,6 +133,20 @@ export const post = mutation({
   handler: (ctx, { zones, paddingBytes }) => zones.map((id) => changeZone(ctx, id, paddingBytes)),
 });
 
+// Version 2 narrows its argument, so a call that committed under version 1 is invalid when it is retried.
+export const labelZone = mutation({
+  args: { zone: t.int(), label: VERSION >= 2 ? t.enum(["urgent"]) : t.string() },
+  access,
+  handler: (ctx, { zone }) => changeZone(ctx, zone),
+});
+
+export const closeZone = mutation({ access: ["dispatcher"], handler: (ctx) => changeZone(ctx, 0) });
+
+export const auditZone = mutation({
+  access: (ctx) => ctx.db.get(zones, -1) !== null,
+  handler: (ctx) => changeZone(ctx, 0),
+});
+
 export const revokeListeners = mutation({
   access,
   handler(ctx) {

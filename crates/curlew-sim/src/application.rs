@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments};
 use curlew_replica::{SharedInterpreter, WorkId};
 use curlew_script::{Host, Interpreter, LogLevel};
-use curlew_types::{Payload, RoomAddress};
+use curlew_types::{Payload, RoomAddress, SystemCode};
 use rand::Rng;
 use serde_json::json;
 
@@ -65,6 +65,20 @@ impl NoteField {
     pub const ALL: [Self; 3] = [Self::Owner, Self::Mention, Self::Pin];
 }
 
+/// Why every version refuses a call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Defect {
+    InvalidArguments,
+    MissingRole,
+    DeniedByFunction,
+    UnknownProcedure,
+}
+
+impl Defect {
+    const ALL: [Self; 4] =
+        [Self::InvalidArguments, Self::MissingRole, Self::DeniedByFunction, Self::UnknownProcedure];
+}
+
 /// A call of one of the application's mutations, or a deploy.
 #[derive(Clone, Debug)]
 pub(crate) enum Mutation {
@@ -93,6 +107,11 @@ pub(crate) enum Mutation {
         field: NoteField,
         job: usize,
     },
+    /// Only the versions before [`FIELD_VERSION`] accept its arguments.
+    LabelZone {
+        zone: usize,
+    },
+    Invalid(Defect),
     Deploy {
         version: usize,
     },
@@ -103,7 +122,7 @@ pub(crate) enum Mutation {
 impl Mutation {
     pub fn draw(random: &mut Random) -> Self {
         let (job, zone) = (random.random_range(0..JOB_COUNT), random.random_range(0..ZONE_COUNT));
-        match random.random_range(0..40) {
+        match random.random_range(0..44) {
             0..14 => Self::AcceptJob {
                 job,
                 driver: random.random_range(0..12),
@@ -121,10 +140,24 @@ impl Mutation {
                 field: random.draw_item(&NoteField::ALL),
                 job,
             },
+            27..29 => Self::LabelZone { zone },
+            29..31 => Self::Invalid(random.draw_item(&Defect::ALL)),
             _ => Self::Post {
                 zones: (0..random.random_range(1..4)).map(|_| random.random_range(0..ZONE_COUNT)).collect(),
                 padding_bytes: if random.random_bool(0.1) { random.random_range(0..600) } else { 0 },
             },
+        }
+    }
+
+    /// Returns the code with which the leader may refuse it for good.
+    pub fn get_refusal_code(&self) -> Option<SystemCode> {
+        match self {
+            Self::LabelZone { .. } | Self::Invalid(Defect::InvalidArguments) => {
+                Some(SystemCode::InvalidArguments)
+            }
+            Self::Invalid(Defect::MissingRole | Defect::DeniedByFunction) => Some(SystemCode::AccessDenied),
+            Self::Invalid(Defect::UnknownProcedure) => Some(SystemCode::UnknownProcedure),
+            _ => None,
         }
     }
 
@@ -147,6 +180,11 @@ impl Mutation {
             Self::PutNote { note, field, job } => {
                 ("putNote", json!({ "id": note, "field": format!("{field:?}").to_lowercase(), "job": job }))
             }
+            Self::LabelZone { zone } => ("labelZone", json!({ "zone": zone, "label": "routine" })),
+            Self::Invalid(Defect::InvalidArguments) => ("post", json!({ "zones": "all" })),
+            Self::Invalid(Defect::MissingRole) => ("closeZone", json!({})),
+            Self::Invalid(Defect::DeniedByFunction) => ("auditZone", json!({})),
+            Self::Invalid(Defect::UnknownProcedure) => ("dropZone", json!({})),
             Self::Deploy { version } => return (DEPLOY_PROCEDURE, DEPLOYS[version - 1].clone()),
         };
         (name, Payload::from_value(&arguments).expect("JSON is a value"))

@@ -55,6 +55,7 @@ define_kinds! {
         ClientPartition,
         SlowListener,
         StaleToken,
+        Overload,
     }
 }
 
@@ -88,6 +89,7 @@ define_kinds! {
         LinkRelayed,
         CallRedirected,
         QueueDelayReported,
+        ExcessCallRefused,
         HistoryRead,
         Resume,
         AccessWithdrawn,
@@ -97,6 +99,7 @@ define_kinds! {
         StoredOutcomeRetry,
         UnknownOutcome,
         RefusedCall,
+        InvalidCallRefused,
         ExpiredCall,
         OutcomeTableFull,
         TokenExpired,

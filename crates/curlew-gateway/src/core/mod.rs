@@ -214,6 +214,7 @@ impl Core {
             LinkResponse::Redirect { id, may_have_run } => {
                 self.calls.handle_redirect(now, link, id, may_have_run)
             }
+            LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
             LinkResponse::Status(status) if is_leader_link => {
                 self.leader_links.handle_status(link, status);
                 self.update_upstream();

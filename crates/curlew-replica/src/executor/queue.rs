@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::link::LinkResponse;
 use curlew_queue::{FAIRNESS_DELAY, FairQueue, QueueItem};
 use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS};
 use curlew_types::{CallError, CallId, SessionId, SystemCode};
@@ -28,6 +29,8 @@ pub(super) struct CallQueue {
     parked: BTreeMap<(SessionKey, u64, u64), (ReceivedMutation, Duration)>,
     parked_bytes: usize,
     park_count: u64,
+    /// The value of `park_count` at the last [`Self::report_parked`].
+    reported_park_count: u64,
     /// Each session's last call that was refused for good without a record: the newer and the older generation.
     /// They are never iterated, so their order cannot affect behaviour.
     refused_numbers: [HashMap<SessionKey, u64>; 2],
@@ -50,6 +53,7 @@ impl CallQueue {
             parked: BTreeMap::new(),
             parked_bytes: 0,
             park_count: 0,
+            reported_park_count: 0,
             refused_numbers: Default::default(),
         }
     }
@@ -154,6 +158,15 @@ impl CallQueue {
         for (_, (received, _)) in self.parked.extract_if(.., |_, (_, deadline)| now >= *deadline) {
             self.parked_bytes -= received.size_bytes();
             refuse_as_overloaded(&received, "the session's previous mutation has not run", outbox);
+        }
+        self.report_parked(outbox);
+    }
+
+    /// Tells the gateways of the newly parked calls, whose credits other callers would otherwise wait for.
+    fn report_parked(&mut self, outbox: &mut Outbox) {
+        let reported_count = std::mem::replace(&mut self.reported_park_count, self.park_count);
+        for (_, (received, _)) in self.parked.iter().filter(|((_, _, count), _)| *count > reported_count) {
+            outbox.respond(received.address.link, LinkResponse::Parked { id: received.address.id });
         }
     }
 

@@ -33,13 +33,9 @@ pub(crate) struct CallTable {
 
 impl CallTable {
     pub fn add_call(&mut self, mutation: Mutation) -> CallIndex {
-        self.calls.push(Call {
-            mutation,
-            id: None,
-            live_attempt_count: 0,
-            is_finished: false,
-            is_skippable: false,
-        });
+        // The leader runs a session's next call as soon as it has refused this one.
+        let is_skippable = mutation.get_refusal_code().is_some();
+        self.calls.push(Call { mutation, id: None, live_attempt_count: 0, is_finished: false, is_skippable });
         self.calls.len() - 1
     }
 
@@ -123,19 +119,37 @@ impl Checker {
             self.coverage.record(Path::ExpiredCall);
         }
         self.coverage.record_if(error.message.contains("outcomes is full"), Path::OutcomeTableFull);
+        self.record_excess(&error.message);
         if error.outcome == ErrorOutcome::Unknown {
             return self.coverage.record(Path::UnknownOutcome);
         }
+        let is_expected_refusal = code.is_some() && code == self.calls.get_mutation(call).get_refusal_code();
         let is_justified = match code {
             Some(SystemCode::Unavailable | SystemCode::Overloaded | SystemCode::TokenExpired) => true,
+            _ if is_expected_refusal => true,
             Some(SystemCode::UnknownProcedure) => self.is_loss_accepted,
             _ => false,
         };
+        self.coverage.record_if(is_expected_refusal, Path::InvalidCallRefused);
         assert!(is_justified, "call {call} was refused without a record: {error}");
         self.coverage.record(Path::RefusedCall);
         self.calls.calls[call].live_attempt_count -= 1;
         let is_consistent = self.calls.calls[call].live_attempt_count > 0 || !self.has_committed(call);
         assert!(is_consistent, "call {call} has committed, but was reported as not executed: {error}");
+    }
+
+    /// Checks the answer to an attempt that was sent after `call` had committed.
+    pub fn check_retry_reply(&self, call: CallIndex, result: &CallResult) {
+        let Err(error) = result else { return };
+        assert!(
+            error.outcome != ErrorOutcome::NotExecuted || error.is_temporary() || self.may_change_epoch,
+            "call {call} had committed, but its retry was refused for good: {error}"
+        );
+    }
+
+    /// Counts the error with `message` if it is a gateway's refusal of a call for which it had no credit.
+    pub fn record_excess(&mut self, message: &str) {
+        self.coverage.record_if(message.contains("more calls of this procedure"), Path::ExcessCallRefused);
     }
 
     pub fn has_committed(&self, call: CallIndex) -> bool {

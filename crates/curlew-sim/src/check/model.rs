@@ -179,6 +179,12 @@ impl Model {
             }
             #[cfg(test)]
             Mutation::RevokeListeners => Value::Null,
+            Mutation::LabelZone { zone } if self.rows.version < FIELD_VERSION => {
+                self.change_zone(zone).into()
+            }
+            Mutation::LabelZone { .. } | Mutation::Invalid(_) => {
+                panic!("{mutation:?} added a record, although version {} refuses it", self.rows.version)
+            }
             Mutation::GetDriver { job } => self.rows.jobs[job].map(|(driver, _)| driver).into(),
             Mutation::Post { ref zones, .. } => zones.iter().map(|&zone| self.change_zone(zone)).collect(),
             Mutation::ScheduleTick { zone, every_ms, failure_count } => {

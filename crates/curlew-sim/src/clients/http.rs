@@ -27,6 +27,10 @@ pub(crate) struct HttpClient {
     auth: Arc<Auth>,
 }
 
+fn create_key(call: CallIndex) -> CallId {
+    CallId::Key(format!("key-{call}").into())
+}
+
 impl World {
     pub fn add_http_client(&mut self, role: &str) -> usize {
         let index = self.clients.http.len();
@@ -113,11 +117,7 @@ impl World {
         has_key: bool,
     ) -> CallIndex {
         let call = self.checker.calls.add_call(mutation);
-        let id = if has_key {
-            CallId::Key(format!("key-{call}").into())
-        } else {
-            CallId::Generated(self.random.random())
-        };
+        let id = if has_key { create_key(call) } else { CallId::Generated(self.random.random()) };
         trace!(
             self,
             "http client {index} makes call {call} as {id:?}: {:?}",
@@ -130,6 +130,14 @@ impl World {
         call
     }
 
+    /// Sends one more attempt of `call`, which client `index` made with an idempotency key.
+    #[cfg(test)]
+    pub fn retry_over_http(&mut self, index: usize, gateway: HostId, call: CallIndex) {
+        let request =
+            self.create_call(index, self.checker.calls.get_mutation(call).encode(), create_key(call), None);
+        self.send_attempt(index, gateway, call, request, Duration::ZERO);
+    }
+
     fn send_attempt(
         &mut self,
         index: usize,
@@ -139,7 +147,8 @@ impl World {
         retry_until: Duration,
     ) {
         self.checker.calls.begin_attempt(call);
-        self.checker.coverage.record_if(self.checker.has_committed(call), Path::StoredOutcomeRetry);
+        let had_committed = self.checker.has_committed(call);
+        self.checker.coverage.record_if(had_committed, Path::StoredOutcomeRetry);
         let attempt = request.clone();
         let start = move |core: &mut Core, now| core.start_call(now, attempt);
         let check = move |world: &mut Self, response| {
@@ -148,6 +157,9 @@ impl World {
             };
             trace!(world, "call {call} <- {}: {result:?} at {cursor:?}", world.servers[gateway].name);
             world.checker.check_mutation_reply(call, &result, cursor);
+            if had_committed {
+                world.checker.check_retry_reply(call, &result);
+            }
             world.checker.raise_floor(&mut world.clients.http[index].floor, cursor);
             cursor.is_some()
         };

@@ -40,8 +40,8 @@ pub(crate) struct Session {
     pub subscriptions: BTreeMap<RequestId, StreamCheck>,
     /// The final reply to each mutation.
     pub replies: BTreeMap<CallIndex, Reply>,
+    pub encoding: Encoding,
     endpoints: Vec<HostId>,
-    encoding: Encoding,
     /// `None` until the handshake's response has arrived.
     decoder: Option<FrameDecoder>,
     requests: BTreeMap<RequestId, Request>,
@@ -79,7 +79,6 @@ impl World {
         index
     }
 
-    #[cfg(test)]
     pub fn mutate_in_session(&mut self, index: usize, mutation: Mutation) -> CallIndex {
         self.mutate_in_session_with(index, mutation, RequestOptions::default())
     }
@@ -177,6 +176,9 @@ impl World {
             );
             let is_expiry = matches!(&frame, ServerFrame::Closed { error } if *error.code == *SystemCode::TokenExpired.as_str());
             self.checker.coverage.record_if(is_expiry, Path::TokenExpired);
+            if let ServerFrame::Reply { error: Some(error), .. } = &frame {
+                self.checker.record_excess(&error.message);
+            }
             self.clients.sessions[index].core.handle_frame(self.now, frame);
             self.drive_session(index);
         }

@@ -1,6 +1,7 @@
 //! Injects the faults that a run's configuration enables, and undoes each after a random time.
 
 mod damage;
+mod overload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub(crate) struct FaultState {
     is_recovering: bool,
     /// Whether the fault model allows no other fault until the damaged nodes have recovered.
     is_exclusive: bool,
+    /// Whether the run has had its flood of calls, which costs as much as the rest of its load.
+    has_flooded: bool,
     /// The one node whose clock may be wrong.
     wrong_clock_host: Option<HostId>,
 }
@@ -46,6 +49,7 @@ impl FaultState {
             member_sets: BTreeSet::new(),
             is_recovering: false,
             is_exclusive: false,
+            has_flooded: false,
             wrong_clock_host: None,
         }
     }
@@ -169,12 +173,15 @@ impl World {
                 let error_ms = self.random.draw_scaled(200, 100_000_000) as i64;
                 self.servers[host].clock_error_ms = if self.random.random() { error_ms } else { -error_ms };
             }
-            Fault::Deploy | Fault::Inspection if !self.clients.is_load_running => return false,
+            Fault::Deploy | Fault::Inspection | Fault::Overload if !self.clients.is_load_running => {
+                return false;
+            }
             Fault::Deploy => {
                 let version = self.random.random_range(1..=REFERENCE_VERSION + 1).min(REFERENCE_VERSION);
                 self.deploy_version(server, version);
             }
             Fault::Inspection => self.inspect_cluster(server),
+            Fault::Overload => return self.overload_leader(),
             Fault::StaleToken => {
                 self.clients.stale_tokens_until = self.now + duration;
                 self.undo_after(duration, |_| {});

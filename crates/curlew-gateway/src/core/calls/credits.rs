@@ -93,6 +93,12 @@ impl CreditWindow {
         self.in_flight_count -= 1;
     }
 
+    /// Returns the credit of a call that has caused the node no work, so the window was too small by that call.
+    pub fn return_unused_credit(&mut self) {
+        self.return_credit();
+        self.credit_count += 1.0;
+    }
+
     /// Resizes the window by an answer that took `latency`, of which `queue_delay` was in the node's queue.
     /// `in_flight_count` is what [`Self::take_credit`] returned for its call.
     pub fn resize(&mut self, now: Duration, in_flight_count: u32, latency: Duration, queue_delay: Duration) {

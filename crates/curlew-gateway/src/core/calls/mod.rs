@@ -69,6 +69,8 @@ enum Attempt {
         sent_at: Duration,
         /// The calls of its procedure that were in flight with it, if that procedure has a window.
         in_flight_count: u32,
+        /// False once the leader has parked it.
+        holds_credit: bool,
     },
 }
 
@@ -195,7 +197,7 @@ impl CallTable {
         let pending = self.pending.get_mut(&id).expect("a sent call is pending");
         let window = find_window(&mut self.windows, pending);
         let in_flight_count = window.map_or(0, CreditWindow::take_credit);
-        pending.attempt = Attempt::Sent { link, sent_at: now, in_flight_count };
+        pending.attempt = Attempt::Sent { link, sent_at: now, in_flight_count, holds_credit: true };
         self.batches.push_request(
             link,
             LinkRequest::Call { id, call: pending.call.clone() },
@@ -207,10 +209,14 @@ impl CallTable {
     fn end_attempt(&mut self, id: RequestId, may_have_run: bool) {
         let pending = self.pending.get_mut(&id).expect("a call with an attempt is pending");
         self.sessions.remove_queued(pending.frame, &pending.call, id);
-        if let Attempt::Sent { link, .. } = std::mem::replace(&mut pending.attempt, Attempt::AwaitingRoute) {
+        if let Attempt::Sent { link, holds_credit, .. } =
+            std::mem::replace(&mut pending.attempt, Attempt::AwaitingRoute)
+        {
             self.batches.count_answer(link);
             pending.may_have_run |= may_have_run && !matches!(pending.call.mode, CallMode::Query { .. });
-            find_window(&mut self.windows, pending).into_iter().for_each(CreditWindow::return_credit);
+            if holds_credit && let Some(window) = find_window(&mut self.windows, pending) {
+                window.return_credit();
+            }
         }
     }
 
@@ -273,6 +279,18 @@ impl CallTable {
         }
     }
 
+    /// Frees the credit of call `id`, which may wait at the leader for seconds without causing any load.
+    pub fn handle_parked(&mut self, parking_link: LinkId, id: RequestId) {
+        if let Some(pending) = self.pending.get_mut(&id)
+            && let Attempt::Sent { link, holds_credit, .. } = &mut pending.attempt
+            && *link == parking_link
+            && std::mem::take(holds_credit)
+            && let Some(window) = find_window(&mut self.windows, pending)
+        {
+            window.return_unused_credit();
+        }
+    }
+
     /// Handles the answer of a node, and returns the call's age if that has ended it.
     pub fn handle_reply(
         &mut self,
@@ -308,7 +326,7 @@ impl CallTable {
         if queue_delay > TARGET_DELAY && find_window(&mut self.windows, &self.pending[&id]).is_none() {
             let (share, mut sent_count) = (self.pending[&id].get_share(), 0);
             for pending in self.pending.values_mut().filter(|pending| pending.get_share() == share) {
-                if let Attempt::Sent { in_flight_count, .. } = &mut pending.attempt {
+                if let Attempt::Sent { in_flight_count, holds_credit: true, .. } = &mut pending.attempt {
                     sent_count += 1;
                     *in_flight_count = sent_count;
                 }
@@ -316,7 +334,7 @@ impl CallTable {
             self.windows.insert(share, CreditWindow::new(now, sent_count));
         }
         let pending = &self.pending[&id];
-        if let Attempt::Sent { sent_at, in_flight_count, .. } = pending.attempt
+        if let Attempt::Sent { sent_at, in_flight_count, holds_credit: true, .. } = pending.attempt
             && let Some(window) = find_window(&mut self.windows, pending)
         {
             window.resize(now, in_flight_count, now.saturating_sub(sent_at), queue_delay);
