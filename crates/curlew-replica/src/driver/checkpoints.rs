@@ -250,6 +250,15 @@ impl CheckpointScheduler {
             self.uncovered.replay_time += now.saturating_sub(busy_at).min(MAX_STEP_GAP);
         }
         self.applier_busy_at = consensus.is_applier_busy().then_some(now);
+        // This comes first, because it tells consensus of the checkpoint that `needs_checkpoint` asked for.
+        if now >= self.next_compaction_at
+            && !self.is_replacing_state()
+            && self.latest.index <= status.durable_index
+        {
+            self.next_compaction_at = now + COMPACTION_INTERVAL;
+            consensus.compact(self.latest.index, self.retention_bytes);
+            consensus.evict_entries(self.memory_bytes);
+        }
         let log_bytes = self.uncovered.decompressed_bytes;
         match &self.phase {
             Phase::Idle if self.is_checkpoint_due(now, consensus, status) => {
@@ -270,14 +279,6 @@ impl CheckpointScheduler {
                 self.send_notices(status, log_bytes - noticed_bytes < MAX_IDLE_LOG_BYTES, outbox);
             }
             _ => {}
-        }
-        if now >= self.next_compaction_at
-            && !self.is_replacing_state()
-            && self.latest.index <= status.durable_index
-        {
-            self.next_compaction_at = now + COMPACTION_INTERVAL;
-            consensus.compact(self.latest.index, self.retention_bytes);
-            consensus.evict_entries(self.memory_bytes);
         }
     }
 
