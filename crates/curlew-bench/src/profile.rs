@@ -422,9 +422,12 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     cluster.nodes_mut()[index].pause()?;
     // The follower's socket still takes some records, but not those of several seconds.
     tokio::time::sleep(MIN_PAUSE / 3).await;
-    let (_, leader) = timeline.access.wait_for_leader().await?;
+    let (leader_index, leader) = timeline.access.wait_for_leader().await?;
+    let leader_log_file = cluster.nodes()[leader_index].log_file().to_owned();
+    let log_offset = std::fs::read(&leader_log_file)?.len();
     tokio::join!(timeline.sleep_until_fraction(PAUSE_FRACTIONS[1]), tokio::time::sleep(MIN_PAUSE * 2 / 3));
     // A log is compacted only after a checkpoint, and those of a large state are minutes apart.
+    wait_for_checkpoint(&leader_log_file, log_offset).await?;
     timeline.access.wait_for_compaction(leader.applied_seq).await?;
     cluster.nodes_mut()[index].resume()?;
     watch_for_exits(cluster, timeline.measure_catch_up(index)).await?;
@@ -437,6 +440,21 @@ async fn pause_and_wipe_followers(cluster: &mut LocalCluster, timeline: &Timelin
     cluster.wipe_node(index)?;
     start_and_catch_up(cluster, timeline, index).await?;
     require_checkpoint_install(cluster, timeline, index, install_count)
+}
+
+/// Waits until a node has started and finished a checkpoint after `log_offset` of its `log_file`. Until then it may
+/// keep records on disk that it no longer lists, because they have left its memory.
+async fn wait_for_checkpoint(log_file: &Path, log_offset: usize) -> Result<(), BenchError> {
+    let deadline = tokio::time::Instant::now() + 2 * RECOVERY_TIMEOUT;
+    while tokio::time::Instant::now() < deadline {
+        let log = String::from_utf8_lossy(&std::fs::read(log_file)?[log_offset..]).into_owned();
+        if log.split_once("writing a checkpoint").is_some_and(|(_, rest)| rest.contains("wrote a checkpoint"))
+        {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    Err(BenchError::Timeout("the leader to write a checkpoint".to_owned()))
 }
 
 fn count_checkpoint_installs(cluster: &LocalCluster, index: usize) -> std::io::Result<usize> {

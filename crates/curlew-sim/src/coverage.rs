@@ -73,6 +73,7 @@ define_kinds! {
         BootFromCheckpoint,
         CheckpointInstalled,
         DamagedCheckpointRewritten,
+        EvictedEntriesRead,
         StateDiscarded,
         Quarantine,
         DamageDetected,

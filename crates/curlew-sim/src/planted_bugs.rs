@@ -109,6 +109,13 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "replicate-evicted-entries-without-data",
+        edits: &[
+            ("curlew-consensus/src/replication.rs", "if index > log.get_evicted_index() {", "if index > 0 {"),
+            ("curlew-consensus/src/log.rs", "assert!(index > self.evicted_index,", "assert!(index > 0,"),
+        ],
+    },
+    Bug {
         name: "acknowledge-before-sync",
         edits: &[("curlew-consensus/src/writes.rs", "if self.writes.is_completed(write) {", "if true {")],
     },

@@ -113,6 +113,9 @@ impl World {
             Output::Driver(DriverInput::CheckpointDamaged) => {
                 coverage.record(Path::DamagedCheckpointRewritten)
             }
+            Output::Driver(DriverInput::WalRead(_, entries)) if !entries.is_empty() => {
+                coverage.record(Path::EvictedEntriesRead)
+            }
             Output::LogWriter(LogWriterInput::Compact(_)) => coverage.record(Path::LogCompacted),
             Output::Checkpointer(CheckpointerInput::Fetch { peers, .. }) => {
                 self.corrupt_source(parse_host(&peers[0]))
