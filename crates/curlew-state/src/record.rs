@@ -136,7 +136,7 @@ pub enum Effect<'a> {
         /// Whether it is paused from now on.
         is_paused: bool,
     },
-    /// Like [`Self::Revoke`], with a time that is later than the record's.
+    /// Like [`Self::Revoke`], with a time that counts if it is later than the record's.
     RevokeThrough {
         /// The subject.
         subject: &'a str,

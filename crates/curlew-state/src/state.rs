@@ -123,7 +123,9 @@ impl State {
             match *effect {
                 Effect::AdvanceSerial { table, serial } => rows::write_serial(trees, table, serial),
                 Effect::Revoke { subject } => apply_revocation(trees, subject, *seq, *time_ms),
-                Effect::RevokeThrough { subject, time_ms } => apply_revocation(trees, subject, *seq, time_ms),
+                Effect::RevokeThrough { subject, time_ms: through_ms } => {
+                    apply_revocation(trees, subject, *seq, through_ms.max(*time_ms));
+                }
                 Effect::SetPaused { name, is_paused } => write_pause(trees, name, is_paused),
                 Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
                 Effect::DeployStep(ref step) => self.deployment.apply_step(trees, *seq, step),

@@ -9,6 +9,7 @@
 mod answers;
 mod blame;
 mod deploy;
+mod entered_sessions;
 mod pipeline;
 mod profiles;
 mod queue;

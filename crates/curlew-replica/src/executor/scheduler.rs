@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::SpeculationCounts;
 use super::blame::{BlamedWork, WorkId};
+use super::entered_sessions::EnteredSessions;
 use super::pipeline::Pipeline;
 use super::profiles::{ProfileId, Profiles};
 use super::queue::CallQueue;
@@ -19,7 +20,7 @@ use super::slow_calls::{SlowCall, SlowCalls, SlowResult, Turn};
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
 use crate::failure_log::FailureLog;
-use crate::{Measurement, Outbox, ReceivedMutation};
+use crate::{Measurement, Mutation, Outbox, ReceivedMutation};
 
 /// How long a mutation may run on this thread while other procedures or tasks use it too.
 const SHARED_TIME_LIMIT: Duration = Duration::from_millis(5);
@@ -40,6 +41,7 @@ pub(super) struct Scheduler {
     pub calls: CallQueue,
     pub turns: Turns,
     pub window: Window,
+    entered_sessions: EnteredSessions,
     pub slow_calls: SlowCalls,
     pub runner: Runner,
     pub blamed_work: BlamedWork,
@@ -62,6 +64,7 @@ impl Scheduler {
             calls: CallQueue::new(MAX_PENDING_MUTATIONS),
             turns: Turns::default(),
             window: Window::default(),
+            entered_sessions: EnteredSessions::default(),
             slow_calls: SlowCalls::default(),
             runner,
             blamed_work: BlamedWork::default(),
@@ -138,6 +141,17 @@ impl Scheduler {
                 (Work::Task(position), Some(ProfileId::TASKS))
             } else if let Some(queued) = self.calls.pop(now) {
                 self.turns.pass_turn(WorkKind::Call);
+                // Fair order mixes up a session's calls. They must enter in order, or none could use its speculation.
+                let call = &*queued.mutation;
+                if self.entered_sessions.lacks_previous_call(call)
+                    && admit_call(overlay, call, &call.to_origin(), time_ms) == Admission::WaitForPrevious
+                    && self.may_previous_run(overlay, call)
+                {
+                    self.calls.park(now, queued, outbox);
+                    continue;
+                }
+                self.entered_sessions.insert_call(call);
+                self.release_successors(call);
                 let profile = self.profiles.find_id(overlay.base().catalog(), &queued.mutation.name);
                 (Work::Call(queued), profile)
             } else {
@@ -238,23 +252,13 @@ impl Scheduler {
         outbox: &mut Outbox,
     ) -> bool {
         let (call, origin) = (&*received.mutation, received.mutation.to_origin());
-        let is_same_epoch = call.epoch == overlay.base().epoch();
-        let prepared = call.preparation.as_ref().map(|preparation| &preparation.admission);
-        let admission = if is_same_epoch {
-            overlay.admit_prepared_call(&origin, prepared, item.inputs.time_ms)
-        } else {
-            Admission::Expired
-        };
         let mut has_run = false;
-        match admission {
+        match admit_call(overlay, call, &origin, item.inputs.time_ms) {
             Admission::AlreadyExecuted | Admission::Expired => {
                 answers.add_decision(overlay, received.clone(), None)
             }
             _ if overlay.is_staged_call(&origin) => answers.add_decision(overlay, received.clone(), None),
-            // A revoked caller's previous call will never have an outcome.
-            Admission::WaitForPrevious
-                if !self.calls.is_previous_refused(call) && overlay.check_revocation(&call.auth).is_ok() =>
-            {
+            Admission::WaitForPrevious if self.may_previous_run(overlay, call) => {
                 self.calls.park(now, received.clone(), outbox);
                 return false;
             }
@@ -303,16 +307,22 @@ impl Scheduler {
                 }
             }
         }
-        for successor in self.calls.take_successors(call).into_iter().rev() {
-            if self.window.len() == 0 {
-                self.calls.push_front(successor);
-            } else {
-                // From the queue, each of the session's parked calls would wait for a whole window.
-                let profile = self.profiles.find_id(overlay.base().catalog(), &successor.mutation.name);
-                self.insert_item(Work::Call(successor), profile, item.inputs, item.entered_at);
-            }
-        }
+        self.release_successors(call);
         has_run
+    }
+
+    /// Returns the parked calls that `call` has held up to the queue. Each releases the next as it enters the window.
+    fn release_successors(&mut self, call: &Mutation) {
+        self.calls
+            .take_successors(call)
+            .into_iter()
+            .rev()
+            .for_each(|successor| self.calls.push_front(successor));
+    }
+
+    /// Returns whether the previous call of the session of `call` may still get an outcome. A revoked caller's will not.
+    fn may_previous_run(&self, overlay: &Overlay, call: &Mutation) -> bool {
+        !self.calls.is_previous_refused(call) && overlay.check_revocation(&call.auth).is_ok()
     }
 
     /// Takes the turn of an admitted call, or returns its refusal.
@@ -399,6 +409,17 @@ impl Scheduler {
         }
         is_valid
     }
+}
+
+fn admit_call(overlay: &mut Overlay, call: &Mutation, origin: &CallOrigin, time_ms: u64) -> Admission {
+    if call.epoch != overlay.base().epoch() {
+        return Admission::Expired;
+    }
+    overlay.admit_prepared_call(
+        origin,
+        call.preparation.as_ref().map(|preparation| &preparation.admission),
+        time_ms,
+    )
 }
 
 /// Adds a record with only `error`, and returns that for the log.

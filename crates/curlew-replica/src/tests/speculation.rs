@@ -164,6 +164,19 @@ fn a_session_whose_calls_arrive_shuffled_and_repeated_keeps_its_order() {
 }
 
 #[test]
+fn a_session_whose_calls_are_out_of_order_still_uses_the_workers() {
+    let mut leader = Leader::start();
+    let calls = (0..1_000).map(|index| (index ^ 3) + 1).map(|number| Mutation {
+        call_id: CallId::Session { session: SessionId(1), number },
+        order: Some(SessionCall { previous: number - 1, lowest: 1 }),
+        ..leader.create_add(number, "")
+    });
+    let calls = calls.collect();
+    assert_eq!(leader.run_calls(calls), [1; 1_000]);
+    assert!(leader.executor.get_speculation_counts().valid_count > 900);
+}
+
+#[test]
 fn calls_that_are_slower_than_predicted_do_not_keep_the_window() {
     let mut leader = Leader::start();
     let slow_calls = (1..=200).map(|id| leader.create_add(id, "slow")).collect();

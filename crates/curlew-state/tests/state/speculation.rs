@@ -6,7 +6,7 @@ use curlew_state::{
     CallOrigin, Overlay, Prediction, ScanOptions, ScheduleOptions, SerialCounts, Speculation, Speculator,
     Transaction,
 };
-use curlew_types::{CallResult, Payload, ScanOrder, ScanRange, Seq};
+use curlew_types::{Auth, CallResult, Payload, ScanOrder, ScanRange, Seq};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -110,6 +110,31 @@ fn an_insert_with_a_serial_key_is_valid_if_the_earlier_inserts_were_predicted() 
     assert_eq!(validities, [true, true, false, true]);
     let notes = fixture.overlay.begin(fixture.time_ms).scan_json("notes", &ScanOptions::default());
     assert_eq!(Vec::from_iter(notes.iter().map(|note| note["id"].as_u64().unwrap())), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_late_revocation_covers_the_tokens_issued_by_its_records_time() {
+    let create_auth = |issue_time_ms: u64| Auth {
+        subject: Some("ann".into()),
+        claims: Payload::from_value(&json!({ "iat_ms": issue_time_ms })).unwrap(),
+        ..Auth::ANONYMOUS
+    };
+    for caller_lead_ms in [0, 100] {
+        let mut fixture = Fixture::new();
+        let (prediction, time_ms) = (predict_notes(&fixture, 0, 0), fixture.time_ms);
+        let (speculation, call) = speculate_call(&mut fixture, &prediction, |transaction| {
+            transaction.revoke_subject("ann", &create_auth(time_ms + caller_lead_ms)).unwrap();
+            Value::Null
+        });
+        assert!(fixture.overlay.commit_late_speculation(&speculation, Some(&call), time_ms + 500));
+        let tokens = [500, 501].map(|lead_ms| create_auth(time_ms + lead_ms));
+        assert_eq!(
+            tokens.each_ref().map(|auth| fixture.overlay.check_revocation(auth).is_ok()),
+            [false, true]
+        );
+        let version = fixture.drain();
+        assert_eq!(tokens.map(|auth| version.check_revocation(&auth).is_ok()), [false, true]);
+    }
 }
 
 #[test]
