@@ -10,7 +10,8 @@ defect in how gateways chose addresses (A4). Checks by hand found one bug in the
 differences from the documents. Power loss and scale were not audited. [The repeat](#the-repeat) on 9c8ada0 held too, and
 found one weakness of overload control (A6). [The extended audit](#the-extended-audit) covers the later features. It found
 no wrong answer, and one more weakness of overload control (A7), which is fixed. In [its repeat](#the-repeat-of-the-extended-audit)
-on bd4baa9 and 6fcbbce, all 36 promises that the harness checks held.
+on bd4baa9 and 6fcbbce, all 36 promises that the harness checks held. [The audit of the second design](#the-audit-of-the-second-design)
+checks 42. It found no wrong answer, three defects that are fixed (A9 to A11), and that A6 is back for the flooded procedure (A12).
 
 ## The problem
 
@@ -302,3 +303,97 @@ The harness prints promises 47 to 57 as 26 to 36. Each verdict is that of all si
 | 55 | A restore has the backup's state and outcomes, and old cursors get a gap | Held, in 8 restores |
 | 56 | A revoked token gets no later commit, read or event; a new one works | Held; 7,416 calls were refused |
 | 57 | One caller's overload gets no other caller refused (45 above) | Held; the overloading caller was refused 3,752 times |
+
+## The audit of the second design
+
+This audit, its review and its verdicts on changed tests are model-labelled, by a model that had written none of the product. It then wrote the
+fixes of A9 to A11, which nobody else has reviewed.
+
+### Runs
+
+The binaries were development builds, with `opt-level = 1` and debug assertions, because the machine was too busy for a release build (load
+average 110 to 165 on 32 cores). The command was `python -m curlew_audit --binary BINARY --seed SEED --duration-s SECONDS`. A run of 240 s has every
+kind of fault, and takes 5 minutes with its checks. No run is left out.
+
+| Commit | Harness | Seed | Seconds | Faults | Journal commits | Market mutations | Record ends | Withdrawals | Retries of committed calls | Pauses | Not held |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 00c9436 | Unchanged | 37 | 230 | 33 | 15,139 | 75,721 | | | | | 24; see H5 |
+| 00c9436 | Extended | 38 | 25 | 6 | 4,625 | 14,161 | 4,622 | 85 | 129 | 12 | none |
+| 00c9436 | Extended | 39 | 240 | 38 | 33,262 | 103,201 | 33,252 | 597 | 1,701 | 86 | none |
+| b2ba026 with the fixes | Extended | 40 | 240 | 37 | 28,830 | 93,721 | 28,815 | 541 | 1,307 | 85 | none |
+| b2ba026 with the fixes | Extended | 41 | 240 | 38 | 29,990 | 98,221 | 29,975 | 554 | 1,371 | 89 | none |
+| 5a8ce1b with the fixes | Extended | 42 | 240 | 41 | 37,456 | 103,981 | 37,438 | 636 | 1,994 | 90 | none |
+| 5a8ce1b with the fixes | Extended | 43 | 240 | 39 | 33,489 | 97,261 | 33,475 | 603 | 1,728 | 87 | none |
+
+**H5, an outdated client in the harness.** In seed 37, sessions got `call_expired` 4,158 times, for 20 calls of `setAlias`. An access function's denial
+used to be a stored outcome, and the harness resent every call until it had one. A denial now adds no record, so the session's next call runs and
+the resend expires. The protocol says to stop awaiting such a call, which the harness now does. For 3 of the 20 the client had seen no denial, which
+is A13. The check now allows `call_expired` for that one procedure in a session, and only if the journal lacks the call. A new check takes each
+session's order from the journal, which also has the calls that a session gave up. Nobody else has reviewed this correction.
+
+### The new promises
+
+The harness prints them as 37 to 42. Its own tests plant 14 more violations, at least one for each. A new fault kills the leader during a flood.
+
+| No. | Promise | How it is checked | Verdict |
+|--:|---|---|---|
+| 65 | A listener gets no event after the record that withdrew its access | A room with an event for each commit, and a rule that reads a row. Three connections of each subject listen and resume while that row is deleted. | Held |
+| 66 | The state at each end of a record is a committed one | Each commit emits to two rooms, whose positions must be equal at each end. The listener also resumes from inside records. | Held |
+| 67 | A committed call's retry is never refused for good | Retries on every endpoint, after the token has expired or was revoked, or a deploy has narrowed the arguments | Held |
+| 68 | A refused caller adds nothing to the log | A subject makes only invalid, forbidden, denied and unknown calls. None gets a `seq`, and `curlew log`, sampled after every fourth fault, never names it. | Held |
+| 69 | Session order holds across refusals, `overloaded` and failovers | Two sessions mix refused calls, the flooded procedure and another one. One has the flooding subject. No valid call may expire. | Held |
+| 70 | A paused mutation or task does not run | Each counts its runs, and every read between the pause and the resume must have the same count | Held |
+
+Promise 57 was only ever checked for other procedures than the flooded one, and the report now says so. For the flooded one, see A12. Not audited:
+access that a deploy or the time withdraws, paused queries, and mutations with `retry: false`. The simulator covers the first and the last.
+
+### The review of the call path
+
+The review of 00c9436 looked for an interleaving that runs a call twice, makes `not_executed` false, reorders a session, lets an uncommitted result leave
+the leader, serves from a minority, loses an answer or leaks a credit. It found none of the first six. The later change that runs slow mutations on
+workers was read only where it touches the scheduler.
+
+| Id | Finding | Reproduction | State |
+|---|---|---|---|
+| A9 | A mutation whose `previous` never arrives kept its credit for the 2 s that the leader parks it. After any short overload, one caller could keep that procedure refused to the other callers of its gateway thread. | One caller sends 150 slow calls, and then 200 such mutations a second. Another had 95 of 152 and 81 of 137 calls refused in 8 s, against none of 280 and 315 beside valid calls. Scenario `credits_of_parked_calls`. | Fixed in 778201e: none of 256 and 273 |
+| A10 | The reply to a call that follows `hello` at once could precede `welcome`, because the check for a revocation now uses another link | `nothing_gets_through_without_the_right_token_and_no_log_holds_one` failed once. `welcome_precedes_the_reply_to_a_call_that_follows_hello_at_once` is deterministic. | Fixed in 8d6ea32 |
+| A11 | After `call_expired`, the clients resent the session's next mutation, which had expired too. That wasted a quarter of a rate limit. | Simulator seed 1720 with the new load, which did not finish in 60 s. `expired_backlog_is_not_sent_again`. | Fixed in df1fa39, in all three clients |
+| A12 | A6 is back for the flooded procedure. A gateway refuses every call that has waited 20 ms for a credit, whoever caused the backlog. With calls of 7 ms and many gateway threads, a credit returns less often than that. | In seed 39, a session with 6 calls in flight was refused 41 times in one flood of 4 s. The harness prints the count for each run: 93 and 131 in seeds 40 and 41, and 19 and 1 once slow mutations ran on workers. | **Open.** `docs/limits.md` promises only that other procedures stay fast. |
+| A13 | The leader remembers a refusal only in memory, and lets the next call run. If the refusal's reply is lost, the resend gets `call_expired`, so a call that never ran is reported as `unknown`. After a failover, the next call instead waits 2 s and gets `overloaded`. | `call_expired` about 115 times in each full run; the wait 57 times in seed 39 | Open; both answers are true |
+| A14 | Before a final refusal, the leader looks for committed, pending and parked attempts, but not for one that is queued behind it. That attempt may commit if an access function's verdict changes in between. | By reading. A client cannot tell it from an attempt that the network delayed. | Open |
+| A15 | The Rust client fetches a token before its backoff, so a token that lives for less than the backoff is expired when it is used | Seed 1720, with tokens of 1 s, lost about 8 s to it | Open; it needs tokens of under 3 s |
+
+Three ways to fix A9 were considered, and only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| The gateway takes a credit back after a timeout | It would also do so when the leader is really slow |
+| The leader reports each call as it parks it | Fair queues park many calls under load, and each report would cost the executor a write |
+| **The leader reports parked calls on its tick, every 100 ms** | Chosen. Most parked calls have run by then. The window also grows by each such credit, so that it outgrows the caller and closes. |
+
+The simulator's clients now make invalid, forbidden, denied and unknown calls, and one whose arguments a deploy narrows. A retry that was sent after its
+call committed must not be refused for good. The fault `Overload` floods one procedure while the executor is slow. Seeds 0 to 7,999 passed on b2ba026 with the
+fixes. The last 6,000 of them had 641 floods, 44,380 reported delays, 1,370 refusals for lack of credits and 131,793 refusals of invalid calls.
+
+### The second check of the tests that changed since 4f74857
+
+This covers the changes through 0ac23af. The tests below were read in full. Of the browser, import and outbox tests and the benchmark's checkers, only
+the removed lines were read, and the list of removed test names was compared for all languages.
+
+| Change | Is the new one as strict? |
+|---|---|
+| `session_under_rate_limit` | **No.** With a leader's queue of 8, a session had to commit 72 calls in 10 s, and now 54. The 72 are required only with a long queue. Refused calls now use up the rate, because the refunds were removed on purpose, so the old bound cannot be restored. |
+| `move_after_member_change` stalls the disks | Yes. It only forces the situation, which the same assertion confirms. |
+| The gateway's link counts, 1 to 4 and 2 | **No.** They are exact, but nothing showed any longer that idle links close. A test now does (8d6ea32). |
+| Gateways spread over the followers | Yes: an exact set, changed on purpose |
+| The tests of the onset of one caller's overload, and of pipelined calls beside it | **No.** They have no successor, and the behaviour is gone for the flooded procedure (A12). |
+| The other admission tests | Yes for bursts, lasting overload, equal time and a caller's share of the bytes. The tests of the delay prediction and the refunds went with their code. That a stall refuses nothing has no unit test. |
+| A lasting backlog of queries is shed | Yes: by the credits' tests, and by the limit of 2 s on the node |
+| The watchdog's tests, and its log message | Yes. The time limit now stops the same code, and the new tests also check that the core is freed and that blamed work does not run. |
+| A delayed HTTP mutation | Yes: the same boundary, to the millisecond, now in the executor |
+| `start_restricted_gateway` accepted any status but 503 | **No.** It now needs a result or `unknown_procedure` (f036334). |
+| Unknown keys get 401 or 503 | Yes, together with the new test that such a key ends in 401. The bound on fetches is the same. |
+| Sparse arrays reach the time limit, not the memory limit | **No**, by one case: `[].concat(1, Array(N))` was dropped, and is back (f036334). The others are as strict. |
+| The clients' slow start | Outdated on purpose. The backoff tests cover what replaced it. |
+| The simulator lets a `retry: false` call be skipped and expire | Yes: only for those calls. This audit added the same exemption for calls that may be refused for good. |
+| Protocol version 1 to 2, the size of an outcome, renamed types | Yes: the same assertions, with exact new values |
