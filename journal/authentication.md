@@ -41,6 +41,9 @@ the application's metrics and the console's session. A gateway now asks a node. 
 metrics matter most. The router therefore answers `CheckRevocation` itself. It adds one round trip to a `hello` with a token, and
 nothing to a call or a delivery. A scrape's check has a link of its own, because the active one holds requests during an outage.
 
+Calls no longer pass through the router, so a pipelined call's reply could overtake that check again. The gateway now holds the messages
+that follow `hello` until it has sent `welcome`.
+
 `iat` has whole seconds, so logging in again straight after a revocation would fail. Minted tokens also carry `iat_ms`.
 
 A revocation's time is cluster time, which trailed the wall clocks by the delay of the members' latest reports. On a busy machine,

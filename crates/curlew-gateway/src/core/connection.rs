@@ -13,6 +13,7 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::batch::BATCH_BYTES;
 use super::byte_queue::ByteQueue;
 use super::history::HistoryState;
+use super::logins::DeferredMessages;
 use super::operations::{Operation, OperationKind, OperationQueue};
 use super::output::{DisconnectReason, Output};
 use super::rooms::Listener;
@@ -56,6 +57,7 @@ pub(super) struct Connection {
     pub flush_state: FlushState,
     pub history_state: HistoryState,
     pub operations: Option<Box<OperationQueue>>,
+    pub messages_before_welcome: Option<Box<DeferredMessages>>,
     pub call_count: u32,
     /// When a call of it was last answered.
     pub answered_at: Duration,
@@ -142,6 +144,7 @@ impl Core {
             flush_state: FlushState::Idle,
             history_state: HistoryState::Idle,
             operations: None,
+            messages_before_welcome: None,
             call_count: 0,
             answered_at: Duration::ZERO,
             is_revoked: false,
@@ -204,6 +207,9 @@ impl Core {
             self.send_frame(id, &welcome);
         }
         self.advance_operations(id);
+        if let Some(deferred) = self.connections[id].messages_before_welcome.take() {
+            self.handle_deferred_messages(id, *deferred);
+        }
     }
 
     /// Returns when a connection that gets a heartbeat now needs the next. That is slightly after the next

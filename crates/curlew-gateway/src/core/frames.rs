@@ -74,9 +74,15 @@ impl Core {
     /// They send none while [`Core::poll_token`] has left its token unverified.
     pub fn handle_frame(&mut self, now: Duration, id: ConnectionId, encoding: Encoding, frame: ClientFrame) {
         self.now = now;
-        if self.record_input(id) {
-            self.handle_decoded_frame(id, encoding, Ok(frame));
+        if !self.record_input(id) {
+            return;
         }
+        if self.connections[id].phase == Phase::AwaitingStream {
+            let mut bytes = Vec::new();
+            encoding.encode(&frame, &mut bytes).expect("a frame is encodable");
+            return self.defer_message(id, encoding, &bytes);
+        }
+        self.handle_decoded_frame(id, encoding, Ok(frame));
     }
 
     /// Notes that connection `id` is alive, and returns whether it takes input.
@@ -105,7 +111,7 @@ impl Core {
         if self.connections[id].phase == Phase::Closing {
             return;
         }
-        if self.logins.is_pending(id) {
+        if self.logins.is_pending(id) || self.connections[id].phase == Phase::AwaitingStream {
             return self.defer_message(id, encoding, bytes);
         }
         let frame = encoding.decode(bytes).map_err(|error| create_malformed_error(error.to_string()));

@@ -1,5 +1,6 @@
 //! Authenticates a WebSocket at `hello` and at each refresh. While the core's caller verifies a token, the
-//! connection's later messages wait, so that they run in order and under the new identity.
+//! connection's later messages wait, so that they run in order and under the new identity. Those that follow
+//! `hello` also wait for `welcome`, so that no reply precedes it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,12 +25,12 @@ const MAX_WAITING_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// The tokens that are being verified. A connection has at most one.
 #[derive(Default)]
 pub(super) struct Logins {
-    pending: BTreeMap<ConnectionId, PendingLogin>,
+    pending: BTreeMap<ConnectionId, DeferredMessages>,
     unpolled_tokens: VecDeque<(ConnectionId, String)>,
 }
 
 #[derive(Default)]
-struct PendingLogin {
+pub(super) struct DeferredMessages {
     messages: Vec<(Encoding, Vec<u8>)>,
     size_bytes: usize,
     reservation: Reservation,
@@ -67,14 +68,18 @@ impl Core {
         result: Result<Identity, CallError>,
     ) {
         self.now = now;
-        let Some(login) = self.logins.pending.remove(&id) else { return };
+        let Some(deferred) = self.logins.pending.remove(&id) else { return };
         if self.connections.get(id).is_none_or(|connection| connection.phase == Phase::Closing) {
             return;
         }
         if let Err(error) = result.and_then(|identity| self.set_identity(id, identity)) {
             self.refuse_token(id, error);
         }
-        for (encoding, bytes) in login.messages {
+        self.handle_deferred_messages(id, deferred);
+    }
+
+    pub(super) fn handle_deferred_messages(&mut self, id: ConnectionId, deferred: DeferredMessages) {
+        for (encoding, bytes) in deferred.messages {
             self.handle_data(id, encoding, &bytes);
         }
     }
@@ -95,23 +100,26 @@ impl Core {
         if let Some(result) = self.config.tokens.verify_locally(&token, self.get_unix_time_ms(), false) {
             return self.set_identity(id, result?);
         }
-        self.logins.pending.insert(id, PendingLogin::default());
+        self.logins.pending.insert(id, DeferredMessages::default());
         self.logins.unpolled_tokens.push_back((id, token));
         Ok(())
     }
 
-    /// Keeps a message of connection `id` until its token is verified.
+    /// Keeps a message of connection `id` until its token is verified, or else until its `welcome`.
     pub(super) fn defer_message(&mut self, id: ConnectionId, encoding: Encoding, bytes: &[u8]) {
-        let login = self.logins.pending.get_mut(&id).expect("the connection's login is pending");
-        let connection = &self.connections[id];
+        let connection = &mut self.connections[id];
+        let deferred = match self.logins.pending.get_mut(&id) {
+            Some(deferred) => deferred,
+            None => connection.messages_before_welcome.get_or_insert_default(),
+        };
         let identify_caller = || Caller::identify(&connection.identity.auth, connection.address);
-        login.size_bytes += bytes.len() + MESSAGE_OVERHEAD_BYTES;
-        if login.size_bytes <= MAX_WAITING_BYTES
-            && self.input_pool.resize(&mut login.reservation, login.size_bytes, identify_caller)
+        deferred.size_bytes += bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        if deferred.size_bytes <= MAX_WAITING_BYTES
+            && self.input_pool.resize(&mut deferred.reservation, deferred.size_bytes, identify_caller)
         {
-            login.messages.push((encoding, bytes.to_vec()));
+            deferred.messages.push((encoding, bytes.to_vec()));
         } else {
-            *login = PendingLogin::default();
+            *deferred = DeferredMessages::default();
             self.disconnect(id, DisconnectReason::Overloaded);
         }
     }

@@ -8,7 +8,6 @@ use curlew_types::{CallError, CallResult, Cursor, Epoch};
 use rand::Rng;
 
 use super::calls::{Answer, Routes};
-use super::connection::Phase;
 use super::output::Output;
 use super::{ConnectionId, Core};
 use crate::rate_limits::add_retry_hint;
@@ -84,9 +83,6 @@ impl Core {
             if let Some(connection) = self.connections.get_mut(connection_id) {
                 connection.call_count -= 1;
                 connection.answered_at = self.now;
-                if connection.phase == Phase::AwaitingStream {
-                    self.answer_hello_early(connection_id, &result);
-                }
                 self.send_reply(connection_id, frame_id, result, cursor);
                 self.close_if_drained(connection_id);
             }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use curlew_protocol::link::LinkRequest;
-use curlew_types::{CallError, CallResult, Revocation, SystemCode};
+use curlew_types::{CallError, Revocation};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::{Connection, Phase};
@@ -30,17 +30,6 @@ impl Core {
         match result {
             Ok(()) => self.welcome_or_await_stream(id),
             Err(error) => self.refuse_token(id, error),
-        }
-    }
-
-    /// Answers the `hello` of connection `id` before a call's `result`, which has overtaken the check for a
-    /// revocation. That check can still close the connection.
-    pub(super) fn answer_hello_early(&mut self, id: ConnectionId, result: &CallResult) {
-        match result {
-            Err(error) if error.system_code() == Some(SystemCode::TokenRevoked) => {
-                self.refuse_token(id, CallError::system(SystemCode::TokenRevoked, &*error.message));
-            }
-            _ => self.welcome_connection(id),
         }
     }
 

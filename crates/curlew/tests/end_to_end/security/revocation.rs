@@ -150,3 +150,16 @@ fn a_caller_revokes_its_own_token_even_if_the_issuers_clock_is_ahead() {
     later_caller.call("revokeSubject", r#"{"subject": "ann"}"#);
     create_caller_ahead(1_800_000).call("getCount", "{}");
 }
+
+#[test]
+fn no_reply_overtakes_the_check_of_a_hello() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let token = mint_token(&read_secret(&cluster), "ann", "dispatcher");
+    let mut socket = Socket::connect_from(&cluster.urls()[0], None).unwrap();
+    let hello = json!({"hello": {"version": curlew_protocol::frame::PROTOCOL_VERSION, "token": token}});
+    // Both frames leave in one write. The gateway refuses the query's name without asking a node.
+    socket.0.write(hello.to_string().into()).unwrap();
+    socket.send(json!({"query": {"id": 1, "name": "x".repeat(200)}}));
+    socket.read_frame("welcome");
+    socket.expect_error("reply", "request_too_large");
+}
