@@ -57,12 +57,45 @@ measured only together.
 | Forum, uniform | 30.5, 31.1, 30.8 | 19.4, 15.9, 13.2 | 0% | 55 to 69% |
 | Forum, Zipf | 46.3, 42.9, 36.2 | 22.1, 25.0, 22.3 | 0% | 31 to 40% |
 
-**Both budgets are missed in these runs.** What remains is mostly the interpreter: for every call on hot keys, and in the dispatch mix for
+The same again, at a load average of 20 to 30:
+
+| | Before | After |
+|---|---|---|
+| Transfer, uniform | 4.7, 5.7, 5.2 | 4.3, 5.0, 3.4 |
+| Transfer, Zipf | 8.4, 9.3, 8.5 | 8.9, 8.8, 7.1 |
+| Transfer, one account | 6.7, 6.6, 7.4 | 6.0, 6.2, 6.0 |
+| Dispatch mix | 8.7, 8.4, 8.5 | 6.6, 7.2, 7.6 |
+| Timer burst | 8.4, 7.6, 8.7 | 6.2, 7.2, 6.7 |
+| Forum, uniform | 22.4, 30.5, 22.3 | 9.7, 10.6, 10.3 |
+| Forum, Zipf | 24.8, 36.9, 27.4 | 13.5, 16.3, 19.4 |
+
+**Both budgets are missed.** What remains is mostly the interpreter: for every call on hot keys, and in the dispatch mix for
 the loser of each race and for each call whose worker was late. Outside it the profile is flat.
+
+## On a cluster
+
+I expected the forum's gain to carry over, but at first the executor ran 97% of its calls itself. The fair queue mixes up the calls of a
+session that uses two procedures. Two calls in five were parked in their turn, and a released call was never offered. A call is now parked
+before it enters the window, and each entry releases the next. The executor then ran 25% of the calls.
+
+`curlew-bench PROFILE --duration-s 5 --nodes 3`, alternately, at a load average of about 10, in thousands a second. No run had a violation.
+The new build also has the new call path and applier, and unlike the release it had no LTO.
+
+| | First release | Now | Target, on five nodes |
+|---|---|---|---|
+| Forum, uniform | 33, 30, 39 | 51, 46, 43 | Twice the release |
+| Forum, Zipf | 28, 35, 26 | 45, 26, 30 | Twice the release |
+| Transfer, uniform | 98, 104, 117 | 107, 101, 109 | 310 |
+| Transfer, Zipf | 61, 66, 82 | 54, 60, 74 | 165 |
+
+**Every target is missed, and Zipf transfers are about a tenth slower than in the release.** Under the forum, the applier was busy for nine
+tenths of the time. Under Zipf transfers the executor is saturated, at about 14 µs a call. That is nearly twice its time in `execute_cost`, which has
+no fair order, no parked calls, no metrics and no other core that writes the calls. Its profile is flat: no function has more than 4%. The
+largest are the interpreter's loop, `execute_item`, system calls, SipHash, the overlay's search, `take_successors` and the fair queue.
 
 ## Not done
 
-- A step still executes one item. Its mailbox lock, clocks and metrics are estimated at 0.2 µs. Committing several speculations in a step
+- A step still executes one item. Its mailbox lock, clocks and metrics were about 4% of the thread on a cluster. Committing several speculations in a step
   would need a second validation, or would add their time to the next run's.
 - Speculation still starts only behind 150 µs of work. It costs more CPU in total than a serial run, and below that backlog the executor
   has time to spare.
