@@ -16,6 +16,10 @@ const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
 const SHED_INTERVAL: Duration = Duration::from_millis(5);
 /// How often the counts behind the retry hint are halved.
 const COUNT_HALF_LIFE: Duration = Duration::from_millis(250);
+/// A caller that has queued this many more calls than all others together is the cause of the overload.
+const DOMINANT_VOTE_COUNT: u32 = 16;
+/// Bounds how many calls of others it takes to forget a dominant caller.
+const MAX_VOTE_COUNT: u32 = 256;
 
 struct WaitingCall {
     id: RequestId,
@@ -50,6 +54,9 @@ pub(super) struct CreditWindow {
     sent_count: u32,
     refused_count: u32,
     next_halving_at: Duration,
+    /// The candidate of a Boyer-Moore majority vote among the queued calls, and its votes.
+    majority_caller: Caller,
+    vote_count: u32,
 }
 
 impl CreditWindow {
@@ -65,6 +72,8 @@ impl CreditWindow {
             sent_count: 0,
             refused_count: 0,
             next_halving_at: now,
+            majority_caller: None,
+            vote_count: 0,
         }
     }
 
@@ -125,6 +134,12 @@ impl CreditWindow {
 
     pub fn push_call(&mut self, now: Duration, id: RequestId, caller: Caller) {
         self.record_congestion(now);
+        if self.vote_count == 0 {
+            self.majority_caller.clone_from(&caller);
+        }
+        let is_candidate = caller == self.majority_caller;
+        self.vote_count =
+            if is_candidate { MAX_VOTE_COUNT.min(self.vote_count + 1) } else { self.vote_count - 1 };
         self.waiting.push_back(WaitingCall { id, caller, queued_at: now });
         self.waiting.enable_fairness();
     }
@@ -152,7 +167,12 @@ impl CreditWindow {
         }
         self.congested_at = now;
         self.next_shed_at = now + SHED_INTERVAL;
-        let excess = self.waiting.take_expired(|call| now >= call.queued_at + TARGET_DELAY);
+        // One caller's overload is only a burst to the others, whose turn comes with one of the next credits.
+        let dominant_caller = (self.vote_count >= DOMINANT_VOTE_COUNT).then_some(&self.majority_caller);
+        let excess = self.waiting.take_expired(|call| {
+            let is_exempt = dominant_caller.is_some_and(|caller| *caller != call.caller);
+            now >= call.queued_at + if is_exempt { GRACE } else { TARGET_DELAY }
+        });
         self.refused_count += excess.len() as u32;
         excess.into_iter().map(|call| call.id).collect()
     }
@@ -238,6 +258,28 @@ mod tests {
             }
             totals
         }
+    }
+
+    #[test]
+    fn overload_by_one_caller_refuses_no_call_of_another() {
+        const LIGHT_ID: RequestId = 0;
+        let mut window = CreditWindow::new(Duration::ZERO, 0);
+        let (mut light_sent_count, mut refused) = (0, Vec::new());
+        for elapsed_ms in 1..=4_000 {
+            let now = Duration::from_millis(elapsed_ms);
+            window.push_call(now, elapsed_ms, Some("heavy".into()));
+            if elapsed_ms % 500 == 1 {
+                (0..3).for_each(|_| window.push_call(now, LIGHT_ID, Some("light".into())));
+            }
+            // A credit returns less often than `TARGET_DELAY`.
+            if elapsed_ms % 50 == 0 {
+                light_sent_count += usize::from(window.pop_call() == Some(LIGHT_ID));
+            }
+            refused.extend(window.take_excess(now));
+        }
+        assert!(!refused.contains(&LIGHT_ID));
+        assert_eq!(light_sent_count, 24);
+        assert!(refused.len() > 3_800, "{}", refused.len());
     }
 
     #[test]
