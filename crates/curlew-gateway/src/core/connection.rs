@@ -399,6 +399,7 @@ impl Core {
         let connection = &mut self.connections[id];
         connection.phase = Phase::Closing;
         (connection.reader, connection.input_reservation) = Default::default();
+        connection.messages_before_welcome = None;
     }
 
     pub(super) fn finish_connection(&mut self, id: ConnectionId, is_graceful: bool) {
