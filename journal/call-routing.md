@@ -1,5 +1,7 @@
 # How a mutation gets its answer
 
+The forwarding between nodes that this entry describes was replaced by [links to the leader](leader-links.md).
+
 ## Problem
 
 A call arrives at any node, runs on the leader, and must be answered exactly once across lost messages and leader

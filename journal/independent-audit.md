@@ -358,7 +358,7 @@ workers was read only where it touches the scheduler.
 | A9 | A mutation whose `previous` never arrives kept its credit for the 2 s that the leader parks it. After any short overload, one caller could keep that procedure refused to the other callers of its gateway thread. | One caller sends 150 slow calls, and then 200 such mutations a second. Another had 95 of 152 and 81 of 137 calls refused in 8 s, against none of 280 and 315 beside valid calls. Scenario `credits_of_parked_calls`. | Fixed in 778201e: none of 256 and 273 |
 | A10 | The reply to a call that follows `hello` at once could precede `welcome`, because the check for a revocation now uses another link | `nothing_gets_through_without_the_right_token_and_no_log_holds_one` failed once. `welcome_precedes_the_reply_to_a_call_that_follows_hello_at_once` is deterministic. | Fixed in 8d6ea32 |
 | A11 | After `call_expired`, the clients resent the session's next mutation, which had expired too. That wasted a quarter of a rate limit. | Simulator seed 1720 with the new load, which did not finish in 60 s. `expired_backlog_is_not_sent_again`. | Fixed in df1fa39, in all three clients |
-| A12 | A6 is back for the flooded procedure. A gateway refuses every call that has waited 20 ms for a credit, whoever caused the backlog. With calls of 7 ms and many gateway threads, a credit returns less often than that. | In seed 39, a session with 6 calls in flight was refused 41 times in one flood of 4 s. The harness prints the count for each run: 93 and 131 in seeds 40 and 41, and 19 and 1 once slow mutations ran on workers. | **Open.** `docs/limits.md` promises only that other procedures stay fast. |
+| A12 | A6 is back for the flooded procedure. A gateway refuses every call that has waited 20 ms for a credit, whoever caused the backlog. With calls of 7 ms and many gateway threads, a credit returns less often than that. | In seed 39, a session with 6 calls in flight was refused 41 times in one flood of 4 s. The harness prints the count for each run: 93 and 131 in seeds 40 and 41, and 19 and 1 once slow mutations ran on workers. | Changed in ce0480d: beside a caller that sends most of the queued calls, the others may wait 1 s. See [credits.md](credits.md). |
 | A13 | The leader remembers a refusal only in memory, and lets the next call run. If the refusal's reply is lost, the resend gets `call_expired`, so a call that never ran is reported as `unknown`. After a failover, the next call instead waits 2 s and gets `overloaded`. | `call_expired` about 115 times in each full run; the wait 57 times in seed 39 | Open; both answers are true |
 | A14 | Before a final refusal, the leader looks for committed, pending and parked attempts, but not for one that is queued behind it. That attempt may commit if an access function's verdict changes in between. | By reading. A client cannot tell it from an attempt that the network delayed. | Open |
 | A15 | The Rust client fetches a token before its backoff, so a token that lives for less than the backoff is expired when it is used | Seed 1720, with tokens of 1 s, lost about 8 s to it | Open; it needs tokens of under 3 s |

@@ -1,5 +1,7 @@
 # Overload and fairness
 
+The admission by predicted delay that this entry describes was replaced by [credits](credits.md).
+
 ## Problem
 
 A node limited only counts: 32,768 pending mutations and 65,536 waiting queries. Under overload the queues filled, so every

@@ -25,6 +25,6 @@ The review changed no code.
 
 1. `run_waiting_jobs` drops the payload of a round's second panic. A payload whose destructor panics would unwind the caller
    while other jobs still run. No job has such a payload.
-2. `begin_closing` keeps the messages that wait for `welcome`, up to 16 MiB of the input pool, until the connection is removed.
+2. `begin_closing` keeps the messages that wait for `welcome`, up to 16 MiB of the input pool, until the connection is removed. Since fixed.
 3. A WebSocket close frame that arrives before `welcome` discards the waiting messages. None of them was acknowledged.
-4. `credits.rs` referred to a journal file that does not exist.
+4. `credits.rs` referred to a journal file that did not exist. Since written.

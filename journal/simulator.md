@@ -145,3 +145,26 @@ Seeds 0 to 19,999 then passed at `5662022`, and seeds 0 to 99,999 at `136aee4` a
 
 Before the focused seeds were added, `acknowledge-before-sync` needed 523 seeds and `never-compact-log` 24. Each is one
 draw, so neither difference shows much.
+
+## The sweep of the second call path
+
+Seeds 0 to 99,999 ran on ce0480d, and one failed. In seed 72967, a cut-off node had "not told a listener". The socket was a WebSocket whose
+`hello` had been behind a partition since 2.6 s. The partition ended 5 ms before the check, and the gateway still awaited `hello`, which it
+would have refused. So the check was wrong. It now skips a WebSocket from which no frame has arrived, and nothing else.
+
+Nine of the new planted bugs ran against 4,000 seeds. The older ones were not planted again.
+
+| Bug | First failing seed |
+|---|--:|
+| `omit-previous-without-retry` | 2 |
+| `forget-writes-behind-slow-call` | 14 |
+| `trust-prepared-admission` | 1 |
+| `keep-grants-after-switch` | 1 |
+| `ignore-writes-during-access-check` | 9 |
+| `end-record-with-each-frame` | 1 |
+| `omit-deploy-event` | 179 |
+| `redirect-executed-call-as-not-run` | 20 |
+| `serve-query-without-majority` | **missed** |
+
+The missed bug removes the link thread's check of the node's availability. The likely reason is that the gateway stops sending queries to such a
+node anyway, and that the monitor reads the router's state and not the answers. A check of each query's answer against its node's isolation is missing.

@@ -52,6 +52,7 @@ impl World {
             let is_untold = process.gateway.sockets.values().any(|socket| {
                 let is_readable = self.network.get_closed_at(socket.address.client, host).is_none();
                 socket.opened_at + LISTENER_NOTICE_TIMEOUT < cut_off_at
+                    && !socket.awaits_hello
                     && socket.blocked_at.is_none()
                     && is_readable
             });

@@ -240,6 +240,8 @@ impl World {
                     format!("{frame:?}")
                 );
                 self.send_on_socket(socket, move |gateway, now, id| {
+                    gateway.sockets.get_mut(&id).expect("an open connection has a socket").awaits_hello =
+                        false;
                     gateway.core.handle_frame(now, id, encoding, frame)
                 });
             }

@@ -49,6 +49,8 @@ pub(crate) struct SocketAddress {
 pub(crate) struct Socket {
     pub address: SocketAddress,
     pub opened_at: Duration,
+    /// Whether it is a WebSocket of which no frame has arrived, and so no listener yet.
+    pub awaits_hello: bool,
     /// The bytes that it still accepts, while its client does not read.
     pub capacity_bytes: Option<usize>,
     /// When a write last fell short.
@@ -317,7 +319,14 @@ impl World {
             if world.servers[address.gateway].process.is_none() {
                 return world.close_socket_at_client(address);
             }
-            let socket = Socket { address, opened_at: world.now, capacity_bytes: None, blocked_at: None };
+            let awaits_hello = matches!(address.owner, SocketOwner::Session(_));
+            let socket = Socket {
+                address,
+                opened_at: world.now,
+                awaits_hello,
+                capacity_bytes: None,
+                blocked_at: None,
+            };
             world.push_gateway_input(address.gateway, move |gateway, now| {
                 gateway.sockets.insert(open(&mut gateway.core, now), socket);
             });
