@@ -27,6 +27,8 @@ Refusals moved to the gateways, which scale out. The leader pays nothing for a c
 - One caller's flood got the other callers of that procedure refused (A12), because a credit can return less often than every 20 ms. A
   majority vote among the queued calls now finds such a caller, and the others may wait for 1 s. Two callers that flood equally have no
   majority, so light callers beside them are still refused.
+- Slow mutations, once they ran on workers, waited in a queue that reported no delay, so their gateways never refused any. A fault test
+  showed it. That queue now reports like the others. A gateway that has over twice its credits at the node also refuses without the 20 ms.
 
 ## Measured
 

@@ -134,7 +134,9 @@ impl SlowCalls {
         // The limit counts the calls that wait for the executor's thread, and so bounds them.
         let is_ready = self.runs.len() + self.serial.len() / 2 < self.max_running_count
             && self.waiting.peek().is_some_and(|call| call.min_base_seq <= base.seq());
-        let Some(call) = is_ready.then(|| self.waiting.pop()).flatten() else { return false };
+        let Some(mut call) = is_ready.then(|| self.waiting.pop()).flatten() else { return false };
+        let ReceivedMutation { address, share, received_at, .. } = &mut call.received;
+        address.record_wait(now.saturating_sub(*received_at), share, &self.waiting);
         let mutation = Arc::clone(&call.received.mutation);
         if let Admission::AlreadyExecuted | Admission::Expired =
             overlay.admit_call(&mutation.to_origin(), time_ms)

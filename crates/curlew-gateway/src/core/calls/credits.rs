@@ -169,9 +169,12 @@ impl CreditWindow {
         self.next_shed_at = now + SHED_INTERVAL;
         // One caller's overload is only a burst to the others, whose turn comes with one of the next credits.
         let dominant_caller = (self.vote_count >= DOMINANT_VOTE_COUNT).then_some(&self.majority_caller);
+        // A window's worth of answers takes `TARGET_DELAY`, so beyond two windows no credit returns in time.
+        let is_overdrawn = self.in_flight_count as f32 > 2.0 * self.credit_count.max(1.0);
+        let timeout = if is_overdrawn { Duration::ZERO } else { TARGET_DELAY };
         let excess = self.waiting.take_expired(|call| {
             let is_exempt = dominant_caller.is_some_and(|caller| *caller != call.caller);
-            now >= call.queued_at + if is_exempt { GRACE } else { TARGET_DELAY }
+            now >= call.queued_at + if is_exempt { GRACE } else { timeout }
         });
         self.refused_count += excess.len() as u32;
         excess.into_iter().map(|call| call.id).collect()
