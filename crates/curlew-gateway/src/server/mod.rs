@@ -41,8 +41,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
 /// Room for a reconnection storm. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
 
-/// A shard whose connections are all in a hot room saturates its core at about this many.
-const CONNECTIONS_PER_SHARD: usize = 10_000;
+/// A shard is about half busy when this many connections each make a call every second.
+const CONNECTIONS_PER_SHARD: usize = 20_000;
 
 /// Starts gateways.
 #[derive(Debug)]
