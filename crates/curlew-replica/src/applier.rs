@@ -12,6 +12,8 @@ use crate::{DriverInput, ExecutorInput, Measurement, Now, Outbox, Output, Router
 /// A version is published after at most about this many records, so that the first of them is not
 /// held up by a long backlog.
 const MAX_RECORDS_PER_VERSION: usize = 128;
+/// One thread applies this many bytes of compressed entries in about 5 ms. A smaller backlog needs no helpers.
+const MIN_SHARED_BACKLOG_BYTES: usize = 64 << 10;
 /// How often a paused applier checks whether the old versions that reached their cap are gone.
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest such pause in which no checkpoint advances. The version's holder is then taken to be stuck.
@@ -112,6 +114,16 @@ impl Applier {
         }
     }
 
+    fn has_large_backlog(&self) -> bool {
+        let mut backlog_bytes = 0;
+        self.entries.iter().any(|(entry, _)| {
+            if let EntryPayload::Data(bytes) = &entry.payload {
+                backlog_bytes += bytes.len();
+            }
+            backlog_bytes >= MIN_SHARED_BACKLOG_BYTES
+        })
+    }
+
     /// Returns whether applying must wait until an old version is dropped. A version cannot be taken from
     /// its reader, so this is what bounds the memory that it pins.
     fn check_pin_cap(&mut self, now: Duration, outbox: &mut Outbox) -> bool {
@@ -198,6 +210,7 @@ impl StateMachine for Applier {
         if self.check_pin_cap(now.monotonic, outbox) {
             return Some(now.monotonic + PIN_POLL_INTERVAL);
         }
+        self.state.set_keeping_up(!self.has_large_backlog());
         let mut records = Vec::new();
         while let Some((entry, _)) = self.entries.pop_front() {
             if self.apply_entry(&entry, &mut records) {

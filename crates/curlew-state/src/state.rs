@@ -25,6 +25,8 @@ pub struct State {
     /// See [`Self::compute_stored_hash`].
     stored_hash_offset: u128,
     watched_trees: TreeSet,
+    /// See [`Self::set_keeping_up`].
+    is_keeping_up: bool,
 }
 
 impl State {
@@ -73,6 +75,12 @@ impl State {
         self.watched_trees = trees;
     }
 
+    /// Says whether the calling thread keeps up with the batches by itself. It then wakes no
+    /// [helper](crate::run_apply_helper), which costs CPU time and can be preempted within its job.
+    pub fn set_keeping_up(&mut self, is_keeping_up: bool) {
+        self.is_keeping_up = is_keeping_up;
+    }
+
     /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.
     pub fn pause_all_tasks(&mut self) {
         self.deployment.catalog.tasks().for_each(|task| write_pause(&mut self.trees, &task.name, true));
@@ -90,8 +98,9 @@ impl State {
             return Ok(Applied { batch_id, is_skipped: true, records: Vec::new() });
         }
         self.start_batch(&batch);
-        let Self { trees, metadata, deployment, watched_trees, .. } = self;
-        let records = apply_writes(&batch, trees, metadata, &deployment.catalog, *watched_trees);
+        let Self { trees, metadata, deployment, watched_trees, is_keeping_up, .. } = self;
+        let records =
+            apply_writes(&batch, trees, metadata, &deployment.catalog, *watched_trees, !*is_keeping_up);
         self.metadata.last_batch_id = batch_id;
         self.deployment.finish_batch(&mut self.trees, bytes);
         Ok(Applied { batch_id, is_skipped: false, records })

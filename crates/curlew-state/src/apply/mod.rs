@@ -47,6 +47,7 @@ pub(crate) fn apply_writes(
     metadata: &mut Metadata,
     catalog: &Catalog,
     watched_trees: TreeSet,
+    can_use_helpers: bool,
 ) -> Vec<AppliedRecord> {
     let Partitions { application, history, outcomes, system } = trees.split_partitions();
     let (config, time_ms, expiry_budget) = (metadata.config, metadata.time_ms, compute_expiry_budget(batch));
@@ -79,7 +80,7 @@ pub(crate) fn apply_writes(
             &mut || records = list_applied_records(batch, watched_trees),
             &mut || write_tasks(system, batch),
         ],
-        item_count >= MIN_SHARED_ITEM_COUNT,
+        can_use_helpers && item_count >= MIN_SHARED_ITEM_COUNT,
     );
     tables.add_written_keys(&mut records);
     records

@@ -1,15 +1,19 @@
 //! Runs the jobs of one batch on the applier's thread and on the threads that the host lends.
 //!
 //! The applier takes every job that no helper has taken, so it never waits for a thread to wake up. Each
-//! thread prefers one job, whose trees therefore stay in that core's cache.
+//! thread prefers one job, whose trees therefore stay in that core's cache. A thread spins for a job that another
+//! has started, because waking a virtual CPU can take longer than a whole batch.
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// More threads would find no job that is long enough to pay for waking them.
 pub const MAX_APPLY_HELPER_COUNT: usize = 3;
+/// About a millisecond. A job that takes longer has probably lost its core, perhaps to the spinning thread.
+const MAX_SPIN_COUNT: usize = 40_000;
 
 /// Shared by all states of the process. A node has only one.
 pub(super) static JOB_POOL: JobPool = JobPool::new();
@@ -21,12 +25,13 @@ struct Round {
     run_job: Option<RunJob<'static>>,
     /// Bit `n` is set until a thread takes job `n`.
     waiting_jobs: u32,
-    running_count: usize,
     panic: Option<Box<dyn Any + Send>>,
 }
 
 pub(super) struct JobPool {
     round: Mutex<Round>,
+    /// Changes only while `round` is locked.
+    running_count: AtomicUsize,
     /// One for each helper.
     round_started: [Condvar; MAX_APPLY_HELPER_COUNT],
     round_finished: Condvar,
@@ -35,7 +40,8 @@ pub(super) struct JobPool {
 impl JobPool {
     const fn new() -> Self {
         Self {
-            round: Mutex::new(Round { run_job: None, waiting_jobs: 0, running_count: 0, panic: None }),
+            round: Mutex::new(Round { run_job: None, waiting_jobs: 0, panic: None }),
+            running_count: AtomicUsize::new(0),
             round_started: [const { Condvar::new() }; MAX_APPLY_HELPER_COUNT],
             round_finished: Condvar::new(),
         }
@@ -61,11 +67,16 @@ impl JobPool {
             }
         });
         self.run_waiting_jobs(&mut round, 0);
-        self.round_finished.wait_while(&mut round, |round| round.running_count > 0);
+        MutexGuard::unlocked(&mut round, || spin_until(|| self.is_idle()));
+        self.round_finished.wait_while(&mut round, |_| !self.is_idle());
         round.run_job = None;
         if let Some(panic) = round.panic.take() {
             resume_unwind(panic);
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.running_count.load(Ordering::Relaxed) == 0
     }
 
     /// Runs job `preferred_index` if it is waiting, and then the others from the last one down.
@@ -75,14 +86,14 @@ impl JobPool {
             let index = if is_waiting { preferred_index } else { last_index as usize };
             let run_job = round.run_job.expect("a job waits only during a round");
             round.waiting_jobs &= !(1 << index);
-            round.running_count += 1;
+            self.running_count.fetch_add(1, Ordering::Relaxed);
             let result = MutexGuard::unlocked(round, || catch_unwind(AssertUnwindSafe(|| run_job(index))));
-            round.running_count -= 1;
+            self.running_count.fetch_sub(1, Ordering::Relaxed);
             if let Err(panic) = result {
                 round.panic.get_or_insert(panic);
             }
         }
-        if round.running_count == 0 {
+        if self.is_idle() {
             self.round_finished.notify_one();
         }
     }
@@ -96,8 +107,14 @@ impl JobPool {
     }
 }
 
-/// Takes a share of every large batch that a [`State`](crate::State) of this process applies. Each lent thread
-/// has its own `helper_index`, below [`MAX_APPLY_HELPER_COUNT`]. The resulting state does not depend on them.
+/// Returns once `is_done`, or after [`MAX_SPIN_COUNT`] checks.
+pub(super) fn spin_until(is_done: impl Fn() -> bool) {
+    (0..MAX_SPIN_COUNT).take_while(|_| !is_done()).for_each(|_| std::hint::spin_loop());
+}
+
+/// Takes a share of every large batch that a [`State`](crate::State) of this process applies while it is behind.
+/// Each lent thread has its own `helper_index`, below [`MAX_APPLY_HELPER_COUNT`].
+/// The resulting state does not depend on them.
 pub fn run_apply_helper(helper_index: usize) -> ! {
     JOB_POOL.run_helper(helper_index)
 }
@@ -105,7 +122,6 @@ pub fn run_apply_helper(helper_index: usize) -> ! {
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;
-    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
 

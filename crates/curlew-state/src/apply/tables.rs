@@ -3,11 +3,13 @@
 //! A row's old value gives the index keys to remove, and its indexes may be in any partition. So each job
 //! writes its partition's rows and lists their index writes, and then takes its own from every list.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 
 use curlew_btree::Forest;
 use curlew_types::Catalog;
 
+use super::pool::spin_until;
 use super::report::AppliedRecord;
 use crate::batch::BatchView;
 use crate::rows::{IndexChanges, get_table_tree};
@@ -30,6 +32,8 @@ pub(super) struct TableWriter<'a> {
     /// A job's panic poisons its lock, so that no other job continues with a half-changed tree.
     forests: [Mutex<&'a mut Forest>; APPLICATION_PARTITION_COUNT],
     row_changes: [OnceLock<RowChanges>; APPLICATION_PARTITION_COUNT],
+    /// Whether a job has started to compute each of `row_changes`.
+    has_started: [AtomicBool; APPLICATION_PARTITION_COUNT],
 }
 
 impl<'a> TableWriter<'a> {
@@ -45,6 +49,7 @@ impl<'a> TableWriter<'a> {
             watched_trees,
             forests: forests.each_mut().map(Mutex::new),
             row_changes: Default::default(),
+            has_started: Default::default(),
         }
     }
 
@@ -58,6 +63,9 @@ impl<'a> TableWriter<'a> {
         for source in
             (0..APPLICATION_PARTITION_COUNT).map(|offset| (partition + offset) % APPLICATION_PARTITION_COUNT)
         {
+            if self.has_started[source].swap(true, Ordering::Relaxed) {
+                spin_until(|| self.row_changes[source].get().is_some());
+            }
             let changes = self.row_changes[source].get_or_init(|| self.write_rows(source));
             let mut forest = self.forests[partition].lock().expect("no other job has panicked");
             changes.index_writes[partition].visit_prefetched(&mut forest, |forest, tree, key, is_added| {
