@@ -35,6 +35,8 @@ pub enum LinkRequest {
     StartStream {
         /// The frontier of the gateway's previous link, or `None` to start at the present.
         after: Option<Cursor>,
+        /// Whether the gateway prefers no node, and so follows [`LinkResponse::MoveStream`].
+        is_movable: bool,
     },
     /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access.
     Subscribe {
@@ -267,6 +269,8 @@ pub enum LinkResponse {
     },
     /// Part of the event stream: a verdict on listeners' access, or the end of one.
     Access(AccessResponse),
+    /// Advises the gateway to stream from this member instead, which has fewer streams.
+    MoveStream(NodeName),
 }
 
 /// The result of [`LinkRequest::Authorize`].

@@ -232,6 +232,10 @@ impl Core {
                 self.handle_events(&gaps, events, frontier);
                 self.acknowledge_events(window_bytes);
             }
+            LinkResponse::MoveStream(target) => {
+                self.upstream.handle_advice(now, target);
+                self.update_upstream();
+            }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
             LinkResponse::Access(response) => self.handle_access_response(response),
             LinkResponse::RevocationChecked { id, result } => {

@@ -27,7 +27,10 @@ impl Core {
         for keys in self.rooms.list_rooms().chunks(MAX_ROOMS_PER_CONNECTION) {
             self.subscribe(keys.to_vec());
         }
-        self.upstream.send(LinkRequest::StartStream { after: self.frontier });
+        self.upstream.send(LinkRequest::StartStream {
+            after: self.frontier,
+            is_movable: !self.upstream.is_embedded(),
+        });
     }
 
     /// Drops everything that refers to the previous epoch. Its calls are never resent.

@@ -1,14 +1,13 @@
 //! Chooses the node that serves a shard, and decides when the shard must refuse its clients.
 //!
 //! One link is *active*: it carries the queries and the event stream. While it is unhealthy, the shard
-//! opens a link to every other candidate, reads their statuses, and activates a healthy one. It returns
-//! to its first candidate once that is ready, or else all shards would gather on the nodes that were up first.
-//! A standalone gateway passes over the leader, which has the most other work, and whose death then moves no stream.
+//! opens a link to every other candidate, reads their statuses, and activates a healthy one. An embedded
+//! gateway returns to its own node once that is ready. A standalone one moves when its node advises it to.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkRequest, LinkStatus, MemberStatus, Role, UnavailableReason};
+use curlew_protocol::link::{LinkRequest, LinkStatus, UnavailableReason};
 use curlew_types::{Epoch, NodeName, Seq};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -30,6 +29,8 @@ pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long a shard's first candidate must stay ready before the shard returns to it.
 const RETURN_DELAY: Duration = Duration::from_millis(500);
+/// How long a shard tries to follow the advice to move.
+const ADVICE_LIFETIME: Duration = Duration::from_millis(500);
 /// How long clients wait for a switch while a node states why it does not serve. Nodes notice a lost
 /// majority after 1 s, and listeners must be told within 2 s.
 const STATED_OUTAGE_GRACE: Duration = Duration::from_millis(600);
@@ -88,6 +89,8 @@ pub(super) struct Upstream {
     /// In order of preference. Remote ones are shuffled, so that shards spread over the nodes.
     candidates: Vec<Candidate>,
     active: Option<LinkId>,
+    /// The member to which the active node has advised a move, and when that advice expires.
+    advice: Option<(NodeName, Duration)>,
     /// Requests for the active link, sent as one batch.
     outgoing: Vec<LinkRequest>,
     /// The latest status of the embedding node, or of a standalone gateway's node, and its time.
@@ -112,6 +115,7 @@ impl Upstream {
         Self {
             candidates: targets.into_iter().map(create_candidate).collect(),
             active: None,
+            advice: None,
             outgoing: Vec::new(),
             reported_status: None,
             cluster_time: (0, now),
@@ -315,9 +319,9 @@ impl Upstream {
             if let Some(previous) = self.active {
                 self.close_link(now, previous, outputs);
             }
-            self.active = Some(replacement);
+            (self.active, self.advice) = (Some(replacement), None);
         }
-        let (is_healthy, home_index) = (self.is_healthy(now), self.find_home_index());
+        let (is_healthy, home_index) = (self.is_healthy(now), self.find_home_index(now));
         for index in 0..self.candidates.len() {
             let candidate = &mut self.candidates[index];
             let is_needed = !is_healthy || Some(index) == home_index;
@@ -344,29 +348,33 @@ impl Upstream {
         }
     }
 
-    /// Returns the candidate that the shard returns to: the first, unless that leads or is down.
-    fn find_home_index(&self) -> Option<usize> {
-        let Some((status, _)) = self.reported_status.as_ref().filter(|_| !self.is_embedded()) else {
-            return (!self.candidates.is_empty()).then_some(0);
-        };
-        let is_suitable = |candidate: &Candidate| {
-            let is_candidate = |member: &&MemberStatus| match &candidate.name {
-                Some(name) => member.name == *name,
-                None => {
-                    matches!(&candidate.target, LinkTarget::Remote(address) if **address == member.peer_address)
-                }
-            };
-            let member = status.node.members.iter().find(is_candidate);
-            member.is_none_or(|member| member.ready && member.role != Some(Role::Leader))
-        };
-        self.candidates.iter().position(is_suitable)
+    /// Follows the active node's advice to move to the member `name`.
+    pub fn handle_advice(&mut self, now: Duration, name: NodeName) {
+        self.advice = Some((name, now + ADVICE_LIFETIME));
+    }
+
+    /// Returns the candidate that the shard moves to although its node is healthy: the embedding or the advised one.
+    fn find_home_index(&self, now: Duration) -> Option<usize> {
+        if self.is_embedded() {
+            return Some(0);
+        }
+        let (name, _) = self.advice.as_ref().filter(|(_, expires_at)| now < *expires_at)?;
+        let member = self.get_active_status()?.node.members.iter().find(|member| member.name == *name)?;
+        self.candidates.iter().position(|candidate| match &candidate.name {
+            Some(candidate_name) => candidate_name == name,
+            None => {
+                matches!(&candidate.target, LinkTarget::Remote(address) if **address == member.peer_address)
+            }
+        })
     }
 
     fn choose_replacement(&self, now: Duration) -> Option<LinkId> {
         let serving_link = self.get_active_link().filter(|link| link.is_serving(now));
         if serving_link.is_some_and(|link| !link.is_lagging) {
-            let first_link = self.candidates[self.find_home_index()?].link.as_ref()?;
-            let is_stable = first_link.ready_since.is_some_and(|since| now >= since + RETURN_DELAY);
+            let first_link = self.candidates[self.find_home_index(now)?].link.as_ref()?;
+            let is_stable = first_link
+                .ready_since
+                .is_some_and(|since| !self.is_embedded() || now >= since + RETURN_DELAY);
             let is_better = is_stable && first_link.is_healthy(now) && self.active != Some(first_link.id);
             return is_better.then_some(first_link.id);
         }

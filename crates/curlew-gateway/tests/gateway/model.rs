@@ -260,7 +260,7 @@ impl NodeLink {
                 let result = Ok(json!({ "node": self.node, "request": request }).to_string());
                 self.responses.push(LinkResponse::Admin { id, result });
             }
-            LinkRequest::StartStream { after } => {
+            LinkRequest::StartStream { after, .. } => {
                 assert!(!std::mem::replace(&mut self.has_stream_request, true), "a link streams only once");
                 self.waiting.push((request, get_required_seq(&after)));
             }
@@ -339,7 +339,7 @@ impl NodeLink {
     fn answer_request(&mut self, cluster: &Cluster, request: LinkRequest, version: Cursor) {
         let query_result = Ok(to_payload(json!(version.position.seq)));
         match request {
-            LinkRequest::StartStream { after } => {
+            LinkRequest::StartStream { after, .. } => {
                 self.start_stream(after.filter(|after| after.epoch == version.epoch).unwrap_or(version));
             }
             LinkRequest::Authorize { id, auth, rooms, query, .. } => {

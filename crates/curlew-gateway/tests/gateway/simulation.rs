@@ -62,6 +62,12 @@ impl Simulation {
         self.links.values().map(|link| &link.node_link).find(|link| link.frontier.is_some())
     }
 
+    /// Makes the node of the event stream advise a move to the member `name`.
+    pub fn advise_move(&mut self, name: &str) {
+        let link = self.links.values_mut().find(|link| link.node_link.frontier.is_some()).unwrap();
+        link.responses.push_back((self.now, LinkResponse::MoveStream(name.into())));
+    }
+
     pub fn get_link_count(&self) -> usize {
         self.links.len()
     }

@@ -8,6 +8,7 @@ use curlew_state::SizeLimit;
 use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
+use super::balancer::StreamLoad;
 use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_median};
 use crate::message::Now;
 use crate::peer_message::MemberReport;
@@ -67,6 +68,16 @@ impl Members {
         limits.reduce(SizeLimit::intersect).filter(|limit| *limit != current)
     }
 
+    /// Returns the streams of the `members` that have reported lately, in the order of their names.
+    pub fn list_stream_loads(&self, members: &[MemberStatus]) -> Vec<StreamLoad> {
+        let describe_load = |(name, ReceivedReport { report, .. }): (&NodeName, &ReceivedReport)| {
+            let member = members.iter().find(|member| member.name == *name)?;
+            let accepts_streams = member.voter && report.is_ready && report.role == Role::Follower;
+            Some(StreamLoad { name: name.clone(), stream_count: report.stream_count, accepts_streams })
+        };
+        self.reports.iter().filter_map(describe_load).collect()
+    }
+
     pub fn get_clock(&self) -> Option<ClockOffset> {
         self.clock
     }
@@ -111,6 +122,7 @@ mod tests {
             applied_seq: Seq(1),
             is_ready: true,
             size_limit: SizeLimit::NONE,
+            stream_count: 0,
         };
         members.insert(Duration::ZERO, name.clone(), report);
         let member = MemberStatus {
@@ -142,6 +154,7 @@ mod tests {
             applied_seq: Seq(1),
             is_ready: true,
             size_limit: SizeLimit::NONE,
+            stream_count: 0,
         };
         members.insert(Duration::ZERO, correct.name.clone(), report);
         let clock = members.update_clock(Duration::ZERO, &[slow, correct], true, 8000);

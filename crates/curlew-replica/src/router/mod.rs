@@ -2,6 +2,7 @@
 //!
 //! This file holds the inputs and the node's availability. `requests` decides where a request goes.
 
+mod balancer;
 mod barriers;
 mod bulk;
 mod lag;
@@ -25,6 +26,7 @@ use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::balancer::StreamBalancer;
 use self::barriers::Barriers;
 use self::lag::LagMonitor;
 use self::members::Members;
@@ -125,6 +127,7 @@ pub struct Router {
     queries: QueryQueue,
     receiver: LinkReceiver,
     streams: Streams,
+    balancer: StreamBalancer,
     watches: AccessWatches,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
@@ -174,6 +177,7 @@ impl Router {
             receiver: LinkReceiver::new(queries.clone()),
             queries,
             streams: Streams::default(),
+            balancer: StreamBalancer::default(),
             watches: AccessWatches::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
@@ -322,6 +326,7 @@ impl Router {
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
             size_limit: self.size_limit,
+            stream_count: self.balancer.get_stream_count(),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::Report(report.clone()));
@@ -353,6 +358,10 @@ impl Router {
             outbox.push(Output::Executor(ExecutorInput::SetBatchInterval(interval)));
         }
         self.send_reports(now, outbox);
+        let loads = self.members.list_stream_loads(&self.consensus.members);
+        for (link, target) in self.balancer.take_moves(now.monotonic, &self.name, loads) {
+            outbox.respond(link, LinkResponse::MoveStream(target));
+        }
         self.expire_requests(now, outbox);
         self.watches.tick(now.monotonic, self.members.get_time_ms(now), &self.version, outbox);
         self.queries.tick(now.monotonic, outbox);
@@ -393,6 +402,7 @@ impl StateMachine for Router {
             }
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
+                self.balancer.remove_link(link);
                 self.watches.close_link(link);
                 self.deferred_history.retain(|request| request.link != link);
             }

@@ -84,7 +84,10 @@ impl Router {
                 let result = self.version.check_revocation(&auth);
                 return outbox.respond(link, LinkResponse::RevocationChecked { id, result });
             }
-            LinkRequest::StartStream { after } => {
+            LinkRequest::StartStream { after, is_movable } => {
+                if is_movable {
+                    self.balancer.add_link(link);
+                }
                 self.watches.open_link(link, after, &self.version, outbox);
                 return self.streams.request_start(link, after);
             }

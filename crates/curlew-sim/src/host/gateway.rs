@@ -66,9 +66,16 @@ pub(crate) struct Gateway {
     /// The node of each link, and the link's id there.
     links: BTreeMap<core::LinkId, (HostId, LinkId)>,
     requests: BTreeMap<RequestId, (HostId, Responder)>,
+    stream_node: Option<HostId>,
 }
 
 impl Gateway {
+    /// Returns the node of the latest event stream.
+    #[cfg(test)]
+    pub fn get_stream_node(&self) -> Option<HostId> {
+        self.stream_node
+    }
+
     pub fn find_connection(&self, socket_id: u64) -> Option<ConnectionId> {
         self.sockets.iter().find(|(_, socket)| socket.address.id == socket_id).map(|(&id, _)| id)
     }
@@ -95,7 +102,7 @@ impl World {
         };
         let core = Core::new(Duration::ZERO, self.read_clocks(host).wall_ms, config, self.random.random());
         let (sockets, closed_connections, inbox, links, requests) = Default::default();
-        Gateway { core, sockets, closed_connections, inbox, links, requests }
+        Gateway { core, sockets, closed_connections, inbox, links, requests, stream_node: None }
     }
 
     /// Queues `input` for the gateway's thread, if the process is running.
@@ -150,7 +157,10 @@ impl World {
             core::Output::Send { link, requests } => {
                 let (node, link_id) = gateway.links[&link];
                 for request in &requests {
-                    let is_switch = matches!(request, LinkRequest::StartStream { after: Some(_) });
+                    if matches!(request, LinkRequest::StartStream { .. }) {
+                        gateway.stream_node = Some(node);
+                    }
+                    let is_switch = matches!(request, LinkRequest::StartStream { after: Some(_), .. });
                     self.checker.coverage.record_if(is_switch, Path::GatewaySwitch);
                     let is_history_read = matches!(request, LinkRequest::ReadHistory { .. });
                     self.checker.coverage.record_if(is_history_read, Path::HistoryRead);

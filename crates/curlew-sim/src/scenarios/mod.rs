@@ -21,6 +21,7 @@ mod rolled_back_founder;
 mod session_under_overload;
 mod session_under_rate_limit;
 mod size_limit_under_faults;
+mod stream_balancing;
 mod unreadable_files;
 mod wiped_node_and_deposed_leader;
 mod withdrawal_during_switch;
@@ -50,10 +51,10 @@ fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// Creates a world with no process running, in which nothing happens at random except short delays.
-fn create_calm_world(member_count: usize, seed: u64) -> World {
+/// Returns the settings of a world in which nothing happens at random except short delays.
+fn create_calm_config(member_count: usize, seed: u64) -> Config {
     let drawn = Config::draw(&mut Random::seed_from_u64(seed));
-    let config = Config {
+    Config {
         speculation: drawn.speculation.map(|config| SpeculationConfig { max_slow_trial_count: 1, ..config }),
         member_count,
         timeouts: Timeouts::with_election_timeout(ms(400)),
@@ -67,16 +68,20 @@ fn create_calm_world(member_count: usize, seed: u64) -> World {
         preemption_probability: 0.0,
         faults: Vec::new(),
         ..drawn
-    };
-    World::new(config, seed, true)
+    }
 }
 
 /// Runs `script` on worlds that it sets up itself, and then checks that each recovers.
 fn run_from_empty(member_count: usize, script: impl Fn(&mut World) + Send) {
+    run_worlds(move |seed| create_calm_config(member_count, seed), script);
+}
+
+/// Does the same with the settings that `create_config` returns for each seed.
+fn run_worlds(create_config: impl Fn(u64) -> Config + Send, script: impl Fn(&mut World) + Send) {
     let run_seeds = move || {
         for seed in 0..SEED_COUNT {
             println!("seed {seed}");
-            let mut world = create_calm_world(member_count, seed);
+            let mut world = World::new(create_config(seed), seed, true);
             script(&mut world);
             world.check_progress();
         }
