@@ -115,6 +115,7 @@ pub struct Summary {
     pub deliveries_per_s: f64,
     pub failed_write_count: u64,
     pub failed_read_count: u64,
+    pub failure_counts: BTreeMap<String, u64>,
     pub timeout_count: u64,
     /// `NAME_p50_ms`, `NAME_p99_ms`, `NAME_p999_ms` and `NAME_max_ms` of each kind of latency.
     #[serde(flatten)]
@@ -291,6 +292,7 @@ impl Summary {
             deliveries_per_s: compute_rate(deliveries.delivered_count, &interval_us),
             failed_write_count: writes.failed_count,
             failed_read_count: results.failed_read_count,
+            failure_counts: results.failure_counts.clone(),
             timeout_count: task_lateness.count_samples(),
             percentiles: list_percentiles([
                 ("write", &writes.latencies),

@@ -438,6 +438,9 @@ impl Clients {
             let is_write = matches!(kind, CallKind::Write(_));
             let is_successful = !reply.result.as_ref().is_err_and(is_caused_by_fault);
             let call = EndedCall { is_write, is_successful, scheduled_us, attempted_us, received_us };
+            if let Some(error) = reply.result.as_ref().err().filter(|_| !is_successful) {
+                self.results.count_failures(&error.message, 1);
+            }
             self.counters.healthy_call_count += 1;
             self.counters.late_call_count += u64::from(call.is_late());
             if self.records_goodput {

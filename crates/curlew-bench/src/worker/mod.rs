@@ -11,6 +11,7 @@ mod ticks;
 pub(crate) mod traffic;
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -43,6 +44,8 @@ const TURN_SIZE: usize = 64;
 pub(crate) const MAX_OPENING_COUNT: usize = 200;
 /// How long no overdue timeout must have fired before the backlog of tasks counts as empty.
 const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
+/// The distinct messages of failed calls that are counted.
+const MAX_FAILURE_MESSAGES: usize = 16;
 /// A search's step ends once this much of its load is unsent or unanswered, because it has failed.
 const MAX_SEARCH_BACKLOG_S: f64 = 0.3;
 /// A long step may still pass after such a backlog, so it has this share of its load as the limit.
@@ -174,6 +177,8 @@ pub(crate) struct WorkerResults {
     pub history: History,
     pub read_latencies: Latencies,
     pub failed_read_count: u64,
+    /// The failed calls by their error's message.
+    pub failure_counts: BTreeMap<String, u64>,
     /// For each socket that was read, how long the worker's turn had lasted by its end.
     pub read_lags: Latencies,
     /// Each worker's CPU use in the measured time.
@@ -182,10 +187,19 @@ pub(crate) struct WorkerResults {
 }
 
 impl WorkerResults {
+    pub fn count_failures(&mut self, message: &str, count: u64) {
+        if let Some(total) = self.failure_counts.get_mut(message) {
+            *total += count;
+        } else if self.failure_counts.len() < MAX_FAILURE_MESSAGES {
+            self.failure_counts.insert(message.to_owned(), count);
+        }
+    }
+
     pub fn merge(&mut self, other: Self, event_cache: &mut EventCache) {
         self.history.merge(other.history, event_cache);
         self.read_latencies.merge(&other.read_latencies);
         self.failed_read_count += other.failed_read_count;
+        other.failure_counts.iter().for_each(|(message, count)| self.count_failures(message, *count));
         self.read_lags.merge(&other.read_lags);
         self.goodput.merge(other.goodput);
         self.worker_cores.extend(other.worker_cores);
