@@ -5,6 +5,7 @@
 //! executor's limit on pending records, and by consensus's on entries in flight.
 
 use std::collections::HashMap;
+use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
@@ -12,19 +13,18 @@ use std::time::{Duration, Instant, SystemTime};
 use curlew_gateway::Metrics;
 use curlew_protocol::link::LinkResponse;
 use curlew_replica::{
-    ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, InspectorInput, LinkId,
-    LinkReceiver, LogMaintainerInput, LogWriterInput, Now, Outbox, Output, PeerMessage, Router,
-    SpeculationJob,
+    Applier, CheckpointerInput, Driver, ExecutorInput, InspectorInput, LinkId, LinkReceiver,
+    LogMaintainerInput, LogWriter, Now, Outbox, Output, Router, SpeculationJob,
 };
 use curlew_types::NodeName;
 use parking_lot::RwLock;
 
 use crate::link_poller::LinkPoller;
-use crate::links::{LinkEnds, serve_remote_link};
+use crate::links::LinkEnds;
 use crate::mailbox::Mailbox;
 use crate::metrics::NodeMetrics;
 use crate::shared_machine::SharedMachine;
-use crate::transport::{Connection, Lane, OutgoingMessage, PeerTransport, TransportHandler};
+use crate::transport::{Lane, OutgoingMessage, PeerTransport};
 
 /// What the main thread waits for.
 pub(crate) enum ProcessEvent {
@@ -39,17 +39,24 @@ pub(crate) enum ProcessEvent {
 /// The steps that a sender runs itself before it returns to its own work.
 const MAX_INLINE_STEPS: usize = 4;
 
-/// The shared machines that were sent an input. Pass it to `run_steps` or `wake_threads`.
+/// The shared machines that were sent an input. Pass it to `run_steps`, `run_blocking_steps` or `wake_threads`.
 #[derive(Clone, Copy, Default)]
 #[must_use]
 pub(crate) struct PendingSteps {
     router: bool,
     driver: bool,
+    log_writer: bool,
+    applier: bool,
 }
 
 impl PendingSteps {
     pub fn merge(self, other: Self) -> Self {
-        Self { router: self.router || other.router, driver: self.driver || other.driver }
+        Self {
+            router: self.router || other.router,
+            driver: self.driver || other.driver,
+            log_writer: self.log_writer || other.log_writer,
+            applier: self.applier || other.applier,
+        }
     }
 }
 
@@ -57,9 +64,7 @@ impl PendingSteps {
 pub(crate) struct Mailboxes {
     pub executor: Mailbox<ExecutorInput>,
     pub speculation_workers: Mailbox<SpeculationJob>,
-    pub log_writer: Mailbox<LogWriterInput>,
     pub log_maintainer: Mailbox<LogMaintainerInput>,
-    pub applier: Mailbox<ApplierInput>,
     pub checkpointer: Mailbox<CheckpointerInput>,
     pub inspector: Mailbox<InspectorInput>,
     pub process: Mailbox<ProcessEvent>,
@@ -71,6 +76,8 @@ pub(crate) struct Dispatcher {
     metrics: Arc<NodeMetrics>,
     pub router: SharedMachine<Router>,
     pub driver: SharedMachine<Driver>,
+    pub log_writer: SharedMachine<LogWriter>,
+    pub applier: SharedMachine<Applier>,
     pub mailboxes: Mailboxes,
     pub receiver: LinkReceiver,
     pub poller: LinkPoller,
@@ -89,6 +96,8 @@ impl Dispatcher {
             metrics: Arc::new(NodeMetrics::register(metrics, started_at)),
             router: SharedMachine::default(),
             driver: SharedMachine::default(),
+            log_writer: SharedMachine::default(),
+            applier: SharedMachine::default(),
             mailboxes: Mailboxes::default(),
             receiver,
             poller,
@@ -122,19 +131,49 @@ impl Dispatcher {
         self.links.write().remove(&id);
     }
 
-    /// Runs the `pending` steps on this thread, and those that follow from them.
+    /// Runs the router's and the driver's `pending` steps on this thread, and those that follow from them.
     pub fn run_steps(&self, mut pending: PendingSteps) {
         for _ in 0..MAX_INLINE_STEPS {
-            let caused = if std::mem::take(&mut pending.router) {
+            let (log_writer, applier) = (take(&mut pending.log_writer), take(&mut pending.applier));
+            self.wake_threads(PendingSteps { log_writer, applier, ..PendingSteps::default() });
+            let caused = if take(&mut pending.router) {
                 self.router.try_step(self)
-            } else if std::mem::take(&mut pending.driver) {
-                self.driver.try_step(self)
+            } else if take(&mut pending.driver) {
+                self.try_driver_step()
             } else {
                 return;
             };
             pending = pending.merge(caused);
         }
         self.wake_threads(pending);
+    }
+
+    /// Like [`Self::run_steps`], for a thread that nothing waits for. It also syncs the log and applies entries.
+    pub fn run_blocking_steps(&self, mut pending: PendingSteps) {
+        loop {
+            let caused = if !pending.log_writer && take(&mut pending.router) {
+                self.router.try_step(self)
+            } else if take(&mut pending.driver) {
+                self.try_driver_step()
+            } else if take(&mut pending.log_writer) {
+                // No other step may wait for the disk.
+                self.wake_threads(take(&mut pending));
+                let (caused, has_inputs) = self.log_writer.try_step_keeping_inputs(self);
+                // The acknowledgement goes first, and the entries that arrived during the sync follow it.
+                PendingSteps { log_writer: caused.log_writer || has_inputs, ..caused }
+            } else if take(&mut pending.applier) {
+                self.applier.try_step(self)
+            } else {
+                return;
+            };
+            pending = pending.merge(caused);
+        }
+    }
+
+    /// Inputs that arrive during the step stay with this thread, since acknowledgements come close together.
+    fn try_driver_step(&self) -> PendingSteps {
+        let (caused, has_inputs) = self.driver.try_step_keeping_inputs(self);
+        PendingSteps { driver: caused.driver || has_inputs, ..caused }
     }
 
     /// Leaves the `pending` steps to the machines' own threads, because this one has work of its own.
@@ -144,6 +183,12 @@ impl Dispatcher {
         }
         if pending.driver {
             self.driver.wake_thread();
+        }
+        if pending.log_writer {
+            self.log_writer.wake_thread();
+        }
+        if pending.applier {
+            self.applier.wake_thread();
         }
     }
 
@@ -188,9 +233,15 @@ impl Dispatcher {
                 self.driver.mailbox.send(input);
                 pending.driver = true;
             }
-            Output::LogWriter(input) => mailboxes.log_writer.send(input),
+            Output::LogWriter(input) => {
+                self.log_writer.mailbox.send(input);
+                pending.log_writer = true;
+            }
             Output::LogMaintainer(input) => mailboxes.log_maintainer.send(input),
-            Output::Applier(input) => mailboxes.applier.send(input),
+            Output::Applier(input) => {
+                self.applier.mailbox.send(input);
+                pending.applier = true;
+            }
             Output::QueryWorker => self.poller.wake_thread(),
             Output::RelayLink(link, address) => {
                 let ends = Arc::clone(self.links.read().get(&link)?);
@@ -225,26 +276,5 @@ impl Dispatcher {
             }
         }
         None
-    }
-}
-
-/// Passes what arrives at the peer port to the machines.
-pub(crate) struct PeerPortHandler(pub Arc<Dispatcher>, pub curlew_gateway::TokenVerifier);
-
-impl TransportHandler for PeerPortHandler {
-    fn handle_message(&self, peer: &NodeName, _lane: Lane, message: Vec<u8>) {
-        match PeerMessage::decode(&message) {
-            Ok(message) => self.0.run_steps(self.0.deliver_input(message.route(peer.clone()))),
-            Err(error) => tracing::warn!(%peer, %error, "dropped a peer's message"),
-        }
-    }
-
-    fn handle_peer_disconnected(&self, peer: &NodeName) {
-        self.0
-            .wake_threads(self.0.deliver_input(Output::Driver(DriverInput::PeerDisconnected(peer.clone()))));
-    }
-
-    fn serve_gateway_link(&self, link: Connection) {
-        serve_remote_link(&self.0, &self.1, link);
     }
 }

@@ -14,6 +14,7 @@ mod mailbox;
 mod memory_limit;
 mod metrics;
 mod options;
+mod peer_loop;
 mod process;
 mod secret_file;
 mod shared_machine;

@@ -21,13 +21,15 @@ use signal_hook::iterator::Signals;
 use crate::connector::NodeConnector;
 use crate::crash_report::start_crash_reporter;
 use crate::disk::{FileDisk, OpenDiskError};
-use crate::dispatcher::{Dispatcher, PeerPortHandler, ProcessEvent};
+use crate::dispatcher::{Dispatcher, ProcessEvent};
 use crate::jwks::KeySet;
 use crate::link_poller::LinkPoller;
 use crate::logging::initialize_logging;
 use crate::machine_thread::{spawn_machine, spawn_thread};
 use crate::options::{ServerOptions, count_cores};
+use crate::peer_loop::PeerLoop;
 use crate::secret_file::{read_secret, watch_secret};
+use crate::shared_machine::spawn_shared_machine;
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
@@ -118,8 +120,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let router = Router::new(&config);
     let dispatcher =
         Arc::new(Dispatcher::new(config.name.clone(), &metrics, router.get_receiver(), LinkPoller::new()?));
-    let router_dispatcher = Arc::clone(&dispatcher);
-    spawn_thread("router", move || router_dispatcher.router.run(router, &router_dispatcher));
+    spawn_shared_machine("router", router, |dispatcher| &dispatcher.router, &dispatcher);
     spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
@@ -249,25 +250,24 @@ fn start_storage_machines(
     let transport = PeerTransport::start(
         transport_config,
         peer_socket,
-        Arc::new(PeerPortHandler(Arc::clone(dispatcher), tokens)),
+        PeerLoop::start(dispatcher, tokens, idle_timeout)?,
     )?;
     dispatcher.transport.get_or_init(|| transport);
-    spawn_machine("log-writer", machines.log_writer, |mailboxes| &mailboxes.log_writer, dispatcher);
+    spawn_shared_machine("log-writer", machines.log_writer, |dispatcher| &dispatcher.log_writer, dispatcher);
     spawn_machine(
         "log-maintainer",
         LogMaintainer::default(),
         |mailboxes| &mailboxes.log_maintainer,
         dispatcher,
     );
-    spawn_machine("applier", machines.applier, |mailboxes| &mailboxes.applier, dispatcher);
+    spawn_shared_machine("applier", machines.applier, |dispatcher| &dispatcher.applier, dispatcher);
     // Half of the cores stay free for queries and replication while a batch is applied.
     for index in 0..(count_cores() / 2).saturating_sub(1).min(curlew_state::MAX_APPLY_HELPER_COUNT) {
         spawn_thread("apply-helper", move || curlew_state::run_apply_helper(index));
     }
     spawn_thread("tree-memory", || curlew_btree::supply_tree_memory(|| std::thread::sleep(UNMAP_INTERVAL)));
     spawn_machine("checkpointer", machines.checkpointer, |mailboxes| &mailboxes.checkpointer, dispatcher);
-    let dispatcher = Arc::clone(dispatcher);
-    spawn_thread("driver", move || dispatcher.driver.run(machines.driver, &dispatcher));
+    spawn_shared_machine("driver", machines.driver, |dispatcher| &dispatcher.driver, dispatcher);
     Ok(())
 }
 

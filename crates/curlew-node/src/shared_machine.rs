@@ -1,11 +1,12 @@
-//! A state machine whose steps are short and never block, so whoever sends it an input may run it.
+//! A state machine that the sender of an input may run, instead of waking the machine's thread.
 //!
-//! Waking a thread costs more than a step of the router or the driver, and adds as much latency. So
-//! a sender that has nothing else to do runs the step itself. The machine's own thread handles its
-//! timers, and takes over whenever one step does not finish the work: a busy node therefore still
-//! runs all its machines in parallel. See journal/thread-hand-offs.md.
+//! Waking a thread costs more than most steps, and adds as much latency. So a sender that has nothing else to
+//! do runs the step itself: any sender for the router and the driver, whose steps are short, and a thread of
+//! the peer loop for the log writer and the applier. The machine's own thread handles its timers, and takes
+//! over whenever one step does not finish the work: a busy node therefore still runs all its machines in
+//! parallel. See journal/thread-hand-offs.md and journal/peer-loop.md.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -13,8 +14,19 @@ use curlew_replica::{Outbox, StateMachine};
 use parking_lot::Mutex;
 
 use crate::dispatcher::{Dispatcher, PendingSteps};
-use crate::machine_thread::{MAX_INPUTS_PER_STEP, step_machine};
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, spawn_thread, step_machine};
 use crate::mailbox::Mailbox;
+
+/// Starts `machine` and its own thread.
+pub(crate) fn spawn_shared_machine<Machine: StateMachine + Send + 'static>(
+    name: &str,
+    machine: Machine,
+    select_slot: fn(&Dispatcher) -> &SharedMachine<Machine>,
+    dispatcher: &Arc<Dispatcher>,
+) {
+    let dispatcher = Arc::clone(dispatcher);
+    spawn_thread(name, move || select_slot(&dispatcher).run(machine, &dispatcher));
+}
 
 pub(crate) struct SharedMachine<Machine: StateMachine> {
     /// Nothing sleeps on it. After sending, call `try_step` or `wake_thread`.
@@ -39,29 +51,44 @@ impl<Machine: StateMachine> Default for SharedMachine<Machine> {
 }
 
 impl<Machine: StateMachine> SharedMachine<Machine> {
-    /// Has the machine's own thread run a step.
+    /// Has the machine's own thread run a step, unless another thread is running one.
     pub fn wake_thread(&self) {
+        // Whoever holds the lock looks at the mailbox after releasing it, so no input is overlooked.
+        if !self.stepper.is_locked() {
+            self.unpark_thread();
+        }
+    }
+
+    fn unpark_thread(&self) {
         // A thread that has not started yet begins with a step.
         self.thread.get().inspect(|thread| thread.unpark());
     }
 
     /// Runs one step on this thread, unless another thread is running one.
     pub fn try_step(&self, dispatcher: &Dispatcher) -> PendingSteps {
-        // Whoever holds the lock looks at the mailbox after releasing it, so no input is overlooked.
-        let Some(mut guard) = self.stepper.try_lock() else { return PendingSteps::default() };
-        let (pending, is_due_sooner) = guard.as_mut().map_or_else(Default::default, |stepper| {
-            let (pending, wake_at) = stepper.run_step(&self.mailbox, dispatcher);
-            (pending, wake_at < stepper.thread_wakes_at)
-        });
-        drop(guard);
-        if is_due_sooner || !self.mailbox.is_empty() {
+        let (pending, has_inputs) = self.try_step_keeping_inputs(dispatcher);
+        if has_inputs {
             self.wake_thread();
         }
         pending
     }
 
+    /// Like [`Self::try_step`], but also returns whether inputs remain. The caller must then run or wake the machine.
+    pub fn try_step_keeping_inputs(&self, dispatcher: &Dispatcher) -> (PendingSteps, bool) {
+        let Some(mut guard) = self.stepper.try_lock() else { return Default::default() };
+        // The machine's first step takes the inputs that were sent before it started.
+        let Some(stepper) = guard.as_mut() else { return Default::default() };
+        let (pending, wake_at) = stepper.run_step(&self.mailbox, dispatcher);
+        let is_due_sooner = wake_at < stepper.thread_wakes_at;
+        drop(guard);
+        if is_due_sooner {
+            self.unpark_thread();
+        }
+        (pending, !self.mailbox.is_empty())
+    }
+
     /// Makes this thread the machine's own, until the process exits.
-    pub fn run(&self, machine: Machine, dispatcher: &Dispatcher) -> ! {
+    fn run(&self, machine: Machine, dispatcher: &Dispatcher) -> ! {
         self.thread.set(thread::current()).expect("a machine starts once");
         let (inputs, outbox) = (Vec::new(), dispatcher.create_outbox());
         *self.stepper.lock() = Some(Stepper { machine, inputs, outbox, thread_wakes_at: Duration::ZERO });
@@ -71,7 +98,7 @@ impl<Machine: StateMachine> SharedMachine<Machine> {
             let (pending, wake_at) = stepper.run_step(&self.mailbox, dispatcher);
             stepper.thread_wakes_at = wake_at;
             drop(guard);
-            if !self.mailbox.is_empty() {
+            if !self.mailbox.is_empty() || wake_at <= dispatcher.read_clocks().monotonic {
                 dispatcher.wake_threads(pending);
                 continue;
             }

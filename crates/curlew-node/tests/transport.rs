@@ -4,13 +4,13 @@ use std::collections::HashSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Barrier, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use curlew_node::transport::{
-    Connection, Lane, MAX_MESSAGE_BYTES, OutgoingMessage, PeerTransport, SendError, TransportConfig,
-    TransportError, TransportHandler, dial_gateway_link,
+    Connection, ConnectionPoller, Lane, MAX_MESSAGE_BYTES, OutgoingMessage, PeerTransport, SendError,
+    TransportConfig, TransportError, TransportHandler, dial_gateway_link,
 };
 use curlew_types::NodeName;
 use parking_lot::Mutex;
@@ -56,14 +56,16 @@ fn read_until_closed(mut socket: TcpStream) -> Vec<u8> {
 
 /// Its channels have no buffer, so a test that does not receive stalls the connection.
 struct ChannelHandler {
-    lanes: [mpsc::SyncSender<(NodeName, Vec<u8>)>; 3],
+    /// One for each lane, so that a stalled lane holds no thread of another.
+    pollers: [Arc<ConnectionPoller>; 3],
+    idle_timeout: Duration,
     disconnects: mpsc::Sender<NodeName>,
     links: mpsc::Sender<Connection>,
 }
 
 impl TransportHandler for ChannelHandler {
-    fn handle_message(&self, peer: &NodeName, lane: Lane, message: Vec<u8>) {
-        let _ = self.lanes[lane as usize].send((peer.clone(), message));
+    fn serve_peer_connection(&self, lane: Lane, connection: Connection) -> TransportError {
+        self.pollers[lane as usize].serve_connection(connection, self.idle_timeout)
     }
 
     fn handle_peer_disconnected(&self, peer: &NodeName) {
@@ -73,6 +75,20 @@ impl TransportHandler for ChannelHandler {
     fn serve_gateway_link(&self, link: Connection) {
         let _ = self.links.send(link);
     }
+}
+
+/// Starts a poller with three threads, which pass each message to `messages`.
+fn start_poller(messages: mpsc::SyncSender<(NodeName, Vec<u8>)>) -> Arc<ConnectionPoller> {
+    let poller = Arc::new(ConnectionPoller::new().unwrap());
+    for _ in 0..3 {
+        let (poller, messages) = (Arc::clone(&poller), messages.clone());
+        thread::spawn(move || {
+            loop {
+                poller.read_messages(|peer, message| drop(messages.send((peer.clone(), message.to_vec()))));
+            }
+        });
+    }
+    poller
 }
 
 struct TestNode {
@@ -91,7 +107,8 @@ impl TestNode {
             std::array::from_fn(|_| mpsc::sync_channel(0));
         let ((disconnect_sender, disconnects), (link_sender, links)) = (mpsc::channel(), mpsc::channel());
         let handler = ChannelHandler {
-            lanes: [control_sender, replication_sender, bulk_sender],
+            pollers: [control_sender, replication_sender, bulk_sender].map(start_poller),
+            idle_timeout: config.idle_timeout,
             disconnects: disconnect_sender,
             links: link_sender,
         };
@@ -274,8 +291,8 @@ fn bulk_messages_are_spread_over_eight_connections() {
     struct ThreadHandler(mpsc::Sender<thread::ThreadId>);
 
     impl TransportHandler for ThreadHandler {
-        fn handle_message(&self, _peer: &NodeName, _lane: Lane, _message: Vec<u8>) {
-            let _ = self.0.send(thread::current().id());
+        fn serve_peer_connection(&self, _lane: Lane, connection: Connection) -> TransportError {
+            connection.receive_messages(|_| _ = self.0.send(thread::current().id()))
         }
 
         fn handle_peer_disconnected(&self, _peer: &NodeName) {}
@@ -330,6 +347,35 @@ fn traffic_resumes_after_a_silent_partition() {
     wait_until(|| {
         let _ = first.transport.send("n2", Lane::Control, vec![1]);
         second.lanes[Lane::Control as usize].try_recv().is_ok()
+    });
+}
+
+#[test]
+fn a_connection_is_read_while_the_threads_that_read_its_earlier_messages_block() {
+    let node = TestNode::start(create_config("n1"));
+    let link = dial_gateway_link(&create_config("g1"), &node.address).unwrap();
+    let (poller, accepted) = (ConnectionPoller::new().unwrap(), node.links.recv_timeout(TIMEOUT).unwrap());
+    let ((message_sender, messages), barrier) = (mpsc::channel(), Barrier::new(4));
+    thread::scope(|scope| {
+        let server = scope.spawn(|| poller.serve_connection(accepted, TIMEOUT));
+        for _ in 0..3 {
+            scope.spawn(|| {
+                let mut received = None;
+                while received.is_none() {
+                    poller.read_messages(|_, message| received = Some(message.to_vec()));
+                }
+                message_sender.send(received).unwrap();
+                barrier.wait();
+            });
+        }
+        for index in 0..3 {
+            link.get_sender().send(vec![index]).unwrap();
+            assert_eq!(messages.recv_timeout(TIMEOUT).unwrap(), Some(vec![index]));
+        }
+        barrier.wait();
+        drop(link);
+        poller.read_messages(|_, _| panic!("the connection has no further message"));
+        assert!(matches!(server.join().unwrap(), TransportError::Closed));
     });
 }
 

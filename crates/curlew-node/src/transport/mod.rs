@@ -12,6 +12,7 @@ mod listener;
 pub mod oracles;
 mod peers;
 mod polled;
+mod poller;
 mod record;
 mod sender;
 mod sessions;
@@ -26,6 +27,7 @@ pub use self::handshake::Purpose;
 pub use self::lane::Lane;
 pub use self::peers::{PeerTransport, TransportHandler};
 pub use self::polled::PolledConnection;
+pub use self::poller::ConnectionPoller;
 pub use self::sender::{MessageSender, OutgoingMessage};
 pub use self::sessions::OpenSessions;
 

@@ -24,10 +24,11 @@ use super::{
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Receives what arrives at the peer port. Every method runs on a connection's own reader thread.
+/// Receives what arrives at the peer port. Every method runs on a connection's own thread.
 pub trait TransportHandler: Send + Sync + 'static {
-    /// Handles a peer's message. While it blocks, that connection is not read.
-    fn handle_message(&self, peer: &NodeName, lane: Lane, message: Vec<u8>);
+    /// Reads a peer's connection or has a [`ConnectionPoller`](super::ConnectionPoller) do so. Blocks until it
+    /// ends, and returns why.
+    fn serve_peer_connection(&self, lane: Lane, connection: Connection) -> TransportError;
 
     /// Reports that the `Control` and `Replication` connections to `peer` have all closed or timed out, after
     /// their last message.
@@ -289,7 +290,7 @@ impl SharedTransport {
 
         let lane = index.get_lane();
         tracing::debug!(%peer, ?lane, "connected to a peer");
-        let reason = connection.receive_messages(|message| self.handler.handle_message(&peer, lane, message));
+        let reason = self.handler.serve_peer_connection(lane, connection);
 
         let mut state = self.state.lock();
         let is_disconnected = state.remove_sender(&peer, index, &sender) && !state.is_stopped;
