@@ -27,7 +27,7 @@ protect a node, and the rates are for operators who know their callers.
 
 ## Measurements
 
-`scripts/measure_overload.py BINARY mutate 25000 RATE` and `query 50000 RATE`: five nodes in the dev profile, 100 subjects, open
+A script that the profile `overload` has replaced, `scripts/measure_overload.py BINARY mutate 25000 RATE` and `query 50000 RATE`: five nodes in the dev profile, 100 subjects, open
 loop, no retries. Latencies are of admitted calls scheduled after the first 4 s, and include the generator's own stalls. The
 32-core machine was shared, with a load average of 60 to 240, so the capacity (about 2,200 calls a second) varied between runs.
 "Before" is the first complete system, so it lacks unrelated changes too. Its mutation runs lasted 8 s and were not

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use curlew_queue::Share;
+
 use super::{ConnectionId, Core};
 
 /// What has happened since the last [`Core::take_statistics`].
@@ -13,6 +15,8 @@ pub(crate) struct Counts {
     pub written_bytes: u64,
     /// The connections that the shard ended, by reason.
     pub disconnections: BTreeMap<&'static str, u64>,
+    /// The calls that the shard refused as excess.
+    pub shed_counts: BTreeMap<Share, u64>,
 }
 
 /// A shard's current sizes.
@@ -69,6 +73,7 @@ impl Core {
             outbox_bytes: self.outbox_bytes,
             room_buffer_bytes,
         };
+        self.statistics.counts.shed_counts = self.calls.take_shed_counts();
         (std::mem::take(&mut self.statistics.counts), sizes)
     }
 }

@@ -1,9 +1,12 @@
 //! The gateway's own metrics, and `GET /metrics`. `docs/monitoring.md` lists them for users.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use curlew_protocol::link::{NodeStatus, Role};
+use curlew_queue::Share;
 use curlew_types::Auth;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
@@ -18,6 +21,8 @@ use crate::response::create_json_response;
 const METRICS_ROLE: &str = "metrics";
 /// How often a shard adds its statistics to the shared metrics.
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time between two warnings about the shed calls of one procedure.
+const SHED_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One shard's handle on the metrics that the shards share. Each shard needs its own clone.
 #[derive(Clone)]
@@ -27,6 +32,9 @@ pub(super) struct ShardMetrics {
     gaps: IntCounter,
     written_bytes: IntCounter,
     disconnections: IntCounterVec,
+    shed_calls: IntCounter,
+    /// When the gateway last warned of each procedure.
+    shed_warning_times: Arc<Mutex<BTreeMap<Share, Instant>>>,
     /// Each gauge, and this shard's part of its value.
     gauges: [(IntGauge, i64); 8],
     publish_at: Duration,
@@ -60,6 +68,9 @@ impl ShardMetrics {
             gaps: public.add_counter("curlew_gap_notices_total", "The gap notices sent to listeners."),
             written_bytes: public.add_counter("curlew_sent_bytes_total", "The bytes sent on connections."),
             disconnections,
+            shed_calls: public
+                .add_counter("curlew_shed_calls_total", "The calls that the gateway refused as excess."),
+            shed_warning_times: Arc::default(),
             gauges: gauges.map(|gauge| (gauge, 0)),
             publish_at: Duration::ZERO,
         }
@@ -81,6 +92,7 @@ impl ShardMetrics {
         for (reason, count) in counts.disconnections {
             self.disconnections.with_label_values(&[reason]).inc_by(count);
         }
+        counts.shed_counts.into_iter().for_each(|(share, count)| self.record_shed_calls(share, count));
         let values = [
             sizes.connection_count,
             sizes.stalled_count,
@@ -94,6 +106,20 @@ impl ShardMetrics {
         for ((gauge, share), value) in self.gauges.iter_mut().zip(values) {
             gauge.add(value as i64 - std::mem::replace(share, value as i64));
         }
+    }
+
+    fn record_shed_calls(&self, share: Share, call_count: u64) {
+        self.shed_calls.inc_by(call_count);
+        let mut warning_times = self.shed_warning_times.lock();
+        warning_times.retain(|_, warned_at| warned_at.elapsed() < SHED_WARNING_INTERVAL);
+        warning_times.entry(share).or_insert_with_key(|share| {
+            let procedure = match share {
+                Share::Calls(name) | Share::AdminCalls(name) => name,
+                _ => "built-in",
+            };
+            tracing::warn!(procedure, "refusing calls, because the cluster gets more than it can run");
+            Instant::now()
+        });
     }
 }
 

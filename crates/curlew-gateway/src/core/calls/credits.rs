@@ -9,6 +9,8 @@ use curlew_protocol::link::RequestId;
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
 use curlew_types::limits::{MAX_RETRY_AFTER_MS, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS};
 
+use super::demand::CallerDemand;
+
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
 /// A backlog is a burst until it has lasted this long, and overload afterwards.
 const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
@@ -16,10 +18,8 @@ const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
 const SHED_INTERVAL: Duration = Duration::from_millis(5);
 /// How often the counts behind the retry hint are halved.
 const COUNT_HALF_LIFE: Duration = Duration::from_millis(250);
-/// A caller that has queued this many more calls than all others together is the cause of the overload.
-const DOMINANT_VOTE_COUNT: u32 = 16;
-/// Bounds how many calls of others it takes to forget a dominant caller.
-const MAX_VOTE_COUNT: u32 = 256;
+/// Refusals and their backoffs empty the queues for moments. Only a pause this long ends an overload.
+const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 struct WaitingCall {
     id: RequestId,
@@ -46,17 +46,17 @@ pub(super) struct CreditWindow {
     credit_count: f32,
     in_flight_count: u32,
     waiting: FairQueue<WaitingCall>,
-    /// When the window was opened or last had credits to spare for `TARGET_DELAY`.
+    /// Since when calls have waited without a break, here or at the node.
     backlog_since: Duration,
-    /// When a call last had to wait, here or at the node.
+    /// When a call was last refused, or reported more than `TARGET_DELAY`. A wait for a credit is no such
+    /// evidence: a slow commit causes one too.
     congested_at: Duration,
+    refused_at: Option<Duration>,
     next_shed_at: Duration,
     sent_count: u32,
     refused_count: u32,
     next_halving_at: Duration,
-    /// The candidate of a Boyer-Moore majority vote among the queued calls, and its votes.
-    majority_caller: Caller,
-    vote_count: u32,
+    demand: CallerDemand,
 }
 
 impl CreditWindow {
@@ -68,12 +68,12 @@ impl CreditWindow {
             waiting: FairQueue::default(),
             backlog_since: now,
             congested_at: now,
+            refused_at: None,
             next_shed_at: now,
             sent_count: 0,
             refused_count: 0,
             next_halving_at: now,
-            majority_caller: None,
-            vote_count: 0,
+            demand: CallerDemand::new(now),
         }
     }
 
@@ -94,6 +94,7 @@ impl CreditWindow {
     /// Takes a credit, even if there is none. Returns the calls in flight with this one.
     pub fn take_credit(&mut self) -> u32 {
         self.sent_count += 1;
+        self.demand.count_sent_call();
         self.in_flight_count += 1;
         self.in_flight_count
     }
@@ -116,30 +117,34 @@ impl CreditWindow {
         let target_latency = latency.saturating_sub(queue_delay) + TARGET_DELAY;
         let ideal_count =
             in_flight_count as f32 * target_latency.div_duration_f32(latency.max(queue_delay)) + 1.0;
-        // A call without a delay says nothing against the present size, however few were in flight.
-        let max_count = if queue_delay.is_zero() { ideal_count.max(self.credit_count) } else { ideal_count };
+        let has_spare_capacity = queue_delay <= TARGET_DELAY / 2;
+        // Only a queue shrinks the window. Without one it doubles in each round trip, however long that is.
+        let max_count = match () {
+            () if has_spare_capacity => ideal_count.max(2.0 * in_flight_count as f32).max(self.credit_count),
+            () if queue_delay <= TARGET_DELAY => ideal_count.max(self.credit_count),
+            () => ideal_count,
+        };
         self.credit_count = (self.credit_count + 1.0).min(max_count);
         if queue_delay > TARGET_DELAY {
-            self.record_congestion(now);
+            self.restart_ended_backlog(now);
+            self.congested_at = now;
+        } else if has_spare_capacity
+            && self.waiting.is_empty()
+            && self.refused_at.is_none_or(|refused_at| now >= refused_at + MAX_OVERLOAD_PAUSE)
+        {
+            self.backlog_since = now;
         }
     }
 
-    fn record_congestion(&mut self, now: Duration) {
-        // Refusals and their backoffs empty the queue for moments, which do not end an overload.
-        if self.waiting.is_empty() && now >= self.congested_at + GRACE / 4 {
+    fn restart_ended_backlog(&mut self, now: Duration) {
+        if self.waiting.is_empty() && now >= self.congested_at + MAX_OVERLOAD_PAUSE {
             self.backlog_since = now;
         }
-        self.congested_at = now;
     }
 
     pub fn push_call(&mut self, now: Duration, id: RequestId, caller: Caller) {
-        self.record_congestion(now);
-        if self.vote_count == 0 {
-            self.majority_caller.clone_from(&caller);
-        }
-        let is_candidate = caller == self.majority_caller;
-        self.vote_count =
-            if is_candidate { MAX_VOTE_COUNT.min(self.vote_count + 1) } else { self.vote_count - 1 };
+        self.restart_ended_backlog(now);
+        self.demand.count_queued_call(&caller);
         self.waiting.push_back(WaitingCall { id, caller, queued_at: now });
         self.waiting.enable_fairness();
     }
@@ -162,20 +167,22 @@ impl CreditWindow {
             self.next_halving_at = now + COUNT_HALF_LIFE;
             (self.sent_count, self.refused_count) = (self.sent_count / 2, self.refused_count / 2);
         }
+        self.demand.update_threshold(now);
         if self.get_shed_time().is_none_or(|shed_at| now < shed_at) {
             return Vec::new();
         }
-        self.congested_at = now;
         self.next_shed_at = now + SHED_INTERVAL;
-        // One caller's overload is only a burst to the others, whose turn comes with one of the next credits.
-        let dominant_caller = (self.vote_count >= DOMINANT_VOTE_COUNT).then_some(&self.majority_caller);
         // A window's worth of answers takes `TARGET_DELAY`, so beyond two windows no credit returns in time.
         let is_overdrawn = self.in_flight_count as f32 > 2.0 * self.credit_count.max(1.0);
         let timeout = if is_overdrawn { Duration::ZERO } else { TARGET_DELAY };
+        // An overload by heavy callers is only a burst to the light ones, whose turn comes with one of the next credits.
         let excess = self.waiting.take_expired(|call| {
-            let is_exempt = dominant_caller.is_some_and(|caller| *caller != call.caller);
-            now >= call.queued_at + if is_exempt { GRACE } else { timeout }
+            now >= call.queued_at + timeout
+                && (now >= call.queued_at + GRACE || !self.demand.is_light(&call.caller))
         });
+        if !excess.is_empty() {
+            (self.congested_at, self.refused_at) = (now, Some(now));
+        }
         self.refused_count += excess.len() as u32;
         excess.into_iter().map(|call| call.id).collect()
     }
@@ -194,8 +201,6 @@ mod tests {
 
     use super::*;
 
-    const ROUND_TRIP: Duration = Duration::from_millis(3);
-    /// The calls that the node runs in a millisecond.
     const CAPACITY: usize = 20;
 
     /// Shards that share one node, in steps of a millisecond.
@@ -207,6 +212,10 @@ mod tests {
         /// The same with the time at which the node ran the call.
         answers: VecDeque<((usize, Duration, u32), Duration)>,
         call_count: u64,
+        /// The time from a call's run to its answer.
+        round_trip: Duration,
+        /// The calls that the node runs in a millisecond.
+        capacity: usize,
     }
 
     #[derive(Default)]
@@ -225,6 +234,8 @@ mod tests {
                 node_queue: VecDeque::new(),
                 answers: VecDeque::new(),
                 call_count: 0,
+                round_trip: Duration::from_millis(3),
+                capacity: CAPACITY,
             }
         }
 
@@ -234,7 +245,7 @@ mod tests {
                 self.now += Duration::from_millis(1);
                 let now = self.now;
                 while let Some(((shard, sent_at, count), ran_at)) =
-                    self.answers.pop_front_if(|(_, ran_at)| now >= *ran_at + ROUND_TRIP)
+                    self.answers.pop_front_if(|(_, ran_at)| now >= *ran_at + self.round_trip)
                 {
                     self.windows[shard].return_credit();
                     self.windows[shard].resize(now, count, now - sent_at, ran_at - sent_at);
@@ -256,7 +267,7 @@ mod tests {
                     }
                     totals.refused_count += window.take_excess(now).len();
                 }
-                let run_count = CAPACITY.min(self.node_queue.len());
+                let run_count = self.capacity.min(self.node_queue.len());
                 self.answers.extend(self.node_queue.drain(..run_count).map(|call| (call, now)));
             }
             totals
@@ -264,25 +275,30 @@ mod tests {
     }
 
     #[test]
-    fn overload_by_one_caller_refuses_no_call_of_another() {
+    fn overload_by_a_few_callers_refuses_no_call_of_another() {
         const LIGHT_ID: RequestId = 0;
-        let mut window = CreditWindow::new(Duration::ZERO, 0);
-        let (mut light_sent_count, mut refused) = (0, Vec::new());
-        for elapsed_ms in 1..=4_000 {
-            let now = Duration::from_millis(elapsed_ms);
-            window.push_call(now, elapsed_ms, Some("heavy".into()));
-            if elapsed_ms % 500 == 1 {
-                (0..3).for_each(|_| window.push_call(now, LIGHT_ID, Some("light".into())));
+        for heavy_caller_count in [1, 2, 5] {
+            let mut window = CreditWindow::new(Duration::ZERO, 0);
+            let (mut light_sent_count, mut refused) = (0, Vec::new());
+            for elapsed_ms in 1..=4_000 {
+                let now = Duration::from_millis(elapsed_ms);
+                let caller = format!("heavy{}", elapsed_ms % heavy_caller_count);
+                window.push_call(now, elapsed_ms, Some(caller.into()));
+                if elapsed_ms % 500 == 1 {
+                    (0..3).for_each(|_| window.push_call(now, LIGHT_ID, Some("light".into())));
+                }
+                // A credit returns less often than `TARGET_DELAY`.
+                if elapsed_ms % (50 / heavy_caller_count.min(2)) == 0 {
+                    light_sent_count += usize::from(window.pop_call() == Some(LIGHT_ID));
+                    window.take_credit();
+                    window.return_credit();
+                }
+                refused.extend(window.take_excess(now));
             }
-            // A credit returns less often than `TARGET_DELAY`.
-            if elapsed_ms % 50 == 0 {
-                light_sent_count += usize::from(window.pop_call() == Some(LIGHT_ID));
-            }
-            refused.extend(window.take_excess(now));
+            assert!(!refused.contains(&LIGHT_ID), "{heavy_caller_count} heavy callers");
+            assert_eq!(light_sent_count, 24);
+            assert!(refused.len() > 3_800, "{}", refused.len());
         }
-        assert!(!refused.contains(&LIGHT_ID));
-        assert_eq!(light_sent_count, 24);
-        assert!(refused.len() > 3_800, "{}", refused.len());
     }
 
     #[test]
@@ -304,6 +320,25 @@ mod tests {
 
             model.run_for(100, CAPACITY / 2);
             assert_eq!(model.run_for(1_000, CAPACITY / 2).refused_count, 0);
+        }
+    }
+
+    #[test]
+    fn short_stalls_and_long_round_trips_below_the_capacity_refuse_nothing() {
+        for (shard_count, executor_stall_ms) in [(1, 0), (8, 0), (120, 0), (1, 40), (8, 40), (120, 40)] {
+            let mut model = Model::new(shard_count);
+            // A window opens with the calls that are in flight.
+            model.windows.iter_mut().for_each(|window| window.credit_count = 400.0 / shard_count as f32);
+            for cycle_index in 0..20 {
+                // The executor stalls, the commits are slow, and then they stall.
+                for (duration_ms, capacity, round_trip_ms) in
+                    [(executor_stall_ms, 0, 20), (80, CAPACITY, 20), (40, CAPACITY, 40), (40, CAPACITY, 90)]
+                {
+                    (model.capacity, model.round_trip) = (capacity, Duration::from_millis(round_trip_ms));
+                    let totals = model.run_for(duration_ms, CAPACITY / 2);
+                    assert_eq!(totals.refused_count, 0, "{shard_count} shards, cycle {cycle_index}");
+                }
+            }
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod batches;
 mod credits;
+mod demand;
 mod sessions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -100,6 +101,7 @@ pub(super) struct CallTable {
     resend_at: Option<Duration>,
     batches: LinkBatches,
     answers: VecDeque<Answer>,
+    shed_counts: BTreeMap<Share, u64>,
 }
 
 impl CallTable {
@@ -116,6 +118,11 @@ impl CallTable {
     /// Removes the requests that are due on one link.
     pub fn take_batch(&mut self, now: Duration) -> Option<(LinkId, Vec<LinkRequest>)> {
         self.batches.take_batch(now)
+    }
+
+    /// Returns the calls that were refused as excess since the last call of this function.
+    pub fn take_shed_counts(&mut self) -> BTreeMap<Share, u64> {
+        std::mem::take(&mut self.shed_counts)
     }
 
     pub fn pop_answer(&mut self) -> Option<Answer> {
@@ -391,6 +398,7 @@ impl CallTable {
         }
         for id in excess {
             if is_waiting(self, id) {
+                *self.shed_counts.entry(share.clone()).or_default() += 1;
                 let message = "the cluster gets more calls of this procedure than it can run";
                 self.answer_call(
                     id,
