@@ -103,6 +103,13 @@ export class Backoffs<Request> {
     return true;
   }
 
+  /** Lets one request of `procedure` pass its backoff. Returns false if that has another cause than overload. */
+  grantPermit(procedure: string): boolean {
+    const backoff = this.byProcedure.get(procedure);
+    if (backoff?.cause === "overload") backoff.replacementCount++;
+    return backoff === undefined || backoff.cause === "overload";
+  }
+
   holdRequest(procedure: string, request: Request): void {
     this.byProcedure.get(procedure)?.heldRequests.add(request);
   }

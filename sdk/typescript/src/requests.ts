@@ -12,6 +12,8 @@ import type { SavedState, Takeover } from "./stored-value.ts";
 const FRAME_OVERHEAD_BYTES = 256;
 /** One of the connection's requests is reserved for the resume. */
 const WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1;
+/** The most held mutations that a new one releases. A longer queue is a backlog, which each new call would resend. */
+const MAX_RELEASED_MUTATIONS = 4;
 
 export interface MutationBody {
   kind: "mutation";
@@ -143,7 +145,19 @@ export class Requests {
       throw createSystemError("overloaded", `the client's queue is full (${limits})`);
     }
     this.checkBackoff(submission);
+    if (submission.body.kind === "mutation" && submission.canRetry)
+      this.releaseHeldMutations(getProcedure(submission));
     return this.addRequest(submission, this.allocateId(), 0);
+  }
+
+  /** Lets the mutations that an overload holds go ahead of a new one of `procedure`, whose credit the gateway lends them. */
+  private releaseHeldMutations(procedure: string): void {
+    const heldCount = this.readyMutationCount;
+    if (heldCount === 0 || heldCount > MAX_RELEASED_MUTATIONS || this.backoffs.isRunning(procedure)) return;
+    for (const request of this.pending.values()) {
+      const isHeld = request.isReady && request.body.kind === "mutation";
+      if (isHeld && !this.backoffs.grantPermit(getProcedure(request))) return;
+    }
   }
 
   /** Refuses a new request that would have to wait for a backoff, and may not. */

@@ -75,6 +75,14 @@ impl Backoffs {
         has_permit
     }
 
+    /// Lets one request of `procedure` pass its backoff. Returns false if that is a backoff of another cause than overload.
+    pub(super) fn grant_permit(&mut self, procedure: &str) -> bool {
+        self.by_procedure.get_mut(procedure).is_none_or(|backoff| {
+            backoff.replacement_count += usize::from(backoff.cause == BackoffCause::Overload);
+            backoff.cause == BackoffCause::Overload
+        })
+    }
+
     pub(super) fn hold_request(&mut self, procedure: &str, id: RequestId) {
         self.by_procedure.get_mut(procedure).expect("the procedure has a backoff").held_ids.insert(id);
     }

@@ -21,6 +21,8 @@ const FRAME_OVERHEAD_BYTES: usize = 256;
 const STRING_OVERHEAD_BYTES: usize = 5;
 /// One of the connection's requests is reserved for the resume.
 const WINDOW_SIZE: usize = MAX_REQUESTS_PER_CONNECTION - 1;
+/// The most held mutations that a new one releases. A longer queue is a backlog, which each new call would resend.
+const MAX_RELEASED_MUTATIONS: usize = 4;
 
 pub(super) enum Body {
     Query { name: Arc<str>, args: Payload },
@@ -156,11 +158,24 @@ impl Requests {
         }
         if request.is_awaited_by_successor() {
             self.ordered_ids.insert(id);
+            self.release_held_mutations(request.body.get_procedure());
         }
         self.pending_bytes += frame_bytes;
         self.pending.insert(id, Box::new(request));
         self.mark_ready(id);
         Ok(id)
+    }
+
+    /// Lets the mutations that an overload holds go ahead of a new one of `procedure`, whose credit the gateway lends them.
+    fn release_held_mutations(&mut self, procedure: &str) {
+        if self.ready_mutations.len() > MAX_RELEASED_MUTATIONS || self.backoffs.is_running(procedure) {
+            return;
+        }
+        for id in &self.ready_mutations {
+            if !self.backoffs.grant_permit(self.pending[id].body.get_procedure()) {
+                break;
+            }
+        }
     }
 
     /// Refuses a new request that would have to wait for a backoff, and may not.

@@ -46,6 +46,20 @@ fn retry_hint_holds_the_calls_of_its_procedure_only() {
 }
 
 #[test]
+fn mutation_of_another_procedure_releases_a_few_that_an_overload_holds() {
+    for (held_count, retry_after_ms, is_released) in
+        [(1, 700, true), (4, 700, true), (5, 700, false), (1, 1_000, false)]
+    {
+        let mut harness = Harness::connect();
+        let mut ids: Vec<_> = (0..held_count).map(|_| harness.start_mutation()).collect();
+        harness.take_frames();
+        ids.iter().for_each(|id| harness.shed_request(*id, retry_after_ms));
+        ids.push(harness.core.mutate(harness.now, "accept".into(), Payload::EMPTY_OBJECT).unwrap());
+        assert_eq!(harness.take_call_ids(), if is_released { ids } else { Vec::new() });
+    }
+}
+
+#[test]
 fn mutations_wait_behind_a_refused_one_without_a_backoff_of_their_own() {
     let mut harness = Harness::connect();
     harness.start_mutation();

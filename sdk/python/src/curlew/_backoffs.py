@@ -100,6 +100,14 @@ class Backoffs:
             backoff.replacement_count -= 1
         return True
 
+    def grant_permit(self, procedure: str) -> bool:
+        """Lets one request of `procedure` pass its backoff. Returns False if that has another cause than overload."""
+        if backoff := self._by_procedure.get(procedure):
+            if backoff.cause != "overload":
+                return False
+            backoff.replacement_count += 1
+        return True
+
     def hold_request(self, procedure: str, request_id: int) -> None:
         self._by_procedure[procedure].held_ids[request_id] = None
 

@@ -17,6 +17,8 @@ from ._timing import Timer
 FRAME_OVERHEAD_BYTES = 256
 # One of the connection's requests is reserved for the resume.
 WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1
+# The most held mutations that a new one releases. A longer queue is a backlog, which each new call would resend.
+MAX_RELEASED_MUTATIONS = 4
 
 RequestKind = Literal["query", "mutate", "join"]
 
@@ -120,6 +122,8 @@ class Requests:
         needs_budget = kind != "join" and timeout_s < math.inf
         request = Request(self.allocate_id(), kind, fields, byte_count, future, can_retry, needs_budget)
         self._check_backoff(request)
+        if request.is_awaited_by_successor:
+            self._release_held_mutations(request.procedure)
 
         credited_s = self.transfer_s
 
@@ -234,6 +238,14 @@ class Requests:
             request.first_sent_ms = context.cluster_time_ms
         fields.update(session=context.session, epoch=context.epoch, firstSentMs=request.first_sent_ms)
         return {**fields, "previous": previous, "lowest": lowest}
+
+    def _release_held_mutations(self, procedure: str) -> None:
+        """Lets the mutations that an overload holds go ahead of a new one of `procedure`, on the credit of that one."""
+        if not 0 < self._ready_mutation_count <= MAX_RELEASED_MUTATIONS or self.backoffs.is_running(procedure):
+            return
+        for request in self._pending.values():
+            if request.is_ready and request.kind == "mutate" and not self.backoffs.grant_permit(request.procedure):
+                return
 
     def _check_backoff(self, request: Request) -> None:
         """Refuses a new request that would have to wait for a backoff, and may not."""

@@ -91,6 +91,19 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (driverName) => {
     expect(new Set(await Promise.all(results))).toEqual(new Set(["done"]));
   });
 
+  test("a mutation of another procedure releases a held one, once", async (context) => {
+    const { node, startCall, expectNoCall } = await startScenario(driverName, context);
+    startCall("mutate", "move");
+    node.shedCall(await node.receiveCall(), 4_900);
+    await expectNoCall();
+    startCall("mutate", "accept");
+    const calls = await node.receiveCalls(2);
+    expect(calls).toMatchObject([{ name: "move" }, { name: "accept", previous: 1 }]);
+    for (const call of calls) node.shedCall(call, 20);
+    await expectNoCall();
+    await expectNoCall();
+  });
+
   test("a call with retry: false follows earlier ones, and is never named or resent", async (context) => {
     const { node, startCall, expectNoCall } = await startScenario(driverName, context);
     startCall("mutate", "first");
