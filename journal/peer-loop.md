@@ -34,5 +34,5 @@ A throwaway C program appended to zeroed files on ext4, on a virtual disk with a
 | `O_DIRECT` and `O_DSYNC` write | 151 | 304 | 194 | 470 | 2.6 to 2.7 |
 | The marker's write, without a sync | 19 | 15 | 24 | 19 | 0 |
 
-Direct writes save 12% of a sync's CPU and 45 µs, and no sleep: the cost is the device's two requests. They would also leave the log out of the page cache,
-so a restart and every lagging follower would read it from the disk. The log keeps buffered writes.
+Direct writes save 12% of a sync's CPU and 45 µs, and no sleep: the cost is the device's two requests. By these figures I first kept buffered writes.
+The fleet gave another reason for direct ones ([write-ahead-log.md](write-ahead-log.md#the-log-stays-out-of-the-page-cache)).

@@ -23,6 +23,21 @@ A node must restart unaided after a crash at any byte of a write, and must never
 
 The other thread removes the stall but raises p99, presumably because more syncs share the device with the zeroing. The program wrote as fast as it could, so zeroing ran for much of the time. Smaller zeroing steps and recycling are the things to try if p99 matters here.
 
+## The log stays out of the page cache
+
+On the fleet's virtual machines, touching fresh memory ran at 0.28 GB/s, and freeing memory stalled the network for 60 to 100 ms ([fleet.md](fleet.md)).
+A buffered log does both: zeroing fills the cache at the log's rate, and a compaction frees hundreds of megabytes at once. At ten times the peak, zeroing
+took 0.3 to 0.4 cores in bursts.
+
+Zeros and frames are now written with `O_DIRECT`, and still followed by `fdatasync`, so durability rests on the same call. A frame's write repeats the
+start of its first 4 KiB block from memory, as the page cache did. The format is unchanged. Segments that are read are evicted again.
+[peer-loop.md](peer-loop.md#the-sync-itself) has the cost of one sync.
+
+The price is that a restart, and a follower behind the leader's memory, read the log from the disk. At 200 MB/s the largest log, 2.5 GiB, would take 13 s.
+Recycling segments would also halve the bytes that are written, and is still not built: compaction frees segments in bursts, so it needs a pool as large as the log.
+
+Adopting copied files rewrites a header that may share a block with the next frame, so adoption reopens the active segment.
+
 ## What failed
 
 I assumed that a log without frames needed no cleanup before being recreated. The repeated-crash test showed otherwise: recreation removes the marker first, and a crash then left an unused segment without a marker, which is the signature of damage. Recovery now removes the segments of such a log before it reports it as empty.

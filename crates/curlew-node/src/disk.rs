@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use curlew_storage::{Disk, DiskFile, FileIdentity};
+use parking_lot::Mutex;
 use rustix::io::Errno;
+
+use crate::direct_writer::DirectWriter;
 
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The delays before the further attempts of a read that the device has failed.
@@ -85,8 +88,9 @@ impl FileDisk {
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn DiskFile>> {
-        let file = options.read(true).write(self.is_writable).open(self.path.join(name))?;
-        Ok(Box::new(DataFile { file, name: name.to_owned() }))
+        let path = self.path.join(name);
+        let file = options.read(true).write(self.is_writable).open(&path)?;
+        Ok(Box::new(DataFile { file, path, tail_writer: Mutex::new(TailWriter::Unopened) }))
     }
 }
 
@@ -161,7 +165,39 @@ impl Disk for FileDisk {
 
 struct DataFile {
     file: File,
-    name: String,
+    path: PathBuf,
+    tail_writer: Mutex<TailWriter>,
+}
+
+enum TailWriter {
+    Unopened,
+    Direct(DirectWriter),
+    /// The file system refuses direct I/O.
+    Buffered,
+}
+
+impl DataFile {
+    /// Returns false if the file system is known to refuse direct I/O.
+    fn write_directly(&self, writer: &mut TailWriter, offset: u64, data: &[u8]) -> io::Result<bool> {
+        if matches!(writer, TailWriter::Unopened) {
+            *writer = TailWriter::Direct(DirectWriter::open(&self.path)?);
+        }
+        let TailWriter::Direct(writer) = writer else { return Ok(false) };
+        let read_at = |offset, buffer: &mut [u8]| self.read_at(offset, buffer);
+        self.wait_for_device(|| writer.write_tail(offset, data, read_at)).map(|()| true)
+    }
+
+    /// Runs `operation`, and logs it if it is slow.
+    fn wait_for_device(&self, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let started_at = Instant::now();
+        let result = operation();
+        let duration = started_at.elapsed();
+        if duration >= SLOW_SYNC {
+            let file = self.path.file_name().unwrap_or_default().display();
+            tracing::warn!(%file, duration_ms = duration.as_millis(), "a sync was slow");
+        }
+        result
+    }
 }
 
 impl DiskFile for DataFile {
@@ -173,14 +209,18 @@ impl DiskFile for DataFile {
         self.file.write_all_at(data, offset)
     }
 
-    fn sync(&self) -> io::Result<()> {
-        let started_at = Instant::now();
-        let result = self.file.sync_data();
-        let duration = started_at.elapsed();
-        if duration >= SLOW_SYNC {
-            tracing::warn!(file = self.name, duration_ms = duration.as_millis(), "a sync was slow");
+    fn write_tail(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let mut writer = self.tail_writer.lock();
+        match self.write_directly(&mut writer, offset, data) {
+            Ok(true) => return Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::InvalidInput => return Err(error),
+            Ok(false) | Err(_) => *writer = TailWriter::Buffered,
         }
-        result
+        self.write_at(offset, data)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.wait_for_device(|| self.file.sync_data())
     }
 
     fn get_size_bytes(&self) -> io::Result<u64> {

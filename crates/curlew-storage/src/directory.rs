@@ -20,6 +20,13 @@ impl Directory {
         Ok(File { name, handle: handle.map_err(|error| StorageError::from_io(name, error))? })
     }
 
+    /// Reads the whole of `file`, and leaves none of it in the cache.
+    pub fn read_once(&self, file: &File) -> Result<Vec<u8>> {
+        let bytes = file.read_all()?;
+        self.0.evict_from_cache(&file.name.to_string());
+        Ok(bytes)
+    }
+
     /// Runs `write` on a temporary file, syncs it and renames it to `name`, so a file under its final
     /// name is always complete. On failure the temporary file is removed. The caller syncs the directory.
     pub fn create_file(&self, name: FileName, write: impl FnOnce(&File) -> Result<()>) -> Result<File> {
@@ -79,6 +86,10 @@ impl File {
 
     pub fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
         self.attach_name(self.handle.write_at(offset, data))
+    }
+
+    pub fn write_tail(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.attach_name(self.handle.write_tail(offset, data))
     }
 
     pub fn sync(&self) -> Result<()> {

@@ -41,6 +41,14 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `data` at `offset`. After an error, a prefix of `data` may have been written.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Like [`DiskFile::write_at`], for data that is seldom read again, and after which the file has only zeros.
+    /// It may bypass the cache, and may extend the file with a few more zeros.
+    ///
+    /// It may also write the bytes before `offset` again, as this handle's previous call left them. So after any
+    /// other write to the file, or a rename, the file must be opened anew.
+    fn write_tail(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_at(offset, data)
+    }
     /// Makes the file's contents and size durable.
     fn sync(&self) -> io::Result<()>;
     /// Returns the file's size.

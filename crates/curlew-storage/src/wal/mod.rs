@@ -214,7 +214,7 @@ impl Wal {
         let sync_count = self.tail.sync_count + 1;
         active.header.seal_frame(active.next_offset, sync_count, &mut self.frame);
         active.has_partial_frame = true;
-        active.file.write_at(active.next_offset as u64, &self.frame)?;
+        active.file.write_tail(active.next_offset as u64, &self.frame)?;
         active.file.sync()?;
 
         // The commit point: the frame is durable.
@@ -285,6 +285,10 @@ impl Wal {
 
     /// Declares copied files to be this node's own, so that the log opens as intact from now on.
     pub fn adopt_files(&mut self) -> Result<()> {
+        // Adoption writes the segments' headers through other handles, which `write_tail` would not see.
+        if let Some(active) = &mut self.active {
+            active.file = self.shared.directory.open_file(active.file.name)?;
+        }
         self.shared.adopt_files()
     }
 }

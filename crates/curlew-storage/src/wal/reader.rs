@@ -32,7 +32,7 @@ impl WalRead {
         let mut entries: Vec<LogEntry> = Vec::new();
         for number in self.segments.clone() {
             let file = self.directory.open_file(FileName::Segment(number))?;
-            let bytes = file.read_all()?;
+            let bytes = self.directory.read_once(&file)?;
             let header = SegmentHeader::decode(file.name, &bytes)?;
             let frames = header.scan_frames(&bytes);
             for batch in frames.filter_map(|frame| frame.decode()).flat_map(|(_, batches)| batches) {

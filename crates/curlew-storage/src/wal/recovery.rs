@@ -101,7 +101,7 @@ struct OpenSegment {
 impl Replay {
     fn replay_segment(&mut self, directory: &Directory, anchor: &Anchor, number: u64) -> Result<()> {
         let file = directory.open_file(FileName::Segment(number))?;
-        let bytes = file.read_all()?;
+        let bytes = directory.read_once(&file)?;
         let header = SegmentHeader::decode(file.name, &bytes)?;
         if (header.log_id, header.number) != (anchor.log_id, number) {
             return Err(StorageError::damaged(file.name, "the header is that of another segment"));

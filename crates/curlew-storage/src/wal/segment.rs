@@ -17,7 +17,7 @@ pub(super) const FIRST_FRAME_OFFSET: usize = 80;
 const FRAME_HEADER_BYTES: usize = 32;
 const FRAME_ALIGNMENT_BYTES: usize = 8;
 
-static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
+static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
 /// Zeroing syncs after this many bytes, so that a sync of the log never queues behind more.
 const ZEROING_SYNC_INTERVAL_BYTES: u64 = 1 << 20;
 
@@ -63,7 +63,7 @@ impl SegmentHeader {
                 if offset > 0 && offset % ZEROING_SYNC_INTERVAL_BYTES == 0 {
                     file.sync()?;
                 }
-                file.write_at(offset, &ZEROS[..ZEROS.len().min((self.size_bytes - offset) as usize)])?;
+                file.write_tail(offset, &ZEROS[..ZEROS.len().min((self.size_bytes - offset) as usize)])?;
             }
             file.write_at(0, &self.encode())?;
             write_identity(file)
