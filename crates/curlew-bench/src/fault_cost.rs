@@ -7,7 +7,7 @@ use crate::BenchError;
 use crate::measure::{DeliveryMetrics, LATE_THRESHOLD_US, LateCount, Measurer, SLOT_US};
 
 /// A fault is charged with the late deliveries of this much time after it.
-const FAULT_WINDOW_US: u64 = 10_000_000;
+pub(crate) const FAULT_WINDOW_US: u64 = 10_000_000;
 /// How long before a new term is seen the old leader can have failed.
 const MAX_DETECTION_DELAY_US: u64 = 3_000_000;
 

@@ -255,6 +255,10 @@ pub struct Listener {
     pub gaps: Vec<GapNotice>,
     /// Its outages, in order.
     pub outages: Vec<Outage>,
+    /// How many of those were moves, in which the next connection was open before the last one closed.
+    pub move_count: u32,
+    /// The node or gateway that it used at the end.
+    pub last_node: NodeIndex,
 }
 
 impl Listener {

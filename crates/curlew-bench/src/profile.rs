@@ -64,7 +64,7 @@ pub enum Profile {
     Overload,
     /// The peak load, beside slow mutations, endless ones, 1 MB writes and 7 MB records in turn.
     Interference,
-    /// The peak load while each node in turn gets SIGTERM and is restarted.
+    /// The peak load while each node and then each gateway gets SIGTERM and is restarted.
     RollingRestart,
     /// The peak load while one follower is paused past log retention, and then one is wiped.
     CatchUp,
@@ -146,8 +146,7 @@ impl Profile {
             Self::Interference => (LoadShape::Interference, 150),
             Self::Locations => (LoadShape::Locations, 60),
             Self::Overload => (LoadShape::Overload(Overload::default()), 90),
-            Self::RollingRestart => (LoadShape::Steady, 300),
-            Self::CatchUp | Self::HotRoom => (LoadShape::Steady, 600),
+            Self::RollingRestart | Self::CatchUp | Self::HotRoom => (LoadShape::Steady, 600),
             Self::TimerBurst => (LoadShape::TimerBurst, 60),
         };
         let listener_count = (HOT_LISTENER_COUNT * scale).round() as u32;
@@ -389,13 +388,13 @@ async fn time_restart(cluster: &mut LocalCluster, timeline: &Timeline) -> Result
 }
 
 /// Restarts the leader first, so that later restarts may meet its successor, and the standalone gateways last.
-/// Each restart must fall within the load.
+/// The restarts take the first half of the load, and the gateways even out their connections in the second.
 async fn restart_servers_in_turn(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
     let (first_index, _) = timeline.access.wait_for_leader().await?;
     let node_count = cluster.nodes().len();
     let turn_count = node_count + cluster.gateways().len();
     for turn in 0..turn_count {
-        timeline.sleep_until_fraction((turn as f64 + 0.1) / turn_count as f64).await;
+        timeline.sleep_until_fraction((turn as f64 + 0.1) / turn_count as f64 / 2.0).await;
         require_option(
             timeline.is_load_running(),
             format!("the load ended after {turn} of {turn_count} restarts: raise --duration-s"),

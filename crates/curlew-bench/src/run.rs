@@ -164,6 +164,7 @@ struct Run<'a> {
     hot_room: Option<Broadcast>,
     interference: Option<Interference>,
     rss_bytes_per_connection: Option<u64>,
+    endpoint_count: usize,
 }
 
 impl<'a> Run<'a> {
@@ -246,6 +247,7 @@ impl<'a> Run<'a> {
             hot_room,
             interference,
             rss_bytes_per_connection,
+            endpoint_count: client_urls.len(),
         })
     }
 
@@ -301,6 +303,7 @@ impl<'a> Run<'a> {
         }
         Ok(Observations {
             rss_bytes_per_connection: self.rss_bytes_per_connection,
+            endpoint_count: self.endpoint_count,
             ..timeline.observations.into_inner()
         })
     }

@@ -10,7 +10,8 @@ use serde_json::{Map, Value};
 use crate::broadcast::{BroadcastResults, ListenerResults};
 use crate::capacity::{CapacityAttempt, meets_capacity_rule};
 use crate::check::{Verdict, Violations};
-use crate::fault_cost::{compute_fault_costs, detect_leader_failures};
+use crate::fault_cost::{FAULT_WINDOW_US, compute_fault_costs, detect_leader_failures};
+use crate::history::Listener;
 use crate::interference::InterferenceSummary;
 use crate::latency::Latencies;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
@@ -106,6 +107,7 @@ pub struct Summary {
     pub late_share_surviving: Option<f64>,
     pub late_seconds: Vec<f64>,
     pub remaining_late_share: Option<f64>,
+    pub fault_period_late_share: Option<f64>,
     pub capacity_passed: Option<bool>,
     pub capacity_multiple: Option<f64>,
     pub attempts: Vec<CapacityAttempt>,
@@ -134,6 +136,9 @@ pub struct Summary {
     pub before_action_late_share: Option<f64>,
     pub during_action_late_share: Option<f64>,
     pub mass_resume_ms: Option<f64>,
+    pub move_count: u64,
+    pub final_connection_counts: Vec<u32>,
+    pub final_imbalance: f64,
     pub election_count: usize,
     pub gap_count: usize,
     pub server_cores: Option<f64>,
@@ -350,6 +355,11 @@ impl Summary {
             violations: verdict.violations.clone(),
             ..Self::default()
         };
+        summary.add_balance(&results.history.listeners, observations.endpoint_count);
+        if let [first_us, .., last_us] = crashes_us[..] {
+            let period_us = first_us.max(interval_us.start)..(last_us + FAULT_WINDOW_US).min(interval_us.end);
+            summary.fault_period_late_share = measurer.measure_deliveries(&period_us).all.compute_share();
+        }
         if let Some(action_us) = &observations.action_us {
             summary.add_action(&measurer, action_us, &plan.measured_us);
         }
@@ -361,6 +371,19 @@ impl Summary {
             ]));
         }
         summary
+    }
+
+    /// Counts the clients' moves, and the clients that each of `endpoint_count` URLs had at the end.
+    fn add_balance(&mut self, listeners: &[Listener], endpoint_count: usize) {
+        self.final_connection_counts = vec![0; endpoint_count];
+        for listener in listeners {
+            self.move_count += u64::from(listener.move_count);
+            self.final_connection_counts[usize::from(listener.last_node)] += 1;
+        }
+        let mean = listeners.len().max(1) as f64 / endpoint_count as f64;
+        let deviations =
+            self.final_connection_counts.iter().map(|&count| (f64::from(count) / mean - 1.0).abs());
+        self.final_imbalance = (deviations.fold(0.0, f64::max) * 1e3).round() / 1e3;
     }
 
     /// Compares the calls that were scheduled during the action with those before it.

@@ -21,6 +21,8 @@ use crate::usage::{ProcessUsage, SAMPLE_INTERVAL, read_tcp_memory_bytes};
 #[derive(Default)]
 pub(crate) struct Observations {
     pub crashes_us: Vec<u64>,
+    /// The number of URLs that the clients know.
+    pub endpoint_count: usize,
     pub catch_ups_us: Vec<Range<u64>>,
     pub isolations: Vec<Isolation>,
     /// Whether faults come from outside at unknown times, so that the elections must reveal them.

@@ -294,6 +294,7 @@ impl ClientTask {
                 let _ = sender.send(result.map(|joined| self.open_subscription(id, client, joined, rooms)));
             }
             Notification::Item { id, item } => self.deliver_item(id, item),
+            Notification::Moved { .. } => {}
             Notification::State(state) => drop(self.state.send_replace(state)),
         }
     }

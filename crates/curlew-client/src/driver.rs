@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use curlew_protocol::frame::ClientFrame;
+use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, Sleep};
@@ -49,6 +49,24 @@ enum Transport {
     Open(Socket),
 }
 
+impl Transport {
+    fn connect(endpoints: &Endpoints, endpoint_index: usize) -> Self {
+        Self::Connecting(Socket::connect(endpoints.clone(), endpoint_index).boxed())
+    }
+
+    /// Returns the next frame, or `None` when the socket has opened.
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<ServerFrame>, SocketError>> {
+        match self {
+            Self::Absent => Poll::Pending,
+            Self::Connecting(future) => future.poll_unpin(context).map_ok(|socket| {
+                *self = Self::Open(socket);
+                None
+            }),
+            Self::Open(socket) => socket.poll_frame(context).map_ok(Some),
+        }
+    }
+}
+
 /// A core with its socket and timer. It makes progress only while it is polled.
 pub struct Driver {
     core: ClientCore,
@@ -56,6 +74,7 @@ pub struct Driver {
     token_source: TokenSource,
     token_future: Option<TokenFuture>,
     transport: Transport,
+    standby: Option<Box<Transport>>,
     origin: Instant,
     timer: Pin<Box<Sleep>>,
 }
@@ -77,6 +96,7 @@ impl Driver {
             token_source,
             token_future: None,
             transport: Transport::Absent,
+            standby: None,
             origin,
             timer,
         }
@@ -125,7 +145,12 @@ impl Driver {
             }
             // The socket comes first, so that a process that was stalled does not blame the node.
             // The timer is polled regardless, so that a flood of events cannot starve it.
-            let has_received = self.poll_transport(context);
+            // So is the standby, once the commands that concern it have run.
+            let mut has_received = self.poll_transport(context);
+            if self.standby.is_some() {
+                self.run_commands(&mut observe_attempt);
+                has_received |= self.poll_standby(context);
+            }
             if !self.poll_timer(context) && !has_received {
                 return Poll::Pending;
             }
@@ -136,9 +161,7 @@ impl Driver {
         while let Some(command) = self.core.poll_command() {
             match (command, &mut self.transport) {
                 (Command::Connect { endpoint_index }, transport) => {
-                    *transport = Transport::Connecting(
-                        Socket::connect(self.endpoints.clone(), endpoint_index).boxed(),
-                    );
+                    *transport = Transport::connect(&self.endpoints, endpoint_index);
                 }
                 (Command::Send(frame), Transport::Open(socket)) => {
                     if let ClientFrame::Query { id, .. } | ClientFrame::Mutate { id, .. } = frame {
@@ -150,6 +173,20 @@ impl Driver {
                 }
                 (Command::Send(_), _) => {}
                 (Command::Close, transport) => *transport = Transport::Absent,
+                (Command::ConnectStandby { endpoint_index }, _) => {
+                    self.standby = Some(Box::new(Transport::connect(&self.endpoints, endpoint_index)));
+                }
+                (Command::SendStandby(frame), _) => {
+                    if let Some(Transport::Open(socket)) = self.standby.as_deref_mut()
+                        && socket.queue_frame(&frame).is_err()
+                    {
+                        self.core.handle_standby_disconnected(self.now());
+                    }
+                }
+                (Command::CloseStandby, _) => self.standby = None,
+                (Command::PromoteStandby, transport) => {
+                    *transport = *self.standby.take().expect("the core promotes only an open standby");
+                }
                 (Command::FetchToken, _) => {
                     if let TokenSource::Provider(fetch_token) = &self.token_source {
                         self.token_future = Some(fetch_token());
@@ -171,20 +208,28 @@ impl Driver {
     }
 
     fn poll_transport(&mut self, context: &mut Context<'_>) -> bool {
-        let poll = match &mut self.transport {
-            Transport::Absent => Poll::Pending,
-            Transport::Connecting(future) => future.poll_unpin(context).map_ok(|socket| {
-                self.transport = Transport::Open(socket);
-                self.core.handle_connected();
-            }),
-            Transport::Open(socket) => {
-                socket.poll_frame(context).map_ok(|frame| self.core.handle_frame(self.now(), frame))
-            }
-        };
-        if let Poll::Ready(Err(error)) = &poll {
-            self.report_failure(error);
+        let Poll::Ready(input) = self.transport.poll_input(context) else { return false };
+        match input {
+            Ok(None) => self.core.handle_connected(),
+            Ok(Some(frame)) => self.core.handle_frame(self.now(), frame),
+            Err(error) => self.report_failure(&error),
         }
-        poll.is_ready()
+        true
+    }
+
+    fn poll_standby(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(standby) = self.standby.as_deref_mut() else { return false };
+        let is_writable = match standby {
+            Transport::Open(socket) => !matches!(socket.poll_write(context), Poll::Ready(Err(_))),
+            Transport::Absent | Transport::Connecting(_) => true,
+        };
+        match is_writable.then(|| standby.poll_input(context)) {
+            Some(Poll::Pending) => return false,
+            Some(Poll::Ready(Ok(None))) => self.core.handle_standby_connected(),
+            Some(Poll::Ready(Ok(Some(frame)))) => self.core.handle_standby_frame(self.now(), frame),
+            Some(Poll::Ready(Err(_))) | None => self.core.handle_standby_disconnected(self.now()),
+        }
+        true
     }
 
     /// Leaves the timer alone if the core's timeout moved only a little later: most frames postpone it,

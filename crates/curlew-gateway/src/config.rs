@@ -47,8 +47,10 @@ pub struct GatewayConfig {
     pub request_read_timeout: Duration,
     /// How long a connection's socket may accept no bytes before it is disconnected.
     pub stall_timeout: Duration,
-    /// The period over which a draining gateway spreads its disconnections.
-    pub drain_spread: Duration,
+    /// The longest period over which a draining gateway sends its connections away.
+    pub max_drain_spread: Duration,
+    /// The connections that another gateway must have fewer, before this one sheds any.
+    pub min_connection_surplus: u64,
     /// The socket writes per second past which hot rooms' deliveries are delayed and batched.
     pub paced_writes_per_s: u64,
     /// The longest that pacing delays a delivery.
@@ -64,6 +66,8 @@ pub struct GatewayConfig {
     pub queue_bytes: usize,
     /// Each caller's calls and joins per second. The shards share it.
     pub rate_limits: crate::RateLimits,
+    /// Counts the connections of all shards, so no other gateway may use it.
+    pub connections: Arc<crate::core::ConnectionCounter>,
     /// What `/metrics` serves. The gateway adds its own metrics, so no other gateway may use them.
     pub metrics: crate::Metrics,
 }
@@ -85,7 +89,8 @@ impl GatewayConfig {
             hello_timeout: Duration::from_secs(10),
             request_read_timeout: Duration::from_secs(30),
             stall_timeout: Duration::from_secs(30),
-            drain_spread: Duration::from_secs(1),
+            max_drain_spread: Duration::from_secs(10),
+            min_connection_surplus: 32,
             paced_writes_per_s: 10_000,
             max_pacing_delay: Duration::from_millis(90),
             allows_io_uring: true,
@@ -93,6 +98,7 @@ impl GatewayConfig {
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,
             rate_limits: crate::RateLimits::default(),
+            connections: Arc::default(),
             metrics: crate::Metrics::default(),
         }
     }

@@ -81,6 +81,7 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
             })
         }
         LinkRequest::RelayToLeader
+        | LinkRequest::ReportLoad(_)
         | LinkRequest::StartStream { .. }
         | LinkRequest::Acknowledge { .. }
         | LinkRequest::Access(AccessRequest::Release(_)) => Ok(()),

@@ -36,6 +36,9 @@ pub struct Features {
     /// A large frame comes as `parts`, and one that the client is sending is answered by `progress`.
     #[serde(skip_serializing_if = "Not::not")]
     pub progress: bool,
+    /// The gateway may send `move`.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub moves: bool,
 }
 
 /// A frame from a client. Queries, mutations, joins and resumes take their `id` from one counter.
@@ -52,6 +55,9 @@ pub enum ClientFrame {
         /// The additions that the client understands.
         #[serde(skip_serializing_if = "Option::is_none")]
         features: Option<Features>,
+        /// From a `move`: a gateway with more connections refuses this one.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        max_connections: Option<u64>,
     },
     /// Replaces the token with one for the same subject, and checks each room's access again.
     Authenticate {
@@ -124,6 +130,8 @@ pub enum ClientFrame {
     },
     /// Proves that the client is alive. Answered by `heartbeat`.
     Ping {},
+    /// Answers a `move` that the client could not follow.
+    Stay {},
 }
 
 /// The query that a join carries.
@@ -240,6 +248,17 @@ pub enum ServerFrame {
     },
     /// More bytes of an incomplete message have arrived. See [`Features::progress`].
     Progress {},
+    /// Advises the client to open another connection, and then to close this one. See [`Features::moves`].
+    Move {
+        /// `shutting_down`, `no_majority` or `unbalanced`.
+        reason: String,
+        /// Whether the answers to the connection's requests are not worth waiting for.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        urgent: bool,
+        /// What to pass in the other connection's `hello`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        max_connections: Option<u64>,
+    },
     /// The gateway cannot serve now, and closes the connection. Resume on another node.
     Unavailable {
         /// Why, such as `no_majority` or `shutting_down`.

@@ -19,6 +19,9 @@ use crate::admin::{AdminRequest, IMPORT_PROCEDURE};
 /// How often a node sends [`LinkResponse::Status`].
 pub const STATUS_INTERVAL_MS: u64 = 100;
 
+/// How often a gateway's shard sends [`LinkRequest::ReportLoad`].
+pub const LOAD_REPORT_INTERVAL_MS: u64 = 1_000;
+
 /// The bytes of event data that a node sends ahead of [`LinkRequest::Acknowledge`]. Past it the
 /// stream pauses, and later continues from the history.
 pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
@@ -107,6 +110,8 @@ pub enum LinkRequest {
     },
     /// Checks listeners' access again. Allowed only after `StreamStarted`.
     Access(AccessRequest),
+    /// Reports the gateway's load to the leader. Answered by `Loads`.
+    ReportLoad(GatewayLoad),
     /// Makes a follower pass every later message of the link to and from the node that it now follows. It must
     /// be the link's first request, and the next must wait for a `Status` of that leader.
     RelayToLeader,
@@ -260,6 +265,8 @@ pub enum LinkResponse {
     /// Part of the event stream: it precedes every event after the record of any of these revocations.
     /// A stream repeats those of the record at which it starts.
     Revoked(Vec<Revocation>),
+    /// Answers `ReportLoad`.
+    Loads(LoadSummary),
     /// Answers `CheckRevocation`.
     RevocationChecked {
         /// The request's id.
@@ -297,6 +304,28 @@ pub struct LinkStatus {
     pub batch_interval_us: u32,
     /// The body of `GET /v1/status`.
     pub node: NodeStatus,
+}
+
+/// The load of one gateway process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayLoad {
+    /// A random number that the process's shards share.
+    pub gateway_id: u64,
+    /// Whether it runs inside a node. Gateways are compared only with those of their kind.
+    pub is_embedded: bool,
+    /// The connections of all its shards.
+    pub connection_count: u64,
+}
+
+/// The recent loads of the gateways of one kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadSummary {
+    /// How many have reported.
+    pub gateway_count: u64,
+    /// The connections of the emptiest.
+    pub min_connection_count: Option<u64>,
+    /// Changes when one of them starts or stops reporting.
+    pub membership_hash: u64,
 }
 
 /// Why a node does not serve.

@@ -54,6 +54,8 @@ pub(crate) struct Config {
     pub speculation: Option<SpeculationConfig>,
     pub heartbeat_interval: Duration,
     pub stall_timeout: Duration,
+    /// At 0, the few simulated clients move about once a second.
+    pub min_connection_surplus: u64,
     pub room_buffer_bytes: usize,
     pub history_bytes_per_s: u64,
     pub max_requests_per_s: u32,
@@ -126,6 +128,7 @@ impl Config {
             has_faults_during_init: random.random_bool(0.1),
             max_fault_gap_ms: random.draw_scaled(300, 1500),
             load_duration: random.draw_millis(2000, 7000),
+            min_connection_surplus: random.draw_item(&[0, 32]),
         };
         match random.random_range(0..8) {
             0 => {

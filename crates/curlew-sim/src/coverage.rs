@@ -93,6 +93,7 @@ define_kinds! {
         ExcessCallRefused,
         HistoryRead,
         Resume,
+        ClientMoved,
         AccessWithdrawn,
         HistoryGap,
         EpochGap,

@@ -32,6 +32,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "resume-from-newest-cursor-after-move",
+        edits: &[(
+            "curlew-client/src/sans_io/standby.rs",
+            "self.reset_connection();",
+            "self.reset_connection(); self.stream_cursor = self.newest_cursor.or(self.stream_cursor);",
+        )],
+    },
+    Bug {
         name: "keep-overlay",
         edits: &[(
             "curlew-replica/src/executor/mod.rs",

@@ -6,6 +6,7 @@
 import asyncio
 import base64
 import json
+import math
 import struct
 import sys
 from collections import deque
@@ -81,7 +82,10 @@ class Driver:
         self.subscriptions: dict[int, Subscription[Any, Any]] = {}
         token = config.get("token", self.fetch_token)
         timeout_s = config["timeoutMs"] / 1000
-        self.client = Client(config["urls"], token=token, subject=config.get("subject"), timeout_s=timeout_s)
+        heartbeat_s = config.get("heartbeatMs", math.inf) / 1000
+        self.client = Client(
+            config["urls"], token=token, subject=config.get("subject"), timeout_s=timeout_s, heartbeat_s=heartbeat_s
+        )
         self.has_tagged_values = config.get("hasTaggedValues", False)
         self.client.on_state_change(print_state)
 

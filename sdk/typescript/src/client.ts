@@ -42,6 +42,11 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** With `false`, a request that a node refuses as `overloaded` fails at once, and starts no backoff. */
   retriesOverloaded?: boolean;
+  /**
+   * The silence after which the client pings its node, so that it leaves a frozen one about 300 ms later. The
+   * default is 500 in a visible page that listens to a room, and otherwise `Infinity`.
+   */
+  heartbeatMs?: number;
   /** The number of pending requests past which new ones fail with `overloaded`. The default is 16,384. */
   maxPendingRequests?: number;
   /** The same for their total size. The default is 64 MiB. */
@@ -117,11 +122,12 @@ export class CurlewClient {
 
   /** Starts connecting. Requests may be made at once. */
   constructor(private readonly options: ClientOptions) {
-    const { urls, token, codec = jsonCodec, WebSocket = host.WebSocket } = options;
+    const { urls, token, heartbeatMs, codec = jsonCodec, WebSocket = host.WebSocket } = options;
     if (!Array.isArray(urls) || urls.length === 0)
       throw new TypeError("urls must be an array of at least one URL");
     if (WebSocket === undefined)
       throw new TypeError("there is no global WebSocket: pass the WebSocket option");
+    checkPositive("heartbeatMs", heartbeatMs ?? Infinity);
     this.codec = codec;
     this.timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? 30_000);
     const limits = {
@@ -132,13 +138,16 @@ export class CurlewClient {
     this.requests = new Requests(limits, () => this.flushRequests(), scheduleSave);
     const savedState = options.persistence?.store.claimState();
     this.transport = new Transport(
-      { urls: [...urls], token, codec, WebSocket },
+      { urls: [...urls], token, heartbeatMs, codec, WebSocket },
       {
         acceptSubject: (subject) => this.acceptSubject(subject),
         onWelcome: (welcome) => this.handleWelcome(welcome),
         onFrame: (frame, messageLength) => this.handleFrame(frame, messageLength),
         onTransfer: (elapsedMs) => this.requests.extendTimeouts(elapsedMs),
         onLost: (reason) => this.handleLoss(reason),
+        onMoved: () => this.resetConnection(),
+        onStayed: () => this.flushRequests(),
+        isListening: () => !this.rooms.isEmpty,
         onRefused: (error) => this.closeWith(error),
         isAnswerOwed: () =>
           this.requests.unansweredCount > 0 || this.rooms.hasPins || this.probeCallbacks.length > 0,
@@ -323,7 +332,7 @@ export class CurlewClient {
   }
 
   private flushRequests(): void {
-    if (!this.transport.isOpen) return;
+    if (!this.transport.acceptsRequests) return;
     const frames = this.requests.takeFrames({
       session: this.session,
       epoch: this.epoch,
@@ -401,13 +410,17 @@ export class CurlewClient {
   }
 
   private handleLoss(reason: string): void {
+    this.resetConnection();
+    this.setState({ status: "reconnecting", reason });
+  }
+
+  private resetConnection(): void {
     this.probeCallbacks.length = 0;
     this.resume = undefined;
     this.resumeTimer.cancel();
     this.requests.resetConnection();
     this.rooms.resetConnection();
     this.records.resetConnection();
-    this.setState({ status: "reconnecting", reason });
   }
 
   private handleFrame(
@@ -429,7 +442,7 @@ export class CurlewClient {
       this.evictRooms([left.room], new CurlewError(left.error));
     } else if (heartbeat && this.resume === undefined) {
       const position = getPosition(heartbeat);
-      if (position && this.records.finishRecord()) this.advanceStream(position);
+      if (position && this.records.finishRecord()) this.advanceStream(position, true);
     }
   }
 
@@ -550,8 +563,8 @@ export class CurlewClient {
     }
   }
 
-  private advanceStream(position: Position): void {
-    if (position.cursor !== this.streamCursor) this.persistence?.scheduleSave();
+  private advanceStream(position: Position, isHeartbeat = false): void {
+    if (position.cursor !== this.streamCursor) this.persistence?.scheduleCursorSave(isHeartbeat);
     this.streamCursor = position.cursor;
     this.observePosition(position);
   }

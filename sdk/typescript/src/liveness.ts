@@ -1,6 +1,6 @@
 // Decides when an open connection needs a ping, and when it counts as dead.
 
-import { getMonotonicMs, Timer } from "./platform.ts";
+import { getMonotonicMs, host, Timer } from "./platform.ts";
 
 /** How long a node may send nothing while it owes an answer, before it is pinged. */
 const PROBE_DELAY_MS = 2_000;
@@ -11,51 +11,66 @@ const MIN_PROBE_DELAY_MS = 150;
 const MIN_PROBE_TIMEOUT_MS = 300;
 /** A longer pause in a large message counts towards the timeouts of requests. */
 const MAX_TRANSFER_PAUSE_MS = 2_000;
+/** The silence after which a visible page that listens to a room pings its node. */
+const PAGE_HEARTBEAT_MS = 500;
 const SILENCE_REASON = "the node sent nothing for two heartbeat intervals";
 
 interface LivenessListener {
   isAnswerOwed(): boolean;
+  isListening(): boolean;
   sendPing(): void;
+  /** A ping is overdue, so the client should try to move. */
+  onSuspect(): void;
   onDead(reason: string, isProbeFailure: boolean): void;
+}
+
+export interface LivenessOptions {
+  /** The interval that `welcome` names. */
+  heartbeatMs: number;
+  /** The client's option `heartbeatMs`. */
+  idleProbeDelayMs: number | undefined;
+  /**
+   * Each one doubles the ping's timeout: on a slow link the ping queues behind a large request, which a
+   * fixed timeout would never let through.
+   */
+  failedProbeCount: number;
+  /** It measures both the link and the node's load, and scales the probe. */
+  handshakeMs: number;
+  /** Without another URL to leave for, only a client with a short heartbeat scales its probe. */
+  hasOtherUrl: boolean;
 }
 
 export class Liveness {
   private lastSentMs = getMonotonicMs();
   private lastReceivedMs = this.lastSentMs;
   private lastReceivedWallMs = Date.now();
-  /** When the probe's ping is due, or once it is sent, when it times out. */
+  /** When the probe enters its next stage. */
   private probeAtMs = Infinity;
-  private isProbeSent = false;
+  private probeStage: "unsent" | "sent" | "overdue" = "unsent";
   /** Whether the last message showed that a large one is in transit. */
   private isTransferring = false;
   private readonly timer = new Timer();
   private timerAtMs = Infinity;
-  private readonly probeDelayMs: number;
-  private readonly probeTimeoutMs: number;
+  private readonly heartbeatMs: number;
+  /** The time that a ping or a handshake may take while no request is ahead of it. */
+  private readonly roundTripTimeoutMs: number;
 
-  /**
-   * Each of `failedProbeCount` doubles the ping's timeout: on a slow link the ping queues behind a
-   * large request, which a fixed timeout would never let through.
-   *
-   * `handshakeMs` measures both the link and the node's load, and scales the probe. It is infinite if
-   * there is no other URL to leave for.
-   */
   constructor(
-    private readonly heartbeatMs: number,
-    failedProbeCount: number,
-    handshakeMs: number,
+    private readonly options: LivenessOptions,
     private readonly listener: LivenessListener,
   ) {
-    const scaleMs = failedProbeCount === 0 ? handshakeMs : Infinity;
-    this.probeDelayMs = Math.min(Math.max(2 * scaleMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS);
-    const maxTimeoutMs = PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5);
-    this.probeTimeoutMs = Math.min(Math.max(4 * scaleMs, MIN_PROBE_TIMEOUT_MS), maxTimeoutMs);
+    this.heartbeatMs = options.heartbeatMs;
+    this.roundTripTimeoutMs = Math.min(
+      Math.max(4 * options.handshakeMs, MIN_PROBE_TIMEOUT_MS),
+      PROBE_TIMEOUT_MS,
+    );
+    host.document?.addEventListener?.("visibilitychange", this.armTimer);
     this.armTimer();
   }
 
   recordRequest(): void {
     this.lastSentMs = getMonotonicMs();
-    if (this.probeAtMs === Infinity) this.probeAtMs = this.lastSentMs + this.probeDelayMs;
+    if (this.probeAtMs === Infinity) this.probeAtMs = this.lastSentMs + this.getProbeTimes().delayMs;
     this.armTimer();
   }
 
@@ -73,8 +88,10 @@ export class Liveness {
     this.isTransferring = false;
     this.lastReceivedMs = getMonotonicMs();
     this.lastReceivedWallMs = Date.now();
-    this.isProbeSent = false;
-    this.probeAtMs = this.listener.isAnswerOwed() ? this.lastReceivedMs + this.probeDelayMs : Infinity;
+    this.probeStage = "unsent";
+    this.probeAtMs = this.listener.isAnswerOwed()
+      ? this.lastReceivedMs + this.getProbeTimes().delayMs
+      : Infinity;
     // A background tab's timers may fire once a minute, but its messages still arrive.
     if (this.lastReceivedMs - this.lastSentMs >= this.heartbeatMs / 2) this.sendPing();
     this.armTimer();
@@ -91,6 +108,26 @@ export class Liveness {
 
   stopTimer(): void {
     this.timer.cancel();
+    host.document?.removeEventListener?.("visibilitychange", this.armTimer);
+  }
+
+  private getIdleProbeDelayMs(): number {
+    const isVisibleListener = this.listener.isListening() && host.document?.visibilityState === "visible";
+    return this.options.idleProbeDelayMs ?? (isVisibleListener ? PAGE_HEARTBEAT_MS : Infinity);
+  }
+
+  /** Returns the delay and the timeout of the ping that follows an unanswered request. */
+  private getProbeTimes(): { delayMs: number; timeoutMs: number } {
+    const { failedProbeCount, handshakeMs, hasOtherUrl } = this.options;
+    if (failedProbeCount > 0 || !(hasOtherUrl || this.getIdleProbeDelayMs() < Infinity))
+      return { delayMs: PROBE_DELAY_MS, timeoutMs: PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5) };
+    const delayMs = Math.min(Math.max(2 * handshakeMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS);
+    return { delayMs, timeoutMs: this.roundTripTimeoutMs };
+  }
+
+  private getProbeTimeMs(): number {
+    if (this.probeAtMs < Infinity) return this.probeAtMs;
+    return this.lastReceivedMs + this.getIdleProbeDelayMs() + (this.isTransferring ? PROBE_DELAY_MS : 0);
   }
 
   private sendPing(): void {
@@ -99,29 +136,31 @@ export class Liveness {
   }
 
   /** Moves the timer only to an earlier time: most frames postpone it, and an early check is harmless. */
-  private armTimer(): void {
+  private readonly armTimer = (): void => {
     const { lastSentMs, lastReceivedMs, heartbeatMs } = this;
-    const atMs = Math.min(lastSentMs + heartbeatMs, lastReceivedMs + 2 * heartbeatMs, this.probeAtMs);
+    const atMs = Math.min(lastSentMs + heartbeatMs, lastReceivedMs + 2 * heartbeatMs, this.getProbeTimeMs());
     if (this.timer.isRunning && atMs >= this.timerAtMs) return;
     this.timerAtMs = atMs;
     this.timer.start(atMs - getMonotonicMs(), () => this.checkTimers());
-  }
+  };
 
   private checkTimers(): void {
-    const nowMs = getMonotonicMs();
-    if (!this.listener.isAnswerOwed()) this.probeAtMs = Infinity;
-    const isProbeDue = nowMs >= this.probeAtMs;
+    const [nowMs, isAnswerOwed] = [getMonotonicMs(), this.listener.isAnswerOwed()];
+    if (!isAnswerOwed && this.probeStage === "unsent") this.probeAtMs = Infinity;
+    const dueStage = nowMs >= this.getProbeTimeMs() ? this.probeStage : undefined;
     if (nowMs >= this.lastReceivedMs + 2 * this.heartbeatMs) {
       this.listener.onDead(SILENCE_REASON, false);
-    } else if (isProbeDue && this.isProbeSent) {
-      this.listener.onDead("the node answered neither a request nor a ping", true);
+    } else if (dueStage === "overdue") {
+      this.listener.onDead("the node did not answer a ping", isAnswerOwed);
     } else {
-      if (isProbeDue) {
-        this.isProbeSent = true;
-        this.probeAtMs = nowMs + this.probeTimeoutMs;
+      if (dueStage !== undefined) {
+        const isBehindRequest = dueStage === "unsent" && isAnswerOwed;
+        this.probeStage = dueStage === "unsent" ? "sent" : "overdue";
+        this.probeAtMs = nowMs + (isBehindRequest ? this.getProbeTimes().timeoutMs : this.roundTripTimeoutMs);
       }
-      if (isProbeDue || nowMs >= this.lastSentMs + this.heartbeatMs) this.sendPing();
+      if (dueStage === "unsent" || nowMs >= this.lastSentMs + this.heartbeatMs) this.sendPing();
       this.armTimer();
+      if (dueStage === "sent") this.listener.onSuspect();
     }
   }
 }

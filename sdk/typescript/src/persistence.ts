@@ -1,7 +1,7 @@
 // Saves the pending mutations and the stream's cursor whenever they change, one write at a time.
 
 import { type CurlewError, createSystemError } from "./errors.ts";
-import { drawBackoffMs, Timer } from "./platform.ts";
+import { drawBackoffMs, getMonotonicMs, Timer } from "./platform.ts";
 import type { JoinOptions } from "./rooms.ts";
 import type { ClientStore } from "./store.ts";
 import { copyAppState, type SavedState, type Takeover } from "./stored-value.ts";
@@ -9,6 +9,8 @@ import type { RoomAddresses } from "./typed.ts";
 
 /** How often a client looks for the mutations of clients of its key that have ended. */
 const POLL_INTERVAL_MS = 1_000;
+/** A short heartbeat advances the cursor twice a second, which is not worth a write each time. */
+const HEARTBEAT_SAVE_INTERVAL_MS = 5_000;
 const MAX_AUXILIARY_CLIENT_COUNT = 8;
 
 /** A mutation of an earlier run or of a closed tab, with either its result or its error. */
@@ -62,6 +64,7 @@ export class Persistence {
   private auxiliaryClients: AuxiliaryClient[] = [];
   private reportedTakeover: Takeover | undefined;
   private isWriting = false;
+  private nextHeartbeatSaveMs = 0;
   private hasChanges = false;
   private failureCount = 0;
   /** They wait for the next write to begin and end. */
@@ -81,6 +84,12 @@ export class Persistence {
     if (this.finalWrite) return;
     this.hasChanges = true;
     if (!this.isWriting && !this.timer.isRunning) this.timer.start(0, () => this.writeState());
+  }
+
+  scheduleCursorSave(isHeartbeat: boolean): void {
+    if (isHeartbeat && getMonotonicMs() < this.nextHeartbeatSaveMs) return;
+    if (isHeartbeat) this.nextHeartbeatSaveMs = getMonotonicMs() + HEARTBEAT_SAVE_INTERVAL_MS;
+    this.scheduleSave();
   }
 
   /** Resolves once the present state is in the storage. */

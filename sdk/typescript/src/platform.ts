@@ -26,6 +26,11 @@ interface Host {
   setTimeout(callback: () => void, delayMs: number): unknown;
   clearTimeout(handle: unknown): void;
   WebSocket?: WebSocketConstructor;
+  document?: {
+    visibilityState?: string;
+    addEventListener?(type: string, listener: () => void): void;
+    removeEventListener?(type: string, listener: () => void): void;
+  };
   isSecureContext?: boolean;
   navigator?: { locks?: LockManager };
   performance?: { now(): number };

@@ -5,7 +5,7 @@ import type { ErrorBody } from "./errors.ts";
 export const PROTOCOL_VERSION = 2;
 export const BIGINT_EXTENSION_TYPE = 1;
 /** The additions to the protocol that `hello` chooses. */
-export const FEATURES = { recordEnds: true, fieldTypes: true, progress: true };
+export const FEATURES = { recordEnds: true, fieldTypes: true, progress: true, moves: true };
 export const MAX_REQUEST_BYTES = 4 * 1024 * 1024;
 export const MAX_NESTING_DEPTH = 64;
 export const MAX_NAME_BYTES = 128;
@@ -27,14 +27,15 @@ interface SessionFields {
 }
 
 export type ClientFrame =
-  | { hello: { version: number; token: string | null; features: typeof FEATURES } }
+  | { hello: { version: number; token: string | null; features: typeof FEATURES; maxConnections?: number } }
   | { authenticate: { token: string } }
   | { query: Call & { id: number; after: string | null } }
   | { mutate: Call & SessionFields & { id: number } }
   | { join: { id: number; rooms: string[]; query: Call | null; after: string | null } }
   | { resume: { id: number; rooms: string[]; cursor: string } }
   | { leave: { rooms: string[] } }
-  | { ping: Record<string, never> };
+  | { ping: Record<string, never> }
+  | { stay: Record<string, never> };
 
 /** A cursor is opaque, so `seq` is what orders two of one epoch. */
 export interface Position {
@@ -76,6 +77,7 @@ export interface ServerFrame {
   heartbeat?: OptionalPosition & { timeMs: number };
   parts?: { count: number };
   progress?: Record<string, never>;
+  move?: { reason: string; urgent?: boolean; maxConnections?: number };
   unavailable?: { reason: string };
   closed?: { error: ErrorBody };
 }

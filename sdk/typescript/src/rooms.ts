@@ -81,6 +81,10 @@ export class Rooms {
 
   constructor(private readonly sendLeave: (addresses: string[]) => void) {}
 
+  get isEmpty(): boolean {
+    return this.rooms.size === 0;
+  }
+
   get hasPins(): boolean {
     return this.pins.size > 0;
   }

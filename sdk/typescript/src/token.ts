@@ -33,7 +33,7 @@ interface TokenListener {
 }
 
 export class Token {
-  private value: string | null = null;
+  value: string | null = null;
   private provider: TokenProvider | undefined;
   /** Whether the current connection has yet to see `value`. */
   isUnsent = false;
@@ -74,11 +74,14 @@ export class Token {
     if (this.hasProvider) this.scheduleFetch(Math.max(lifetimeMs - leadMs, MIN_REFRESH_DELAY_MS));
   }
 
-  /** Drops the token that a node refused as expired, unless a newer one has replaced it. */
-  discardExpired(): void {
+  /**
+   * Drops the token that a node refused as expired, unless a newer one has replaced it. The next one is
+   * fetched after the connection's `backoffMs`, because a token that was fetched before may expire in it.
+   */
+  discardExpired(backoffMs: number): void {
     if (this.isUnsent) return;
     this.value = null;
-    this.scheduleFetch(drawBackoffMs(this.failureCount++));
+    this.scheduleFetch(backoffMs);
   }
 
   stopRefreshing(): void {

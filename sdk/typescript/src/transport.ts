@@ -1,16 +1,13 @@
 // Keeps one authenticated WebSocket open to some node, and replaces it when it fails.
+//
+// To move, it opens a *standby* socket while the connection still serves. The two never deliver at the same
+// time: the connection is closed before the standby sends `resume`.
 
 import type { Codec } from "./codec.ts";
 import { CurlewError, describeError, hasSystemCode, isTransient } from "./errors.ts";
-import { FrameAssembler } from "./frame-assembler.ts";
 import { Liveness } from "./liveness.ts";
-import {
-  drawBackoffMs,
-  getMonotonicMs,
-  Timer,
-  type WebSocketConstructor,
-  type WebSocketLike,
-} from "./platform.ts";
+import { NodeSocket } from "./node-socket.ts";
+import { drawBackoffMs, getMonotonicMs, Timer, type WebSocketConstructor } from "./platform.ts";
 import {
   type ClientFrame,
   FEATURES,
@@ -24,12 +21,15 @@ import { readSubject, Token, type TokenProvider } from "./token.ts";
 const CONNECT_TIMEOUT_MS = 3_000;
 /** How long a connection must last to reset the backoff. */
 const STABLE_CONNECTION_AGE_MS = 1_000;
+/** How long new requests wait for the connection's last answers, before a move is given up. */
+const ANSWER_TIMEOUT_MS = 500;
 /** How often one node may refuse one request as `unavailable` before the client tries another. */
 const MAX_REFUSALS_PER_NODE = 3;
 
 interface TransportOptions {
   urls: readonly string[];
   token: string | TokenProvider | undefined;
+  heartbeatMs: number | undefined;
   codec: Codec;
   WebSocket: WebSocketConstructor;
 }
@@ -44,9 +44,26 @@ interface TransportListener {
   onTransfer(elapsedMs: number): void;
   /** The connection or an attempt failed, and another follows. */
   onLost(reason: string): void;
+  /** The connection was closed for another, whose `onWelcome` follows. */
+  onMoved(): void;
+  /** A move was given up, so the requests that it held may be sent. */
+  onStayed(): void;
   /** A node refused the client permanently. */
   onRefused(error: CurlewError): void;
   isAnswerOwed(): boolean;
+  isListening(): boolean;
+}
+
+/** A move in progress. */
+interface Standby {
+  socket: NodeSocket;
+  /**
+   * After `advice` the node still answers requests, and after `urgentAdvice` it does not. `silence` is an
+   * unanswered ping, and any frame from the node cancels that move.
+   */
+  cause: "advice" | "urgentAdvice" | "silence";
+  maxConnections?: number | undefined;
+  welcome?: { frame: WelcomeFrame; receivedAtMs: number };
 }
 
 /** The state of a socket whose `welcome` has arrived. */
@@ -68,7 +85,9 @@ export class Transport {
   private readonly socketUrls: string[];
   private urlIndex: number;
   private readonly token: Token;
-  private socket: WebSocketLike | undefined;
+  private socket: NodeSocket | undefined;
+  private standby: Standby | undefined;
+  private readonly standbyTimer = new Timer();
   private connection: Connection | undefined;
   /** The backoff while there is no socket, and then the timeout for `welcome`. */
   private readonly connectTimer = new Timer();
@@ -76,7 +95,6 @@ export class Transport {
   private failureCount = 0;
   /** The connections since the last answer that were dropped for an unanswered ping. */
   private failedProbeCount = 0;
-  private connectStartedAtMs = 0;
 
   constructor(
     private readonly options: TransportOptions,
@@ -101,6 +119,11 @@ export class Transport {
     return this.connection !== undefined;
   }
 
+  /** Whether requests may be sent. A welcomed standby holds them until it replaces the connection. */
+  get acceptsRequests(): boolean {
+    return this.isOpen && this.standby?.welcome === undefined;
+  }
+
   get url(): string {
     return this.options.urls[this.urlIndex] as string;
   }
@@ -111,12 +134,7 @@ export class Transport {
   }
 
   sendFrame(frame: ClientFrame): void {
-    try {
-      this.socket?.send(this.options.codec.encode(frame));
-    } catch (error) {
-      // Deferred, so that no caller has to expect a reconnect in the middle of its own work.
-      this.connectTimer.start(0, () => this.reconnect(`cannot send: ${describeError(error)}`));
-    }
+    this.socket?.sendFrame(frame);
   }
 
   /** Sends a frame that the node must answer. */
@@ -136,14 +154,14 @@ export class Transport {
   }
 
   handleConnectionError(error: CurlewError): void {
-    const canRefreshToken = this.canRefreshToken(error);
-    if (canRefreshToken) this.token.discardExpired();
-    if (canRefreshToken || isTransient(error)) this.reconnect(describeError(error));
+    const isExpired = this.canRefreshToken(error);
+    if (isExpired || isTransient(error)) this.reconnect(describeError(error), isExpired);
     else this.listener.onRefused(error);
   }
 
   close(): void {
     this.token.stopRefreshing();
+    this.closeStandby();
     this.dropSocket();
   }
 
@@ -151,71 +169,126 @@ export class Transport {
     return this.token.hasProvider && hasSystemCode(error, "token_expired");
   }
 
+  private createSocket(urlIndex: number): NodeSocket {
+    return new NodeSocket(this.socketUrls[urlIndex] as string, urlIndex, this.options, {
+      onOpen: (socket) => {
+        const standby = socket === this.socket ? undefined : this.standby;
+        const token = standby ? this.token.value : this.token.takeValue();
+        const limit = standby?.maxConnections === undefined ? {} : { maxConnections: standby.maxConnections };
+        socket.sendFrame({ hello: { version: PROTOCOL_VERSION, token, features: FEATURES, ...limit } });
+      },
+      onFrame: (socket, frame, messageLength) =>
+        socket === this.socket ? this.handleFrame(frame, messageLength) : this.handleStandbyFrame(frame),
+      onFailure: (socket, reason) => (socket === this.socket ? this.reconnect(reason) : this.abandonMove()),
+    });
+  }
+
   private openSocket(): void {
-    if (this.token.isMissing) return;
-    let socket: WebSocketLike;
-    try {
-      socket = new this.options.WebSocket(this.socketUrls[this.urlIndex] as string) as WebSocketLike;
-    } catch (error) {
-      this.reconnect(`cannot connect: ${describeError(error)}`);
-      return;
-    }
-    this.socket = socket;
-    this.connectStartedAtMs = getMonotonicMs();
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () =>
-      this.sendFrame({
-        hello: { version: PROTOCOL_VERSION, token: this.token.takeValue(), features: FEATURES },
-      });
-    const assembler = new FrameAssembler(this.options.codec);
-    socket.onmessage = ({ data }) => this.handleMessage(assembler, data);
-    socket.onerror = ({ message }) => this.reconnect(message || "the connection failed");
-    socket.onclose = () => this.reconnect("the node closed the connection");
+    if (!this.token.isMissing) this.awaitWelcome(this.createSocket(this.urlIndex));
+  }
+
+  private awaitWelcome(socket: NodeSocket): void {
+    [this.socket, this.urlIndex] = [socket, socket.urlIndex];
     const timeoutMs = CONNECT_TIMEOUT_MS + 1_000 * Math.min(this.failureCount, 7);
     this.connectTimer.start(timeoutMs, () => this.reconnect("the connection attempt timed out"));
   }
 
-  /** Detaches the handlers first, so that an old socket can never affect its replacement. */
   private dropSocket(): void {
-    const { socket } = this;
     this.connectTimer.cancel();
     this.connection?.liveness.stopTimer();
+    this.socket?.close();
     this.connection = this.socket = undefined;
-    if (socket === undefined) return;
-    socket.onopen = socket.onmessage = socket.onclose = null;
-    // `ws` throws an error that has no handler.
-    socket.onerror = () => {};
-    if (socket.terminate) socket.terminate();
-    else socket.close();
   }
 
-  private reconnect(reason: string): void {
+  /** Returns a random URL's index, which is the current one only if there is no other. */
+  private drawOtherUrlIndex(): number {
+    const urlCount = this.socketUrls.length;
+    return (this.urlIndex + 1 + Math.floor(Math.random() * (urlCount - 1))) % urlCount;
+  }
+
+  private reconnect(reason: string, isTokenExpired = false): void {
     const ageMs = this.connection ? getMonotonicMs() - this.connection.openedAtMs : 0;
     if (ageMs >= STABLE_CONNECTION_AGE_MS) this.failureCount = 0;
+    // The standby has the same token.
+    if (isTokenExpired) this.closeStandby();
+    if (this.standby) {
+      this.promoteStandby(this.standby, () => this.listener.onLost(reason));
+      return;
+    }
     this.dropSocket();
     // A random first step spreads a dead node's clients. Later steps visit every URL.
-    const urlCount = this.socketUrls.length;
-    const step = this.failureCount === 0 ? 1 + Math.floor(Math.random() * (urlCount - 1)) : 1;
-    this.urlIndex = (this.urlIndex + step) % urlCount;
-    this.connectTimer.start(drawBackoffMs(this.failureCount++), () => this.openSocket());
+    this.urlIndex =
+      this.failureCount === 0 ? this.drawOtherUrlIndex() : (this.urlIndex + 1) % this.socketUrls.length;
+    const backoffMs = drawBackoffMs(this.failureCount++);
+    this.connectTimer.start(backoffMs, () => this.openSocket());
+    if (isTokenExpired) this.token.discardExpired(backoffMs);
     this.listener.onLost(reason);
   }
 
-  private handleMessage(assembler: FrameAssembler, data: unknown): void {
-    let frame: ServerFrame;
-    try {
-      frame = assembler.decodeMessage(data);
-    } catch (error) {
-      this.reconnect(`the node sent a malformed frame: ${describeError(error)}`);
+  private startMove(cause: Standby["cause"], maxConnections?: number): void {
+    if (this.standby && this.standby.cause !== "silence") {
+      // A node that advised a move and then fell silent will not send the answers that the move waits for.
+      if (cause !== "advice") this.standby.cause = "urgentAdvice";
+      this.tryFinishMove();
       return;
     }
+    this.closeStandby();
+    this.standby = { socket: this.createSocket(this.drawOtherUrlIndex()), cause, maxConnections };
+    this.standbyTimer.start(CONNECT_TIMEOUT_MS, () => this.abandonMove());
+  }
+
+  private handleStandbyFrame(frame: ServerFrame): void {
+    if (this.standby && frame.welcome && !this.standby.welcome) {
+      this.standby.welcome = { frame: frame.welcome, receivedAtMs: getMonotonicMs() };
+      this.standbyTimer.start(ANSWER_TIMEOUT_MS, () => this.abandonMove());
+      this.tryFinishMove();
+    } else if (!frame.heartbeat) {
+      this.abandonMove();
+    }
+  }
+
+  /** An advised move waits for the connection's answers, so it resends no request and fails none. */
+  private tryFinishMove(): void {
+    const { standby } = this;
+    if (standby?.welcome === undefined) return;
+    if (this.listener.isAnswerOwed()) {
+      if (standby.cause === "advice") return;
+      if (standby.cause === "silence") this.failedProbeCount++;
+    }
+    this.promoteStandby(standby, () => this.listener.onMoved());
+  }
+
+  private promoteStandby({ socket, welcome }: Standby, reportLoss: () => void): void {
+    this.standby = undefined;
+    this.standbyTimer.cancel();
+    this.dropSocket();
+    this.awaitWelcome(socket);
+    reportLoss();
+    // A listener may have closed the client.
+    if (welcome && this.socket === socket) this.handleWelcome(welcome.frame, welcome.receivedAtMs);
+  }
+
+  private abandonMove(): void {
+    if (this.standby?.cause !== "silence") this.sendFrame({ stay: {} });
+    this.closeStandby();
+    this.listener.onStayed();
+  }
+
+  private closeStandby(): void {
+    this.standbyTimer.cancel();
+    this.standby?.socket.close();
+    this.standby = undefined;
+  }
+
+  private handleFrame(frame: ServerFrame, messageLength: number): void {
+    if (this.standby?.cause === "silence" && !frame.unavailable) this.closeStandby();
     const { connection } = this;
     if (frame.unavailable) {
       this.reconnect(`the node is unavailable: ${frame.unavailable.reason}`);
     } else if (frame.closed) {
       this.handleConnectionError(new CurlewError(frame.closed.error));
     } else if (frame.welcome && !connection) {
-      this.handleWelcome(frame.welcome);
+      this.handleWelcome(frame.welcome, getMonotonicMs());
     } else if (frame.welcome || !connection) {
       this.reconnect("the node did not send welcome as its first frame only");
     } else if (frame.parts || frame.progress) {
@@ -226,23 +299,33 @@ export class Transport {
       if (frame.reply || frame.joined) this.failedProbeCount = 0;
       // Before the listener, whose callbacks may call `checkForSuspension`.
       connection.liveness.recordReceived();
-      this.listener.onFrame(frame, assembler.frameLength);
+      if (frame.move)
+        this.startMove(frame.move.urgent ? "urgentAdvice" : "advice", frame.move.maxConnections);
+      else this.listener.onFrame(frame, messageLength);
+      this.tryFinishMove();
     }
   }
 
-  private handleWelcome(welcome: WelcomeFrame): void {
+  private handleWelcome(welcome: WelcomeFrame, receivedAtMs: number): void {
     this.connectTimer.cancel();
-    const handshakeMs = this.socketUrls.length > 1 ? getMonotonicMs() - this.connectStartedAtMs : Infinity;
-    const liveness = new Liveness(welcome.heartbeatMs, this.failedProbeCount, handshakeMs, {
+    const options = {
+      heartbeatMs: welcome.heartbeatMs,
+      idleProbeDelayMs: this.options.heartbeatMs,
+      failedProbeCount: this.failedProbeCount,
+      handshakeMs: receivedAtMs - (this.socket as NodeSocket).startedAtMs,
+      hasOtherUrl: this.socketUrls.length > 1,
+    };
+    const liveness = new Liveness(options, {
       isAnswerOwed: () => this.listener.isAnswerOwed(),
+      isListening: () => this.listener.isListening(),
+      onSuspect: () => this.startMove("silence"),
       sendPing: () => this.sendFrame({ ping: {} }),
       onDead: (reason, isProbeFailure) => {
         if (isProbeFailure) this.failedProbeCount++;
         this.reconnect(reason);
       },
     });
-    const openedAtMs = getMonotonicMs();
-    this.connection = { openedAtMs, liveness, clockOffsetMs: welcome.timeMs - openedAtMs };
+    this.connection = { openedAtMs: receivedAtMs, liveness, clockOffsetMs: welcome.timeMs - receivedAtMs };
     this.scheduleTokenRefresh(welcome.tokenExpiresMs);
     this.sendNewToken();
     this.listener.onWelcome(welcome);

@@ -180,8 +180,12 @@ impl Protocol {
             Some(cursor) => ClientFrame::Resume { id: 1, rooms, cursor },
             None => ClientFrame::Join { id: 1, rooms, query: None, after: None },
         };
-        let hello =
-            ClientFrame::Hello { version: PROTOCOL_VERSION, token: Some(token.to_owned()), features: None };
+        let hello = ClientFrame::Hello {
+            version: PROTOCOL_VERSION,
+            token: Some(token.to_owned()),
+            features: None,
+            max_connections: None,
+        };
         [self.encode_frame(&hello), self.encode_frame(&join)].concat()
     }
 

@@ -34,6 +34,8 @@ use crate::history::{
 use crate::search::MAX_WRITE_P99_US;
 use crate::valkey::link::{ConnectionPool, ValkeyLink};
 
+/// What the TypeScript client uses in a visible page, which a dashboard is.
+const PAGE_HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
 const MAX_ANOMALY_COUNT: usize = 1_000;
 /// The deliveries of one event reach a worker within fewer records than this, unless a listener resumes.
 const CACHED_RECORD_COUNT: usize = 1 << 13;
@@ -193,6 +195,7 @@ impl Clients {
         let config = CoreConfig {
             first_endpoint_index: Some(node_index),
             retries_overloaded,
+            heartbeat_interval: (role == "dispatcher").then_some(PAGE_HEARTBEAT_INTERVAL),
             ..CoreConfig::default()
         };
         let signal =
@@ -335,6 +338,7 @@ impl Clients {
         }
         for connection in &mut self.connections {
             connection.listener.deliveries.reserve_exact(connection.delivery_count);
+            connection.listener.last_node = connection.node;
         }
         for (index, delivery) in self.deliveries {
             self.connections[index as usize].listener.deliveries.push(delivery);
@@ -408,6 +412,11 @@ impl Clients {
                 // Resent calls may be answered before `Connected`, which waits for the rooms to resume.
                 connection.node =
                     connection.link.get_core().map_or(0, |core| core.endpoint_index()) as NodeIndex;
+                connection.start_outage(OutageCause::Server, now_us);
+            }
+            Notification::Moved { endpoint_index } => {
+                connection.node = endpoint_index as NodeIndex;
+                connection.listener.move_count += 1;
                 connection.start_outage(OutageCause::Server, now_us);
             }
             Notification::State(ConnectionState::Connecting) => {}

@@ -33,6 +33,7 @@ struct Config {
     timeout_ms: u64,
     token: Option<String>,
     subject: Option<String>,
+    heartbeat_ms: Option<u64>,
     #[serde(default)]
     has_tagged_values: bool,
 }
@@ -127,6 +128,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         core: CoreConfig {
             subject: CONFIG.subject.as_deref().map(Into::into),
             call_timeout: Duration::from_millis(CONFIG.timeout_ms),
+            heartbeat_interval: CONFIG.heartbeat_ms.map(Duration::from_millis),
             ..CoreConfig::default()
         },
         ..ClientOptions::default()

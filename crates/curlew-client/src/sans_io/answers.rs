@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::liveness::Liveness;
 use super::requests::Body;
+use super::standby::MoveCause;
 use super::{
     ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, SubscriptionItem,
 };
@@ -31,31 +32,19 @@ impl ClientCore {
             (_, ServerFrame::Closed { error }) => {
                 self.handle_connection_error(now, convert_error_body(error))
             }
-            (
-                &mut Phase::Connecting { started_at, .. },
-                ServerFrame::Welcome { name, epoch, subject, time_ms, heartbeat_ms, token_expires_ms },
-            ) => {
-                if !self.accept_subject(subject) {
-                    return;
-                }
-                let handshake_time = (self.endpoint_count > 1).then(|| now.saturating_sub(started_at));
-                self.phase = Phase::Open(Connection {
-                    node: name,
-                    opened_at: now,
-                    liveness: Liveness::new(now, heartbeat_ms, self.failed_probe_count, handshake_time),
-                    clock: (time_ms, now),
-                    resume: Resume::Done,
-                    unanswered_joins: BTreeMap::new(),
-                });
-                self.enter_epoch(epoch);
-                self.schedule_token_refresh(now, token_expires_ms);
-                self.start_resume(now, 0);
+            (Phase::Connecting { .. }, welcome @ ServerFrame::Welcome { .. }) => {
+                self.handle_welcome(now, welcome, now);
             }
             (Phase::Connecting { .. }, _) | (_, ServerFrame::Welcome { .. }) => {
                 self.handle_disconnected(now, "the node did not send welcome as its first frame only");
             }
             (Phase::Open(connection), ServerFrame::Parts { .. } | ServerFrame::Progress {}) => {
-                return self.requests.record_transfer(connection.liveness.record_transfer(now));
+                self.requests.record_transfer(connection.liveness.record_transfer(now));
+                return self.cancel_needless_move();
+            }
+            (_, ServerFrame::Move { urgent, max_connections, .. }) => {
+                let advice = MoveCause::Advice { max_connections };
+                self.start_move(now, if urgent { MoveCause::UrgentAdvice } else { advice });
             }
             (_, ServerFrame::Authenticated { token_expires_ms }) => {
                 self.schedule_token_refresh(now, token_expires_ms);
@@ -80,11 +69,46 @@ impl ClientCore {
                 }
             }
         }
+        self.cancel_needless_move();
+        let is_answer_owed = self.is_answer_owed();
         if let Phase::Open(connection) = &mut self.phase {
-            let is_answer_owed = self.requests.is_answer_owed() || !connection.unanswered_joins.is_empty();
             connection.liveness.record_received(now, is_answer_owed);
         }
         self.flush_requests(now);
+    }
+
+    /// Opens the connection whose `welcome` arrived at `received_at`.
+    pub(super) fn handle_welcome(&mut self, now: Duration, welcome: ServerFrame, received_at: Duration) {
+        let (
+            &Phase::Connecting { started_at, .. },
+            ServerFrame::Welcome { name, epoch, subject, time_ms, heartbeat_ms, token_expires_ms },
+        ) = (&self.phase, welcome)
+        else {
+            unreachable!("only a connecting client handles a welcome");
+        };
+        if !self.accept_subject(subject) {
+            return;
+        }
+        let (handshake_time, has_other_endpoint) =
+            (received_at.saturating_sub(started_at), self.endpoint_count > 1);
+        self.phase = Phase::Open(Connection {
+            node: name,
+            opened_at: now,
+            liveness: Liveness::new(
+                now,
+                heartbeat_ms,
+                self.failed_probe_count,
+                handshake_time,
+                has_other_endpoint,
+                &self.config,
+            ),
+            clock: (time_ms, received_at),
+            resume: Resume::Done,
+            unanswered_joins: BTreeMap::new(),
+        });
+        self.enter_epoch(epoch);
+        self.schedule_token_refresh(now, token_expires_ms);
+        self.start_resume(now, 0);
     }
 
     /// Starts a new session if the epoch changed: the old one's outcomes may have been lost.
@@ -116,12 +140,17 @@ impl ClientCore {
     }
 
     fn handle_connection_error(&mut self, now: Duration, error: CallError) {
-        if self.can_refresh_token(&error) {
-            self.token.discard_expired(now, &mut self.rng);
+        let is_expired = self.can_refresh_token(&error);
+        if is_expired {
+            // The standby has the same token.
+            self.close_standby();
         } else if !is_transient(&error) {
             return self.close_with(error);
         }
         self.handle_disconnected(now, error.to_string());
+        if is_expired && let Phase::Waiting { connect_at } = self.phase {
+            self.token.discard_expired(connect_at);
+        }
     }
 
     fn handle_reply(&mut self, now: Duration, id: RequestId, result: CallResult, cursor: Option<Cursor>) {

@@ -22,6 +22,9 @@ pub struct CoreConfig {
     /// Whether a request that a node refuses as `overloaded` is retried, within the retry budget. Otherwise
     /// it fails at once and starts no backoff.
     pub retries_overloaded: bool,
+    /// The silence after which the client pings its node, so that it leaves a frozen one about 300 ms later.
+    /// With `None`, a client that awaits no answer takes two of the node's heartbeat intervals for that.
+    pub heartbeat_interval: Option<Duration>,
     /// The number of pending requests past which new ones fail with `overloaded`.
     pub max_pending_requests: usize,
     /// The total size of pending requests past which new ones fail with `overloaded`.
@@ -35,6 +38,7 @@ impl Default for CoreConfig {
             subject: None,
             call_timeout: Duration::from_secs(30),
             retries_overloaded: true,
+            heartbeat_interval: None,
             max_pending_requests: 16_384,
             max_pending_bytes: 64 << 20,
         }
@@ -68,6 +72,17 @@ pub enum Command {
     Send(ClientFrame),
     /// Drop the WebSocket, or the attempt to open it, and report nothing more about it.
     Close,
+    /// Open a second WebSocket, then call `handle_standby_connected` or `handle_standby_disconnected`.
+    ConnectStandby {
+        /// Which endpoint to connect to.
+        endpoint_index: usize,
+    },
+    /// Send a frame on the open standby WebSocket.
+    SendStandby(ClientFrame),
+    /// As `Close`, for the standby WebSocket.
+    CloseStandby,
+    /// As `Close`, and then treat the standby WebSocket, which may still be opening, as that of `Connect`.
+    PromoteStandby,
     /// Ask the token provider, then call `handle_token`.
     FetchToken,
 }
@@ -95,6 +110,11 @@ pub enum Notification {
         id: RequestId,
         /// The item.
         item: SubscriptionItem,
+    },
+    /// The client has moved without an outage. [`ConnectionState::Connected`] follows.
+    Moved {
+        /// The endpoint from which the later notifications come.
+        endpoint_index: usize,
     },
     /// The connection state has changed.
     State(ConnectionState),

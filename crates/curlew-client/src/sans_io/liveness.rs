@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::CoreConfig;
+
 /// How long a node may send nothing while it owes an answer, before it is pinged.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
 /// How long that ping may stay unanswered, unless earlier ones timed out too.
@@ -22,7 +24,9 @@ pub(super) enum Verdict {
     SendPing,
     /// Nothing has arrived for two heartbeat intervals.
     Silent,
-    /// Neither a request nor the ping after it was answered.
+    /// A ping is overdue, so the client should try to move.
+    Suspect,
+    /// That ping is still unanswered, after the time that a move takes.
     Unresponsive,
 }
 
@@ -30,6 +34,7 @@ enum Probe {
     /// The node owes no answer.
     Idle,
     DueAt(Duration),
+    OverdueAt(Duration),
     ExpiresAt(Duration),
 }
 
@@ -38,6 +43,10 @@ pub(super) struct Liveness {
     heartbeat_interval: Duration,
     probe_delay: Duration,
     probe_timeout: Duration,
+    /// See [`CoreConfig::heartbeat_interval`].
+    idle_probe_delay: Option<Duration>,
+    /// The time that a ping or a handshake may take while no request is ahead of it.
+    round_trip_timeout: Duration,
     last_sent: Duration,
     last_received: Duration,
     probe: Probe,
@@ -49,25 +58,33 @@ impl Liveness {
     /// Each of `failed_probe_count` doubles the ping's timeout: on a slow link the ping queues
     /// behind a large request, which a fixed timeout would never let through.
     ///
-    /// `handshake_time` measures both the link and the node's load, and scales the probe. It is `None` if
-    /// there is no other endpoint to leave for.
+    /// `handshake_time` measures both the link and the node's load, and scales the probe, unless the
+    /// client has no other endpoint to leave for and has not asked for a short heartbeat.
     pub(super) fn new(
         now: Duration,
         heartbeat_ms: u64,
         failed_probe_count: u32,
-        handshake_time: Option<Duration>,
+        handshake_time: Duration,
+        has_other_endpoint: bool,
+        config: &CoreConfig,
     ) -> Self {
-        let (probe_delay, probe_timeout) = match handshake_time.filter(|_| failed_probe_count == 0) {
-            Some(time) => (
-                (time * 2).clamp(MIN_PROBE_DELAY, PROBE_DELAY),
-                (time * 4).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT),
-            ),
-            None => (PROBE_DELAY, PROBE_TIMEOUT * (1 << failed_probe_count.min(5))),
+        let round_trip_timeout = (handshake_time * 4).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT);
+        let is_scaled =
+            failed_probe_count == 0 && (has_other_endpoint || config.heartbeat_interval.is_some());
+        let (probe_delay, probe_timeout) = if is_scaled {
+            ((handshake_time * 2).clamp(MIN_PROBE_DELAY, PROBE_DELAY), round_trip_timeout)
+        } else {
+            (PROBE_DELAY, PROBE_TIMEOUT * (1 << failed_probe_count.min(5)))
         };
+        let [min_interval, max_interval] = [MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS].map(Duration::from_millis);
         Self {
-            heartbeat_interval: Duration::from_millis(heartbeat_ms.clamp(MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS)),
+            heartbeat_interval: Duration::from_millis(heartbeat_ms).clamp(min_interval, max_interval),
             probe_delay,
             probe_timeout,
+            idle_probe_delay: config
+                .heartbeat_interval
+                .map(|interval| interval.clamp(min_interval, max_interval)),
+            round_trip_timeout,
             last_sent: now,
             last_received: now,
             probe: Probe::Idle,
@@ -78,7 +95,7 @@ impl Liveness {
     pub(super) fn record_request(&mut self, now: Duration) {
         self.last_sent = now;
         if let Probe::Idle = self.probe {
-            self.probe = Probe::DueAt(now + self.probe_delay);
+            self.probe = Probe::DueAt((now + self.probe_delay).min(self.get_idle_probe_time()));
         }
     }
 
@@ -87,7 +104,7 @@ impl Liveness {
         let elapsed =
             if self.is_transferring { now.saturating_sub(self.last_received) } else { Duration::ZERO };
         (self.last_received, self.is_transferring) = (now, true);
-        if !matches!(self.probe, Probe::Idle) {
+        if !matches!(self.probe, Probe::Idle) || self.idle_probe_delay.is_some() {
             // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
             self.probe = Probe::DueAt(now + self.probe_delay + PROBE_DELAY);
         }
@@ -102,22 +119,33 @@ impl Liveness {
 
     pub(super) fn next_timeout(&self) -> Duration {
         let heartbeat_timeout = self.ping_at().min(self.silent_at());
-        match self.probe {
-            Probe::Idle => heartbeat_timeout,
-            Probe::DueAt(time) | Probe::ExpiresAt(time) => heartbeat_timeout.min(time),
-        }
+        heartbeat_timeout.min(match self.probe {
+            Probe::Idle => self.get_idle_probe_time(),
+            Probe::DueAt(time) | Probe::OverdueAt(time) | Probe::ExpiresAt(time) => time,
+        })
     }
 
     pub(super) fn check_timers(&mut self, now: Duration) -> Verdict {
         match self.probe {
             _ if now >= self.silent_at() => return Verdict::Silent,
             Probe::ExpiresAt(time) if now >= time => return Verdict::Unresponsive,
-            Probe::DueAt(time) if now >= time => self.probe = Probe::ExpiresAt(now + self.probe_timeout),
+            Probe::OverdueAt(time) if now >= time => {
+                self.probe = Probe::ExpiresAt(now + self.round_trip_timeout);
+                return Verdict::Suspect;
+            }
+            Probe::DueAt(time) if now >= time => self.probe = Probe::OverdueAt(now + self.probe_timeout),
+            Probe::Idle if now >= self.get_idle_probe_time() => {
+                self.probe = Probe::OverdueAt(now + self.round_trip_timeout);
+            }
             _ if now >= self.ping_at() => {}
             _ => return Verdict::Healthy,
         }
         self.last_sent = now;
         Verdict::SendPing
+    }
+
+    fn get_idle_probe_time(&self) -> Duration {
+        self.idle_probe_delay.map_or(Duration::MAX, |delay| self.last_received + delay)
     }
 
     fn ping_at(&self) -> Duration {

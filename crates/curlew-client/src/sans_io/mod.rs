@@ -8,6 +8,7 @@ mod liveness;
 mod records;
 mod requests;
 mod rooms;
+mod standby;
 mod token;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,6 +28,7 @@ pub use self::interface::{
 use self::liveness::{Liveness, Verdict};
 use self::requests::{Body, Requests, SendContext};
 use self::rooms::Rooms;
+use self::standby::{MoveCause, Standby};
 use self::token::{Token, read_subject};
 use crate::failure::{draw_backoff, is_skipped_by_leader, report_unstored};
 
@@ -86,6 +88,8 @@ pub struct ClientCore {
     endpoint_count: usize,
     endpoint_index: usize,
     phase: Phase,
+    /// The move in progress. Only an open connection has one.
+    standby: Option<Box<Standby>>,
     /// The connections in a row that failed before they were stable.
     failure_count: u32,
     /// The connections since the last answer that were dropped for an unanswered ping.
@@ -131,6 +135,7 @@ impl ClientCore {
             endpoint_count,
             endpoint_index: first_index % endpoint_count,
             phase: Phase::Waiting { connect_at: Duration::ZERO },
+            standby: None,
             failure_count: 0,
             failed_probe_count: 0,
             token: Token::from_value(token),
@@ -165,7 +170,6 @@ impl ClientCore {
         args: Payload,
         options: RequestOptions,
     ) -> Result<RequestId, CallError> {
-        check_call(&name, &args)?;
         self.submit_request(now, Body::Query { name, args }, options)
     }
 
@@ -183,7 +187,6 @@ impl ClientCore {
         args: Payload,
         options: RequestOptions,
     ) -> Result<RequestId, CallError> {
-        check_call(&name, &args)?;
         self.submit_request(now, Body::Mutation { name, args, first_sent_ms: None }, options)
     }
 
@@ -200,7 +203,6 @@ impl ClientCore {
             return Err(CallError::system(SystemCode::MalformedRequest, "rooms must not be empty"));
         }
         rooms.iter().try_for_each(|room| check_length("a room address", room, MAX_IDENTIFIER_BYTES))?;
-        query.iter().try_for_each(|query| check_call(&query.name, &query.args))?;
         let room_count = self.rooms.count_with(&rooms);
         if room_count > MAX_ROOMS_PER_CONNECTION {
             let message =
@@ -227,16 +229,12 @@ impl ClientCore {
     /// Reports that the WebSocket of [`Command::Connect`] is open.
     pub fn handle_connected(&mut self) {
         if let Phase::Connecting { .. } = self.phase {
-            let token = self.token.take_for_hello();
-            self.commands.push_back(Command::Send(ClientFrame::Hello {
-                version: PROTOCOL_VERSION,
-                token,
-                features: Some(Features { progress: true, record_ends: true, ..Features::default() }),
-            }));
+            self.commands.push_back(Command::Send(create_hello(self.token.take_for_hello(), None)));
         }
     }
 
-    /// Reports that the WebSocket was lost or could not be opened. The core then commands `Close`.
+    /// Reports that the WebSocket was lost or could not be opened. The core then commands `Close`, or
+    /// `PromoteStandby`.
     pub fn handle_disconnected(&mut self, now: Duration, reason: impl Into<String>) {
         match &self.phase {
             Phase::Waiting { .. } | Phase::Closed(_) => return,
@@ -246,22 +244,21 @@ impl ClientCore {
             Phase::Open(_) | Phase::Connecting { .. } => {}
         }
         if let Phase::Open(_) = self.phase {
-            for id in self.requests.list_sent_without_retry() {
-                let message = "the connection was lost, and the call has retry: false";
-                self.abandon_request(id, CallError::system(SystemCode::Unavailable, message));
-            }
-            self.requests.reset_connection();
-            self.rooms.reset_connection();
-            self.open_record.clear();
+            self.reset_connection();
+        }
+        self.notify_state(ConnectionState::Reconnecting { reason: reason.into() });
+        if self.standby.is_some() {
+            self.promote_standby(now);
+            return self.flush_requests(now);
         }
         // A random first step spreads a dead node's clients. Later steps visit every endpoint.
-        let is_first_step = self.failure_count == 0 && self.endpoint_count > 1;
-        let step = if is_first_step { self.rng.random_range(1..self.endpoint_count) } else { 1 };
-        self.endpoint_index = (self.endpoint_index + step) % self.endpoint_count;
+        self.endpoint_index = match self.failure_count {
+            0 => self.draw_other_endpoint(),
+            _ => (self.endpoint_index + 1) % self.endpoint_count,
+        };
         self.phase = Phase::Waiting { connect_at: now + draw_backoff(&mut self.rng, self.failure_count) };
         self.failure_count = self.failure_count.saturating_add(1);
         self.commands.push_back(Command::Close);
-        self.notify_state(ConnectionState::Reconnecting { reason: reason.into() });
     }
 
     /// Answers [`Command::FetchToken`] with a token, or with why there is none.
@@ -305,6 +302,9 @@ impl ClientCore {
             self.abandon_request(id, cause);
         }
         self.requests.release_due_retries(now);
+        if self.standby.as_ref().is_some_and(|standby| now >= standby.deadline) {
+            self.handle_standby_disconnected(now);
+        }
         self.check_connection_timers(now);
         self.flush_requests(now);
     }
@@ -320,7 +320,11 @@ impl ClientCore {
             }
             Phase::Open(connection) => Some(connection.liveness.next_timeout()),
         };
-        [phase_timeout, self.token.next_timeout(), self.requests.next_timeout()].into_iter().flatten().min()
+        let standby_timeout = self.standby.as_ref().map(|standby| standby.deadline);
+        [phase_timeout, standby_timeout, self.token.next_timeout(), self.requests.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the next I/O to perform.
@@ -376,6 +380,12 @@ impl ClientCore {
         body: Body,
         options: RequestOptions,
     ) -> Result<RequestId, CallError> {
+        match &body {
+            Body::Query { name, args }
+            | Body::Mutation { name, args, .. }
+            | Body::Join { query: Some(JoinQuery { name, args }), .. } => check_call(name, args)?,
+            Body::Join { query: None, .. } => {}
+        }
         if let Phase::Closed(error) = &self.phase {
             return Err(error.clone());
         }
@@ -384,8 +394,33 @@ impl ClientCore {
         Ok(id)
     }
 
+    /// Forgets what belonged to the open connection, and queues its requests for the next one.
+    fn reset_connection(&mut self) {
+        for id in self.requests.list_sent_without_retry() {
+            let message = "the connection was lost, and the call has retry: false";
+            self.abandon_request(id, CallError::system(SystemCode::Unavailable, message));
+        }
+        self.requests.reset_connection();
+        self.rooms.reset_connection();
+        self.open_record.clear();
+    }
+
+    /// Returns a random endpoint, which is the current one only if there is no other.
+    fn draw_other_endpoint(&mut self) -> usize {
+        let step = if self.endpoint_count > 1 { self.rng.random_range(1..self.endpoint_count) } else { 0 };
+        (self.endpoint_index + step) % self.endpoint_count
+    }
+
+    fn is_answer_owed(&self) -> bool {
+        let Phase::Open(connection) = &self.phase else { return false };
+        self.requests.is_answer_owed() || !connection.unanswered_joins.is_empty()
+    }
+
     /// Sends a new token, and the ready requests that fit the window.
     fn flush_requests(&mut self, now: Duration) {
+        if !self.try_finish_move(now) {
+            return;
+        }
         let Phase::Open(connection) = &mut self.phase else { return };
         if let Some(token) = self.token.take_unsent() {
             self.commands.push_back(Command::Send(ClientFrame::Authenticate { token }));
@@ -425,9 +460,11 @@ impl ClientCore {
                     Verdict::Silent => {
                         self.handle_disconnected(now, "the node sent nothing for two heartbeat intervals");
                     }
+                    Verdict::Suspect => self.start_move(now, MoveCause::Silence),
                     Verdict::Unresponsive => {
-                        self.failed_probe_count = self.failed_probe_count.saturating_add(1);
-                        self.handle_disconnected(now, "the node answered neither a request nor a ping");
+                        self.failed_probe_count =
+                            self.failed_probe_count.saturating_add(self.is_answer_owed().into());
+                        self.handle_disconnected(now, "the node did not answer a ping");
                     }
                 }
                 if let Resume::Waiting { retry_at, failure_count } = resume
@@ -493,6 +530,7 @@ impl ClientCore {
             Phase::Waiting { .. } => {}
             Phase::Connecting { .. } | Phase::Open(_) => self.commands.push_back(Command::Close),
         }
+        self.close_standby();
         self.phase = Phase::Closed(error.clone());
         for id in self.requests.list_ids() {
             self.abandon_request(id, error.clone());
@@ -506,6 +544,11 @@ impl ClientCore {
     fn notify_state(&mut self, state: ConnectionState) {
         self.notifications.push_back(Notification::State(state));
     }
+}
+
+fn create_hello(token: Option<String>, max_connections: Option<u64>) -> ClientFrame {
+    let features = Features { progress: true, record_ends: true, moves: true, ..Features::default() };
+    ClientFrame::Hello { version: PROTOCOL_VERSION, token, features: Some(features), max_connections }
 }
 
 /// Refuses what would make the node close the connection, and so fail every other request.

@@ -74,17 +74,21 @@ impl Token {
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    /// Drops the token that a node refused as expired, unless a newer one has replaced it.
-    pub(super) fn discard_expired(&mut self, now: Duration, rng: &mut impl Rng) {
+    /// Drops the token that a node refused as expired, unless a newer one has replaced it. The next one is
+    /// fetched at `connect_at`, because a token that was fetched before a backoff may expire in it.
+    pub(super) fn discard_expired(&mut self, connect_at: Duration) {
         if !self.is_unsent {
-            self.value = None;
-            self.retry_fetch(now, rng);
+            (self.value, self.fetch_at) = (None, Some(connect_at));
         }
+    }
+
+    pub(super) fn get_value(&self) -> Option<String> {
+        self.value.clone()
     }
 
     pub(super) fn take_for_hello(&mut self) -> Option<String> {
         self.is_unsent = false;
-        self.value.clone()
+        self.get_value()
     }
 
     pub(super) fn take_unsent(&mut self) -> Option<String> {

@@ -73,7 +73,9 @@ fn node_that_owes_a_reply_is_kept_only_while_it_answers_pings() {
     harness.advance_time(449);
     assert_eq!(harness.take_commands(), [PING, PING]);
     harness.advance_time(1);
-    assert_eq!(harness.take_commands(), [Command::Close]);
+    assert!(matches!(harness.take_commands()[..], [Command::ConnectStandby { .. }]));
+    harness.advance_time(300);
+    assert_eq!(harness.take_commands(), [Command::PromoteStandby]);
 }
 
 #[test]
@@ -89,7 +91,7 @@ fn slow_handshake_or_single_endpoint_lengthens_the_probe() {
         harness.advance_time(expected_ms - 1);
         assert_eq!(harness.take_commands(), [PING]);
         harness.advance_time(1);
-        assert_eq!(harness.take_commands(), [Command::Close]);
+        assert!(matches!(harness.take_commands()[..], [Command::ConnectStandby { .. }]));
     }
 }
 
@@ -130,6 +132,21 @@ fn expired_token_is_replaced_despite_a_failing_and_a_hanging_provider() {
     let hello = harness.reconnect(create_welcome(EPOCH, None));
     assert!(matches!(hello, ClientFrame::Hello { token: Some(token), .. } if token == "new"));
     assert_eq!(harness.take_frames(), sent);
+}
+
+#[test]
+fn token_that_replaces_an_expired_one_is_fetched_after_the_backoff() {
+    let mut harness = connect_with_provider();
+    for _ in 0..10 {
+        harness.deliver_frame(create_closed(SystemCode::TokenExpired));
+        while !harness.take_commands().contains(&Command::FetchToken) {
+            harness.run_next_timeout();
+        }
+        harness.core.handle_token(harness.now, Ok("new".into()));
+        harness.advance_time(0);
+        assert!(matches!(harness.take_commands()[..], [Command::Connect { .. }]));
+        harness.core.handle_connected();
+    }
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl Harness {
         let describe_error = |error: CallError| format!("{} {:?}", error.code, error.outcome);
         let describe_notification = |notification| {
             let (id, text) = match notification {
-                Notification::State(_) => return None,
+                Notification::State(_) | Notification::Moved { .. } => return None,
                 Notification::Reply { id, reply } => {
                     (id, reply.result.map_or_else(describe_error, |_| "ok".into()))
                 }

@@ -4,6 +4,7 @@ mod backoffs;
 mod calls;
 mod connection;
 mod harness;
+mod moves;
 mod overload;
 mod rooms;
 mod simulation;

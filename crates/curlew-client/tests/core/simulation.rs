@@ -147,6 +147,14 @@ impl Simulation {
                 self.client.core.leave(id);
             }
             15 => self.client.core.handle_disconnected(self.client.now, "simulated"),
+            16 => {
+                let (reason, urgent) = ("simulated".into(), self.rng.random());
+                self.cluster.connection.to_client.push_back(ServerFrame::Move {
+                    reason,
+                    urgent,
+                    max_connections: None,
+                });
+            }
             _ => {}
         }
     }
@@ -184,7 +192,12 @@ impl Simulation {
             match command {
                 Command::Connect { .. } => self.client.core.handle_connected(),
                 Command::Send(frame) => self.cluster.connection.to_node.push_back(frame),
-                Command::Close => {
+                Command::ConnectStandby { .. } => self.client.core.handle_standby_connected(),
+                Command::SendStandby(_) => {
+                    self.client.core.handle_standby_frame(self.client.now, create_welcome(EPOCH, None))
+                }
+                Command::CloseStandby => {}
+                Command::Close | Command::PromoteStandby => {
                     self.cluster.connection = Connection::default();
                     self.cluster.connection_index += 1;
                 }
@@ -208,7 +221,7 @@ impl Simulation {
                     assert_eq!(&*event.room, *room);
                     assert_no_event_between(room, last_seq.replace(seq).unwrap(), seq);
                 }
-                Notification::State(_) => {}
+                Notification::State(_) | Notification::Moved { .. } => {}
             }
         }
     }

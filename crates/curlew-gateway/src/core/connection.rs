@@ -7,7 +7,6 @@ use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ErrorBody, Features, ServerFrame};
 use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
 use curlew_types::{CallError, Cursor, RoomAddress, SystemCode};
-use rand::Rng;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::batch::BATCH_BYTES;
@@ -155,6 +154,7 @@ impl Core {
             drain_at: self.is_draining.then_some(now),
             timer_at: Duration::MAX,
         });
+        self.config.connections.increment();
         self.update_timer(id);
         id
     }
@@ -337,17 +337,12 @@ impl Core {
         }
     }
 
-    /// Starts to shut down. Each connection, at a random time within the configured spread, takes no
-    /// more requests, gets the answers that it awaits, and is told to go elsewhere.
-    pub fn begin_drain(&mut self, now: Duration) {
-        self.now = now;
-        self.is_draining = true;
-        for id in self.connections.keys().collect::<Vec<_>>() {
-            let delay = self.config.drain_spread.mul_f64(self.rng.random());
-            self.connections[id].drain_at.get_or_insert(now + delay);
-            self.update_timer(id);
-            self.close_if_drained(id);
-        }
+    /// Makes connection `id` take no more requests from `drain_at` on, and close once it has their answers.
+    pub(super) fn drain_connection(&mut self, id: ConnectionId, drain_at: Duration) {
+        let connection = &mut self.connections[id];
+        connection.drain_at = Some(connection.drain_at.map_or(drain_at, |earlier| earlier.min(drain_at)));
+        self.update_timer(id);
+        self.close_if_drained(id);
     }
 
     pub(super) fn close_if_drained(&mut self, id: ConnectionId) {
@@ -396,6 +391,7 @@ impl Core {
     pub(super) fn begin_closing(&mut self, id: ConnectionId) {
         self.release_rooms(id);
         self.awaiting_stream.remove(&id);
+        self.moves.remove_connection(id);
         let connection = &mut self.connections[id];
         connection.phase = Phase::Closing;
         (connection.reader, connection.input_reservation) = Default::default();
@@ -414,6 +410,7 @@ impl Core {
         }
         if let Some(connection) = self.connections.remove(id) {
             self.timers.remove(&(connection.timer_at, id));
+            self.config.connections.decrement();
             self.outbox_bytes -= connection.outbox.len();
             self.statistics.stalled_count -= usize::from(connection.stalled_since.is_some());
             self.statistics.finish_delivery(id, false);

@@ -154,9 +154,9 @@ impl Core {
         }
         let to_arguments = |payload| Arguments { payload, dialect: encoding.dialect() };
         match frame {
-            ClientFrame::Hello { version, token, features } => {
+            ClientFrame::Hello { version, token, features, max_connections } => {
                 self.connections[id].features = features.unwrap_or_default();
-                self.handle_hello(id, version, token)?;
+                self.handle_hello(id, version, token, max_connections)?;
             }
             ClientFrame::Authenticate { token } => self.authenticate_connection(id, token)?,
             ClientFrame::Query { id: frame_id, name, args, after } => {
@@ -200,6 +200,7 @@ impl Core {
                 self.enqueue_operation(id, Operation { kind: OperationKind::Leave, rooms })
             }
             ClientFrame::Ping {} => self.send_heartbeat(id),
+            ClientFrame::Stay {} => self.handle_stay(id),
         }
         Ok(())
     }
@@ -209,11 +210,18 @@ impl Core {
         id: ConnectionId,
         version: u32,
         token: Option<String>,
+        max_connections: Option<u64>,
     ) -> Result<(), CallError> {
         if version != PROTOCOL_VERSION {
             let message =
                 format!("protocol version {version} is not supported; use version {PROTOCOL_VERSION}");
             return Err(create_malformed_error(message));
+        }
+        if let Some(reason) =
+            self.refuse_mover(max_connections).filter(|_| self.connections[id].features.moves)
+        {
+            self.disconnect(id, reason);
+            return Ok(());
         }
         match token {
             Some(token) => return self.authenticate_connection(id, token),

@@ -18,6 +18,8 @@ const STANDBY_DURATION: Duration = Duration::from_secs(60);
 const RELAY_DELAY: Duration = Duration::from_millis(150);
 /// How long a relayed link may take to reach the leader.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long links to all nodes may take to open, before their silence shows that the shard is cut off.
+const CONNECT_GRACE: Duration = Duration::from_millis(400);
 
 struct Slot {
     target: LinkTarget,
@@ -54,6 +56,8 @@ pub(super) struct LeaderLinks {
     slots: Vec<Slot>,
     leader: Option<LinkId>,
     standby_until: Duration,
+    /// Since when the shard has kept links to all nodes, if it does.
+    linked_to_all_since: Option<Duration>,
     /// Since when the serving node has followed a leader that the shard does not reach directly.
     unreachable_since: Option<Duration>,
 }
@@ -61,6 +65,28 @@ pub(super) struct LeaderLinks {
 impl LeaderLinks {
     pub fn get_leader_id(&self) -> Option<LinkId> {
         self.leader
+    }
+
+    /// Returns whether the shard hears a leader, or a majority of the voters, which can elect one.
+    ///
+    /// A leader that is cut off takes several election timeouts to step down, so the shard's own node does not
+    /// count as one.
+    pub fn is_in_touch(&self, now: Duration) -> bool {
+        if self.linked_to_all_since.is_none_or(|since| now < since + CONNECT_GRACE) {
+            return true;
+        }
+        let is_remote_leader = |slot: &Slot| {
+            slot.target != LinkTarget::Local
+                && slot.link.as_ref().is_some_and(|link| self.leader == Some(link.id))
+        };
+        let statuses = self.slots.iter().filter_map(|slot| slot.link.as_ref()?.get_fresh_status(now));
+        let has_majority = |status: &LinkStatus| {
+            let voters = status.node.members.iter().filter(|member| member.voter);
+            let heard =
+                voters.clone().filter(|voter| statuses.clone().any(|other| other.node.name == voter.name));
+            heard.count() * 2 > voters.count()
+        };
+        self.slots.iter().any(is_remote_leader) || statuses.clone().any(has_majority)
     }
 
     pub fn record_mutation(&mut self, now: Duration) {
@@ -108,6 +134,7 @@ impl LeaderLinks {
         );
 
         let needs_all = !is_direct || now < self.standby_until;
+        self.linked_to_all_since = needs_all.then(|| self.linked_to_all_since.unwrap_or(now));
         for slot in &mut self.slots {
             if let Some(link) = &slot.link {
                 let is_unused = !needs_all && self.leader != Some(link.id);

@@ -8,6 +8,7 @@
 
 mod access;
 mod admin;
+mod balance;
 mod batch;
 mod byte_queue;
 mod calls;
@@ -19,6 +20,7 @@ mod history;
 mod leader;
 mod logins;
 mod moderation;
+mod moves;
 mod operations;
 mod output;
 mod replies;
@@ -41,6 +43,7 @@ use rand_chacha::ChaCha8Rng;
 use slotmap::{SlotMap, new_key_type};
 
 use self::admin::AdminLink;
+pub use self::balance::ConnectionCounter;
 use self::batch::Batch;
 use self::calls::CallTable;
 use self::connection::Connection;
@@ -50,6 +53,8 @@ use self::history::HistoryQueue;
 use self::leader::LeaderLinks;
 use self::logins::Logins;
 use self::moderation::Moderation;
+pub(crate) use self::moves::MOVE_TIMEOUT;
+use self::moves::Moves;
 pub(crate) use self::output::DisconnectReason;
 use self::output::OutputQueue;
 pub use self::output::{LinkId, Output};
@@ -90,6 +95,7 @@ pub struct Core {
     unix_time: (u64, Duration),
     next_tick_at: Duration,
     is_draining: bool,
+    moves: Moves,
 
     upstream: Upstream,
     /// The link that the stream and the requests in flight are on. It follows the active link.
@@ -145,6 +151,7 @@ impl Core {
             unix_time: (unix_time_ms, now),
             next_tick_at: now,
             is_draining: false,
+            moves: Moves::default(),
             upstream: Upstream::new(now, &config.topology, &mut rng),
             stream_link: None,
             is_streaming: false,
@@ -214,6 +221,7 @@ impl Core {
             LinkResponse::Redirect { id, may_have_run } => {
                 self.calls.handle_redirect(now, link, id, may_have_run)
             }
+            LinkResponse::Loads(summary) => self.handle_load_summary(summary),
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
             LinkResponse::Status(status) if is_leader_link => {
                 self.leader_links.handle_status(link, status);
@@ -281,12 +289,14 @@ impl Core {
             if self.upstream.is_healthy(now) && self.leader_links.get_leader_id().is_some() {
                 self.next_tick_at = now + HEALTHY_TICK_INTERVAL;
             }
+            self.update_moves();
             self.expire_requests();
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);
         }
         self.calls.advance(now);
         self.deliver_answers();
+        self.send_due_advice();
         self.fire_timers();
     }
 
@@ -300,6 +310,7 @@ impl Core {
             .into_iter()
             .flatten()
             .chain(self.calls.get_next_time(self.now))
+            .chain(self.moves.get_next_time())
             .fold(self.next_tick_at, Duration::min)
     }
 

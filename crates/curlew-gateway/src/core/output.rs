@@ -103,6 +103,7 @@ pub(crate) enum DisconnectReason {
     Overloaded,
     SlowConsumer,
     HeartbeatTimeout,
+    Unbalanced,
 }
 
 impl DisconnectReason {
@@ -117,6 +118,7 @@ impl DisconnectReason {
             Self::Overloaded => "overloaded",
             Self::SlowConsumer => "slow_consumer",
             Self::HeartbeatTimeout => "heartbeat_timeout",
+            Self::Unbalanced => "unbalanced",
         }
     }
 

@@ -77,7 +77,7 @@ impl Gateway {
         // If a later step fails, dropping the handle stops the threads that have started.
         let mut handle = GatewayHandle {
             local_address: listener.local_addr()?,
-            drain_timeout: config.drain_spread + DRAIN_TIMEOUT,
+            drain_timeout: config.max_drain_spread + crate::core::MOVE_TIMEOUT + DRAIN_TIMEOUT,
             lifecycle: watch::Sender::new(Lifecycle::Serving),
             http_thread: None,
             shards: Vec::new(),
@@ -138,8 +138,8 @@ impl GatewayHandle {
         self.local_address
     }
 
-    /// Stops accepting, answers the pending calls, tells listeners `shutting_down` over
-    /// [`GatewayConfig::drain_spread`], and blocks until the gateway has stopped.
+    /// Stops accepting, answers the pending calls, sends the clients elsewhere within
+    /// [`GatewayConfig::max_drain_spread`], and blocks until the gateway has stopped.
     pub fn drain(mut self) {
         for (mailbox, _) in &self.shards {
             mailbox.push(ShardMessage::Drain);

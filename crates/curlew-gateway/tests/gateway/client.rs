@@ -200,6 +200,7 @@ impl Client {
             }
             ServerFrame::Left { room, error } => Some(format!("left {room} {}", error.code)),
             ServerFrame::Unavailable { reason } => Some(format!("unavailable {reason}")),
+            ServerFrame::Move { reason, .. } => Some(format!("move {reason}")),
             ServerFrame::Closed { error } => Some(format!("closed {}", error.code)),
         };
         self.frames.drain(..).filter_map(describe_frame).collect()

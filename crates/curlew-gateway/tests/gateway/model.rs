@@ -240,7 +240,7 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
-            LinkRequest::RelayToLeader => {}
+            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
             LinkRequest::CheckRevocation { id, .. } => {
                 self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
             }

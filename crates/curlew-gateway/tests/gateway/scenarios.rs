@@ -365,7 +365,10 @@ fn welcome_precedes_the_reply_to_a_call_that_follows_hello_at_once() {
 fn protocol_and_token_errors_close_the_connection() {
     let other_token = mint_token("bob", &[], START_UNIX_TIME_MS, Duration::from_secs(60));
     let cases = [
-        (ClientFrame::Hello { version: 2, token: None, features: None }, "closed malformed_request"),
+        (
+            ClientFrame::Hello { version: 2, token: None, features: None, max_connections: None },
+            "closed malformed_request",
+        ),
         (ClientFrame::Authenticate { token: other_token }, "closed invalid_token"),
         (ClientFrame::Authenticate { token: mint_ann_token(&[], 0).unwrap() }, "closed token_expired"),
     ];

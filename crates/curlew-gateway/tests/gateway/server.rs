@@ -198,7 +198,10 @@ fn hello_that_arrives_with_the_handshake_chooses_messagepack() {
     let gateway = TestGateway::start(|_| {});
     let mut hello = Vec::new();
     Encoding::MessagePack
-        .encode(&ClientFrame::Hello { version: 2, token: None, features: None }, &mut hello)
+        .encode(
+            &ClientFrame::Hello { version: 2, token: None, features: None, max_connections: None },
+            &mut hello,
+        )
         .unwrap();
     let handshake = b"GET /v1/ws HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";

@@ -162,7 +162,10 @@ impl Simulation {
         client.attach(self.core.open_websocket(self.now, [127, 0, 0, 1].into(), &[]));
         let (rooms, cursor): (Vec<_>, _) = (client.rooms.iter().cloned().collect(), client.cursor);
         let features = Some(client.features);
-        self.send(index, ClientFrame::Hello { version: PROTOCOL_VERSION, token, features });
+        self.send(
+            index,
+            ClientFrame::Hello { version: PROTOCOL_VERSION, token, features, max_connections: None },
+        );
         if let Some(cursor) = cursor.filter(|_| !rooms.is_empty()) {
             let id = self.register_join(index, &rooms);
             self.clients[index].resume_id = Some(id);

@@ -5,6 +5,7 @@
 mod balancer;
 mod barriers;
 mod bulk;
+mod census;
 mod lag;
 mod members;
 mod replies;
@@ -28,6 +29,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::balancer::StreamBalancer;
 use self::barriers::Barriers;
+use self::census::GatewayCensus;
 use self::lag::LagMonitor;
 use self::members::Members;
 pub(crate) use self::replies::ExecutedMutation;
@@ -132,6 +134,7 @@ pub struct Router {
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
     verifications: Verifications,
+    census: GatewayCensus,
 }
 
 impl Router {
@@ -181,6 +184,7 @@ impl Router {
             watches: AccessWatches::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
+            census: GatewayCensus::default(),
         }
     }
 

@@ -104,6 +104,10 @@ impl Router {
                     QueryRequest { work, share, version, time_ms, auth, rooms: Vec::new(), call: None };
                 return self.submit_job(now, request, outbox);
             }
+            LinkRequest::ReportLoad(load) => {
+                let summary = self.census.handle_report(now.monotonic, link, load);
+                return outbox.respond(link, LinkResponse::Loads(summary));
+            }
             LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
             LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),

@@ -36,7 +36,9 @@ pub(crate) struct Clients {
 impl Clients {
     pub fn list_sockets(&self) -> Vec<SocketAddress> {
         let listener_sockets = self.listeners.iter().map(|listener| listener.socket);
-        self.sessions.iter().map(|session| session.socket).chain(listener_sockets).flatten().collect()
+        let session_sockets =
+            self.sessions.iter().flat_map(|session| [session.socket, session.standby_socket]);
+        session_sockets.chain(listener_sockets).flatten().collect()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -129,6 +131,7 @@ impl World {
 
     fn is_socket_open(&self, socket: SocketAddress) -> bool {
         let current = match socket.owner {
+            SocketOwner::Session(index) if self.clients.sessions[index].is_standby(socket) => return true,
             SocketOwner::Session(index) => self.clients.sessions[index].socket,
             SocketOwner::Listener(index) => self.clients.listeners[index].socket,
         };
@@ -138,7 +141,7 @@ impl World {
     pub fn receive_bytes(&mut self, socket: SocketAddress, bytes: &[u8]) {
         match socket.owner {
             _ if !self.is_socket_open(socket) => {}
-            SocketOwner::Session(index) => self.receive_frames(index, bytes),
+            SocketOwner::Session(index) => self.receive_frames(index, socket, bytes),
             SocketOwner::Listener(index) => self.receive_event_stream(index, bytes),
         }
     }
@@ -146,6 +149,9 @@ impl World {
     pub fn handle_socket_closed(&mut self, socket: SocketAddress) {
         match socket.owner {
             _ if !self.is_socket_open(socket) => {}
+            SocketOwner::Session(index) if self.clients.sessions[index].is_standby(socket) => {
+                self.disconnect_standby(index)
+            }
             SocketOwner::Session(index) => self.disconnect_session(index),
             SocketOwner::Listener(index) => self.reconnect_listener(index),
         }

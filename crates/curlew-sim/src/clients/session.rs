@@ -37,13 +37,17 @@ pub(crate) struct Session {
     pub core: ClientCore,
     pub host: HostId,
     pub socket: Option<SocketAddress>,
+    pub standby_socket: Option<SocketAddress>,
     pub subscriptions: BTreeMap<RequestId, StreamCheck>,
     /// The final reply to each mutation.
     pub replies: BTreeMap<CallIndex, Reply>,
     pub encoding: Encoding,
+    pub standby_count: usize,
+    pub move_count: usize,
+    pub loss_count: usize,
     endpoints: Vec<HostId>,
-    /// `None` until the handshake's response has arrived.
-    decoder: Option<FrameDecoder>,
+    /// By the id of each open socket whose handshake's response has arrived.
+    decoders: BTreeMap<u64, FrameDecoder>,
     requests: BTreeMap<RequestId, Request>,
     /// The newest cursor that the application has seen.
     floor: ReadFloor,
@@ -51,6 +55,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub(super) fn is_standby(&self, socket: SocketAddress) -> bool {
+        self.standby_socket.is_some_and(|standby| standby.id == socket.id)
+    }
+
     /// Counts the subscriptions and the pending joins.
     pub fn count_subscriptions(&self) -> usize {
         self.subscriptions.len()
@@ -60,16 +68,25 @@ impl Session {
 
 impl World {
     pub fn add_session(&mut self, endpoints: Vec<HostId>) -> usize {
-        let config = CoreConfig { call_timeout: self.config.call_timeout, ..CoreConfig::default() };
+        let heartbeat_interval = self.random.random_bool(0.3).then_some(Duration::from_millis(500));
+        let config = CoreConfig {
+            call_timeout: self.config.call_timeout,
+            heartbeat_interval,
+            ..CoreConfig::default()
+        };
         self.clients.sessions.push(Session {
             core: ClientCore::with_token_provider(config, endpoints.len(), self.random.random()),
             host: self.network.add_host(),
             socket: None,
+            standby_socket: None,
             subscriptions: BTreeMap::new(),
             replies: BTreeMap::new(),
+            standby_count: 0,
+            move_count: 0,
+            loss_count: 0,
             endpoints,
             encoding: self.random.draw_item(&[Encoding::Json, Encoding::MessagePack]),
-            decoder: None,
+            decoders: BTreeMap::new(),
             requests: BTreeMap::new(),
             floor: ReadFloor(None),
             timer_at: None,
@@ -153,16 +170,24 @@ impl World {
         self.drive_session(index);
     }
 
-    pub(super) fn receive_frames(&mut self, index: usize, mut bytes: &[u8]) {
+    pub(super) fn disconnect_standby(&mut self, index: usize) {
+        self.clients.sessions[index].core.handle_standby_disconnected(self.now);
+        self.drive_session(index);
+    }
+
+    pub(super) fn receive_frames(&mut self, index: usize, socket: SocketAddress, mut bytes: &[u8]) {
         let session = &mut self.clients.sessions[index];
-        let socket = session.socket.expect("the socket is open");
-        if session.decoder.is_none() {
+        if !session.decoders.contains_key(&socket.id) {
             let Some(rest) = bytes.strip_prefix(HANDSHAKE_RESPONSE) else { return };
             bytes = rest;
-            session.core.handle_connected();
+            if session.is_standby(socket) {
+                session.core.handle_standby_connected();
+            } else {
+                session.core.handle_connected();
+            }
         }
-        let frames =
-            session.decoder.get_or_insert_default().decode(bytes).expect("a gateway's frames can be decoded");
+        let decoder = session.decoders.entry(socket.id).or_default();
+        let frames = decoder.decode(bytes).expect("a gateway's frames can be decoded");
         self.drive_session(index);
         for frame in frames {
             if !self.is_socket_open(socket) {
@@ -179,7 +204,12 @@ impl World {
             if let ServerFrame::Reply { error: Some(error), .. } = &frame {
                 self.checker.record_excess(&error.message);
             }
-            self.clients.sessions[index].core.handle_frame(self.now, frame);
+            let session = &mut self.clients.sessions[index];
+            if session.is_standby(socket) {
+                session.core.handle_standby_frame(self.now, frame);
+            } else {
+                session.core.handle_frame(self.now, frame);
+            }
             self.drive_session(index);
         }
     }
@@ -213,13 +243,11 @@ impl World {
         let session = &mut self.clients.sessions[index];
         match command {
             Command::Connect { endpoint_index } => {
-                let (client, gateway) = (session.host, session.endpoints[endpoint_index]);
-                session.decoder = None;
-                let socket = self.create_socket(SocketOwner::Session(index), client, gateway);
-                self.clients.sessions[index].socket = Some(socket);
-                self.open_socket(socket, |core, now| {
-                    core.open_websocket(now, [127, 0, 0, 1].into(), HANDSHAKE_RESPONSE)
-                });
+                self.clients.sessions[index].socket = self.open_session_socket(index, endpoint_index);
+            }
+            Command::ConnectStandby { endpoint_index } => {
+                session.standby_count += 1;
+                self.clients.sessions[index].standby_socket = self.open_session_socket(index, endpoint_index);
             }
             Command::Send(frame) => {
                 if let ClientFrame::Mutate { id: number, session: session_id, .. } = frame
@@ -231,29 +259,55 @@ impl World {
                         .record_if(self.checker.has_committed(call), Path::StoredOutcomeRetry);
                 }
                 self.checker.coverage.record_if(matches!(frame, ClientFrame::Resume { .. }), Path::Resume);
-                let (socket, encoding) =
-                    (session.socket.expect("the core sends on an open socket"), session.encoding);
-                trace!(
-                    self,
-                    "session {index} -> {}: {:.300}",
-                    self.servers[socket.gateway].name,
-                    format!("{frame:?}")
-                );
-                self.send_on_socket(socket, move |gateway, now, id| {
-                    gateway.sockets.get_mut(&id).expect("an open connection has a socket").awaits_hello =
-                        false;
-                    gateway.core.handle_frame(now, id, encoding, frame)
-                });
+                self.send_frame(index, self.clients.sessions[index].socket, frame);
             }
-            Command::Close => {
-                if let Some(socket) = session.socket.take() {
-                    self.close_socket_at_gateway(socket);
-                }
+            Command::SendStandby(frame) => {
+                self.send_frame(index, self.clients.sessions[index].standby_socket, frame)
+            }
+            Command::Close | Command::PromoteStandby => {
+                let socket = std::mem::replace(&mut session.socket, session.standby_socket.take());
+                self.close_session_socket(index, socket);
+            }
+            Command::CloseStandby => {
+                let socket = session.standby_socket.take();
+                self.close_session_socket(index, socket);
             }
             Command::FetchToken => {
                 let delay = self.random.draw_millis(1, 50);
                 self.schedule_after(delay, move |world| world.provide_token(index));
             }
+        }
+    }
+
+    fn open_session_socket(&mut self, index: usize, endpoint_index: usize) -> Option<SocketAddress> {
+        let session = &self.clients.sessions[index];
+        let (client, gateway) = (session.host, session.endpoints[endpoint_index]);
+        let socket = self.create_socket(SocketOwner::Session(index), client, gateway);
+        self.open_socket(socket, |core, now| {
+            core.open_websocket(now, [127, 0, 0, 1].into(), HANDSHAKE_RESPONSE)
+        });
+        Some(socket)
+    }
+
+    fn send_frame(&mut self, index: usize, socket: Option<SocketAddress>, frame: ClientFrame) {
+        let socket = socket.expect("the core sends on an open socket");
+        let encoding = self.clients.sessions[index].encoding;
+        trace!(
+            self,
+            "session {index} -> {}: {:.300}",
+            self.servers[socket.gateway].name,
+            format!("{frame:?}")
+        );
+        self.send_on_socket(socket, move |gateway, now, id| {
+            gateway.sockets.get_mut(&id).expect("an open connection has a socket").awaits_hello = false;
+            gateway.core.handle_frame(now, id, encoding, frame)
+        });
+    }
+
+    fn close_session_socket(&mut self, index: usize, socket: Option<SocketAddress>) {
+        if let Some(socket) = socket {
+            self.clients.sessions[index].decoders.remove(&socket.id);
+            self.close_socket_at_gateway(socket);
         }
     }
 
@@ -319,6 +373,11 @@ impl World {
             Notification::State(ConnectionState::Closed { error }) => {
                 panic!("session {index} was closed: {error}")
             }
+            Notification::Moved { .. } => {
+                session.move_count += 1;
+                checker.coverage.record(Path::ClientMoved);
+            }
+            Notification::State(ConnectionState::Reconnecting { .. }) => session.loss_count += 1,
             Notification::State(_) => {}
         }
     }

@@ -11,6 +11,7 @@ mod credits_of_parked_calls;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
 mod move_after_member_change;
+mod moving_clients;
 mod mutation_without_retry;
 mod power_loss_after_promotion;
 mod recovery_ahead_of_reports;
@@ -66,6 +67,7 @@ fn create_calm_config(member_count: usize, seed: u64) -> Config {
         max_network_delay_us: 500,
         max_sync_delay_us: 1000,
         preemption_probability: 0.0,
+        min_connection_surplus: 32,
         faults: Vec::new(),
         ..drawn
     }

@@ -1,6 +1,7 @@
 """The client's API."""
 
 import asyncio
+import math
 from collections.abc import Callable, Mapping, Sequence
 from ssl import SSLContext
 from typing import Any, Self, TypeVar, overload
@@ -41,6 +42,8 @@ class Client:
         timeout_s: How long a call or join is retried before it fails. With `math.inf`, the retry budget does not
             fail it either.
         retries_overloaded: With `False`, a request that a node refuses as `overloaded` fails at once.
+        heartbeat_s: The silence after which the client pings its node, so that it leaves a frozen one about 0.3 s
+            later. By default, a client that awaits no answer takes two of the node's heartbeat intervals for that.
         max_pending_requests: The number of pending requests past which new ones fail with `overloaded`.
         max_pending_bytes: The same for their total size.
         max_buffered_items: The unread items past which a subscription is removed with `overloaded`.
@@ -55,6 +58,7 @@ class Client:
         subject: str | None = None,
         timeout_s: float = 30.0,
         retries_overloaded: bool = True,
+        heartbeat_s: float = math.inf,
         max_pending_requests: int = 16_384,
         max_pending_bytes: int = 64 * 1024 * 1024,
         max_buffered_items: int = 65_536,
@@ -63,6 +67,7 @@ class Client:
         if isinstance(urls, str) or not urls:
             raise ValueError("urls must be a list of at least one URL")
         self._timeout_s = check_positive("timeout_s", timeout_s)
+        check_positive("heartbeat_s", heartbeat_s)
         options = SessionOptions(
             subject,
             retries_overloaded,
@@ -70,7 +75,7 @@ class Client:
             check_positive("max_pending_bytes", max_pending_bytes),
             check_positive("max_buffered_items", max_buffered_items),
         )
-        self._session = Session(options, lambda listener: Transport(urls, token, ssl, listener))
+        self._session = Session(options, lambda listener: Transport(urls, token, ssl, heartbeat_s, listener))
 
     async def __aenter__(self) -> Self:
         return self

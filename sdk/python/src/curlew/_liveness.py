@@ -3,6 +3,8 @@
 import math
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal
 
 from ._timing import Timer, get_monotonic_s
 
@@ -16,39 +18,54 @@ MIN_PROBE_TIMEOUT_S = 0.3
 # A longer pause in a large message counts towards the timeouts of requests.
 MAX_TRANSFER_PAUSE_S = 2.0
 SILENCE_REASON = "the node sent nothing for two heartbeat intervals"
-PROBE_REASON = "the node answered neither a request nor a ping"
+PROBE_REASON = "the node did not answer a ping"
+
+
+@dataclass(frozen=True)
+class LivenessOptions:
+    # The interval that `welcome` names.
+    heartbeat_s: float
+    # The client's option `heartbeat_s`.
+    idle_probe_delay_s: float
+    # Each one doubles the ping's timeout: on a slow link the ping queues behind a large request, which a fixed
+    # timeout would never let through.
+    failed_probe_count: int
+    # It measures both the link and the node's load, and scales the probe.
+    handshake_s: float
+    # Without another URL to leave for, only a client with a short heartbeat scales its probe.
+    has_other_url: bool
 
 
 class Liveness:
-    """The timers of one connection.
-
-    Each of `failed_probe_count` doubles the ping's timeout: on a slow link the ping queues behind a large
-    request, which a fixed timeout would never let through. `handshake_s` measures both the link and the
-    node's load, and scales the probe. It is infinite if there is no other URL to leave for.
-    """
+    """The timers of one connection. It calls `on_suspect` when a ping is overdue, and the client should move."""
 
     def __init__(
         self,
-        heartbeat_s: float,
-        failed_probe_count: int,
-        handshake_s: float,
+        options: LivenessOptions,
         is_answer_owed: Callable[[], bool],
         send_ping: Callable[[], None],
+        on_suspect: Callable[[], None],
         on_dead: Callable[[str], None],
     ) -> None:
-        self._heartbeat_s = heartbeat_s
+        self._heartbeat_s = options.heartbeat_s
+        self._idle_probe_delay_s = options.idle_probe_delay_s
         self._is_answer_owed = is_answer_owed
         self._on_ping_due = send_ping
+        self._on_suspect = on_suspect
         self._on_dead = on_dead
-        scale_s = handshake_s if failed_probe_count == 0 else math.inf
-        max_timeout_s = PROBE_TIMEOUT_S * 2.0 ** min(failed_probe_count, 5)
-        self._probe_delay_s = min(max(2 * scale_s, MIN_PROBE_DELAY_S), PROBE_DELAY_S)
-        self._probe_timeout_s = min(max(4 * scale_s, MIN_PROBE_TIMEOUT_S), max_timeout_s)
+        # The time that a ping or a handshake may take while no request is ahead of it.
+        self._round_trip_timeout_s = min(max(4 * options.handshake_s, MIN_PROBE_TIMEOUT_S), PROBE_TIMEOUT_S)
+        if options.failed_probe_count == 0 and (options.has_other_url or options.idle_probe_delay_s < math.inf):
+            self._probe_delay_s = min(max(2 * options.handshake_s, MIN_PROBE_DELAY_S), PROBE_DELAY_S)
+            self._probe_timeout_s = self._round_trip_timeout_s
+        else:
+            self._probe_delay_s = PROBE_DELAY_S
+            self._probe_timeout_s = PROBE_TIMEOUT_S * 2.0 ** min(options.failed_probe_count, 5)
         self._last_sent_s = self._last_received_s = get_monotonic_s()
         self._last_received_wall_s = time.time()
-        # When the probe's ping is due, or once it is sent, when it times out.
+        # When the probe enters its next stage.
         self._probe_at_s = math.inf
-        self._is_probe_sent = False
+        self._probe_stage: Literal["unsent", "sent", "overdue"] = "unsent"
         # Whether the last message showed that a large one is in transit.
         self._is_transferring = False
         self._timer = Timer()
@@ -74,7 +91,7 @@ class Liveness:
         self._is_transferring = False
         self._last_received_s = get_monotonic_s()
         self._last_received_wall_s = time.time()
-        self._is_probe_sent = False
+        self._probe_stage = "unsent"
         self._probe_at_s = self._last_received_s + self._probe_delay_s if self._is_answer_owed() else math.inf
         self._arm_timer()
 
@@ -90,28 +107,36 @@ class Liveness:
     def stop_timer(self) -> None:
         self._timer.cancel()
 
+    def _get_probe_time_s(self) -> float:
+        if self._probe_at_s < math.inf:
+            return self._probe_at_s
+        return self._last_received_s + self._idle_probe_delay_s + (PROBE_DELAY_S if self._is_transferring else 0)
+
     def _arm_timer(self) -> None:
         """Moves the timer only to an earlier time: most frames postpone it, and an early check is harmless."""
         ping_at_s = self._last_sent_s + self._heartbeat_s
-        at_s = min(ping_at_s, self._last_received_s + 2 * self._heartbeat_s, self._probe_at_s)
+        at_s = min(ping_at_s, self._last_received_s + 2 * self._heartbeat_s, self._get_probe_time_s())
         if not self._timer.is_running or at_s < self._timer_at_s:
             self._timer_at_s = at_s
             self._timer.start(at_s - get_monotonic_s(), self._check_timers)
 
     def _check_timers(self) -> None:
-        now_s = get_monotonic_s()
-        if not self._is_answer_owed():
+        now_s, is_answer_owed = get_monotonic_s(), self._is_answer_owed()
+        if not is_answer_owed and self._probe_stage == "unsent":
             self._probe_at_s = math.inf
-        is_probe_due = now_s >= self._probe_at_s
+        due_stage = self._probe_stage if now_s >= self._get_probe_time_s() else None
         if now_s >= self._last_received_s + 2 * self._heartbeat_s:
             self._on_dead(SILENCE_REASON)
-        elif is_probe_due and self._is_probe_sent:
+        elif due_stage == "overdue":
             self._on_dead(PROBE_REASON)
         else:
-            if is_probe_due:
-                self._is_probe_sent = True
-                self._probe_at_s = now_s + self._probe_timeout_s
-            if is_probe_due or now_s >= self._last_sent_s + self._heartbeat_s:
+            if due_stage is not None:
+                is_behind_request = due_stage == "unsent" and is_answer_owed
+                self._probe_stage = "sent" if due_stage == "unsent" else "overdue"
+                self._probe_at_s = now_s + (self._probe_timeout_s if is_behind_request else self._round_trip_timeout_s)
+            if due_stage == "unsent" or now_s >= self._last_sent_s + self._heartbeat_s:
                 self._last_sent_s = now_s
                 self._on_ping_due()
             self._arm_timer()
+            if due_stage == "sent":
+                self._on_suspect()

@@ -13,7 +13,7 @@ import msgpack
 from ._errors import CurlewError
 
 PROTOCOL_VERSION = 2
-FEATURES = {"progress": True, "recordEnds": True}
+FEATURES = {"moves": True, "progress": True, "recordEnds": True}
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 MAX_NESTING_DEPTH = 64
 MAX_NAME_BYTES = 128

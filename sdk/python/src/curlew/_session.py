@@ -37,7 +37,7 @@ class Session:
     def __init__(self, options: SessionOptions, open_transport: Callable[[TransportListener], Transport]) -> None:
         self.state: ConnectionState = Connecting()
         self.state_listeners: list[Callable[[ConnectionState], object]] = []
-        self.requests = Requests(options.max_pending_requests, options.max_pending_bytes, self._schedule_flush)
+        self.requests = Requests(options.max_pending_requests, options.max_pending_bytes, self.schedule_flush)
         self.rooms = Rooms(options.max_buffered_items, self._send_leave)
         self._retries_overloaded = options.retries_overloaded
         self._loop = asyncio.get_running_loop()
@@ -90,18 +90,21 @@ class Session:
         if welcome["epoch"] != self._epoch:
             self._enter_epoch(welcome["epoch"])
         self._start_resume(0)
-        self._schedule_flush()
+        self.schedule_flush()
 
     def handle_transfer(self, elapsed_s: float) -> None:
         self.requests.transfer_s += elapsed_s
 
     def handle_loss(self, reason: str) -> None:
+        self.reset_connection()
+        self._set_state(Reconnecting(reason))
+
+    def reset_connection(self) -> None:
         self._resume = None
         self._resume_timer.cancel()
         self.requests.reset_connection()
         self.rooms.reset_connection()
         self._open_record.clear()
-        self._set_state(Reconnecting(reason))
 
     def handle_frame(self, name: str, fields: Fields) -> None:
         match name:
@@ -109,11 +112,11 @@ class Session:
                 self._handle_events(fields)
             case "reply":
                 self._handle_reply(fields)
-                self._schedule_flush()
+                self.schedule_flush()
             case "joined":
                 self._finish_record()
                 self._handle_joined(fields)
-                self._schedule_flush()
+                self.schedule_flush()
             case "gap":
                 self.rooms.deliver_gap(Gap(fields["rooms"], fields["reason"], fields["seq"]))
             case "left":
@@ -139,7 +142,7 @@ class Session:
     def _send_leave(self, addresses: list[str]) -> None:
         self._transport.send_frame("leave", {"rooms": addresses})
 
-    def _schedule_flush(self) -> None:
+    def schedule_flush(self) -> None:
         """One pass over the pending requests serves all the calls and replies of a turn of the event loop."""
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
@@ -148,7 +151,7 @@ class Session:
     def _flush_requests(self) -> None:
         self._is_flush_scheduled = False
         self._transport.check_for_suspension()
-        if self._epoch is None or not self._transport.is_open:
+        if self._epoch is None or not self._transport.accepts_requests:
             return
         time_ms = self._transport.estimate_cluster_time_ms()
         context = SendContext(self._session_id, self._epoch, time_ms, self._newest_cursor, self._resume is not None)
@@ -179,7 +182,7 @@ class Session:
 
     def _finish_resume(self) -> None:
         self._resume = None
-        self._schedule_flush()
+        self.schedule_flush()
         self._set_state(Connected(self._node, self._transport.url))
 
     def _handle_reply(self, reply: Fields) -> None:

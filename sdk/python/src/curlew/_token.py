@@ -33,7 +33,7 @@ class Token:
         on_fetch_failed: Callable[[str], None],
     ) -> None:
         self._provider = source if callable(source) else None
-        self._value = None if callable(source) else source
+        self.value = None if callable(source) else source
         self._on_fetched = on_fetched
         self._on_fetch_failed = on_fetch_failed
         self._failure_count = 0
@@ -49,11 +49,11 @@ class Token:
     @property
     def is_missing(self) -> bool:
         """Whether a connection must wait for the provider."""
-        return self.has_provider and self._value is None
+        return self.has_provider and self.value is None
 
     def take_value(self) -> str | None:
         self.is_unsent = False
-        return self._value
+        return self.value
 
     def schedule_refresh(self, lifetime_s: float) -> None:
         """Schedules the refresh of a token that a node has accepted for `lifetime_s` more."""
@@ -61,19 +61,19 @@ class Token:
         lead_s = min(lifetime_s / 2, MAX_REFRESH_LEAD_S) * jitter.uniform(0.5, 1)
         self._schedule_fetch(max(lifetime_s - lead_s, MIN_REFRESH_DELAY_S))
 
-    def discard_expired(self) -> None:
-        """Drops the token that a node refused as expired, unless a newer one has replaced it."""
+    def discard_expired(self, backoff_s: float) -> None:
+        """Drops the token that a node refused as expired, unless a newer one has replaced it.
+
+        The next one is fetched after the connection's `backoff_s`, because a token that was fetched before may
+        expire in it.
+        """
         if not self.is_unsent:
-            self._value = None
-            self._schedule_fetch(self._draw_retry_delay_s())
+            self.value = None
+            self._schedule_fetch(backoff_s)
 
     def cancel_fetch(self) -> None:
         if self._fetch_task is not None:
             self._fetch_task.cancel()
-
-    def _draw_retry_delay_s(self) -> float:
-        self._failure_count += 1
-        return draw_backoff_s(self._failure_count - 1)
 
     def _schedule_fetch(self, delay_s: float) -> None:
         self.cancel_fetch()
@@ -90,8 +90,9 @@ class Token:
                     raise TypeError(f"it returned {type(token).__name__}, expected str")
                 break
             except Exception as error:
-                delay_s = self._draw_retry_delay_s()
+                delay_s = draw_backoff_s(self._failure_count)
+                self._failure_count += 1
                 self._on_fetch_failed(f"the token provider failed: {error!r}")
-        self._value = token
+        self.value = token
         self.is_unsent = True
         self._on_fetched(token)

@@ -17,6 +17,7 @@ export interface DriverConfig {
   /** Without it, the client has a provider that prints `tokenRequest` and waits for `token`. */
   token?: string;
   subject?: string;
+  heartbeatMs?: number;
   /** Whether arguments, results, event data and error data have the form of tagged-value.ts. */
   hasTaggedValues?: boolean;
 }

@@ -19,6 +19,10 @@ export class ScriptedNode {
   private readonly calls: ReceivedCall[] = [];
   private socket: WebSocket | undefined;
   private isBinary = false;
+  /** The frames that are not calls. */
+  private readonly frames: Record<string, Record<string, unknown>>[] = [];
+  answersHello = true;
+  answersPing = true;
 
   /** Returns the URL for the client. */
   async listen(): Promise<string> {
@@ -26,10 +30,12 @@ export class ScriptedNode {
       this.socket = socket;
       socket.on("message", (bytes: Buffer, isBinary) => {
         this.isBinary = isBinary;
-        const { hello, ping, query, mutate } = isBinary ? decode(bytes) : JSON.parse(bytes.toString());
-        if (hello) this.sendFrame({ welcome: { name: "n1", epoch: "e", timeMs: 0, heartbeatMs: 60_000 } });
-        if (ping) this.sendFrame({ heartbeat: { timeMs: 0 } });
+        const frame = isBinary ? decode(bytes) : JSON.parse(bytes.toString());
+        const { hello, ping, query, mutate } = frame;
+        if (hello && this.answersHello) this.sendWelcome();
+        if (ping && this.answersPing) this.sendFrame({ heartbeat: { timeMs: 0 } });
         if (query || mutate) this.calls.push({ ...(query ?? mutate), receivedAtMs: performance.now() });
+        else this.frames.push(frame);
       });
     });
     await once(this.server, "listening");
@@ -44,6 +50,21 @@ export class ScriptedNode {
   async receiveCalls(count: number): Promise<ReceivedCall[]> {
     await vi.waitUntil(() => this.calls.length >= count, WAIT_OPTIONS);
     return this.calls.splice(0, count);
+  }
+
+  hasFrame(name: string): boolean {
+    return this.frames.some((frame) => name in frame);
+  }
+
+  /** Removes the next frame called `name`, and returns its fields. */
+  async receiveFrame(name: string): Promise<Record<string, unknown>> {
+    await vi.waitUntil(() => this.hasFrame(name), { ...WAIT_OPTIONS, interval: 2 });
+    const index = this.frames.findIndex((frame) => name in frame);
+    return this.frames.splice(index, 1)[0]?.[name] ?? {};
+  }
+
+  sendWelcome(): void {
+    this.sendFrame({ welcome: { name: "n1", epoch: "e", timeMs: 0, heartbeatMs: 60_000 } });
   }
 
   answerCall({ id }: ReceivedCall): void {
@@ -67,7 +88,7 @@ export class ScriptedNode {
     this.server.close();
   }
 
-  private sendFrame(frame: object): void {
+  sendFrame(frame: object): void {
     this.socket?.send(this.isBinary ? encode(frame) : JSON.stringify(frame));
   }
 }

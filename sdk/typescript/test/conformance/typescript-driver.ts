@@ -6,7 +6,7 @@ import { tagValue, untagValue } from "./tagged-value.ts";
 
 export function startTypeScriptDriver(
   codec: Codec,
-  { urls, timeoutMs, token, subject, hasTaggedValues }: DriverConfig,
+  { urls, timeoutMs, token, subject, heartbeatMs = Infinity, hasTaggedValues }: DriverConfig,
   emit: (output: Output) => void,
 ): Driver {
   const readArguments = (args: object) => (hasTaggedValues ? (untagValue(args) as object) : args);
@@ -17,7 +17,14 @@ export function startTypeScriptDriver(
       tokenReceivers.push((token) => (token === null ? reject(new Error("offline")) : resolve(token)));
       emit({ type: "tokenRequest" });
     });
-  const client = new CurlewClient({ urls, timeoutMs, codec, subject, token: token ?? fetchToken });
+  const client = new CurlewClient({
+    urls,
+    timeoutMs,
+    codec,
+    subject,
+    heartbeatMs,
+    token: token ?? fetchToken,
+  });
   const subscriptions = new Map<number, Subscription>();
   client.onStateChange((state) => {
     const { status } = state;

@@ -52,9 +52,46 @@ test("a node that owes a reply is kept only while it answers pings", async () =>
   expect(socket.takeFrames("ping")).toHaveLength(1);
   socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
   await vi.advanceTimersByTimeAsync(449);
-  expect(socket.isClosed).toBe(false);
+  expect(harness.sockets).toHaveLength(1);
   await vi.advanceTimersByTimeAsync(1);
+  expect(harness.sockets).toHaveLength(2);
+  await vi.advanceTimersByTimeAsync(300);
+  expect(harness.sockets.map(({ isClosed }) => isClosed)).toEqual([true, false]);
+});
+
+test("a listening page has a short heartbeat only while it is visible, and stays if its node answers late", async () => {
+  const document = Object.assign(new EventTarget(), { visibilityState: "hidden" });
+  vi.stubGlobal("document", document);
+  const harness = new Harness({ urls: ["http://balancer:1"] });
+  const socket = await harness.acceptConnection();
+  harness.joinRooms(["a"]);
+  socket.deliverFrame({ joined: { id: 1, seq: 1, cursor: "cursor-1" } });
+  await vi.advanceTimersByTimeAsync(5_000);
+  expect(socket.takeFrames("ping")).toHaveLength(0);
+
+  document.visibilityState = "visible";
+  document.dispatchEvent(new Event("visibilitychange"));
+  await vi.advanceTimersByTimeAsync(300);
+  expect(harness.sockets).toHaveLength(2);
+  socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
+  expect(harness.sockets.map(({ isClosed }) => isClosed)).toEqual([false, true]);
+
+  await vi.advanceTimersByTimeAsync(800);
+  const welcome = { name: "n2", epoch: "e1", timeMs: CLUSTER_TIME_MS, heartbeatMs: HEARTBEAT_MS };
+  harness.sockets[2]?.deliverFrame({ welcome });
   expect(socket.isClosed).toBe(true);
+  expect(harness.sockets[2]?.takeFrames("resume")).toMatchObject([{ cursor: "cursor-1" }]);
+});
+
+test("the token that replaces an expired one is fetched after the backoff", async () => {
+  const harness = new Harness({ token: () => String(Date.now()) });
+  let socket = await harness.acceptConnection();
+  for (let attempt = 0; attempt < 10; attempt++) {
+    socket.deliverFrame({ closed: { error: createErrorBody("token_expired") } });
+    socket = await harness.waitForSocket();
+    socket.onopen?.();
+    expect(socket.takeFrames("hello")[0]?.token).toBe(String(Date.now()));
+  }
 });
 
 test("a node that keeps refusing a call as unavailable is replaced", async () => {
