@@ -160,6 +160,8 @@ struct Proxy {
     is_dropping: AtomicBool,
     is_corrupting: AtomicBool,
     dialer_bytes: Mutex<Vec<u8>>,
+    /// The dialer's side of an exit watch that has sent a keepalive.
+    held_exit_watch: Mutex<Option<TcpStream>>,
 }
 
 impl Proxy {
@@ -185,6 +187,9 @@ impl Proxy {
     fn forward_bytes(&self, mut input: &TcpStream, mut output: &TcpStream, is_dialer: bool) {
         let mut buffer = [0; 4096];
         while let Ok(length @ 1..) = input.read(&mut buffer) {
+            if is_dialer && buffer[..length] == [0] {
+                *self.held_exit_watch.lock() = input.try_clone().ok();
+            }
             if is_dialer {
                 self.dialer_bytes.lock().extend_from_slice(&buffer[..length]);
                 buffer[length - 1] ^= u8::from(self.is_corrupting.load(SeqCst));
@@ -324,6 +329,34 @@ fn a_stopped_peer_is_reported_and_reached_at_its_new_address() {
     first.set_peer("n2", &second.address);
     first.wait_until_connected(&second);
     first.check_round_trip(&second);
+}
+
+/// A dying process closes its other connections only after its memory is freed.
+#[test]
+fn a_peer_is_reported_when_its_exit_watch_alone_closes() {
+    let (first, second) = (TestNode::start(create_config("n1")), TestNode::start(create_config("n2")));
+    let (proxy, address) = Proxy::start(&second.address);
+    first.set_peer("n2", &address);
+    first.wait_until_connected(&second);
+    wait_until(|| proxy.held_exit_watch.lock().is_some());
+    assert!(first.disconnects.try_recv().is_err());
+    proxy.held_exit_watch.lock().take().unwrap().shutdown(Shutdown::Both).unwrap();
+    assert_eq!(&*first.disconnects.recv_timeout(TIMEOUT).unwrap(), "n2");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_watched_socket_is_only_in_the_descriptor_table_of_one_thread() {
+    let list_files = |task: &std::path::Path| -> Vec<_> {
+        let entries = std::fs::read_dir(task.join("fd")).into_iter().flatten().flatten();
+        entries.filter_map(|entry| std::fs::read_link(entry.path()).ok()).collect()
+    };
+    let _nodes = start_pair(create_config("n1"));
+    wait_until(|| {
+        let shared_files = list_files("/proc/self".as_ref());
+        let mut tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        tasks.any(|task| matches!(&list_files(&task.path())[..], [file] if !shared_files.contains(file)))
+    });
 }
 
 #[test]

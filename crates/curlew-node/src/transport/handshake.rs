@@ -40,12 +40,20 @@ pub enum Purpose {
     TokenChecks,
     /// A gateway's link that another node relays.
     RelayedLink,
+    /// Nothing: its close tells the dialing node that the acceptor's process has died.
+    ExitWatch,
 }
 
 impl Purpose {
     pub(super) fn list_all() -> impl Iterator<Item = Self> {
         let peer_purposes = (0..CONNECTION_COUNT).map(|index| Self::Peer(ConnectionIndex(index)));
-        peer_purposes.chain([Self::GatewayLink, Self::RestrictedLink, Self::TokenChecks, Self::RelayedLink])
+        peer_purposes.chain([
+            Self::GatewayLink,
+            Self::RestrictedLink,
+            Self::TokenChecks,
+            Self::RelayedLink,
+            Self::ExitWatch,
+        ])
     }
 
     /// Returns the last byte of the dialer's preamble.
@@ -57,13 +65,16 @@ impl Purpose {
             Self::RestrictedLink => 4,
             Self::TokenChecks => 5,
             Self::RelayedLink => 6,
+            Self::ExitWatch => 7,
         }
     }
 
     /// Returns the keys that `secret` accepts for this purpose. A dialer uses the first.
     pub(super) fn derive_keys(self, secret: &ClusterSecret) -> Vec<[u8; 32]> {
         match self {
-            Self::Peer(_) | Self::RelayedLink => secret.derive_accepted_keys("peer connection"),
+            Self::Peer(_) | Self::RelayedLink | Self::ExitWatch => {
+                secret.derive_accepted_keys("peer connection")
+            }
             Self::GatewayLink => secret.derive_accepted_keys("gateway link"),
             Self::RestrictedLink | Self::TokenChecks => {
                 secret.to_gateway_credential().derive_accepted_keys("restricted gateway")

@@ -5,6 +5,7 @@
 
 mod connection;
 mod error;
+mod exit_watch;
 mod handshake;
 mod lane;
 mod listener;

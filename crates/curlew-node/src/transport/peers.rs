@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use curlew_types::NodeName;
 use parking_lot::{Condvar, Mutex};
 
+use super::exit_watch;
 use super::handshake::{self, Purpose, Session};
 use super::lane::{CONNECTION_COUNT, ConnectionIndex, Lane};
 use super::listener::Listener;
@@ -51,7 +52,7 @@ struct SharedTransport {
     config: TransportConfig,
     handler: Arc<dyn TransportHandler>,
     state: Mutex<TransportState>,
-    /// Wakes the dialers when an address changes or a connection closes.
+    /// Wakes the dialers when an address changes or a connection opens or closes.
     has_changed: Condvar,
 }
 
@@ -125,6 +126,8 @@ impl PeerTransport {
             for lane in Lane::ALL {
                 self.spawn_dialer(&target, lane.get_first_connection())?;
             }
+            let (shared, watched_target) = (Arc::clone(&self.shared), Arc::clone(&target));
+            spawn_thread("net-exit-watch", move || shared.run_exit_watch(&watched_target))?;
             state.targets.insert(name, target);
         }
         Ok(())
@@ -204,6 +207,10 @@ impl Drop for PeerTransport {
 }
 
 impl TransportState {
+    fn is_current(&self, target: &Arc<DialTarget>) -> bool {
+        self.targets.get(&target.name).is_some_and(|current| Arc::ptr_eq(current, target))
+    }
+
     fn find_sender(&self, peer: &str, index: ConnectionIndex) -> Option<&MessageSender> {
         self.routes.get(peer)?.senders[index.0].iter().flatten().next()
     }
@@ -243,6 +250,33 @@ impl SharedTransport {
         }
     }
 
+    /// Closes the connections to `target` as soon as its process has died. A watch lasts no longer than the `Control`
+    /// connection, so that one to an earlier process never closes the connections to its successor.
+    fn run_exit_watch(&self, target: &Arc<DialTarget>) {
+        loop {
+            let mut state = self.state.lock();
+            let control = loop {
+                if !state.is_current(target) {
+                    return;
+                }
+                match state.find_sender(&target.name, Lane::Control.get_first_connection()) {
+                    Some(sender) => break sender.clone(),
+                    None => self.has_changed.wait(&mut state),
+                }
+            };
+            drop(state);
+            let is_obsolete = || control.is_closed() || !self.state.lock().is_current(target);
+            if let Ok(session) =
+                handshake::dial(&self.config, &target.address, Purpose::ExitWatch, Some(target.name.clone()))
+                && exit_watch::wait_for_close(&session.socket, self.config.keepalive_interval, is_obsolete)
+                && let Some(route) = self.state.lock().routes.get(&target.name)
+            {
+                route.senders.iter().flatten().flatten().for_each(MessageSender::close);
+            }
+            std::thread::sleep(MAX_DIAL_INTERVAL);
+        }
+    }
+
     /// Waits until `index` has no connection and `next_dial` has passed. Returns false if `target` is obsolete.
     fn wait_until_dial_is_due(
         &self,
@@ -251,7 +285,7 @@ impl SharedTransport {
         next_dial: Instant,
     ) -> bool {
         let mut state = self.state.lock();
-        while state.targets.get(&target.name).is_some_and(|current| Arc::ptr_eq(current, target)) {
+        while state.is_current(target) {
             if state.find_sender(&target.name, index).is_some() {
                 self.has_changed.wait(&mut state);
             } else if Instant::now() < next_dial {
@@ -266,6 +300,9 @@ impl SharedTransport {
     /// Registers the connection, and reads it on this thread until it ends.
     fn serve_session(&self, session: Session, is_dialer: bool) -> Result<(), TransportError> {
         let (purpose, advertised_address) = (session.purpose, session.remote.advertised_address.clone());
+        if purpose == Purpose::ExitWatch {
+            return Ok(exit_watch::hold_socket(&session.socket, self.config.idle_timeout)?);
+        }
         let connection = Connection::start(&self.config, session)?;
         let (peer, sender) = (connection.get_remote_name().clone(), connection.get_sender());
         let mut state = self.state.lock();
@@ -287,6 +324,7 @@ impl SharedTransport {
             replaced.close();
         }
         drop(state);
+        self.has_changed.notify_all();
 
         let lane = index.get_lane();
         tracing::debug!(%peer, ?lane, "connected to a peer");
