@@ -13,7 +13,9 @@ pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, decode
 use crate::encoding::append_encoded;
 use crate::record::{Effect, Origin, Record};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+/// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.
+const MIN_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 1 + 4 * 8;
 
 /// Names a batch, uniquely within the cluster's history. The default names the empty prefix.
@@ -29,7 +31,9 @@ pub struct BatchId {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
     /// Another release wrote the batch.
-    #[error("the batch has format version {0}, and this release reads only version {FORMAT_VERSION}")]
+    #[error(
+        "the batch has format version {0}, and this release reads only versions {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+    )]
     UnknownVersion(u8),
     /// The bytes are truncated or damaged.
     #[error("the batch is malformed")]
@@ -51,7 +55,7 @@ impl<'a> Batch<'a> {
     /// Decodes only the batch's id and its predecessor's, in that order.
     pub fn decode_ids(bytes: &[u8]) -> Result<(BatchId, BatchId), BatchError> {
         let version = *bytes.first().ok_or(BatchError::Malformed)?;
-        if version != FORMAT_VERSION {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(BatchError::UnknownVersion(version));
         }
         let (words, _) = bytes.get(1..HEADER_BYTES).ok_or(BatchError::Malformed)?.as_chunks::<8>();
