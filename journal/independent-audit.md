@@ -359,8 +359,8 @@ workers was read only where it touches the scheduler.
 | A10 | The reply to a call that follows `hello` at once could precede `welcome`, because the check for a revocation now uses another link | `nothing_gets_through_without_the_right_token_and_no_log_holds_one` failed once. `welcome_precedes_the_reply_to_a_call_that_follows_hello_at_once` is deterministic. | Fixed in 8d6ea32 |
 | A11 | After `call_expired`, the clients resent the session's next mutation, which had expired too. That wasted a quarter of a rate limit. | Simulator seed 1720 with the new load, which did not finish in 60 s. `expired_backlog_is_not_sent_again`. | Fixed in df1fa39, in all three clients |
 | A12 | A6 is back for the flooded procedure. A gateway refuses every call that has waited 20 ms for a credit, whoever caused the backlog. With calls of 7 ms and many gateway threads, a credit returns less often than that. | In seed 39, a session with 6 calls in flight was refused 41 times in one flood of 4 s. The harness prints the count for each run: 93 and 131 in seeds 40 and 41, and 19 and 1 once slow mutations ran on workers. | Changed in ce0480d: beside a caller that sends most of the queued calls, the others may wait 1 s. See [credits.md](credits.md). |
-| A13 | The leader remembers a refusal only in memory, and lets the next call run. If the refusal's reply is lost, the resend gets `call_expired`, so a call that never ran is reported as `unknown`. After a failover, the next call instead waits 2 s and gets `overloaded`. | `call_expired` about 115 times in each full run; the wait 57 times in seed 39 | Open; both answers are true |
-| A14 | Before a final refusal, the leader looks for committed, pending and parked attempts, but not for one that is queued behind it. That attempt may commit if an access function's verdict changes in between. | By reading. A client cannot tell it from an attempt that the network delayed. | Open |
+| A13 | The leader remembers a refusal only in memory, and lets the next call run. If the refusal's reply is lost, the resend gets `call_expired`, so a call that never ran is reported as `unknown`. After a failover, the next call instead waits 2 s and gets `overloaded`. | `call_expired` about 115 times in each full run; the wait 57 times in seed 39 | Fixed; see below |
+| A14 | Before a final refusal, the leader looks for committed, pending and parked attempts, but not for one that is queued behind it. That attempt may commit if an access function's verdict changes in between. | By reading. A client cannot tell it from an attempt that the network delayed. | Fixed; see below |
 | A15 | The Rust client fetches a token before its backoff, so a token that lives for less than the backoff is expired when it is used | Seed 1720, with tokens of 1 s, lost about 8 s to it | Open; it needs tokens of under 3 s |
 
 Three ways to fix A9 were considered, and only the last was built.
@@ -370,6 +370,19 @@ Three ways to fix A9 were considered, and only the last was built.
 | The gateway takes a credit back after a timeout | It would also do so when the leader is really slow |
 | The leader reports each call as it parks it | Fair queues park many calls under load, and each report would cost the executor a write |
 | **The leader reports parked calls on its tick, every 100 ms** | Chosen. Most parked calls have run by then. The window also grows by each such credit, so that it outgrows the caller and closes. |
+
+A13 and A14 were fixed later, by another model. Nobody else has reviewed those fixes, or the harness's new expectation of `call_skipped`.
+
+| Problem | Option | Why, or why not |
+|---|---|---|
+| A lost refusal | Store the refusal when the next call commits | It needs a new stored format, for a rare answer |
+| | Answer `rejected` with a cursor, which old clients accept | A cursor promises a record, and the checkers rightly look for it |
+| | **The new code `call_skipped`** | Chosen. The state already proves it: the call is within its retention, at or above its session's low mark, and has no outcome. Old clients still report `unknown`. |
+| The wait after a failover | The client resends the next mutation after each refusal | It doubles the frames of a refused backlog, and misses old clients |
+| | **The gateway lowers `previous` past the refusals that it has passed on** | Chosen. It remembers them for 1 to 2 s. After a longer election, the next mutation still waits 2 s and is retried. |
+| A queued attempt | Scan the queue at each refusal | Quadratic in a flood of invalid calls |
+| | Index every queued call | Each valid call would pay for two hash lookups on the serial thread |
+| | **Build that index at the first refusal, and drop it when unused** | Chosen. A refusal that finds another attempt has the outcome `unknown`. |
 
 The simulator's clients now make invalid, forbidden, denied and unknown calls, and one whose arguments a deploy narrows. A retry that was sent after its
 call committed must not be refused for good. The fault `Overload` floods one procedure while the executor is slow. Seeds 0 to 7,999 passed on b2ba026 with the

@@ -167,4 +167,5 @@ Nine of the new planted bugs ran against 4,000 seeds. The older ones were not pl
 | `serve-query-without-majority` | **missed** |
 
 The missed bug removes the link thread's check of the node's availability. The likely reason is that the gateway stops sending queries to such a
-node anyway, and that the monitor reads the router's state and not the answers. A check of each query's answer against its node's isolation is missing.
+node anyway, and that the monitor reads the router's state and not the answers. A check of each query's answer against its node's isolation would
+rarely see a query. The monitor now offers each cut-off node's link thread a query of its own, as a gateway would that has not heard the node's status.

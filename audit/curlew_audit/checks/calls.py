@@ -45,8 +45,8 @@ def check_operations(history: History) -> Iterator[Finding]:
         outcomes = [attempt.error.get("outcome") for attempt in attempts]
         if committed and ("rejected" in outcomes or set(outcomes) == {"not_executed"}):
             yield Finding("no_effect", f"{operation_id} has effects after the outcomes {outcomes}: {committed}")
-        if committed and any(attempt.error.get("code") == "call_expired" for attempt in attempts):
-            yield Finding("same_outcome", f"{operation_id} committed, but its session got call_expired: {attempts}")
+        if committed and any(attempt.error.get("code") in ("call_expired", "call_skipped") for attempt in attempts):
+            yield Finding("same_outcome", f"{operation_id} committed, but its session has passed it: {attempts}")
         settled = [attempt for attempt in attempts if "seq" in attempt.response]
         if any(attempt.response != settled[0].response for attempt in settled):
             yield Finding("same_outcome", f"retries of {operation_id} got different outcomes: {settled}")
@@ -63,9 +63,9 @@ def check_error_shape(attempt: Attempt) -> Iterator[Finding]:
         return
     if error["code"] == "access_denied" and attempt.procedure == "setAlias":
         expected: tuple[str, int] | None = ("not_executed", 403)
-    elif error["code"] == "call_expired" and attempt.procedure == "setAlias" and attempt.session_call_id is not None:
+    elif error["code"] == "call_skipped" and attempt.procedure == "setAlias" and attempt.session_call_id is not None:
         # The session's next call has run, after a refusal whose reply was lost.
-        expected = ("unknown", 504)
+        expected = ("not_executed", 409)
     else:
         expected = ("rejected", 422) if error["source"] == "app" else TRANSIENT_ERRORS.get(error["code"])
     if expected is None or error["outcome"] != expected[0] or attempt.http_status not in (None, expected[1]):

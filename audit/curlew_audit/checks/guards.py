@@ -63,7 +63,7 @@ def check_refused_calls(history: History) -> Iterator[Finding]:
 
 
 def check_mixed_sessions(history: History) -> Iterator[Finding]:
-    """A valid call that a later one has overtaken gets `call_expired`."""
+    """A valid call that a later one has overtaken gets `call_skipped` or `call_expired`."""
     for finding in check_session_order(history.guard_attempts):
         yield Finding("order_across_refusals", finding.message)
     for attempt in history.guard_attempts:

@@ -115,7 +115,7 @@ pub(crate) fn is_skipped_by_leader(error: &CallError) -> bool {
 ///
 /// A refusal covers one attempt only, so it stands for the call only if no attempt may have run.
 pub(crate) fn report_unstored(cause: CallError, may_have_run: bool) -> CallError {
-    if may_have_run && cause.outcome != ErrorOutcome::Unknown {
+    if may_have_run && cause.refuses_only_attempt() {
         CallError::system(SystemCode::OutcomeUnknown, format!("the call may have committed ({cause})"))
     } else {
         cause

@@ -17,6 +17,7 @@ pub(crate) enum End {
 pub(crate) trait Level<Item>: Default {
     fn push(&mut self, item: Item, end: End);
     fn peek(&self) -> Option<&Item>;
+    fn visit_items(&self, visit: &mut impl FnMut(&Item));
     /// Removes the next item, among the flows whose first item `is_eligible`.
     fn pop(&mut self, is_eligible: &impl Fn(&Item) -> bool) -> Option<Item>;
     /// Delays the flows that `item` belongs to by `run_time`.
@@ -54,6 +55,10 @@ impl<Item: QueueItem> Level<Item> for Fifo<Item> {
 
     fn peek(&self) -> Option<&Item> {
         self.items.front()
+    }
+
+    fn visit_items(&self, visit: &mut impl FnMut(&Item)) {
+        self.items.iter().for_each(visit);
     }
 
     fn pop(&mut self, is_eligible: &impl Fn(&Item) -> bool) -> Option<Item> {
@@ -146,6 +151,10 @@ impl<Item: QueueItem, Key: FlowKey, Inner: Level<Item>> Level<Item> for Flows<Ke
 
     fn peek(&self) -> Option<&Item> {
         self.flows[self.order.first_key_value()?.1].0.peek()
+    }
+
+    fn visit_items(&self, visit: &mut impl FnMut(&Item)) {
+        self.order.values().for_each(|key| self.flows[key].0.visit_items(visit));
     }
 
     fn pop(&mut self, is_eligible: &impl Fn(&Item) -> bool) -> Option<Item> {

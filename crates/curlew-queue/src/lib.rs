@@ -141,6 +141,13 @@ impl<Item: QueueItem> FairQueue<Item> {
         self.commands.peek().or_else(|| self.arrivals.peek()).or_else(|| self.shares.peek())
     }
 
+    /// Calls `visit` with every item, in no particular order.
+    pub fn visit_items(&self, mut visit: impl FnMut(&Item)) {
+        self.commands.visit_items(&mut visit);
+        self.arrivals.visit_items(&mut visit);
+        self.shares.visit_items(&mut visit);
+    }
+
     /// Removes the next item.
     pub fn pop(&mut self) -> Option<Item> {
         self.pop_eligible(|_| true)

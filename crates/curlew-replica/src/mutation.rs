@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_btree::prefetch_value;
+use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode};
 use curlew_queue::{Caller, QueueItem, Share};
 use curlew_state::{Admission, CallOrigin, Overlay, PreparedAdmission, Version};
@@ -157,6 +158,10 @@ impl Mutation {
                     return true;
                 }
             }
+        } else if &*self.name != DEPLOY_PROCEDURE && version.is_call_skipped(&self.to_origin(), time_ms) {
+            // A deploy is excepted, because it has no outcome until its backfill ends.
+            let message = "the call was refused or overtaken, and a later call of its session has run";
+            CallError::system(SystemCode::CallSkipped, message)
         } else if version.admit_call(&self.to_origin(), time_ms) == Admission::Expired {
             create_expiry_error("the call is too old to run, and its outcome is no longer kept")
         } else {

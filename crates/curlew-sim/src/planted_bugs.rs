@@ -227,7 +227,7 @@ pub const BUGS: &[Bug] = &[
         name: "refuse-forwarded-call",
         edits: &[(
             "curlew-gateway/src/core/calls/mod.rs",
-            "pending.may_have_run && error.outcome != ErrorOutcome::Unknown",
+            "pending.may_have_run && error.refuses_only_attempt()",
             "false",
         )],
     },

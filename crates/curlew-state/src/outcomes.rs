@@ -204,6 +204,25 @@ pub(crate) fn admit_call(
     }
 }
 
+/// Returns whether the session of `call` has passed it, and no attempt of it has run.
+///
+/// An outcome from the session's low mark on is removed only by its expiry, which is after its call has become too old.
+pub(crate) fn is_call_skipped(
+    store: &impl ReadStore,
+    config: &StateConfig,
+    call: &CallOrigin,
+    time_ms: u64,
+) -> bool {
+    let CallId::Session { number, .. } = call.call_id else { return false };
+    let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
+    let (Some(session), None) = find_outcome(store, &root_key, &call.call_id, time_ms) else { return false };
+    (session.low_mark..session.highest_executed).contains(&number) && is_within_max_age(config, call, time_ms)
+}
+
+fn is_within_max_age(config: &StateConfig, call: &CallOrigin, time_ms: u64) -> bool {
+    call.first_sent_ms.abs_diff(time_ms) <= get_max_age_ms(config, &call.call_id)
+}
+
 /// Decides on a call that has no outcome.
 fn admit_new_call(
     config: &StateConfig,
@@ -233,8 +252,7 @@ fn admit_new_call(
             admission = Admission::WaitForPrevious;
         }
     }
-    let is_too_old_or_early = call.first_sent_ms.abs_diff(time_ms) > get_max_age_ms(config, &call.call_id);
-    if is_too_old_or_early { Admission::Expired } else { admission }
+    if is_within_max_age(config, call, time_ms) { admission } else { Admission::Expired }
 }
 
 /// What the outcome table keeps of a call's record.

@@ -143,6 +143,11 @@ impl Version {
         outcomes::admit_call(self.store(), self.config(), call, time_ms.max(self.time_ms()))
     }
 
+    /// Returns whether a later call of its session has run without `call`, which therefore never ran and never will.
+    pub fn is_call_skipped(&self, call: &CallOrigin, time_ms: u64) -> bool {
+        outcomes::is_call_skipped(self.store(), self.config(), call, time_ms.max(self.time_ms()))
+    }
+
     /// Returns the size of the rows, indexes and tasks, which [`Self::size_limit`] bounds.
     pub fn data_bytes(&self) -> u64 {
         self.0.data_bytes

@@ -85,6 +85,8 @@ define_system_codes! {
     InvalidArguments = "invalid_arguments", NotExecuted, 400;
     /// The call id was already used with another procedure or other arguments.
     IdempotencyKeyReused = "idempotency_key_reused", NotExecuted, 422;
+    /// A later mutation of the session has run without this one. No attempt of it has run, and none will.
+    CallSkipped = "call_skipped", NotExecuted, 409;
     /// The cluster's state does not allow the administrative request.
     FailedPrecondition = "failed_precondition", NotExecuted, 409;
     /// An admin has paused the procedure.
@@ -199,6 +201,11 @@ impl CallError {
     pub fn system_code(&self) -> Option<SystemCode> {
         let is_system = self.source_kind == ErrorSource::System;
         SystemCode::ALL.iter().copied().find(|code| is_system && code.as_str() == &*self.code)
+    }
+
+    /// Returns whether this error, without a cursor, refuses one attempt and says nothing of the call's other attempts.
+    pub fn refuses_only_attempt(&self) -> bool {
+        self.outcome != ErrorOutcome::Unknown && self.system_code() != Some(SystemCode::CallSkipped)
     }
 
     /// Returns whether the same request may succeed later without any change.

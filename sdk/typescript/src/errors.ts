@@ -68,6 +68,11 @@ export function isSkippedByLeader(error: CurlewError): boolean {
   );
 }
 
+/** Returns whether `error`, which is not a stored outcome, says nothing of the call's other attempts. */
+export function refusesOnlyAttempt(error: CurlewError): boolean {
+  return error.outcome !== "unknown" && !hasSystemCode(error, "call_skipped");
+}
+
 export function describeError(error: unknown): string {
   if (error instanceof CurlewError) return `${error.code}: ${error.message}`;
   return error instanceof Error ? error.message : String(error);

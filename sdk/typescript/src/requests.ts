@@ -2,7 +2,7 @@
 
 import { ACKNOWLEDGE_CALL, Acknowledgement } from "./acknowledgement.ts";
 import { Backoffs } from "./backoffs.ts";
-import { type CurlewError, createSystemError, describeError, isSkippedByLeader } from "./errors.ts";
+import { type CurlewError, createSystemError, describeError, isSkippedByLeader, refusesOnlyAttempt } from "./errors.ts";
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
@@ -270,7 +270,7 @@ export class Requests {
     this.removeRequest(request);
     if (isRetriedMutation(request) && !isSkippedByLeader(cause)) this.resendSuccessor(request.id);
     // A refusal covers one attempt only, so it stands for the call only if no attempt may have run.
-    if (mayHaveRun(request) && cause.outcome !== "unknown") {
+    if (mayHaveRun(request) && refusesOnlyAttempt(cause)) {
       const message = `the call may have committed (${describeError(cause)})`;
       request.reject(createSystemError("outcome_unknown", message, "unknown"));
     } else {

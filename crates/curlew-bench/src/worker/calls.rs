@@ -52,10 +52,10 @@ pub fn encode_read(target: ReadTarget) -> (&'static str, Payload) {
 
 /// Returns whether load or a fault can cause `error`. A paused node passes a call's time limit.
 pub fn is_caused_by_fault(error: &CallError) -> bool {
-    use SystemCode::{CallExpired, OutcomeUnknown, Overloaded, TimeLimitExceeded, Unavailable};
+    use SystemCode::{CallExpired, CallSkipped, OutcomeUnknown, Overloaded, TimeLimitExceeded, Unavailable};
     matches!(
         error.system_code(),
-        Some(Overloaded | Unavailable | OutcomeUnknown | CallExpired | TimeLimitExceeded)
+        Some(Overloaded | Unavailable | OutcomeUnknown | CallExpired | CallSkipped | TimeLimitExceeded)
     )
 }
 

@@ -20,7 +20,7 @@ thread_local! {
 }
 
 /// A hash that identifies a call, or one attempt of a task, on every node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkId(pub u64);
 
 impl WorkId {

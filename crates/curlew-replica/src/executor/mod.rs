@@ -7,6 +7,7 @@
 //! Nothing that it computes from the overlay leaves the leader before it commits: see `answers`.
 
 mod answers;
+mod attempt_index;
 mod blame;
 mod deploy;
 mod entered_sessions;

@@ -12,6 +12,7 @@ use curlew_queue::{FAIRNESS_DELAY, FairQueue, QueueItem};
 use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS};
 use curlew_types::{CallError, CallId, SessionId, SystemCode};
 
+use super::attempt_index::AttemptIndex;
 use crate::{Mutation, Outbox, ReceivedMutation};
 
 const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
@@ -24,6 +25,7 @@ type SessionKey = (SessionId, Option<Arc<str>>);
 pub(super) struct CallQueue {
     max_count: usize,
     ready: FairQueue<ReceivedMutation>,
+    ready_attempts: AttemptIndex,
     /// Attempts that wait for an earlier call of their session, by session, number and arrival, each with
     /// the time at which it is refused.
     parked: BTreeMap<(SessionKey, u64, u64), (ReceivedMutation, Duration)>,
@@ -50,6 +52,7 @@ impl CallQueue {
         Self {
             max_count,
             ready: FairQueue::default(),
+            ready_attempts: AttemptIndex::default(),
             parked: BTreeMap::new(),
             parked_bytes: 0,
             park_count: 0,
@@ -60,6 +63,7 @@ impl CallQueue {
 
     pub fn push(&mut self, received: ReceivedMutation, outbox: &mut Outbox) {
         if self.ready.has_capacity_for(&received, self.max_count, MAX_PENDING_BYTES) {
+            self.ready_attempts.insert_attempt(&received.mutation);
             self.ready.push_back(received);
         } else {
             refuse_as_overloaded(&received, "too many mutations are waiting on the leader", outbox);
@@ -79,6 +83,7 @@ impl CallQueue {
     /// Removes the next call, and notes the delay that its reply is to report.
     pub fn pop(&mut self, now: Duration) -> Option<ReceivedMutation> {
         let mut received = self.ready.pop()?;
+        self.ready_attempts.remove_attempt(&received.mutation);
         let wait = now.saturating_sub(received.received_at);
         if wait >= FAIRNESS_DELAY {
             self.ready.enable_fairness();
@@ -89,6 +94,7 @@ impl CallQueue {
 
     /// Makes a call that was taken out the next of its caller to be popped.
     pub fn push_front(&mut self, received: ReceivedMutation) {
+        self.ready_attempts.insert_attempt(&received.mutation);
         self.ready.push_front(received);
     }
 
@@ -112,11 +118,12 @@ impl CallQueue {
         self.parked.insert((session, number, self.park_count), (received, now + MAX_PREVIOUS_WAIT));
     }
 
-    /// Returns whether another attempt of `mutation` is parked.
-    pub fn has_parked_attempt(&self, mutation: &Mutation) -> bool {
-        get_session_position(mutation).is_some_and(|(session, number)| {
-            self.parked.range((session.clone(), number, 0)..=(session, number, u64::MAX)).next().is_some()
-        })
+    /// Returns whether an attempt of `mutation` is queued or parked.
+    pub fn has_attempt(&mut self, mutation: &Mutation) -> bool {
+        self.ready_attempts.has_attempt(&self.ready, mutation)
+            || get_session_position(mutation).is_some_and(|(session, number)| {
+                self.parked.range((session.clone(), number, 0)..=(session, number, u64::MAX)).next().is_some()
+            })
     }
 
     /// Removes the parked attempts of `mutation` itself, and those of the next call of its session, oldest first.
@@ -153,6 +160,7 @@ impl CallQueue {
 
     pub fn refuse_expired(&mut self, now: Duration, outbox: &mut Outbox) {
         for received in self.ready.take_expired(|received| now >= received.received_at + MAX_WAIT) {
+            self.ready_attempts.remove_attempt(&received.mutation);
             refuse_as_overloaded(&received, "the mutation waited too long for the leader", outbox);
         }
         for (_, (received, _)) in self.parked.extract_if(.., |_, (_, deadline)| now >= *deadline) {

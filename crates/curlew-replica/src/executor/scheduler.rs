@@ -292,12 +292,7 @@ impl Scheduler {
                     Err(error) => {
                         // After any other refusal the client sends the call again, with a new token or later.
                         let is_final = !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok();
-                        let error =
-                            if self.calls.has_parked_attempt(call) || self.slow_calls.has_attempt(call) {
-                                error.into_unknown()
-                            } else {
-                                error
-                            };
+                        let error = if self.has_other_attempt(call) { error.into_unknown() } else { error };
                         answers.add_decision(overlay, received.clone(), Some(error));
                         if !is_final {
                             return true;
@@ -309,6 +304,11 @@ impl Scheduler {
         }
         self.release_successors(call);
         has_run
+    }
+
+    /// Returns whether another attempt of `call` awaits its turn, in which it may commit.
+    fn has_other_attempt(&mut self, call: &Mutation) -> bool {
+        self.calls.has_attempt(call) || self.window.has_attempt(call) || self.slow_calls.has_attempt(call)
     }
 
     /// Returns the parked calls that `call` has held up to the queue. Each releases the next as it enters the window.

@@ -14,7 +14,7 @@ use super::blame::WorkId;
 use super::profiles::{Profile, ProfileId};
 use super::runner::Inputs;
 use super::speculation::{Attempt, JobHandle, Offer, OfferedWork, prefetch_attempts};
-use crate::{Outbox, Output, ReceivedMutation};
+use crate::{Mutation, Outbox, Output, ReceivedMutation};
 
 pub(super) const MAX_ITEM_COUNT: usize = 1024;
 /// The window is in arrival order, so it holds only the work that the executor alone would do in this time.
@@ -119,6 +119,16 @@ impl Window {
 
     pub fn peek(&self) -> Option<&Item> {
         self.entries.front().map(|entry| &entry.item)
+    }
+
+    /// Returns whether an item is an attempt of `mutation`.
+    pub fn has_attempt(&self, mutation: &Mutation) -> bool {
+        self.entries.iter().any(|entry| match &entry.item.work {
+            Work::Call(ReceivedMutation { mutation: other, .. }) => {
+                other.call_id == mutation.call_id && other.auth.subject == mutation.auth.subject
+            }
+            Work::Task(_) => false,
+        })
     }
 
     pub fn get_last_task(&self) -> Option<&TaskPosition> {

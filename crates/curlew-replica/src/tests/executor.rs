@@ -8,12 +8,15 @@ use curlew_protocol::link::LinkResponse;
 use curlew_script::Interpreter;
 use curlew_state::{Batch, Origin, State};
 use curlew_types::limits::MAX_FORWARDED_CALL_AGE_MS;
-use curlew_types::{LogIndex, SystemCode, Term};
+use curlew_types::{CallError, ErrorOutcome, LogIndex, SystemCode, Term};
 
 use super::{START_MS, TestHost, create_call, create_now, create_state, receive_call};
 use crate::cluster_clock::ClockOffset;
 use crate::executor::Permit;
-use crate::{DriverInput, Executor, ExecutorInput, Mutation, Outbox, Output, StateMachine, WorkId};
+use crate::{
+    DriverInput, Executor, ExecutorInput, Mutation, Outbox, Output, RouterInput, SpeculationConfig,
+    StateMachine, WorkId,
+};
 
 /// Every task logs one line, with its key.
 struct Leader {
@@ -27,6 +30,8 @@ struct Leader {
     /// The procedure or the task's key of each committed record.
     committed: Vec<String>,
     refusals: Vec<Option<SystemCode>>,
+    /// The outcome of each refusal that went to the router, for a read barrier.
+    final_outcomes: Vec<ErrorOutcome>,
 }
 
 impl Leader {
@@ -47,6 +52,7 @@ impl Leader {
             work_ids,
             committed: Vec::new(),
             refusals: Vec::new(),
+            final_outcomes: Vec::new(),
         }
     }
 
@@ -80,6 +86,9 @@ impl Leader {
         for output in outbox.drain() {
             if let Output::Link(_, LinkResponse::Reply { result: Err(error), .. }) = &output {
                 self.refusals.push(error.system_code());
+            }
+            if let Output::Router(RouterInput::Refused(refusals)) = &output {
+                self.final_outcomes.extend(refusals.iter().map(|refusal| refusal.error.outcome));
             }
             let Output::Driver(DriverInput::Propose { batch, .. }) = output else { continue };
             assert!(!self.state.apply_batch(&batch).unwrap().is_skipped);
@@ -162,4 +171,30 @@ fn an_http_mutation_that_the_network_delayed_does_not_run() {
     (0..8).for_each(|_| leader.run_step(Duration::ZERO));
     assert_eq!(leader.committed.iter().filter(|name| *name == "noop").count(), 1);
     assert_eq!(leader.refusals, [Some(SystemCode::CallExpired)]);
+}
+
+/// The attempts of one call differ if, for example, their tokens do. With speculation the second is in the window.
+#[test]
+fn a_refusal_is_not_final_while_another_attempt_is_queued() {
+    let create_refused_call = |id| {
+        let refusal = CallError::system(SystemCode::AccessDenied, "the token lacks a role");
+        Mutation { refusal: Some(Box::new(refusal)), ..create_call("noop", id) }
+    };
+    for has_speculation in [false, true] {
+        let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+        if has_speculation {
+            leader.executor.enable_speculation(SpeculationConfig::default());
+        }
+        leader.grant_permit();
+        leader.send_call("noop", 1);
+        (0..4).for_each(|_| leader.run_step(Duration::ZERO));
+
+        let mut calls = vec![create_refused_call(2), create_refused_call(3)];
+        calls.extend([create_call("noop", 2), create_refused_call(4), create_refused_call(4)]);
+        let calls = calls.into_iter().map(|call| receive_call(leader.now, call)).collect();
+        leader.send_input(ExecutorInput::Calls(calls));
+        (0..32).for_each(|_| leader.run_step(Duration::ZERO));
+        assert_eq!(leader.committed, ["noop", "noop"]);
+        assert_eq!(leader.final_outcomes, [ErrorOutcome::Unknown, ErrorOutcome::NotExecuted].repeat(2));
+    }
 }

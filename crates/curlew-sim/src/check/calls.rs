@@ -21,7 +21,7 @@ struct Call {
     live_attempt_count: u32,
     /// Whether its client has reported a final result.
     is_finished: bool,
-    /// Whether later calls of its session may run without it, after which it has expired.
+    /// Whether later calls of its session may run without it, after which it is skipped or has expired.
     is_skippable: bool,
 }
 
@@ -117,6 +117,17 @@ impl Checker {
                 "call {call} has expired within its retention"
             );
             self.coverage.record(Path::ExpiredCall);
+        }
+        if code == Some(SystemCode::CallSkipped) {
+            assert!(
+                self.calls.calls[call].is_skippable,
+                "call {call} was skipped, although its client awaited it"
+            );
+            assert!(
+                self.may_change_epoch || !self.has_committed(call),
+                "call {call} has committed, but was reported as skipped"
+            );
+            return self.coverage.record(Path::RefusedCall);
         }
         self.coverage.record_if(error.message.contains("outcomes is full"), Path::OutcomeTableFull);
         self.record_excess(&error.message);

@@ -48,6 +48,12 @@ impl World {
             !(is_serving && is_overdue),
             "P5: n{host} serves although it has been cut off since {cut_off_at:?}"
         );
+        let monotonic = self.read_clocks(host).monotonic;
+        assert!(
+            !(is_overdue
+                && process.replica.as_ref().is_some_and(|replica| replica.is_answering_queries(monotonic))),
+            "P5: n{host} answers queries although it has been cut off since {cut_off_at:?}"
+        );
         if silence > LISTENER_NOTICE_TIMEOUT {
             let is_untold = process.gateway.sockets.values().any(|socket| {
                 let is_readable = self.network.get_closed_at(socket.address.client, host).is_none();

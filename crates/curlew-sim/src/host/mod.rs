@@ -124,7 +124,7 @@ impl World {
         self.get_nodes().filter_map(|host| Some((get_term(host)?, host))).max().map(|(_, host)| host)
     }
 
-    fn read_clocks(&self, host: HostId) -> Now {
+    pub fn read_clocks(&self, host: HostId) -> Now {
         let server = &self.servers[host];
         let started_at = server.process.as_ref().map_or(self.now, |process| process.started_at);
         let wall_ms = self.get_time_ms().saturating_add_signed(server.clock_error_ms);

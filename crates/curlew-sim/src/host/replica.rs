@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
     Applier, Checkpointer, Driver, Executor, Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, Now,
     Outbox, Output, PeerMessage, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker,
@@ -11,11 +13,12 @@ use curlew_replica::{
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
+use curlew_types::{Arguments, Auth, Dialect, Payload};
 use rand::Rng;
 
 use super::gateway::LinkAddress;
 use super::{Exit, Observations, ThreadKind, parse_host};
-use crate::application::{get_interpreter, take_last_work};
+use crate::application::{QUERY_NAME, get_interpreter, take_last_work};
 use crate::coverage::{Fault, Path};
 use crate::world::{HostId, World, trace};
 
@@ -82,6 +85,29 @@ impl Replica {
     /// Returns whether it has read its disk, after which its peer port is open.
     pub fn is_booted(&self) -> bool {
         self.driver.machine.is_some()
+    }
+
+    /// Returns whether the link's thread would itself answer a query with a cursor, from a gateway that has not heard
+    /// the node's status. The router refuses those that it gets while the node is unavailable.
+    pub fn is_answering_queries(&self, now: Duration) -> bool {
+        let (Some(reader), Some(applier)) = (&self.link_reader.machine, &self.applier.machine) else {
+            return false;
+        };
+        let call = Call {
+            auth: Arc::new(Auth::ANONYMOUS),
+            name: QUERY_NAME.into(),
+            arguments: Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json },
+            mode: CallMode::Query { after: Some(applier.get_published().0.cursor()) },
+            refusal: None,
+        };
+        let mut outbox = Outbox::new(self.config.name.clone());
+        reader.0.receive_requests(
+            now,
+            LinkId(u64::MAX),
+            vec![LinkRequest::Call { id: 0, call }],
+            &mut outbox,
+        );
+        !outbox.drain().any(|output| matches!(output, Output::Router(RouterInput::LinkRequests(..))))
     }
 }
 

@@ -10,6 +10,7 @@ mod cluster_power_loss;
 mod credits_of_parked_calls;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
+mod lost_refusal;
 mod move_after_member_change;
 mod moving_clients;
 mod mutation_without_retry;

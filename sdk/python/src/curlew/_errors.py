@@ -59,3 +59,8 @@ def is_skipped_by_leader(error: CurlewError) -> bool:
         # The session is past that mutation, or the next one is about as old and expires too.
         return True
     return error.outcome == "not_executed" and not (is_transient(error) or has_system_code(error, "request_too_large"))
+
+
+def refuses_only_attempt(error: CurlewError) -> bool:
+    """Returns whether `error`, which is not a stored outcome, says nothing of the call's other attempts."""
+    return error.outcome != "unknown" and not has_system_code(error, "call_skipped")

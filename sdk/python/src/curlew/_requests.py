@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from ._acknowledgement import ACKNOWLEDGE_PROCEDURE, Acknowledgement
 from ._backoffs import Backoffs
-from ._errors import CurlewError, is_skipped_by_leader
+from ._errors import CurlewError, is_skipped_by_leader, refuses_only_attempt
 from ._protocol import MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION, Fields, encode_value
 from ._timing import Timer
 
@@ -163,7 +163,7 @@ class Requests:
         """Fails a request that has no stored outcome."""
         # A refusal covers one attempt only, so it stands for the call only if no attempt may have run.
         error = cause
-        if request.may_have_committed and cause.outcome != "unknown":
+        if request.may_have_committed and refuses_only_attempt(cause):
             error = CurlewError("outcome_unknown", f"the call may have committed ({cause})", "unknown")
         self.finish_request(request, error=error)
         if request.is_awaited_by_successor and not is_skipped_by_leader(cause):

@@ -15,7 +15,7 @@ use std::time::Duration;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
-use curlew_types::{CallError, CallResult, Cursor, ErrorOutcome, SystemCode};
+use curlew_types::{CallError, CallResult, Cursor, SystemCode};
 
 use self::batches::LinkBatches;
 use self::credits::{CreditWindow, TARGET_DELAY};
@@ -167,6 +167,7 @@ impl CallTable {
     fn route_call(&mut self, now: Duration, id: RequestId, has_credit: bool) {
         let pending = self.pending.get_mut(&id).expect("a routed call is pending");
         self.sessions.remove_queued(pending.frame, &pending.call, id);
+        self.sessions.skip_refused_previous(pending.frame, &mut pending.call);
         pending.attempt = Attempt::AwaitingRoute;
         let route = if pending.needs_leader { self.routes.leader } else { self.routes.reader };
         let Some(link) = route.filter(|_| now < pending.created_at + RESEND_WINDOW) else { return };
@@ -434,8 +435,9 @@ impl CallTable {
                 self.sessions.record_refusal(pending.frame, &pending.call);
             }
             // A refusal without a cursor describes one attempt, and says nothing of an earlier one.
-            let hides_earlier_attempt = pending.may_have_run && error.outcome != ErrorOutcome::Unknown;
+            let hides_earlier_attempt = pending.may_have_run && error.refuses_only_attempt();
             if !hides_earlier_attempt {
+                self.sessions.record_final_refusal(pending.frame, &pending.call, &error);
                 return error;
             }
             let message = format!(

@@ -1,11 +1,11 @@
-//! The sessions' mutations that have not reached the leader, and that their successors would wait for there.
-//! Without overload there are none.
+//! The sessions' mutations that the leader does not have, and that their successors would wait for there.
+//! Without overload or refusals there are none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, RequestId};
-use curlew_types::{CallId, SessionId};
+use curlew_types::{CallError, CallId, ErrorOutcome, SessionId};
 
 use crate::core::ConnectionId;
 
@@ -36,6 +36,8 @@ pub(super) struct SessionOrder {
     queued: BTreeMap<MutationKey, RequestId>,
     /// The mutations that were refused as `overloaded` and have not arrived again: the newer and the older.
     refused: [BTreeSet<MutationKey>; 2],
+    /// The mutations that were refused for good, each with its own `previous`: the newer and the older.
+    abandoned: [BTreeMap<MutationKey, u64>; 2],
     next_expiry_at: Duration,
 }
 
@@ -61,10 +63,51 @@ impl SessionOrder {
         self.refused[0].extend(get_session_keys(frame, call).map(|keys| keys.own));
     }
 
+    /// Notes that the client stops awaiting `call`, if `error` makes it do so. After status 401 it may fetch a token instead.
+    pub fn record_final_refusal(
+        &mut self,
+        frame: Option<(ConnectionId, u64)>,
+        call: &Call,
+        error: &CallError,
+    ) {
+        if error.outcome == ErrorOutcome::NotExecuted
+            && !error.is_temporary()
+            && error.http_status() != 401
+            && let Some(SessionKeys { own, previous }) = get_session_keys(frame, call)
+        {
+            self.abandoned[0].insert(own, self.find_awaited_number(previous));
+        }
+    }
+
+    /// Returns the number of `key`, or that of the last mutation before it that was not refused for good, or 0.
+    fn find_awaited_number(&self, key: Option<MutationKey>) -> u64 {
+        let Some((connection, session, mut number)) = key else { return 0 };
+        // Each step lowers `number`, because a frame's `previous` is below its id.
+        while let Some(previous) =
+            self.abandoned.iter().find_map(|calls| calls.get(&(connection, session, number)))
+        {
+            number = *previous;
+        }
+        number
+    }
+
+    /// Lowers the `previous` of `call` past the mutations that were refused for good, which only one leader knows of.
+    pub fn skip_refused_previous(&self, frame: Option<(ConnectionId, u64)>, call: &mut Call) {
+        if self.abandoned.iter().any(|calls| !calls.is_empty())
+            && let Some(keys) = get_session_keys(frame, call)
+            && let CallMode::Session { order, .. } = &mut call.mode
+        {
+            order.previous = self.find_awaited_number(keys.previous);
+        }
+    }
+
     pub fn forget_refusal(&mut self, frame: Option<(ConnectionId, u64)>, call: &Call) {
         if let Some(keys) = get_session_keys(frame, call) {
             for refused in &mut self.refused {
                 refused.remove(&keys.own);
+            }
+            for abandoned in &mut self.abandoned {
+                abandoned.remove(&keys.own);
             }
         }
     }
@@ -77,6 +120,7 @@ impl SessionOrder {
         if now >= self.next_expiry_at {
             self.next_expiry_at = now + REFUSAL_LIFETIME;
             self.refused[1] = std::mem::take(&mut self.refused[0]);
+            self.abandoned[1] = std::mem::take(&mut self.abandoned[0]);
         }
     }
 }
