@@ -38,9 +38,6 @@ Not patched:
 
 - Leaks, and a reference count on the failure path of `JS_NewObjectFrom`, which Curlew does not call. The snapshot resets the heap.
 - A greedy quantifier's 24 bytes for each matched character. It can pass the memory limit, but gives no wrong result.
-- `for await` closes an iterator whose `next` has rejected. A correction needs a new opcode, and procedures cannot await.
-- In sloppy code, `with (o) f?.()` fails, and `eval("var a")` assigns to a parameter `a` of a function with default values in
-  place of shadowing it. Bundles are strict.
 - A few invalid programs are accepted, such as `1 + [a] = [1]`. The bundler's parser refuses them first.
 
 ## The second set of patches
@@ -62,6 +59,19 @@ because the scope chain finds the copy earlier. The copy now exists only if the 
 Every added line of the first set was compared with the 400 newest upstream commits and pull requests that change `quickjs.c`. No patch
 was a copy. One two-line hunk of `array-length.patch` was the same as upstream's, and was rewritten. `array-buffer.patch` shares two
 one-word corrections with upstream (`memmove`, `RangeError`), and three other patches share a single statement.
+
+## The last three deviations
+
+They had been left as unreachable, because bundles are strict and procedures cannot await. That was wrong: `Function` runs sloppy code, and the
+top level runs promise callbacks.
+
+| Code | Before | Patch |
+|---|---|---|
+| `for await` over an iterator whose `next` rejects | It closed the iterator | The first guess was that this needs a new opcode. Existing stack operations can hide the iterator from the unwinder while it waits. |
+| `with (o) f?.()`, for a nullish `f` | An error | It drops the receiver too. |
+| `function (a, b = 1) { eval("var a = 2") }` | It assigned to the parameter | The variables of `eval` are searched before the parameters. |
+
+On 19 probes of these, the patched engine under AddressSanitizer agreed with Node.
 
 ## The comparison with Node
 

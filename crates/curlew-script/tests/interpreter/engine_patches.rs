@@ -151,6 +151,73 @@ fn parameter_scope() {
 }
 
 #[test]
+fn parameter_shadowing() {
+    check_scripts(&[
+        (r#"Function("a, b = 1", "eval('var a'); return typeof a")(1)"#, r#""undefined""#),
+        (
+            r#"Function("a, read = () => a", "eval('var a = 2'); return [a, (() => a)(), eval('a'), (() => eval('a'))(), read()]")(1)"#,
+            "[2,2,2,2,1]",
+        ),
+        (
+            r#"Function("a, read = () => a", "eval('var a = 2'); a++; return [a, eval('delete a'), a]")(1)"#,
+            "[3,true,1]",
+        ),
+        (
+            r#"Function("{ a }, read = () => a", "eval('function a() {}'); return [typeof a, read()]")({ a: 1 })"#,
+            r#"["function",1]"#,
+        ),
+        (
+            r#"Function("a, read = () => a", "eval('a = 2'); a++; (() => eval('a++'))(); return read()")(1)"#,
+            "4",
+        ),
+        (r#"Function("a", "eval('var a = 2'); return arguments[0]")(1)"#, "2"),
+    ]);
+}
+
+#[test]
+fn with_optional_call() {
+    check_scripts(&[
+        (r#"Function("o", "with (o) return [typeof f?.(), 1]")({ f: null })"#, r#"["undefined",1]"#),
+        (r#"Function("f", "with ({}) return typeof f?.()")()"#, r#""undefined""#),
+        (r#"Function("o", "with (o) return f?.()")({ a: 3, f() { return this.a } })"#, "3"),
+    ]);
+}
+
+/// Only the top level runs promise callbacks.
+#[test]
+fn for_await_close() {
+    let mut fixture = Fixture::from_source(
+        r#"
+        const fail = (error) => { throw error };
+        const nextFunctions = [
+          () => Promise.reject("rejected"),
+          () => fail("thrown"),
+          () => ({ get value() { fail("getter") } }),
+          async () => ({ value: "body" }),
+        ];
+        const logs = nextFunctions.map((next) => {
+          const log = [];
+          const iterator = { next, return: () => (log.push("closed"), {}) };
+          (async () => {
+            try {
+              for await (const value of { [Symbol.asyncIterator]: () => iterator }) fail(value);
+            } catch (error) {
+              log.push(error);
+            }
+          })();
+          return log;
+        });
+        export const readLogs = query({ handler: () => logs });
+        "#,
+    );
+    check_result(
+        fixture.call("readLogs", "{}"),
+        r#"[["rejected"],["thrown"],["getter"],["closed","body"]]"#,
+        "logs",
+    );
+}
+
+#[test]
 fn loop_labels() {
     check_scripts(&[
         (
