@@ -16,7 +16,9 @@ moved under the pointer.
 
 The reported time is that of the last answered ping, and not that of the detection. The console uses no client, and polls `/v1/status`.
 
-A node that is catching up keeps its listeners and answers pings, so the monitor does not report the lag of that node's stream.
+A node that is catching up keeps its listeners and answers pings, so the first monitor showed its old data as live. The answer to a ping now
+says `behind` in that case, and while the listener is served from the history. Comparing `timeMs` with the last event's time was no option,
+because a quiet room looks the same.
 
 ## One intent, one commit
 

@@ -240,6 +240,9 @@ pub enum ServerFrame {
         cursor: Option<Cursor>,
         /// Cluster time.
         time_ms: u64,
+        /// Whether the stream is delayed: the gateway's node is catching up, or the listener is served from the history.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        behind: bool,
     },
     /// The next `count` messages, joined, are one frame. See [`Features::progress`].
     Parts {

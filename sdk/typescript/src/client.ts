@@ -118,7 +118,7 @@ export class CurlewClient {
   private resume: { id: number; failureCount: number } | undefined;
   private readonly resumeTimer = new Timer();
   /** The callbacks of `probeConnection` that wait for this connection's next heartbeat. */
-  private readonly probeCallbacks: (() => void)[] = [];
+  private readonly probeCallbacks: ((isBehind: boolean) => void)[] = [];
 
   /** Starts connecting. Requests may be made at once. */
   constructor(private readonly options: ClientOptions) {
@@ -209,7 +209,7 @@ export class CurlewClient {
   }
 
   /** Pings the node, which then calls `onAnswer` or counts as dead. For this package only. */
-  probeConnection(onAnswer: () => void): void {
+  probeConnection(onAnswer: (isBehind: boolean) => void): void {
     if (!this.transport.isOpen) return;
     this.probeCallbacks.push(onAnswer);
     this.transport.sendRequest({ ping: {} });
@@ -427,7 +427,7 @@ export class CurlewClient {
     { reply, joined, events, gap, left, heartbeat }: ServerFrame,
     messageLength: number,
   ): void {
-    if (heartbeat) for (const onAnswer of this.probeCallbacks.splice(0)) onAnswer();
+    if (heartbeat) for (const onAnswer of this.probeCallbacks.splice(0)) onAnswer(heartbeat.behind === true);
     if (events) {
       this.records.addFrame(events);
     } else if (reply) {

@@ -74,7 +74,7 @@ export interface ServerFrame {
   events?: EventsFrame;
   gap?: { rooms: string[]; reason: string; seq: number };
   left?: { room: string; error: ErrorBody };
-  heartbeat?: OptionalPosition & { timeMs: number };
+  heartbeat?: OptionalPosition & { timeMs: number; behind?: boolean };
   parts?: { count: number };
   progress?: Record<string, never>;
   move?: { reason: string; urgent?: boolean; maxConnections?: number };

@@ -2,7 +2,13 @@
 
 import { ACKNOWLEDGE_CALL, Acknowledgement } from "./acknowledgement.ts";
 import { Backoffs } from "./backoffs.ts";
-import { type CurlewError, createSystemError, describeError, isSkippedByLeader, refusesOnlyAttempt } from "./errors.ts";
+import {
+  type CurlewError,
+  createSystemError,
+  describeError,
+  isSkippedByLeader,
+  refusesOnlyAttempt,
+} from "./errors.ts";
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";

@@ -28,6 +28,8 @@ export class StalenessMonitor {
   private readonly unsubscribeFromClient: () => void;
   private staleness: Staleness | undefined = { sinceMs: undefined, reason: "connecting" };
   private lastLiveMs: number | undefined;
+  /** Whether the last answer to a probe said that the stream is delayed. */
+  private isBehind = false;
   private isStopped = false;
 
   /** Calls `onChange` with the first state and at each change. Its argument is `undefined` while all is live. */
@@ -68,7 +70,9 @@ export class StalenessMonitor {
     this.updateStaleness();
     if (this.isStopped) return;
     for (const list of this.lists) if (list.getSnapshot().status === "failed") list.reload();
-    this.client.probeConnection(() => {
+    this.client.probeConnection((isBehind) => {
+      this.isBehind = isBehind;
+      this.updateStaleness();
       if (this.staleness === undefined) this.lastLiveMs = Date.now();
     });
   }
@@ -79,6 +83,7 @@ export class StalenessMonitor {
     if (state.status === "closed") return describeError(state.error);
     if (state.status === "reconnecting") return state.reason;
     if (state.status === "connecting") return "connecting";
+    if (this.isBehind) return "catching up";
     const snapshots = [...this.lists].map((list) => list.getSnapshot());
     const failed = snapshots.find(({ status }) => status === "failed");
     if (failed) return describeError(failed.error);

@@ -44,7 +44,12 @@ pub fn create_event(room: &str, seq: u64) -> ServerFrame {
 }
 
 pub fn create_heartbeat(seq: Option<u64>) -> ServerFrame {
-    ServerFrame::Heartbeat { seq: seq.map(Seq), cursor: seq.map(create_cursor), time_ms: CLUSTER_TIME_MS }
+    ServerFrame::Heartbeat {
+        seq: seq.map(Seq),
+        cursor: seq.map(create_cursor),
+        time_ms: CLUSTER_TIME_MS,
+        behind: false,
+    }
 }
 
 pub struct Harness {

@@ -236,10 +236,9 @@ impl Core {
         let cursor = has_cursor.then_some(Cursor { position: listener.position, ..limit });
         connection.has_open_record &= !has_cursor;
         let time_ms = self.upstream.get_cluster_time_ms(self.now);
-        self.send_frame(
-            id,
-            &ServerFrame::Heartbeat { seq: cursor.map(|cursor| cursor.position.seq), cursor, time_ms },
-        );
+        let behind = !self.upstream.is_serving(self.now) || self.rooms.needs_history(&connection.listener);
+        let seq = cursor.map(|cursor| cursor.position.seq);
+        self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, time_ms, behind });
     }
 
     /// Moves the timer of connection `id` forward to its earliest deadline. A timer whose deadline has

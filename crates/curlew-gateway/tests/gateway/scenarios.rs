@@ -241,6 +241,24 @@ fn listeners_of_a_lone_node_that_catches_up_stay_and_miss_nothing() {
 }
 
 #[test]
+fn heartbeats_say_that_the_stream_is_behind_while_a_lone_node_catches_up() {
+    let mut simulation = start_default_simulation();
+    take_down_other_nodes(&mut simulation);
+    for unavailable in [None, Some(UnavailableReason::CatchingUp), None] {
+        simulation.cluster.nodes[0].unavailable = unavailable;
+        simulation.run_for_ms(300);
+        simulation.clients[0].frames.clear();
+        simulation.send(0, ClientFrame::Ping {});
+        simulation.run_for_ms(10);
+        let frames = &simulation.clients[0].frames;
+        assert!(
+            matches!(frames[..], [ServerFrame::Heartbeat { behind, .. }] if behind == unavailable.is_some()),
+            "{frames:?}"
+        );
+    }
+}
+
+#[test]
 fn listeners_are_told_within_2_s_that_the_majority_is_lost() {
     // A node reports the loss after 1 s, and a silent one never does.
     let no_majority = Node { unavailable: Some(UnavailableReason::NoMajority), ..Node::default() };

@@ -30,6 +30,22 @@ test("a silent node is reported with the time of its last answer, which later at
   expect(reports.at(-1)).toBeUndefined();
 });
 
+test("a stream that is behind is reported with the time at which it was last current", async () => {
+  const { harness, reports } = createMonitor();
+  const socket = await harness.acceptConnection();
+  const answerProbe = async (behind: boolean) => {
+    while (socket.takeFrames("ping").length === 0) await vi.advanceTimersToNextTimerAsync();
+    socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, behind } });
+  };
+  await answerProbe(false);
+  const currentMs = Date.now();
+  await answerProbe(true);
+  await answerProbe(true);
+  expect(reports.at(-1)).toEqual({ sinceMs: currentMs, reason: "catching up" });
+  await answerProbe(false);
+  expect(reports.at(-1)).toBeUndefined();
+});
+
 test("a failed list is reported and reloaded, and closing the client ends the monitor", async () => {
   const { harness, reports, monitor } = createMonitor();
   const socket = await harness.acceptConnection();
