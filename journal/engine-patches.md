@@ -73,6 +73,9 @@ top level runs promise callbacks.
 
 On 19 probes of these, the patched engine under AddressSanitizer agreed with Node.
 
+The new patches shifted the lines of `set-difference.patch`, whose hunk then matched in `Set.prototype.intersection`. That failed to compile, by luck.
+Five patches had a hunk that matched more than once. They now have more context, and the build requires exactly one match.
+
 ## The comparison with Node
 
 `differential::the_engine_agrees_with_node` evaluates 30,000 generated expressions in both engines. On the patched

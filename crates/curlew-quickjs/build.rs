@@ -59,7 +59,7 @@ fn find_engine_package(output_directory: &Path) -> Result<PathBuf> {
     Ok(directory.with_context(|| format!("cargo metadata does not list {ENGINE_PACKAGE}"))?.to_owned())
 }
 
-/// Applies the patches to `source` in the order of their names. A hunk whose context does not match is an error.
+/// Applies the patches to `source` in the order of their names. Each hunk must match exactly once.
 fn apply_patches(mut source: String) -> Result<String> {
     let mut paths =
         fs::read_dir(PATCH_DIRECTORY)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
@@ -69,6 +69,21 @@ fn apply_patches(mut source: String) -> Result<String> {
         let text = fs::read_to_string(&path)?;
         let patch =
             diffy::Patch::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))?;
+        // `diffy` takes the match nearest to a hunk's line number, which every earlier patch shifts.
+        for hunk in patch.hunks() {
+            let get_old_line = |line: &diffy::Line<'_, str>| match line {
+                diffy::Line::Context(text) | diffy::Line::Delete(text) => text.to_string(),
+                diffy::Line::Insert(_) => String::new(),
+            };
+            let match_count =
+                source.matches(&String::from_iter(hunk.lines().iter().map(get_old_line))).count();
+            ensure!(
+                match_count == 1,
+                "hunk {} of {} matches {match_count} times",
+                hunk.old_range(),
+                path.display()
+            );
+        }
         source = diffy::apply(&source, &patch).with_context(|| format!("cannot apply {}", path.display()))?;
     }
     Ok(source)
