@@ -41,6 +41,18 @@ binary, its client, its console and its examples. The last column is what it rep
 | An unreadable file stops a node | `peers_repair_a_node_with_unreadable_files` | **Not run.** It needs a simulated disk with read errors, which that commit lacks. |
 | Anyone sees the peer addresses | `only_an_admin_sees_peer_addresses` | `/v1/status` lists them. |
 
+## Limits that stay
+
+Each was examined for a wrong result, a loss or a leak under the defaults.
+
+| Limit | Verdict |
+|---|---|
+| A query that disagrees with its table's `publish` | The list then differs from the query, with or without a deploy. Both are arbitrary functions of the application, so the server cannot compare them. It stays a stated precondition. |
+| Callers without a token share one outcome budget | One of them can get the others refused with `overloaded`, if a mutation is public. No answer is wrong, and callers with a token are not affected. See [outcome-budgets.md](outcome-budgets.md). |
+| An imported cycle of over 500 rows | Its references dangle until its last record, or until a stopped import is repeated. Refusing it would make some exports unreadable, and writing null first would show values that the file never had. The real fix is a staged table, which was not built. |
+| An upload that outlasts its token | The call fails with its true outcome, and nothing is lost. See [slow-links.md](slow-links.md). |
+| Processes that share a `persistence` key without locks | A storage with only `getItem` and `setItem` cannot exclude a writer, so the client can only read its write back. |
+
 ## Tests that failed for another reason
 
 The first tests of several faults failed at 4f74857 before they reached the fault: on a new flag, a new element of a page, a new built-in room or another

@@ -74,6 +74,23 @@ Each planted bug was applied to the working tree, and seeds were run from 0.
 were not release builds, and the 32 cores had a load average of 120 to 165, so **the latencies show nothing yet**: the delivery p99 around
 the deploy was 179, 282 and 638 ms, and 64 and 126 ms for the release build of the previous version, which checks nothing.
 
+## At 200,000 connections
+
+`curlew-bench peak --rows 2000000 --duration-s 25` ran on c3f357c, on an idle 32-core AMD EPYC virtual machine. Every second run added
+`--table-access --action deploy-rule --action-at-s 15`, and its percentiles are those before the deploy. No run had a violation, a gap, a failed call or a late delivery.
+
+| Run | Access | Write p99, ms | Delivery p99, ms | Server cores | Slowest write, ms | Slowest delivery, ms |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | Roles | 12.0 | 12.6 | 13.16 | 38 | 32 |
+| 2 | Tables | 4.50 | 5.25 | 12.23 | 64 | 79 |
+| 3 | Roles | 4.53 | 5.16 | 11.64 | 12 | 14 |
+| 4 | Tables | 4.59 | 5.33 | 12.38 | 58 | 68 |
+| 5 | Roles | 4.47 | 5.16 | 11.50 | 25 | 26 |
+| 6 | Tables | 4.54 | 5.12 | 11.87 | 66 | 75 |
+
+In run 1 the machine's cores waited 55 s for their host, against about 1 s in the others. Without that run, the latencies are equal within 0.2 ms, and
+the runs with tables use 2 to 8% more CPU. That includes the deploy's checks, which were not measured apart. Commit 4f74857 was not among these runs.
+
 ## What remains slow
 
 A room with a function and very many listeners has an event waiting for all of them after a deploy, or after a write to a row

@@ -110,6 +110,20 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     await client.checkLedger(copy);
   });
 
+  test("a call whose refusal was lost is not_executed once the next one has run", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    await client.listValues();
+    for (const proxy of client.proxies) proxy.isRefusing = true;
+    for (const link of client.listLinks()) link.dropsReplies = true;
+    const refusal = client.sendRequest({ op: "mutate", name: "append", args: {} }).catch((error) => error);
+    const outcome = client.appendValue(0);
+    await vi.waitFor(async () => expect(await client.callDirectly("listValues")).toEqual([0]), WAIT_OPTIONS);
+    client.setReachable(false);
+    client.setReachable(true);
+    expect(await refusal).toMatchObject({ code: "call_skipped", outcome: "not_executed" });
+    expect(await outcome).toBe(0);
+  });
+
   test("a timeout is unknown after a send, and not_executed without one", async (context) => {
     const client = await TestedClient.start(name, cluster, context, { timeoutMs: 8_000 });
     const { outcome } = await commitWithoutReply(client);
