@@ -12,6 +12,7 @@ import {
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
+import { SortedIds } from "./sorted-ids.ts";
 import type { SavedState, Takeover } from "./stored-value.ts";
 
 /** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
@@ -46,8 +47,6 @@ export interface Submission {
 
 export interface Request extends Submission {
   id: number;
-  /** Whether it is to be sent as soon as the window allows. */
-  isReady: boolean;
   /** Whether it is a mutation that waits for its `firstSend` to reach the storage. */
   isUnsaved: boolean;
   /** The attempts, on any connection, that were not refused as `not_executed`. */
@@ -100,10 +99,14 @@ export class Requests {
   /** In order of id. */
   private readonly pending = new Map<number, Request>();
   private pendingBytes = 0;
-  /** The ready queries and joins. */
-  private readyReadCount = 0;
-  /** They run only in order, so the backoff of the first holds all of them. */
-  private readyMutationCount = 0;
+  private readonly mutationIds = new SortedIds();
+  /** Those of them that can be retried. Only these are named as `previous`. */
+  private readonly orderedIds = new SortedIds();
+  /**
+   * The requests that are to be sent as soon as the window allows. Mutations run only in order, so the backoff
+   * of the first holds all of them.
+   */
+  private readonly readyIds = { query: new SortedIds(), join: new SortedIds(), mutation: new SortedIds() };
   private readonly backoffs = new Backoffs<Request>((heldRequests) => {
     for (const request of heldRequests) this.setReady(request, true);
     this.onReady();
@@ -158,12 +161,10 @@ export class Requests {
 
   /** Lets the mutations that an overload holds go ahead of a new one of `procedure`, whose credit the gateway lends them. */
   private releaseHeldMutations(procedure: string): void {
-    const heldCount = this.readyMutationCount;
-    if (heldCount === 0 || heldCount > MAX_RELEASED_MUTATIONS || this.backoffs.isRunning(procedure)) return;
-    for (const request of this.pending.values()) {
-      const isHeld = request.isReady && request.body.kind === "mutation";
-      if (isHeld && !this.backoffs.grantPermit(getProcedure(request))) return;
-    }
+    const heldIds = this.readyIds.mutation.ids;
+    if (heldIds.length > MAX_RELEASED_MUTATIONS || this.backoffs.isRunning(procedure)) return;
+    for (const id of heldIds)
+      if (!this.backoffs.grantPermit(getProcedure(this.pending.get(id) as Request))) return;
   }
 
   /** Refuses a new request that would have to wait for a backoff, and may not. */
@@ -181,9 +182,7 @@ export class Requests {
   }
 
   private findFirstReadyMutation(): Request | undefined {
-    for (const request of this.readyMutationCount > 0 ? this.pending.values() : [])
-      if (request.isReady && request.body.kind === "mutation") return request;
-    return undefined;
+    return this.pending.get(this.readyIds.mutation.first ?? 0);
   }
 
   /** Adds a saved mutation before any new request. The saved state may be old, so the mutation may have run. */
@@ -225,7 +224,6 @@ export class Requests {
     const request: Request = {
       ...submission,
       id,
-      isReady: false,
       isUnsaved: false,
       unrefusedAttemptCount,
       unansweredAttemptCount: 0,
@@ -235,6 +233,7 @@ export class Requests {
     this.startDeadlineTimer(request, timeoutMs);
     this.pending.set(request.id, request);
     this.pendingBytes += byteCount;
+    this.indexMutation(request, true);
     if (isRetriedMutation(request)) this.scheduleSave?.();
     this.setReady(request, true);
     return request;
@@ -259,6 +258,7 @@ export class Requests {
     request.deadlineTimer.cancel();
     this.pending.delete(request.id);
     this.pendingBytes -= request.byteCount;
+    this.indexMutation(request, false);
     if (isRetriedMutation(request)) this.scheduleSave?.();
   }
 
@@ -320,36 +320,36 @@ export class Requests {
   /** Returns the frames of the ready requests that no backoff holds and that fit the window, in order of id. */
   takeFrames(context: SendContext): ClientFrame[] {
     const frames: ClientFrame[] = [];
-    let previous = 0;
-    let oldest: { id: number; session: string } | undefined;
+    const { readyIds } = this;
+    let mutationId = readyIds.mutation.first;
     let unsavedCount = 0;
-    let isMutationHeld = false;
-    for (const request of this.pending.values()) {
-      const sendableCount =
-        this.readyReadCount + (isMutationHeld ? 0 : this.readyMutationCount - unsavedCount);
-      if (sendableCount === 0 || this.unansweredCount + unsavedCount >= WINDOW_SIZE) break;
-      const { id, body } = request;
+    while (this.unansweredCount + unsavedCount < WINDOW_SIZE) {
+      const joinId = context.isResuming ? undefined : readyIds.join.first;
+      const id = Math.min(readyIds.query.first ?? Infinity, joinId ?? Infinity, mutationId ?? Infinity);
+      const request = this.pending.get(id);
+      if (request === undefined) break;
+      const { body } = request;
       let frame: ClientFrame | undefined;
       if (body.kind !== "mutation") {
-        if (request.isReady) frame = this.takeReadFrame(request, context);
-      } else if (!isMutationHeld) {
-        oldest ??= { id, session: body.session };
+        frame = this.takeReadFrame(request, context);
+      } else {
+        mutationId = undefined;
+        const oldestId = this.mutationIds.first as number;
         // The cluster orders mutations within a session only, so those of an earlier run finish first.
-        isMutationHeld = body.session !== oldest.session;
-        if (request.isReady && !isMutationHeld) {
-          const fields = {
-            ...this.prepareFirstSend(request, body, context),
-            session: body.session,
-            previous,
-          };
-          const lowest = Math.min(oldest.id, this.lowestSavedId);
-          if (request.isUnsaved || unsavedCount > 0) unsavedCount++;
-          else if (!this.backoffs.takePermit(getProcedure(request))) isMutationHeld = true;
-          else frame = { mutate: { id, ...body.call, ...fields, lowest } };
-        }
+        if (body.session !== (this.pending.get(oldestId)?.body as MutationBody | undefined)?.session)
+          continue;
+        const firstSend = this.prepareFirstSend(request, body, context);
+        if (request.isUnsaved || unsavedCount > 0) unsavedCount++;
+        else if (!this.backoffs.takePermit(getProcedure(request))) continue;
+        mutationId = readyIds.mutation.findAfter(id);
+        if (unsavedCount > 0) continue;
+        const [previous, lowest] = [
+          this.orderedIds.findBefore(id) ?? 0,
+          Math.min(oldestId, this.lowestSavedId),
+        ];
+        frame = { mutate: { id, ...body.call, ...firstSend, session: body.session, previous, lowest } };
         // The frame's `lowest` frees every earlier outcome.
-        if (frame && id === oldest.id && id <= this.lowestSavedId) this.acknowledgement.clear();
-        if (request.canRetry) previous = id;
+        if (id === lowest) this.acknowledgement.clear();
       }
       if (frame === undefined) continue;
       this.setReady(request, false);
@@ -363,9 +363,8 @@ export class Requests {
   }
 
   /** Returns the frame of a ready query or join, unless it must wait. */
-  private takeReadFrame(request: Request, { after, isResuming }: SendContext): ClientFrame | undefined {
+  private takeReadFrame(request: Request, { after }: SendContext): ClientFrame | undefined {
     const { id, body } = request;
-    if (body.kind === "join" && isResuming) return undefined;
     if (this.backoffs.takePermit(getProcedure(request)))
       return body.kind === "join"
         ? { join: { id, rooms: body.rooms, query: body.call, after } }
@@ -378,7 +377,7 @@ export class Requests {
   /** Returns a mutation that awaits no earlier one, if none is awaited. Its reply finds no request. */
   private takeAcknowledgement({ session, epoch, clusterTimeMs }: SendContext): ClientFrame[] {
     if (this.lowestSavedId < Infinity || this.unansweredCount >= WINDOW_SIZE) return [];
-    for (const { body } of this.pending.values()) if (body.kind === "mutation") return [];
+    if (this.mutationIds.first !== undefined) return [];
     this.acknowledgement.clear();
     this.unansweredCount++;
     const id = this.allocateId();
@@ -397,19 +396,17 @@ export class Requests {
 
   /** Resends the mutation that named `abandonedId` as its `previous`, and so still waits for it. */
   private resendSuccessor(abandonedId: number): void {
-    for (const request of this.pending.values()) {
-      if (request.id > abandonedId && isRetriedMutation(request)) {
-        this.setReady(request, true);
-        break;
-      }
-    }
+    const successor = this.pending.get(this.orderedIds.findAfter(abandonedId) ?? 0);
+    if (successor) this.setReady(successor, true);
+  }
+
+  private indexMutation(request: Request, isPending: boolean): void {
+    if (request.body.kind === "mutation") this.mutationIds.setMembership(request.id, isPending);
+    if (isRetriedMutation(request)) this.orderedIds.setMembership(request.id, isPending);
   }
 
   private setReady(request: Request, isReady: boolean): void {
     this.backoffs.forgetRequest(getProcedure(request), request);
-    const change = Number(isReady) - Number(request.isReady);
-    if (request.body.kind === "mutation") this.readyMutationCount += change;
-    else this.readyReadCount += change;
-    request.isReady = isReady;
+    this.readyIds[request.body.kind].setMembership(request.id, isReady);
   }
 }

@@ -185,3 +185,25 @@ test("another subject closes the client before anything is resent", async () => 
   expect(await call).toMatchObject({ outcome: "unknown" });
   expect(harness.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
 });
+
+test("a reply costs the same however many calls are pending", async () => {
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  const calls = Array.from({ length: 3_000 }, () => harness.client.mutate("add"));
+  // Any scan of the pending calls goes through an iterator of their map.
+  const iterator = Object.getPrototypeOf(new Map().values());
+  const { next } = iterator;
+  let stepCount = 0;
+  iterator.next = function () {
+    stepCount++;
+    return next.call(this);
+  };
+  try {
+    for (let id = 1; id <= calls.length; id++)
+      socket.deliverFrame({ reply: { id, result: id, ...createPosition(id) } });
+  } finally {
+    iterator.next = next;
+  }
+  expect(stepCount).toBeLessThan(10 * calls.length);
+  expect(socket.takeFrames("mutate").map(({ id, previous }) => id - previous)).toEqual(calls.map(() => 1));
+});
