@@ -361,7 +361,7 @@ workers was read only where it touches the scheduler.
 | A12 | A6 is back for the flooded procedure. A gateway refuses every call that has waited 20 ms for a credit, whoever caused the backlog. With calls of 7 ms and many gateway threads, a credit returns less often than that. | In seed 39, a session with 6 calls in flight was refused 41 times in one flood of 4 s. The harness prints the count for each run: 93 and 131 in seeds 40 and 41, and 19 and 1 once slow mutations ran on workers. | Changed in ce0480d: beside a caller that sends most of the queued calls, the others may wait 1 s. See [credits.md](credits.md). |
 | A13 | The leader remembers a refusal only in memory, and lets the next call run. If the refusal's reply is lost, the resend gets `call_expired`, so a call that never ran is reported as `unknown`. After a failover, the next call instead waits 2 s and gets `overloaded`. | `call_expired` about 115 times in each full run; the wait 57 times in seed 39 | Fixed; see below |
 | A14 | Before a final refusal, the leader looks for committed, pending and parked attempts, but not for one that is queued behind it. That attempt may commit if an access function's verdict changes in between. | By reading. A client cannot tell it from an attempt that the network delayed. | Fixed; see below |
-| A15 | The Rust client fetches a token before its backoff, so a token that lives for less than the backoff is expired when it is used | Seed 1720, with tokens of 1 s, lost about 8 s to it | Open; it needs tokens of under 3 s |
+| A15 | The Rust client fetches a token before its backoff, so a token that lives for less than the backoff is expired when it is used | Seed 1720, with tokens of 1 s, lost about 8 s to it | Fixed in all three clients, which now fetch it after the backoff |
 
 Three ways to fix A9 were considered, and only the last was built.
 

@@ -77,7 +77,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up and hot-room, 300 for rolling-restart, 180 for gps, 150 for interference, 120 for capacity, 90 for overload, 30 for fan-out, transfer and forum, else 60].
+    /// The measured time [default: 600 for failover, catch-up, rolling-restart and hot-room, 180 for gps, 150 for interference, 120 for capacity, 90 for overload, 30 for fan-out, transfer and forum, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
