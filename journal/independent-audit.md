@@ -384,6 +384,9 @@ A13 and A14 were fixed later, by another model. Nobody else has reviewed those f
 | | Index every queued call | Each valid call would pay for two hash lookups on the serial thread |
 | | **Build that index at the first refusal, and drop it when unused** | Chosen. A refusal that finds another attempt has the outcome `unknown`. |
 
+The first rule for `call_skipped` was wrong for a call that is stamped later than its successor: its session could expire first, and the call could then run.
+The property test `no_call_runs_twice` found that. The session must now outlast the call.
+
 The simulator's clients now make invalid, forbidden, denied and unknown calls, and one whose arguments a deploy narrows. A retry that was sent after its
 call committed must not be refused for good. The fault `Overload` floods one procedure while the executor is slow. Seeds 0 to 7,999 passed on b2ba026 with the
 fixes. The last 6,000 of them had 641 floods, 44,380 reported delays, 1,370 refusals for lack of credits and 131,793 refusals of invalid calls.

@@ -216,7 +216,11 @@ pub(crate) fn is_call_skipped(
     let CallId::Session { number, .. } = call.call_id else { return false };
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
     let (Some(session), None) = find_outcome(store, &root_key, &call.call_id, time_ms) else { return false };
-    (session.low_mark..session.highest_executed).contains(&number) && is_within_max_age(config, call, time_ms)
+    // Only its session keeps it from running, so that must not expire before the call is too old.
+    let last_admissible_ms = call.first_sent_ms.saturating_add(get_max_age_ms(config, &call.call_id));
+    (session.low_mark..session.highest_executed).contains(&number)
+        && is_within_max_age(config, call, time_ms)
+        && get_unexpired(store, &root_key, last_admissible_ms).is_some()
 }
 
 fn is_within_max_age(config: &StateConfig, call: &CallOrigin, time_ms: u64) -> bool {

@@ -82,6 +82,30 @@ fn admission_prepared_on_any_version_decides_as_the_overlay_does() {
 }
 
 #[test]
+fn a_passed_call_counts_as_skipped_only_while_its_outcome_would_be_kept() {
+    let mut fixture = Fixture::new();
+    let list_skipped =
+        |fixture: &mut Fixture| {
+            let version = fixture.drain();
+            Vec::from_iter((1..8).filter(|&number| {
+                version.is_call_skipped(&create_session_call(number, 0, 1), fixture.time_ms)
+            }))
+        };
+    for (number, lowest) in [(1, 1), (2, 2), (4, 2)] {
+        assert_eq!(fixture.submit_call(&create_session_call(number, 0, lowest)), Admission::Run);
+    }
+    assert_eq!(list_skipped(&mut fixture), [3]);
+
+    // Later calls keep the session while the outcomes of calls 2 and 4 expire.
+    for number in [5, 6] {
+        fixture.time_ms += SESSION_RETENTION_MS + 1;
+        let call = CallOrigin { first_sent_ms: fixture.time_ms, ..create_session_call(number, 0, 2) };
+        assert_eq!(fixture.submit_call(&call), Admission::Run);
+    }
+    assert!(list_skipped(&mut fixture).is_empty());
+}
+
+#[test]
 fn session_calls_run_in_order_and_the_low_mark_frees_outcomes() {
     let mut fixture = Fixture::new();
     for (number, previous, lowest, expected) in [
@@ -241,7 +265,7 @@ proptest! {
             session_retention_ms, max_forwarded_call_age_ms, call_timeout_ms: 0, idempotency_window_ms: 0, ..Default::default()
         };
         let mut fixture = Fixture::with_config(config);
-        let mut run_counts = [0; 8];
+        let (mut run_counts, mut is_skipped) = ([0; 8], [false; 8]);
         for (index, delay_ms, should_apply) in attempts {
             fixture.time_ms += delay_ms;
             if should_apply {
@@ -255,6 +279,8 @@ proptest! {
             };
             let call = CallOrigin { first_sent_ms: START_MS + u64::from(stamps_ms[index]), ..call };
             run_counts[index] += u32::from(fixture.submit_call(&call) == Admission::Run);
+            is_skipped[index] |= fixture.overlay.base().is_call_skipped(&call, fixture.time_ms);
+            prop_assert!(!is_skipped[index] || run_counts[index] == 0, "call {index} has run, and counts as skipped");
         }
         prop_assert!(run_counts.iter().all(|count| *count <= 1), "{run_counts:?}");
         fixture.idle_for(60_000);
