@@ -19,10 +19,14 @@ use crate::{
     RouterInput,
 };
 
-/// The batches of calls that a node's links should together send in a second. Each costs the node a wake-up, two
-/// system calls and at least two packets, however few calls it holds.
-const TARGET_BATCHES_PER_S: f64 = 10_000.0;
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The calls a second that a node takes one by one. A batch costs it a wake-up, two system calls and at least two
+/// packets, however few calls it holds.
+const UNBATCHED_CALLS_PER_S: f64 = 10_000.0;
+/// Each further rate of this size adds one call to a batch, so the batches a second fall towards it as the load grows.
+const BUSY_BATCHES_PER_S: f64 = 3_500.0;
+/// A larger batch saves little, and delays callers that wait for their answers.
+const MAX_CALLS_PER_BATCH: f64 = 32.0;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
 /// The shortest period over which traffic is measured.
 const MIN_TRAFFIC_PERIOD: Duration = Duration::from_millis(50);
 
@@ -138,13 +142,33 @@ impl LinkReceiver {
         let traffic = &mut *self.traffic.lock();
         let period = now.saturating_sub(traffic.started_at);
         if period >= MIN_TRAFFIC_PERIOD {
-            // A link's batches are then an interval and the wait for a call apart, which gives the target rate.
-            let gap_s = 1.0 / TARGET_BATCHES_PER_S - period.as_secs_f64() / traffic.call_count.max(1) as f64;
-            let interval = Duration::from_secs_f64(gap_s.max(0.0) * traffic.links.len() as f64);
-            (traffic.started_at, traffic.call_count, traffic.batch_interval) =
-                (now, 0, interval.min(MAX_BATCH_INTERVAL));
+            let calls_per_s = traffic.call_count as f64 / period.as_secs_f64();
+            let interval = choose_batch_interval(calls_per_s, traffic.links.len());
+            (traffic.started_at, traffic.call_count, traffic.batch_interval) = (now, 0, interval);
             traffic.links.clear();
         }
         traffic.batch_interval
+    }
+}
+
+fn choose_batch_interval(calls_per_s: f64, link_count: usize) -> Duration {
+    // A batch holds the call that started it, and those that arrived during the interval.
+    let added_count =
+        ((calls_per_s - UNBATCHED_CALLS_PER_S) / BUSY_BATCHES_PER_S).clamp(0.0, MAX_CALLS_PER_BATCH - 1.0);
+    Duration::from_secs_f64(added_count * link_count as f64 / calls_per_s.max(1.0)).min(MAX_BATCH_INTERVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_grow_with_the_load_up_to_a_size_and_an_interval() {
+        let compute_interval_us =
+            |calls_per_s, link_count| choose_batch_interval(calls_per_s, link_count).as_micros();
+        assert_eq!([0.0, 5_000.0, 10_000.0].map(|rate| compute_interval_us(rate, 60)), [0; 3]);
+        assert_eq!(compute_interval_us(45_000.0, 18), 4_000);
+        assert_eq!(compute_interval_us(310_000.0, 20), 2_000);
+        assert_eq!(compute_interval_us(45_000.0, 60), MAX_BATCH_INTERVAL.as_micros());
     }
 }
