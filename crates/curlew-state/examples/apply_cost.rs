@@ -1,21 +1,24 @@
 //! Prints the time per record to execute, apply and publish the dispatch write mix and location updates alone,
-//! and the memory.
+//! the time of reads between them, and the memory.
 //!
 //! `cargo run --release -p curlew-state --example apply_cost -- [ROW_COUNT [RECORD_COUNT [HELPER_COUNT]]]`
 //!
 //! One thread plays the executor, without the interpreter, and then the applier. It executes many batches
 //! before it applies any, so that the applier finds cold caches, as on a follower. Record time advances as
 //! at 100,000 records a second. The history's limit is scaled with `ROW_COUNT`, and is reached before
-//! the first measurement. With `HELPER_COUNT` threads helping, the applier's time is no longer its CPU time.
+//! the first measurement, by which time each session has also made several calls. With `HELPER_COUNT` threads helping,
+//! the applier's time is no longer its CPU time.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use curlew_state::{
-    Admission, BatchId, CallOrigin, EncodedBatch, Overlay, ScheduleOptions, State, StateConfig, Transaction,
+    Admission, BatchId, CallOrigin, EncodedBatch, Overlay, ScanOptions, ScheduleOptions, State, StateConfig,
+    Transaction,
 };
 use curlew_types::limits::MAX_HISTORY_BYTES;
-use curlew_types::{CallError, CallId, CallResult, Epoch, Payload, SessionCall, SessionId, Term};
+use curlew_types::{CallError, CallId, CallResult, Epoch, Payload, ScanRange, SessionCall, SessionId, Term};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -34,6 +37,8 @@ const RECORDS_PER_ROUND: u64 = 32_768;
 /// One record in 500 deletes as many old jobs as those records create.
 const DELETED_JOBS_PER_RECORD: u64 = 100;
 const ROWS_PER_SEED_CALL: u64 = 500;
+const WARM_UP_ROUND_COUNT: usize = 30;
+const READS_PER_ROUND: u64 = 2_048;
 const TIMEOUT_MS: u64 = 900_000;
 
 fn encode(value: &Value) -> Vec<u8> {
@@ -95,6 +100,10 @@ enum Mix {
 struct Timings {
     execute: Duration,
     apply: Duration,
+    get_driver: Duration,
+    get_job: Duration,
+    scan_jobs: Duration,
+    scan_drivers: Duration,
 }
 
 fn measure<T>(total: &mut Duration, body: impl FnOnce() -> T) -> T {
@@ -354,6 +363,34 @@ impl Leader {
         });
     }
 
+    /// Gets a driver and a live job, and scans 20 open jobs and 20 drivers of a zone.
+    fn run_reads(&mut self) {
+        let version = self.overlay.base().clone();
+        let [jobs, drivers] = ["jobs", "drivers"].map(|name| version.catalog().get_table(name).unwrap().id);
+        let [driver_key, job_key, zone_and_state, zone] = [
+            json!(format_driver_id(self.random.random_range(0..DRIVER_COUNT))),
+            json!(self.job_ids.end - 1 - self.random.random_range(0..LIVE_JOB_COUNT)),
+            json!([self.draw_zone(), "open"]),
+            json!([self.draw_zone()]),
+        ]
+        .map(|value| encode(&value));
+        let (mut transaction, timings) = (version.begin(0), &mut self.timings);
+        measure(&mut timings.get_driver, || {
+            black_box(transaction.get(drivers, &driver_key).unwrap().map(<[u8]>::to_vec))
+        });
+        measure(&mut timings.get_job, || {
+            black_box(transaction.get(jobs, &job_key).unwrap().map(<[u8]>::to_vec))
+        });
+        for (total, table, index, prefix) in [
+            (&mut timings.scan_jobs, jobs, "byZoneState", &zone_and_state),
+            (&mut timings.scan_drivers, drivers, "byZone", &zone),
+        ] {
+            let range = ScanRange { prefix: Some(prefix), ..ScanRange::default() };
+            let options = ScanOptions { index: Some(index), range, limit: Some(20) };
+            measure(total, || black_box(transaction.scan(table, &options).unwrap().concat()));
+        }
+    }
+
     /// Executes and then applies [`RECORDS_PER_ROUND`] records, and returns the times.
     fn run_round(&mut self, mix: Mix, batch_length: u64) -> Timings {
         self.timings = Timings::default();
@@ -366,6 +403,7 @@ impl Leader {
             }
         }
         self.apply_batches(&batches);
+        (0..READS_PER_ROUND).for_each(|_| self.run_reads());
         std::mem::take(&mut self.timings)
     }
 
@@ -407,6 +445,7 @@ fn main() {
     while leader.overlay.base().history_bytes() < max_history_bytes / 100 * 99 {
         leader.run_round(Mix::Dispatch, 128);
     }
+    (0..WARM_UP_ROUND_COUNT).for_each(|_| _ = leader.run_round(Mix::Locations, 512));
     leader.print_memory("history full");
 
     for (mix, batch_length) in
@@ -415,17 +454,23 @@ fn main() {
         let rounds = Vec::from_iter(
             (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(mix, batch_length)),
         );
-        let format_times = |select: fn(&Timings) -> Duration| {
-            let mut times_ns = Vec::from_iter(
-                rounds.iter().map(|round| select(round).as_nanos() / u128::from(RECORDS_PER_ROUND)),
-            );
+        let format_times = |count: u64, select: fn(&Timings) -> Duration| {
+            let mut times_ns =
+                Vec::from_iter(rounds.iter().map(|round| select(round).as_nanos() / u128::from(count)));
             times_ns.sort_unstable();
             format!("{} (fastest {})", times_ns[times_ns.len() / 2], times_ns[0])
         };
-        let execute = format_times(|timings| timings.execute);
-        let apply = format_times(|timings| timings.apply);
+        let execute = format_times(RECORDS_PER_ROUND, |timings| timings.execute);
+        let apply = format_times(RECORDS_PER_ROUND, |timings| timings.apply);
         println!(
             "{mix:?}, batches of {batch_length:3}, median ns per record: execute {execute}, apply and publish {apply}"
+        );
+        println!(
+            "  median ns per read: driver {}, job {}, scan of jobs {}, scan of drivers {}",
+            format_times(READS_PER_ROUND, |timings| timings.get_driver),
+            format_times(READS_PER_ROUND, |timings| timings.get_job),
+            format_times(READS_PER_ROUND, |timings| timings.scan_jobs),
+            format_times(READS_PER_ROUND, |timings| timings.scan_drivers),
         );
         leader.print_memory("afterwards");
     }
