@@ -9,8 +9,6 @@
 //! the first measurement, by which time each session has also made several calls. With `HELPER_COUNT` threads helping,
 //! the applier's time is no longer its CPU time.
 
-mod delta;
-
 use std::collections::VecDeque;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -124,7 +122,6 @@ struct Leader {
     /// The number of each session's last call.
     call_numbers: Vec<u64>,
     timings: Timings,
-    comparison: delta::Comparison,
     job_ids: std::ops::Range<u64>,
     open_job_ids: Vec<u64>,
     /// Each with its driver.
@@ -153,7 +150,6 @@ impl Leader {
             batch_count: 0,
             call_numbers: vec![0; SESSION_COUNT],
             timings: Timings::default(),
-            comparison: delta::Comparison::default(),
             job_ids: 0..0,
             open_job_ids: Vec::new(),
             assigned_job_ids: Vec::new(),
@@ -204,8 +200,6 @@ impl Leader {
             });
         }
         *overlay = Overlay::new(state.publish());
-        let bytes = batches.iter().map(|batch| &batch.bytes[..]);
-        self.comparison.apply_batches(overlay.base().catalog(), bytes, batches.len() >= 64);
     }
 
     fn apply_pending_records(&mut self) {
@@ -457,7 +451,6 @@ fn main() {
     for (mix, batch_length) in
         [(Mix::Dispatch, 1), (Mix::Dispatch, 8), (Mix::Dispatch, 128), (Mix::Locations, 512)]
     {
-        leader.comparison.take_report();
         let rounds = Vec::from_iter(
             (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(mix, batch_length)),
         );
@@ -479,7 +472,6 @@ fn main() {
             format_times(READS_PER_ROUND, |timings| timings.scan_jobs),
             format_times(READS_PER_ROUND, |timings| timings.scan_drivers),
         );
-        println!("{}", leader.comparison.take_report());
         leader.print_memory("afterwards");
     }
 }
