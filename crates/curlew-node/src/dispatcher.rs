@@ -14,7 +14,7 @@ use curlew_gateway::Metrics;
 use curlew_protocol::link::LinkResponse;
 use curlew_replica::{
     Applier, CheckpointerInput, Driver, ExecutorInput, InspectorInput, LinkId, LinkReceiver,
-    LogMaintainerInput, LogWriter, Now, Outbox, Output, Router, SpeculationJob,
+    LogMaintainerInput, LogWriter, Now, Outbox, Output, Router, RouterInput, SpeculationJob,
 };
 use curlew_types::NodeName;
 use parking_lot::RwLock;
@@ -224,8 +224,9 @@ impl Dispatcher {
         match output {
             Output::Link(link, response) => return Some((link, response)),
             Output::Router(input) => {
+                // The router needs executed calls only once their records are applied, which wakes it.
+                pending.router |= !matches!(input, RouterInput::Executed(_));
                 self.router.mailbox.send(input);
-                pending.router = true;
             }
             Output::Executor(input) => mailboxes.executor.send(input),
             Output::SpeculationWorker(job) => mailboxes.speculation_workers.send(job),

@@ -1,10 +1,12 @@
 //! One level of fair queueing: a flow for each key, and the flow that was charged least goes next.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::hash::Hash;
+use std::collections::{BTreeMap, VecDeque};
+use std::marker::PhantomData;
 use std::time::Duration;
 
-use crate::{Caller, QueueItem, Share};
+use hashbrown::HashMap;
+
+use crate::{Caller, FlowIds, QueueItem, Share};
 
 /// Which end of its flow an item enters.
 #[derive(Clone, Copy)]
@@ -20,8 +22,8 @@ pub(crate) trait Level<Item>: Default {
     fn visit_items(&self, visit: &mut impl FnMut(&Item));
     /// Removes the next item, among the flows whose first item `is_eligible`.
     fn pop(&mut self, is_eligible: &impl Fn(&Item) -> bool) -> Option<Item>;
-    /// Delays the flows that `item` belongs to by `run_time`.
-    fn charge(&mut self, item: &Item, run_time: Duration);
+    /// Delays the flows of `ids` by `run_time`.
+    fn charge(&mut self, ids: FlowIds, run_time: Duration);
     /// Moves the items that `is_expired` from the front of each flow to `expired`.
     fn take_expired(&mut self, is_expired: &impl Fn(&Item) -> bool, expired: &mut Vec<Item>);
     /// Returns the items and their bytes.
@@ -67,7 +69,7 @@ impl<Item: QueueItem> Level<Item> for Fifo<Item> {
         Some(item)
     }
 
-    fn charge(&mut self, _item: &Item, _run_time: Duration) {}
+    fn charge(&mut self, _ids: FlowIds, _run_time: Duration) {}
 
     fn take_expired(&mut self, is_expired: &impl Fn(&Item) -> bool, expired: &mut Vec<Item>) {
         expired.extend(std::iter::from_fn(|| self.pop(is_expired)));
@@ -79,19 +81,19 @@ impl<Item: QueueItem> Level<Item> for Fifo<Item> {
 }
 
 /// What a level tells its flows apart by.
-pub(crate) trait FlowKey: Clone + Eq + Hash {
-    fn from_item(item: &impl QueueItem) -> &Self;
+pub(crate) trait FlowKey {
+    fn select_id(ids: FlowIds) -> u64;
 }
 
 impl FlowKey for Share {
-    fn from_item(item: &impl QueueItem) -> &Self {
-        item.get_share()
+    fn select_id(ids: FlowIds) -> u64 {
+        ids.share
     }
 }
 
 impl FlowKey for Caller {
-    fn from_item(item: &impl QueueItem) -> &Self {
-        item.get_caller()
+    fn select_id(ids: FlowIds) -> u64 {
+        ids.caller
     }
 }
 
@@ -101,8 +103,9 @@ type StartTag = (Duration, u64);
 /// Start-time fair queueing over flows of type `Inner`.
 pub(crate) struct Flows<Key, Inner> {
     /// Never iterated, so its order cannot affect behaviour. No flow is empty.
-    flows: HashMap<Key, (Inner, StartTag)>,
-    order: BTreeMap<StartTag, Key>,
+    flows: HashMap<u64, (Inner, StartTag)>,
+    order: BTreeMap<StartTag, u64>,
+    key: PhantomData<Key>,
     /// What a flow that always waits has been charged. A new flow starts here.
     virtual_time: Duration,
     created_count: u64,
@@ -115,6 +118,7 @@ impl<Key, Inner> Default for Flows<Key, Inner> {
         Self {
             flows: HashMap::new(),
             order: BTreeMap::new(),
+            key: PhantomData,
             virtual_time: Duration::ZERO,
             created_count: 0,
             item_count: 0,
@@ -124,8 +128,8 @@ impl<Key, Inner> Default for Flows<Key, Inner> {
 }
 
 impl<Key: FlowKey, Inner> Flows<Key, Inner> {
-    pub fn get_flow(&self, key: &Key) -> Option<&Inner> {
-        self.flows.get(key).map(|(flow, _)| flow)
+    pub fn get_flow(&self, ids: FlowIds) -> Option<&Inner> {
+        self.flows.get(&Key::select_id(ids)).map(|(flow, _)| flow)
     }
 
     fn count_removal(&mut self, item: &impl QueueItem) {
@@ -138,14 +142,14 @@ impl<Item: QueueItem, Key: FlowKey, Inner: Level<Item>> Level<Item> for Flows<Ke
     fn push(&mut self, item: Item, end: End) {
         self.item_count += 1;
         self.size_bytes += item.size_bytes();
-        let key = Key::from_item(&item);
-        if let Some((flow, _)) = self.flows.get_mut(key) {
+        let key = Key::select_id(item.get_flow_ids());
+        if let Some((flow, _)) = self.flows.get_mut(&key) {
             return flow.push(item, end);
         }
         self.created_count += 1;
-        let (key, tag, mut flow) = (key.clone(), (self.virtual_time, self.created_count), Inner::default());
+        let (tag, mut flow) = ((self.virtual_time, self.created_count), Inner::default());
         flow.push(item, end);
-        self.order.insert(tag, key.clone());
+        self.order.insert(tag, key);
         self.flows.insert(key, (flow, tag));
     }
 
@@ -164,21 +168,20 @@ impl<Item: QueueItem, Key: FlowKey, Inner: Level<Item>> Level<Item> for Flows<Ke
         })?;
         self.virtual_time = self.virtual_time.max(tag.0);
         if is_empty {
-            self.flows.remove(Key::from_item(&item));
-            self.order.remove(&tag);
+            self.flows.remove(&self.order.remove(&tag).expect("every flow has a tag"));
         }
         self.count_removal(&item);
         Some(item)
     }
 
-    fn charge(&mut self, item: &Item, run_time: Duration) {
+    fn charge(&mut self, ids: FlowIds, run_time: Duration) {
         // Without this, a stream of flows with one item each would starve one that was ever charged.
         self.virtual_time += run_time / (self.flows.len() as u32 + 1);
-        if let Some((flow, tag)) = self.flows.get_mut(Key::from_item(item)) {
+        if let Some((flow, tag)) = self.flows.get_mut(&Key::select_id(ids)) {
             let key = self.order.remove(tag).expect("every flow has a tag");
             tag.0 += run_time;
             self.order.insert(*tag, key);
-            flow.charge(item, run_time);
+            flow.charge(ids, run_time);
         }
     }
 

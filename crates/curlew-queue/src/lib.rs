@@ -5,8 +5,11 @@ mod flows;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::hash::BuildHasher;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
+
+use hashbrown::DefaultHashBuilder;
 
 use self::flows::{End, Fifo, Flows, Level};
 
@@ -31,6 +34,22 @@ pub enum Share {
     UnknownProcedures,
 }
 
+/// The hashes by which a queue tells shares and callers apart. Their seed is random, and two with one hash would
+/// only divide one part of the time.
+#[derive(Clone, Copy, Debug)]
+pub struct FlowIds {
+    share: u64,
+    caller: u64,
+}
+
+impl FlowIds {
+    /// Hashes `share` and `caller`.
+    pub fn new(share: &Share, caller: &Caller) -> Self {
+        static HASH_BUILDER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
+        Self { share: HASH_BUILDER.hash_one(share), caller: HASH_BUILDER.hash_one(caller) }
+    }
+}
+
 /// What a [`FairQueue`] holds.
 pub trait QueueItem {
     /// Returns the share that the item's run time counts against.
@@ -39,6 +58,11 @@ pub trait QueueItem {
     fn get_caller(&self) -> &Caller;
     /// Returns its size, which must not change while it is queued.
     fn size_bytes(&self) -> usize;
+
+    /// Returns the hashes of its share and its caller. An item that stores them saves the queue reading the names.
+    fn get_flow_ids(&self) -> FlowIds {
+        FlowIds::new(self.get_share(), self.get_caller())
+    }
 }
 
 /// Returns whether a caller that holds `own` of the `total` in use may take more of `limit`.
@@ -79,8 +103,20 @@ impl<Item: QueueItem> FairQueue<Item> {
 
     /// Returns the items of `share`, or all items while they are in arrival order.
     pub fn count_backlog(&self, share: &Share) -> usize {
-        let arrival_count = if *share == Share::Commands { 0 } else { self.arrivals.get_size().0 };
-        arrival_count + self.shares.get_flow(share).map_or(0, |flow| flow.get_size().0)
+        self.count_share_items(share, || FlowIds::new(share, &None))
+    }
+
+    /// Returns [`Self::count_backlog`] for the share of `item`.
+    pub fn count_item_backlog(&self, item: &Item) -> usize {
+        self.count_share_items(item.get_share(), || item.get_flow_ids())
+    }
+
+    fn count_share_items(&self, share: &Share, get_ids: impl FnOnce() -> FlowIds) -> usize {
+        match share {
+            Share::Commands => 0,
+            _ if self.is_fair() => self.shares.get_flow(get_ids()).map_or(0, |flow| flow.get_size().0),
+            _ => self.arrivals.get_size().0,
+        }
     }
 
     /// Returns whether the share and the caller of `item` may take more of `max_count` items and `max_bytes`.
@@ -90,11 +126,12 @@ impl<Item: QueueItem> FairQueue<Item> {
             return true;
         }
         self.enable_fairness();
+        let ids = item.get_flow_ids();
         let (count, bytes) = match item.get_share() {
             Share::Commands => self.commands.get_size(),
-            share => self.shares.get_flow(share).map_or((0, 0), |callers| {
+            _ => self.shares.get_flow(ids).map_or((0, 0), |callers| {
                 // A share that has reached its own limit still admits the callers that have nothing in it.
-                let own = callers.get_flow(item.get_caller()).map_or((0, 0), Level::get_size);
+                let own = callers.get_flow(ids).map_or((0, 0), Level::get_size);
                 if own.0 == 0 {
                     (callers.get_size().0 / 2, callers.get_size().1 / 2)
                 } else {
@@ -163,7 +200,14 @@ impl<Item: QueueItem> FairQueue<Item> {
     /// Records that `item`, which has left the queue, ran for `run_time`. That delays its share and its caller.
     pub fn charge(&mut self, item: &Item, run_time: Duration) {
         if self.is_fair() {
-            self.shares.charge(item, run_time);
+            self.charge_flows(item.get_flow_ids(), run_time);
+        }
+    }
+
+    /// Like [`Self::charge`], for an item that has been passed on.
+    pub fn charge_flows(&mut self, ids: FlowIds, run_time: Duration) {
+        if self.is_fair() && !run_time.is_zero() {
+            self.shares.charge(ids, run_time);
         }
     }
 

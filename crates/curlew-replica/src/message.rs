@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::link::{LinkResponse, RequestId};
-use curlew_queue::{FairQueue, QueueItem, Share};
+use curlew_queue::Share;
 use curlew_types::limits::MIN_OVERLOAD_BACKLOG;
 use curlew_types::{CallError, CallResult, Catalog, Cursor, NodeName};
 use serde::Serialize;
@@ -59,13 +59,11 @@ impl ReplyAddress {
         Self { link, id, call: None, queue_delay_us: 0 }
     }
 
-    /// Notes that the call, which is of `share`, has left `queue` after `wait`.
-    pub(crate) fn record_wait(&mut self, wait: Duration, share: &Share, queue: &FairQueue<impl QueueItem>) {
+    /// Notes that the call, which is of `share`, has left its queue after `wait`, and `backlog_count` calls of that
+    /// share are still there.
+    pub(crate) fn record_wait(&mut self, wait: Duration, share: &Share, backlog_count: usize) {
         // A gateway would keep credits for every name that a caller invents.
-        if !wait.is_zero()
-            && *share != Share::UnknownProcedures
-            && queue.count_backlog(share) > MIN_OVERLOAD_BACKLOG
-        {
+        if !wait.is_zero() && *share != Share::UnknownProcedures && backlog_count > MIN_OVERLOAD_BACKLOG {
             self.queue_delay_us = wait.as_micros().try_into().unwrap_or(u32::MAX);
         }
     }

@@ -6,11 +6,13 @@ use std::time::Duration;
 use curlew_btree::prefetch_value;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode};
-use curlew_queue::{Caller, QueueItem, Share};
+use curlew_queue::{Caller, FlowIds, QueueItem, Share};
 use curlew_state::{Admission, CallOrigin, Overlay, PreparedAdmission, Version};
 use curlew_types::{
-    Arguments, Auth, CallError, CallId, Cursor, Epoch, Payload, Seq, SessionCall, SystemCode, check_payload,
+    Arguments, Auth, CallError, CallId, Cursor, Epoch, Payload, Seq, SessionCall, SessionId, SystemCode,
+    check_payload,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Outbox, ReplyAddress};
 
@@ -103,18 +105,21 @@ impl Mutation {
             .filter(|_| (self.epoch, *deploy_seq) == (overlay.base().epoch(), overlay.get_deploy_seq()))
     }
 
-    /// Starts to load the identity and the name, which another core has written, into this core's cache.
+    /// Starts to load the fields of the identity and the name, which another core has written, into this core's cache.
     pub(crate) fn prefetch_names(&self) {
         prefetch_value(&*self.name);
-        self.auth.subject.as_deref().inspect(|subject| prefetch_value(*subject));
+        prefetch_value(&*self.auth);
     }
 
-    /// Starts to load what running the call reads besides.
-    pub(crate) fn prefetch_arguments(&self) {
-        let arguments =
-            self.preparation.as_ref().and_then(|preparation| preparation.checked_arguments.as_ref());
-        arguments.inspect(|arguments| prefetch_value(&*arguments.0));
-        prefetch_value(&*self.auth.roles);
+    /// Starts to load the subject and, if `will_run`, what running the call reads besides.
+    pub(crate) fn prefetch_inputs(&self, will_run: bool) {
+        self.auth.subject.as_deref().inspect(|subject| prefetch_value(*subject));
+        if will_run {
+            let arguments =
+                self.preparation.as_ref().and_then(|preparation| preparation.checked_arguments.as_ref());
+            arguments.inspect(|arguments| prefetch_value(&*arguments.0));
+            prefetch_value(&*self.auth.roles);
+        }
     }
 
     /// Returns the size of the parts that a caller can make large.
@@ -122,13 +127,14 @@ impl Mutation {
         self.arguments.payload.0.len() + self.auth.claims.0.len()
     }
 
+    /// It copies the names. Counting references to them would take their cache lines from every other thread.
     pub(crate) fn to_origin(&self) -> CallOrigin {
         CallOrigin {
-            subject: self.auth.subject.clone(),
+            subject: self.auth.subject.as_deref().map(Arc::from),
             call_id: self.call_id.clone(),
             order: self.order,
             first_sent_ms: self.first_sent_ms,
-            procedure: Arc::clone(&self.name),
+            procedure: Arc::from(&*self.name),
             fingerprint: self.fingerprint,
         }
     }
@@ -179,20 +185,73 @@ pub struct ReceivedMutation {
     pub(crate) address: ReplyAddress,
     pub(crate) share: Share,
     pub(crate) received_at: Duration,
+    pub(crate) summary: CallSummary,
+    /// A second reference to `mutation` for a worker, which the executor would need the cache line of the count for.
+    spare_reference: Option<Arc<Mutation>>,
+}
+
+/// What queueing a call needs of it. The executor reads the [`Mutation`] itself only in its turn, after prefetching it.
+#[derive(Clone, Copy)]
+pub(crate) struct CallSummary {
+    pub flow_ids: FlowIds,
+    pub name_hash: u64,
+    pub size_bytes: usize,
+    pub is_admin: bool,
+    pub position: Option<SessionPosition>,
+}
+
+/// A call's position in its session.
+#[derive(Clone, Copy)]
+pub(crate) struct SessionPosition {
+    /// A hash of the session's id and its subject. It only decides when a call takes a turn, in which it is checked.
+    pub session_hash: u64,
+    pub number: u64,
+    /// The previous call if the client awaits it, or else 0.
+    pub awaited_number: u64,
+}
+
+impl CallSummary {
+    fn new(mutation: &Mutation, share: &Share) -> Self {
+        let Mutation { auth, name, call_id, order, .. } = mutation;
+        let position = match *call_id {
+            CallId::Session { session: SessionId(session), number } => Some(SessionPosition {
+                session_hash: xxh3_64(&session.to_le_bytes())
+                    ^ xxh3_64(auth.subject.as_deref().unwrap_or_default().as_bytes()),
+                number,
+                awaited_number: order
+                    .filter(|order| order.previous >= order.lowest)
+                    .map_or(0, |order| order.previous),
+            }),
+            CallId::Key(_) | CallId::Generated(_) => None,
+        };
+        Self {
+            flow_ids: FlowIds::new(share, auth.get_caller()),
+            name_hash: xxh3_64(name.as_bytes()),
+            size_bytes: mutation.size_bytes(),
+            is_admin: auth.is_admin(),
+            position,
+        }
+    }
 }
 
 impl ReceivedMutation {
     /// Creates the executor's input for `mutation`, which the node has just read from a link.
     pub fn new(now: Duration, mutation: Mutation, share: Share, address: ReplyAddress) -> Self {
-        Self { mutation: Arc::new(mutation), address, share, received_at: now }
+        let (summary, mutation) = (CallSummary::new(&mutation, &share), Arc::new(mutation));
+        Self {
+            spare_reference: Some(Arc::clone(&mutation)),
+            mutation,
+            address,
+            share,
+            received_at: now,
+            summary,
+        }
     }
-}
 
-/// Starts to load what queueing `calls` reads. The cache misses of all calls overlap, one level of pointers at a time.
-pub(crate) fn prefetch_calls(calls: &[ReceivedMutation]) {
-    calls.iter().for_each(|call| prefetch_value(&*call.mutation));
-    calls.iter().for_each(|call| prefetch_value(&*call.mutation.auth));
-    calls.iter().for_each(|call| call.mutation.prefetch_names());
+    /// Returns a reference to the mutation for a worker.
+    pub(crate) fn share_mutation(&mut self) -> Arc<Mutation> {
+        self.spare_reference.take().unwrap_or_else(|| Arc::clone(&self.mutation))
+    }
 }
 
 impl QueueItem for ReceivedMutation {
@@ -205,6 +264,10 @@ impl QueueItem for ReceivedMutation {
     }
 
     fn size_bytes(&self) -> usize {
-        self.mutation.size_bytes()
+        self.summary.size_bytes
+    }
+
+    fn get_flow_ids(&self) -> FlowIds {
+        self.summary.flow_ids
     }
 }

@@ -176,7 +176,11 @@ impl QueueState {
         let mut job = self.waiting.pop_eligible(|job| may_run_slow || !is_slow(job.get_caller()))?;
         outbox.record(Measurement::StageFinished(Stage::QueryQueue, job.since));
         if let QueryWork::Call(address) = &mut job.request.work {
-            address.record_wait(now.saturating_sub(job.since), &job.request.share, &self.waiting);
+            address.record_wait(
+                now.saturating_sub(job.since),
+                &job.request.share,
+                self.waiting.count_backlog(&job.request.share),
+            );
         }
         self.started_count += 1;
         (job.id, job.since) = (self.started_count, now);

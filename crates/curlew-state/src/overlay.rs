@@ -1,8 +1,9 @@
 //! The executor's view: a committed version, and the records that are executed but not yet applied.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use curlew_types::{CallResult, Payload, Seq};
+use curlew_types::{CallResult, Catalog, Payload, Seq};
 
 use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::blocked_tasks::BlockedTasks;
@@ -53,6 +54,8 @@ struct UnsentBatch {
 /// The caller bounds its size, by not executing while [`Overlay::pending_record_count`] is too high.
 pub struct Overlay {
     pub(crate) store: PendingStore,
+    /// That of the base.
+    catalog: Arc<Arc<Catalog>>,
     pub(crate) effects: EffectBuffer,
     pub(crate) buffers: Buffers,
     pub(crate) roots: RootIndex,
@@ -95,6 +98,7 @@ impl Overlay {
             size_limit: base.size_limit(),
             roots: RootIndex::new(base.seq()),
             deploy_seq: base.get_deploy_seq(),
+            catalog: Arc::new(Arc::clone(base.catalog())),
             store: PendingStore::new(base),
             effects: EffectBuffer::default(),
             buffers: Buffers::default(),
@@ -117,6 +121,11 @@ impl Overlay {
     /// Returns the committed version below the pending records.
     pub fn base(&self) -> &Version {
         self.store.base()
+    }
+
+    /// Returns the base's catalog. The outer count is this overlay's own, so no other thread contends for it.
+    pub fn share_catalog(&self) -> Arc<Arc<Catalog>> {
+        Arc::clone(&self.catalog)
     }
 
     /// Returns [`Version::get_deploy_seq`] of the base, without a search.
@@ -173,6 +182,9 @@ impl Overlay {
         };
         for (_, growth_bytes) in self.taken_batches.drain(..applied_batch_count) {
             self.pending_growth_bytes -= growth_bytes;
+        }
+        if !Arc::ptr_eq(&*self.catalog, version.catalog()) {
+            self.catalog = Arc::new(Arc::clone(version.catalog()));
         }
         self.store.rebase(version, self.oldest_speculation_seq.unwrap_or(Seq(u64::MAX)));
         if self.is_deploy_pending && self.is_drained() {

@@ -23,6 +23,8 @@ const HASH_PART_ENTRY_COUNT: usize = 1 << 18;
 #[derive(Clone)]
 pub struct Version(Arc<Contents>);
 
+/// It does not share a cache line with the counts of its `Arc`, which threads write while others read it.
+#[repr(align(128))]
 struct Contents {
     trees: Snapshot,
     metadata: Metadata,

@@ -3,9 +3,7 @@
 //! It only decides when a call is checked against its session's order. The check in the call's turn always follows, so
 //! two sessions may share a slot.
 
-use curlew_types::{CallId, SessionId};
-
-use crate::Mutation;
+use crate::mutation::SessionPosition;
 
 const SLOT_COUNT: usize = 4 * super::window::MAX_ITEM_COUNT;
 
@@ -17,27 +15,17 @@ impl Default for EnteredSessions {
     }
 }
 
-/// Returns the slot of `session`, and the tag that tells it from most others there.
-fn find_slot(SessionId(session): SessionId) -> (usize, u64) {
-    let tag = session as u64 ^ (session >> 64) as u64;
-    ((tag.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % SLOT_COUNT, tag)
-}
-
 impl EnteredSessions {
-    pub fn insert_call(&mut self, call: &Mutation) {
-        if let CallId::Session { session, number } = call.call_id {
-            let (index, tag) = find_slot(session);
-            self.0[index] = (tag, number);
-        }
+    pub fn insert_call(&mut self, SessionPosition { session_hash, number, .. }: SessionPosition) {
+        self.0[session_hash as usize % SLOT_COUNT] = (session_hash, number);
     }
 
-    /// Returns whether `call` names a previous call that its client awaits and that is not known to have entered.
-    pub fn lacks_previous_call(&self, call: &Mutation) -> bool {
-        let (&CallId::Session { session, .. }, Some(order)) = (&call.call_id, call.order) else {
-            return false;
-        };
-        let (index, tag) = find_slot(session);
-        let (entered_tag, entered_number) = self.0[index];
-        order.previous >= order.lowest.max(1) && (entered_tag != tag || entered_number < order.previous)
+    /// Returns whether the call names a previous call that its client awaits and that is not known to have entered.
+    pub fn lacks_previous_call(
+        &self,
+        SessionPosition { session_hash, awaited_number, .. }: SessionPosition,
+    ) -> bool {
+        let (entered_hash, entered_number) = self.0[session_hash as usize % SLOT_COUNT];
+        awaited_number > 0 && (entered_hash != session_hash || entered_number < awaited_number)
     }
 }

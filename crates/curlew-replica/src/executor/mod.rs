@@ -37,13 +37,11 @@ pub use self::speculation::{LogGate, SpeculationJob, SpeculationWorker};
 pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
-use crate::mutation::prefetch_calls;
 use crate::{
     DriverInput, Measurement, Now, Outbox, Output, Queue, ReceivedMutation, SharedInterpreter, StateMachine,
 };
 
 const MAX_QUEUED_MARKERS: usize = 64;
-const PREFETCHED_CALL_COUNT: usize = 32;
 
 /// An input of the [`Executor`].
 pub enum ExecutorInput {
@@ -188,7 +186,8 @@ impl Executor {
         }
         let (overlay, next_item) = (&mut pipeline.overlay, self.scheduler.window.peek());
         // A deploy waits at the front, and holds everything else up, until the overlay drains.
-        if let Some(Item { work: Work::Call(ReceivedMutation { mutation, .. }), .. }) = next_item
+        if let Some(Item { work: Work::Call(ReceivedMutation { mutation, .. }), profile: None, .. }) =
+            next_item
             && deploy::is_new_deploy(overlay, mutation)
             && !overlay.is_drained()
         {
@@ -248,14 +247,7 @@ impl StateMachine for Executor {
             }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
             ExecutorInput::Calls(calls) => {
-                let mut calls = calls.into_iter();
-                while calls.len() > 0 {
-                    prefetch_calls(&calls.as_slice()[..calls.len().min(PREFETCHED_CALL_COUNT)]);
-                    calls
-                        .by_ref()
-                        .take(PREFETCHED_CALL_COUNT)
-                        .for_each(|call| self.scheduler.calls.push(call, outbox));
-                }
+                calls.into_iter().for_each(|call| self.scheduler.calls.push(call, outbox))
             }
             ExecutorInput::SlowCallFinished(result) => {
                 self.scheduler.slow_calls.finish_run(now.monotonic, result)

@@ -8,6 +8,8 @@ use curlew_state::SerialCounts;
 use curlew_types::Catalog;
 use hashbrown::HashMap;
 
+use crate::ReceivedMutation;
+
 /// The speculations over which the share of valid ones is measured.
 const SAMPLE_COUNT: u32 = 256;
 /// With fewer valid ones in a sample, the workers waste more time than they save the executor.
@@ -28,6 +30,8 @@ impl ProfileId {
 
 #[derive(Default)]
 pub(super) struct Profile {
+    /// The procedure's name, or `None` for tasks.
+    pub name: Option<Arc<str>>,
     /// The moving average of the runs on the executor's own thread.
     pub run_time: Option<Duration>,
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
@@ -77,8 +81,8 @@ impl Profile {
 }
 
 pub(super) struct Profiles {
-    /// Never iterated, so its order cannot affect behaviour. Only deployed names enter it.
-    ids: HashMap<Arc<str>, ProfileId>,
+    /// By the hash of the name. Never iterated, so its order cannot affect behaviour. Only deployed names enter it.
+    ids: HashMap<u64, ProfileId>,
     profiles: Vec<Profile>,
 }
 
@@ -89,13 +93,14 @@ impl Default for Profiles {
 }
 
 impl Profiles {
-    /// Returns the profile of the procedure `name`, or `None` for a deploy or an unknown name.
-    pub fn find_id(&mut self, catalog: &Catalog, name: &Arc<str>) -> Option<ProfileId> {
-        self.ids.get(name).copied().or_else(|| {
-            catalog.get_procedure(name).filter(|_| &**name != DEPLOY_PROCEDURE)?;
+    /// Returns the profile of the procedure that `call` names, or `None` for a deploy or an unknown name.
+    pub fn find_id(&mut self, catalog: &Catalog, call: &ReceivedMutation) -> Option<ProfileId> {
+        self.ids.get(&call.summary.name_hash).copied().or_else(|| {
+            let name = &*call.mutation.name;
+            catalog.get_procedure(name).filter(|_| name != DEPLOY_PROCEDURE)?;
             let id = ProfileId(self.profiles.len());
-            self.profiles.push(Profile::default());
-            self.ids.insert(Arc::clone(name), id);
+            self.profiles.push(Profile { name: Some(name.into()), ..Profile::default() });
+            self.ids.insert(call.summary.name_hash, id);
             Some(id)
         })
     }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
-use curlew_queue::{FAIRNESS_DELAY, FairQueue, QueueItem};
+use curlew_queue::{FAIRNESS_DELAY, FairQueue, FlowIds, QueueItem};
 use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS};
 use curlew_types::{CallError, CallId, SessionId, SystemCode};
 
 use super::attempt_index::AttemptIndex;
+use crate::mutation::SessionPosition;
 use crate::{Mutation, Outbox, ReceivedMutation};
 
 const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
@@ -28,7 +29,7 @@ pub(super) struct CallQueue {
     ready_attempts: AttemptIndex,
     /// Attempts that wait for an earlier call of their session, by session, number and arrival, each with
     /// the time at which it is refused.
-    parked: BTreeMap<(SessionKey, u64, u64), (ReceivedMutation, Duration)>,
+    parked: BTreeMap<(u64, u64, u64), (ReceivedMutation, Duration)>,
     parked_bytes: usize,
     park_count: u64,
     /// The value of `park_count` at the last [`Self::report_parked`].
@@ -88,7 +89,8 @@ impl CallQueue {
         if wait >= FAIRNESS_DELAY {
             self.ready.enable_fairness();
         }
-        received.address.record_wait(wait, &received.share, &self.ready);
+        let backlog_count = self.ready.count_item_backlog(&received);
+        received.address.record_wait(wait, &received.share, backlog_count);
         Some(received)
     }
 
@@ -98,12 +100,12 @@ impl CallQueue {
         self.ready.push_front(received);
     }
 
-    /// Charges `run_time` to the procedure and the caller of `received`.
-    pub fn charge_call(&mut self, received: &ReceivedMutation, run_time: Duration) {
+    /// Charges `run_time` to the procedure and the caller of `flow_ids`.
+    pub fn charge_call(&mut self, flow_ids: FlowIds, run_time: Duration) {
         if run_time >= FAIRNESS_DELAY {
             self.ready.enable_fairness();
         }
-        self.ready.charge(received, run_time);
+        self.ready.charge_flows(flow_ids, run_time);
     }
 
     /// Holds a call until `take_successors` is called for an earlier call of its session.
@@ -111,31 +113,34 @@ impl CallQueue {
         if self.parked.len() >= self.max_count || self.parked_bytes >= MAX_PENDING_BYTES {
             return refuse_as_overloaded(&received, "too many mutations wait for an earlier one", outbox);
         }
-        let (session, number) =
-            get_session_position(&received.mutation).expect("only a session's call waits for another");
+        let SessionPosition { session_hash: session, number, .. } =
+            received.summary.position.expect("only a session's call waits for another");
         self.park_count += 1;
         self.parked_bytes += received.size_bytes();
         self.parked.insert((session, number, self.park_count), (received, now + MAX_PREVIOUS_WAIT));
     }
 
-    /// Returns whether an attempt of `mutation` is queued or parked.
-    pub fn has_attempt(&mut self, mutation: &Mutation) -> bool {
-        self.ready_attempts.has_attempt(&self.ready, mutation)
-            || get_session_position(mutation).is_some_and(|(session, number)| {
-                self.parked.range((session.clone(), number, 0)..=(session, number, u64::MAX)).next().is_some()
+    /// Returns whether another attempt of `received` is queued or parked.
+    pub fn has_attempt(&mut self, received: &ReceivedMutation) -> bool {
+        self.ready_attempts.has_attempt(&self.ready, &received.mutation)
+            || received.summary.position.is_some_and(|SessionPosition { session_hash, number, .. }| {
+                self.parked
+                    .range((session_hash, number, 0)..=(session_hash, number, u64::MAX))
+                    .next()
+                    .is_some()
             })
     }
 
-    /// Removes the parked attempts of `mutation` itself, and those of the next call of its session, oldest first.
-    pub fn take_successors(&mut self, mutation: &Mutation) -> Vec<ReceivedMutation> {
-        let Some((session, number)) =
-            (!self.parked.is_empty()).then(|| get_session_position(mutation)).flatten()
+    /// Removes the parked attempts of `received` itself, and those of the next call of its session, oldest first.
+    pub fn take_successors(&mut self, received: &ReceivedMutation) -> Vec<ReceivedMutation> {
+        let Some(SessionPosition { session_hash: session, number, .. }) =
+            received.summary.position.filter(|_| !self.parked.is_empty())
         else {
             return Vec::new();
         };
-        let later_keys = (session.clone(), number, u64::MAX)..=(session.clone(), u64::MAX, u64::MAX);
+        let later_keys = (session, number, u64::MAX)..=(session, u64::MAX, u64::MAX);
         let last_number = self.parked.range(later_keys).next().map_or(number, |((_, number, _), _)| *number);
-        let keys = (session.clone(), number, 0)..=(session, last_number, u64::MAX);
+        let keys = (session, number, 0)..=(session, last_number, u64::MAX);
         let successors = self.parked.extract_if(keys, |_, _| true).map(|(_, (received, _))| received);
         successors.inspect(|received| self.parked_bytes -= received.size_bytes()).collect()
     }

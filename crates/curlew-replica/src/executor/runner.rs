@@ -1,6 +1,5 @@
 //! Runs one call or task on an overlay.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
@@ -62,8 +61,7 @@ impl Runner {
             deploy::commit_deploy(overlay, time_ms, origin, manifest.map(|manifest| (arguments, manifest)));
             return Ok(None);
         }
-        let (catalog, checked_arguments) =
-            (Arc::clone(overlay.base().catalog()), call.get_checked_arguments(overlay));
+        let (catalog, checked_arguments) = (overlay.share_catalog(), call.get_checked_arguments(overlay));
         let mut transaction = overlay.begin(time_ms);
         transaction.set_admin(call.auth.is_admin());
         let run_procedure = |interpreter: &mut Interpreter| {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_queue::FlowIds;
 use curlew_state::{Admission, CallOrigin, Overlay};
 use curlew_types::limits::MAX_PENDING_MUTATIONS;
 use curlew_types::{CallError, ErrorOutcome, RESERVED_PREFIX, SystemCode};
-use rand::{Rng, SeedableRng};
+use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SpeculationCounts;
@@ -37,6 +38,35 @@ enum Progress {
     Postponed,
 }
 
+/// What a call's turn did.
+#[derive(Clone, Copy)]
+struct TurnEnding {
+    /// Whether the call was admitted, and no speculation of the window took its place.
+    has_run: bool,
+    /// Whether the overlay's last record answers the call.
+    is_executed: bool,
+}
+
+/// A run on this thread. The next step's time tells how long it took.
+struct LastRun {
+    profile: Option<ProfileId>,
+    /// `None` for a task.
+    flow_ids: Option<FlowIds>,
+    charged_time: Duration,
+    started_at: Duration,
+}
+
+impl LastRun {
+    fn new(item: &Item, started_at: Duration) -> Self {
+        Self {
+            profile: item.profile,
+            flow_ids: item.work.get_flow_ids(),
+            charged_time: item.charged_time,
+            started_at,
+        }
+    }
+}
+
 pub(super) struct Scheduler {
     pub calls: CallQueue,
     pub turns: Turns,
@@ -49,9 +79,8 @@ pub(super) struct Scheduler {
     pub counts: SpeculationCounts,
     profiles: Profiles,
     random: ChaCha8Rng,
-    /// The item that ran in the last step, and when that began. The next step's time tells how long it took.
-    last_run: Option<(Item, Duration)>,
-    /// Whether that item had [`Turn::Serial`].
+    last_run: Option<LastRun>,
+    /// Whether that run had [`Turn::Serial`].
     has_run_slow_call: bool,
     /// The profile of the last item, and until when the thread counts as shared.
     last_profile: Option<ProfileId>,
@@ -84,21 +113,18 @@ impl Scheduler {
     }
 
     pub fn start_step(&mut self, now: Duration, outbox: &mut Outbox) {
-        if let Some((item, started_at)) = self.last_run.take() {
+        if let Some(LastRun { profile, flow_ids, charged_time, started_at }) = self.last_run.take() {
             // Time must pass even on a simulated clock.
             let run_time = now.saturating_sub(started_at).max(Duration::from_micros(1));
-            if let Some(id) = item.profile {
+            if let Some(id) = profile {
                 self.profiles.get_mut(id).record_run(run_time);
             }
             if std::mem::take(&mut self.has_run_slow_call) && started_at < self.shared_until {
                 self.slow_calls.pause_serial_calls(now, run_time);
             }
-            let procedure = match &item.work {
-                Work::Call(queued) if item.profile.is_some() => Some(&queued.mutation.name),
-                _ => None,
-            };
+            let procedure = profile.and_then(|id| self.profiles.get_mut(id).name.as_ref());
             outbox.record(Measurement::Executed { procedure, run_time });
-            self.charge_work(&item.work, run_time.saturating_sub(item.charged_time));
+            self.charge_work(flow_ids, run_time.saturating_sub(charged_time));
         }
         // The queue shares time fairly, which the window does only while its predictions hold.
         if self.window.is_stale(now) {
@@ -111,14 +137,21 @@ impl Scheduler {
         self.window.take_calls().rev().for_each(|queued| self.calls.push_front(queued));
     }
 
-    fn charge_work(&mut self, work: &Work, run_time: Duration) {
-        match work {
-            Work::Call(queued) => {
+    /// Charges a call's procedure and caller, or without `flow_ids` the tasks.
+    fn charge_work(&mut self, flow_ids: Option<FlowIds>, run_time: Duration) {
+        match flow_ids {
+            Some(flow_ids) => {
                 self.turns.charge(WorkKind::Call, run_time);
-                self.calls.charge_call(queued, run_time);
+                self.calls.charge_call(flow_ids, run_time);
             }
-            Work::Task(_) => self.turns.charge(WorkKind::Task, run_time),
+            None => self.turns.charge(WorkKind::Task, run_time),
         }
+    }
+
+    fn draw_seed(&mut self) -> [u8; 32] {
+        let mut seed = [0; 32];
+        self.random.fill_bytes(&mut seed);
+        seed
     }
 
     /// Moves work into the window. Returns whether it stopped because it has sent a job to the workers.
@@ -142,17 +175,17 @@ impl Scheduler {
             } else if let Some(queued) = self.calls.pop(now) {
                 self.turns.pass_turn(WorkKind::Call);
                 // Fair order mixes up a session's calls. They must enter in order, or none could use its speculation.
-                let call = &*queued.mutation;
-                if self.entered_sessions.lacks_previous_call(call)
+                let (call, position) = (&*queued.mutation, queued.summary.position);
+                if position.is_some_and(|position| self.entered_sessions.lacks_previous_call(position))
                     && admit_call(overlay, call, &call.to_origin(), time_ms) == Admission::WaitForPrevious
                     && self.may_previous_run(overlay, call)
                 {
                     self.calls.park(now, queued, outbox);
                     continue;
                 }
-                self.entered_sessions.insert_call(call);
-                self.release_successors(call);
-                let profile = self.profiles.find_id(overlay.base().catalog(), &queued.mutation.name);
+                position.inspect(|position| self.entered_sessions.insert_call(*position));
+                self.release_successors(&queued);
+                let profile = self.profiles.find_id(overlay.base().catalog(), &queued);
                 (Work::Call(queued), profile)
             } else {
                 break;
@@ -163,8 +196,8 @@ impl Scheduler {
             // have run, so each is charged in advance.
             let run_time = profile.and_then(|id| self.profiles.get_mut(id).run_time);
             let charged_time = run_time.filter(|_| self.window.len() > 0).unwrap_or_default();
-            self.charge_work(&work, charged_time);
-            let inputs = Inputs { time_ms, random_seed: self.random.random() };
+            self.charge_work(work.get_flow_ids(), charged_time);
+            let inputs = Inputs { time_ms, random_seed: self.draw_seed() };
             let item = Item { work, inputs, profile, charged_time, entered_at: now };
             if self.window.push_back(item, profile.map(|id| self.profiles.get_mut(id)), overlay, outbox) {
                 return true;
@@ -197,8 +230,13 @@ impl Scheduler {
         if std::mem::replace(&mut self.last_profile, item.profile) != item.profile {
             self.shared_until = now + SHARING_PERIOD;
         }
+        let mut is_executed = false;
         let has_run = match &item.work {
-            Work::Call(queued) => self.execute_call(now, pipeline, (&item, Turn::First), queued, outbox),
+            Work::Call(queued) => {
+                let ending = self.execute_call(now, pipeline, (&item, Turn::First), queued, outbox);
+                is_executed = ending.is_executed;
+                ending.has_run
+            }
             Work::Task(position) if first_task.as_ref() != Some(position) => false,
             Work::Task(_) if self.commit_attempt(overlay, &item, None) => false,
             Work::Task(position) => {
@@ -222,7 +260,10 @@ impl Scheduler {
         if let Some(id) = item.profile.filter(|_| pipeline.overlay.last_seq() > last_seq) {
             self.profiles.get_mut(id).record_serial_counts(pipeline.overlay.get_last_serial_counts());
         }
-        self.last_run = has_run.then_some((item, now));
+        self.last_run = has_run.then(|| LastRun::new(&item, now));
+        if let (Work::Call(queued), true) = (item.work, is_executed) {
+            pipeline.answers.add_executed(&pipeline.overlay, queued);
+        }
     }
 
     /// Gives a slow call another turn, ahead of the window.
@@ -237,12 +278,16 @@ impl Scheduler {
         let item =
             Item { work, inputs, profile: Some(profile), charged_time: Duration::ZERO, entered_at: now };
         let is_serial = matches!(turn, Turn::Serial);
-        if self.execute_call(now, pipeline, (&item, turn), &received, outbox) && is_serial {
-            (self.last_run, self.has_run_slow_call) = (Some((item, now)), true);
+        let ending = self.execute_call(now, pipeline, (&item, turn), &received, outbox);
+        if ending.has_run && is_serial {
+            (self.last_run, self.has_run_slow_call) = (Some(LastRun::new(&item, now)), true);
+        }
+        if ending.is_executed {
+            pipeline.answers.add_executed(&pipeline.overlay, received);
         }
     }
 
-    /// Returns whether the call was admitted, and no speculation of the window took its place.
+    /// Takes a call's turn. If that executes the call, the caller passes it to the pipeline's answers.
     fn execute_call(
         &mut self,
         now: Duration,
@@ -250,9 +295,9 @@ impl Scheduler {
         (item, turn): (&Item, Turn),
         received: &ReceivedMutation,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) -> TurnEnding {
         let (call, origin) = (&*received.mutation, received.mutation.to_origin());
-        let mut has_run = false;
+        let mut ending = TurnEnding { has_run: false, is_executed: false };
         match admit_call(overlay, call, &origin, item.inputs.time_ms) {
             Admission::AlreadyExecuted | Admission::Expired => {
                 answers.add_decision(overlay, received.clone(), None)
@@ -260,28 +305,26 @@ impl Scheduler {
             _ if overlay.is_staged_call(&origin) => answers.add_decision(overlay, received.clone(), None),
             Admission::WaitForPrevious if self.may_previous_run(overlay, call) => {
                 self.calls.park(now, received.clone(), outbox);
-                return false;
+                return ending;
             }
             // Another attempt that is queued may still run, which a retryable refusal does not deny.
-            _ if overlay.base().is_outcome_table_full(&origin, call.auth.is_admin()) => {
+            _ if overlay.base().is_outcome_table_full(&origin, received.summary.is_admin) => {
                 outbox.refuse(
                     received.address,
                     CallError::system(SystemCode::Overloaded, "the table of call outcomes is full"),
                 );
-                return false;
+                return ending;
             }
-            _ if self.commit_attempt(overlay, item, Some(&origin)) => {
-                answers.add_executed(overlay, received.clone())
-            }
+            _ if self.commit_attempt(overlay, item, Some(&origin)) => ending.is_executed = true,
             _ => {
-                has_run = true;
+                ending.has_run = true;
                 match self.run_call(now, overlay, (item, turn), (received, origin), outbox) {
-                    Ok(Progress::Postponed) => return true,
+                    Ok(Progress::Postponed) => return ending,
                     // The record may only start the deploy.
                     Ok(Progress::Recorded) if &*call.name == DEPLOY_PROCEDURE => {
                         answers.add_decision(overlay, received.clone(), None);
                     }
-                    Ok(Progress::Recorded) => answers.add_executed(overlay, received.clone()),
+                    Ok(Progress::Recorded) => ending.is_executed = true,
                     // A deploy has made an HTTP call's procedure a query since the call was routed.
                     Err(error)
                         if call.order.is_none()
@@ -292,27 +335,29 @@ impl Scheduler {
                     Err(error) => {
                         // After any other refusal the client sends the call again, with a new token or later.
                         let is_final = !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok();
-                        let error = if self.has_other_attempt(call) { error.into_unknown() } else { error };
+                        let error =
+                            if self.has_other_attempt(received) { error.into_unknown() } else { error };
                         answers.add_decision(overlay, received.clone(), Some(error));
                         if !is_final {
-                            return true;
+                            return ending;
                         }
                         self.calls.record_refusal(call);
                     }
                 }
             }
         }
-        self.release_successors(call);
-        has_run
+        self.release_successors(received);
+        ending
     }
 
-    /// Returns whether another attempt of `call` awaits its turn, in which it may commit.
-    fn has_other_attempt(&mut self, call: &Mutation) -> bool {
-        self.calls.has_attempt(call) || self.window.has_attempt(call) || self.slow_calls.has_attempt(call)
+    /// Returns whether another attempt of `received` awaits its turn, in which it may commit.
+    fn has_other_attempt(&mut self, received: &ReceivedMutation) -> bool {
+        let call = &*received.mutation;
+        self.calls.has_attempt(received) || self.window.has_attempt(call) || self.slow_calls.has_attempt(call)
     }
 
     /// Returns the parked calls that `call` has held up to the queue. Each releases the next as it enters the window.
-    fn release_successors(&mut self, call: &Mutation) {
+    fn release_successors(&mut self, call: &ReceivedMutation) {
         self.calls
             .take_successors(call)
             .into_iter()
@@ -394,7 +439,7 @@ impl Scheduler {
         neighbour: Inputs,
         entered_at: Duration,
     ) {
-        let inputs = Inputs { random_seed: self.random.random(), ..neighbour };
+        let inputs = Inputs { random_seed: self.draw_seed(), ..neighbour };
         self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
     }
 

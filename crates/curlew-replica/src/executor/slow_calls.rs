@@ -136,7 +136,7 @@ impl SlowCalls {
             && self.waiting.peek().is_some_and(|call| call.min_base_seq <= base.seq());
         let Some(mut call) = is_ready.then(|| self.waiting.pop()).flatten() else { return false };
         let ReceivedMutation { address, share, received_at, .. } = &mut call.received;
-        address.record_wait(now.saturating_sub(*received_at), share, &self.waiting);
+        address.record_wait(now.saturating_sub(*received_at), share, self.waiting.count_backlog(share));
         let mutation = Arc::clone(&call.received.mutation);
         if let Admission::AlreadyExecuted | Admission::Expired =
             overlay.admit_call(&mutation.to_origin(), time_ms)

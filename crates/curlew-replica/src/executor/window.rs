@@ -4,9 +4,10 @@
 //! speculation workers. See `journal/parallel-execution.md`.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_btree::prefetch_value;
+use curlew_queue::FlowIds;
 use curlew_state::{Overlay, SerialCounts, TaskPosition};
 use curlew_types::Seq;
 
@@ -21,13 +22,15 @@ pub(super) const MAX_ITEM_COUNT: usize = 1024;
 const MAX_RUN_TIME: Duration = Duration::from_millis(8);
 /// An item that has waited this long is behind slower work than was predicted, and its time is stale.
 const MAX_ITEM_AGE: Duration = Duration::from_millis(25);
+/// A long backlog is divided into about this many jobs. In a virtual machine, waking a worker costs as much as ten commits.
+const MAX_JOB_COUNT: u32 = 8;
 
 /// When calls and tasks are offered to the speculation workers. The simulator lowers the times.
 #[derive(Clone, Copy, Debug)]
 pub struct SpeculationConfig {
     /// The work that must be ahead of an item. It is about the time that a worker takes to wake and start.
     pub min_lead: Duration,
-    /// The work in one job. Waking a worker costs the executor several microseconds.
+    /// The least work in one job. Waking a worker costs the executor several microseconds.
     pub min_job_time: Duration,
     /// The workers that may run slow calls at once. With 0, every call stays on the executor's thread.
     pub slow_worker_count: usize,
@@ -52,6 +55,11 @@ pub(super) enum Work {
 }
 
 impl Work {
+    /// Returns `None` for a task.
+    pub fn get_flow_ids(&self) -> Option<FlowIds> {
+        if let Self::Call(queued) = self { Some(queued.summary.flow_ids) } else { None }
+    }
+
     pub fn get_id(&self) -> WorkId {
         match self {
             Self::Call(queued) => WorkId::from_call(&queued.mutation),
@@ -160,8 +168,8 @@ impl Window {
         if is_offered {
             self.unsent_time += run_time;
             self.unsent_offers.push_back(Offer {
-                work: match &item.work {
-                    Work::Call(queued) => OfferedWork::Call(Arc::clone(&queued.mutation)),
+                work: match &mut item.work {
+                    Work::Call(queued) => OfferedWork::Call(queued.share_mutation()),
                     Work::Task(position) => OfferedWork::Task(position.clone()),
                 },
                 inputs: item.inputs,
@@ -176,7 +184,10 @@ impl Window {
         serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, count));
         self.entries.push_back(Entry { item, is_offered, run_time, serial_counts });
 
-        let has_job = is_offered && self.config.is_some_and(|config| self.unsent_time >= config.min_job_time);
+        let has_job = is_offered
+            && self.config.is_some_and(|config| {
+                self.unsent_time >= config.min_job_time.max(self.run_time / MAX_JOB_COUNT)
+            });
         if has_job {
             self.unsent_time = Duration::ZERO;
             let (handle, job) = JobHandle::new(
@@ -216,13 +227,21 @@ impl Window {
             self.unsent_offers.pop_front();
             self.unsent_time -= run_time;
         }
-        if let Some(Entry { item: Item { work: Work::Call(next), .. }, is_offered, .. }) =
-            self.entries.front()
-        {
-            // A worker that ran the call has taken these lines, by counting its references to them.
-            if *is_offered { next.mutation.prefetch_names() } else { next.mutation.prefetch_arguments() }
-        }
+        self.prefetch_calls();
         Some(item)
+    }
+
+    /// Starts to load the next calls from other cores' caches, one level of pointers in each turn.
+    fn prefetch_calls(&self) {
+        let get_call = |index| match self.entries.get(index)? {
+            Entry { item: Item { work: Work::Call(queued), .. }, is_offered, .. } => {
+                Some((&*queued.mutation, *is_offered))
+            }
+            _ => None,
+        };
+        get_call(2).inspect(|(call, _)| prefetch_value(*call));
+        get_call(1).inspect(|(call, _)| call.prefetch_names());
+        get_call(0).inspect(|(call, is_offered)| call.prefetch_inputs(!is_offered));
     }
 
     /// Returns what a worker has made of the item that was popped last, if it has finished that.

@@ -12,6 +12,7 @@ mod tasks;
 mod tracking;
 mod usage;
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use curlew_btree::{Direction, KeyRange};
@@ -34,13 +35,31 @@ use crate::{Bundle, CallOrigin, Origin, Overlay, ReadTracker, TaskOccurrence, Ve
 /// Reads see the transaction's own writes, and dropping it undoes them.
 pub struct Transaction<'a> {
     source: Source<'a>,
-    catalog: Arc<Catalog>,
+    catalog: CatalogReference<'a>,
     time_ms: u64,
     usage: Usage,
     buffers: Buffers,
     /// The attempt that the transaction runs, if it is a task's.
     occurrence: Option<TaskOccurrence>,
     is_admin: bool,
+}
+
+/// Holds a catalog without writing to its count, which every thread that runs calls would contend for.
+#[derive(Clone)]
+enum CatalogReference<'a> {
+    Version(&'a Arc<Catalog>),
+    Overlay(Arc<Arc<Catalog>>),
+}
+
+impl Deref for CatalogReference<'_> {
+    type Target = Arc<Catalog>;
+
+    fn deref(&self) -> &Arc<Catalog> {
+        match self {
+            Self::Version(catalog) => catalog,
+            Self::Overlay(catalog) => catalog,
+        }
+    }
 }
 
 enum Source<'a> {
@@ -108,15 +127,21 @@ impl<'a> Transaction<'a> {
         time_ms: u64,
         tracker: Option<&'a ReadTracker>,
     ) -> Self {
-        Self::new(version.catalog().clone(), Buffers::default(), Source::Version(version, tracker), time_ms)
+        Self::new(
+            CatalogReference::Version(version.catalog()),
+            Buffers::default(),
+            Source::Version(version, tracker),
+            time_ms,
+        )
     }
 
     pub(crate) fn new_writable(overlay: &'a mut Overlay, time_ms: u64) -> Self {
-        let (catalog, buffers) = (overlay.base().catalog().clone(), std::mem::take(&mut overlay.buffers));
+        let (catalog, buffers) =
+            (CatalogReference::Overlay(overlay.share_catalog()), std::mem::take(&mut overlay.buffers));
         Self::new(catalog, buffers, Source::Overlay(overlay), time_ms)
     }
 
-    fn new(catalog: Arc<Catalog>, buffers: Buffers, source: Source<'a>, time_ms: u64) -> Self {
+    fn new(catalog: CatalogReference<'a>, buffers: Buffers, source: Source<'a>, time_ms: u64) -> Self {
         Self { source, catalog, time_ms, usage: Usage::default(), buffers, occurrence: None, is_admin: false }
     }
 

@@ -1,7 +1,6 @@
 //! Turns a call's changes to the rows of published tables into events.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use curlew_types::msgpack::{self, NULL_BYTE, Reader, Token};
 use curlew_types::{CHANGE_EVENT, CallError, Catalog, Payload, TableSchema, TypeError};
@@ -36,7 +35,7 @@ impl Transaction<'_> {
         &mut self,
         map_rows: impl FnOnce(&mut Self, &Payload) -> Result<Payload, CallError>,
     ) -> Result<(), CallError> {
-        let catalog = Arc::clone(self.catalog());
+        let catalog = self.catalog.clone();
         let changes = self.take_row_changes(&catalog)?;
         if changes.is_empty() {
             return Ok(());

@@ -2,7 +2,6 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
 use curlew_types::{CallError, OnDelete, Reference, SystemCode, TableId, TableSchema, msgpack};
@@ -89,7 +88,7 @@ impl Transaction<'_> {
     }
 
     fn update_referrers(&mut self, target: TableId, target_key: &[u8]) -> Result<(), CallError> {
-        let catalog = Arc::clone(self.catalog());
+        let catalog = self.catalog.clone();
         let referrers = &get_linked_table(&catalog, target).referrers;
         for reference in referrers.iter().filter(|reference| reference.on_delete != OnDelete::Restrict) {
             let table = get_linked_table(&catalog, reference.table);
