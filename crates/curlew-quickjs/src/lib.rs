@@ -18,6 +18,9 @@ unsafe extern "C" {
     /// Makes the values that exist now immortal: they are never freed, and their reference counts are not written.
     pub fn JS_MakeImmortal(runtime: *mut JSRuntime);
 
+    /// Lets the tables of shapes and atoms take many more entries before they grow.
+    pub fn JS_PostponeTableGrowth(runtime: *mut JSRuntime);
+
     /// Like [`JS_Call`] with an `undefined` receiver, and gives [`JS_CALL_FLAG_RESULT_RETURNED`] to a tail call.
     pub fn JS_CallHandler(
         context: *mut JSContext,

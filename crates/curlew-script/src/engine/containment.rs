@@ -173,6 +173,30 @@ mod tests {
         }
     }
 
+    /// The snapshots have every fill level of the tables of shapes and atoms, in steps that one call spans.
+    #[test]
+    fn no_call_grows_a_table_of_the_snapshot() {
+        const MAX_PAGE_COUNT: usize = 24;
+        let natives = FaultingNative { fault: || {}, resource: Rc::default() };
+        let run_script = |runtime: &mut Runtime, prefix: &str, count: usize| {
+            let code = format!(
+                "var kept = Array.from({{ length: {count} }}, (_, index) => ({{ ['{prefix}' + index]: 0 }}));"
+            );
+            runtime.enter(&natives, Duration::MAX, |scope| assert!(scope.evaluate(&code, c"test").is_ok()));
+        };
+        for count in (1_000..2_200).step_by(16) {
+            let mut runtime = Runtime::new(Rc::new(SilentHost)).unwrap();
+            run_script(&mut runtime, "old", count);
+            runtime.enter(&natives, Duration::MAX, |scope| {
+                assert!(scope.evaluate("var other = kept", c"test").is_ok())
+            });
+            runtime.take_snapshot().unwrap();
+            run_script(&mut runtime, "new", 16);
+            let page_count = runtime.count_restored_pages();
+            assert!(page_count <= MAX_PAGE_COUNT, "a call after {count} shapes writes to {page_count} pages");
+        }
+    }
+
     /// Runs `code` as the engine's code after a limit was passed, and checks that it is abandoned.
     fn check_abandonment(code: fn()) {
         let natives = FaultingNative { fault: code, resource: Rc::default() };

@@ -66,6 +66,11 @@ impl Memory {
         self.page_bytes
     }
 
+    #[cfg(test)]
+    pub(super) fn count_writable_pages(&self) -> usize {
+        self.writable_count.get()
+    }
+
     /// Returns the size of the snapshot, or 0 before it is taken.
     fn get_snapshot_bytes(&self) -> usize {
         self.is_writable.len() * self.page_bytes

@@ -209,6 +209,12 @@ impl Runtime {
         result
     }
 
+    /// Returns the pages that each call restores.
+    #[cfg(test)]
+    pub(super) fn count_restored_pages(&self) -> usize {
+        self.memory.count_writable_pages()
+    }
+
     /// Makes the runtime's present state the one in which every later [`Self::enter`] starts. It includes any
     /// garbage that [`Scope::collect_garbage`] has not freed.
     pub(crate) fn take_snapshot(&mut self) -> io::Result<()> {
@@ -218,6 +224,7 @@ impl Runtime {
         engine.budget.reset(Duration::MAX);
         // SAFETY: the runtime is live and idle.
         unsafe {
+            qjs::JS_PostponeTableGrowth(runtime);
             let threshold = engine.allocator.get_used_bytes() + COLLECTION_THRESHOLD_BYTES;
             qjs::JS_SetGCThreshold(runtime, threshold as _);
             qjs::JS_MakeImmortal(runtime);
