@@ -1,14 +1,19 @@
-//! Writes the failures of an application's code to the node's log, at a bounded rate.
+//! Writes the failures and the slow runs of an application's code to the node's log, at a bounded rate.
+
+use std::time::Duration;
 
 use curlew_state::TaskOccurrence;
 use curlew_types::{CallError, SystemCode};
 
 /// The failures that one thread logs in one second of cluster time.
 const MAX_LOGGED_FAILURES_PER_S: u32 = 10;
+/// The least time between two lines about slow runs.
+const SLOW_RUN_INTERVAL_MS: u64 = 1_000;
 
-/// Returns whether `error` is a bug in the application, whose cause a caller without the admin role does not get.
+/// Returns whether `error` is a bug in the application's code, or a limit that the code passed.
 pub(crate) fn is_application_bug(error: &CallError) -> bool {
-    matches!(error.system_code(), Some(SystemCode::ProcedureFailed | SystemCode::InvalidValue))
+    use SystemCode::{InvalidValue, LimitExceeded, ProcedureFailed, TimeLimitExceeded};
+    matches!(error.system_code(), Some(ProcedureFailed | InvalidValue | LimitExceeded | TimeLimitExceeded))
 }
 
 #[derive(Default)]
@@ -16,6 +21,7 @@ pub(crate) struct FailureLog {
     time_s: u64,
     /// The failures in the second `time_s`.
     failure_count: u32,
+    next_slow_run_ms: u64,
 }
 
 impl FailureLog {
@@ -35,11 +41,20 @@ impl FailureLog {
         }
     }
 
+    /// Logs that the mutation or task `source` took `run_time` on a worker, after `conflict_count` discarded runs.
+    pub fn log_slow_run(&mut self, time_ms: u64, source: &str, run_time: Duration, conflict_count: u8) {
+        if time_ms >= self.next_slow_run_ms {
+            self.next_slow_run_ms = time_ms + SLOW_RUN_INTERVAL_MS;
+            let run_time_ms = run_time.as_millis() as u64;
+            tracing::warn!(target: "application", source, run_time_ms, conflict_count, "a slow call ran on a worker");
+        }
+    }
+
     /// Returns whether the failure is within the rate.
     fn count_failure(&mut self, time_ms: u64) -> bool {
         // A query's time may be earlier than its predecessor's, which must not reset the count.
         if time_ms / 1000 > self.time_s {
-            *self = Self { time_s: time_ms / 1000, failure_count: 0 };
+            *self = Self { time_s: time_ms / 1000, failure_count: 0, ..*self };
         }
         self.failure_count = self.failure_count.saturating_add(1);
         if self.failure_count == MAX_LOGGED_FAILURES_PER_S + 1 {

@@ -105,6 +105,11 @@ impl Mutation {
             .filter(|_| (self.epoch, *deploy_seq) == (overlay.base().epoch(), overlay.get_deploy_seq()))
     }
 
+    /// Returns the gateway's refusal of this attempt, or that of a revoked token.
+    pub(crate) fn check_caller(&self, overlay: &Overlay) -> Result<(), CallError> {
+        self.refusal.as_deref().cloned().map_or_else(|| overlay.check_revocation(&self.auth), Err)
+    }
+
     /// Starts to load the fields of the identity and the name, which another core has written, into this core's cache.
     pub(crate) fn prefetch_names(&self) {
         prefetch_value(&*self.name);

@@ -71,6 +71,36 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "admit-slow-call-once",
+        edits: &[(
+            "curlew-replica/src/executor/scheduler.rs",
+            "Admission::AlreadyExecuted | Admission::Expired => {",
+            "Admission::AlreadyExecuted | Admission::Expired if !matches!(turn, Turn::Returned { .. }) => {",
+        )],
+    },
+    Bug {
+        name: "commit-cancelled-slow-task",
+        edits: &[
+            (
+                "curlew-replica/src/executor/scheduler.rs",
+                "let (is_serial, is_large) =",
+                "if let (Work::Task(task), Turn::Returned { result, .. }) = (&item.work, &turn)
+                && let (None, Some(task)) = (pipeline.overlay.read_task_at(&task.position), &result.task)
+            {
+                pipeline.overlay.commit_cancelled_task(time_ms, task);
+            }
+            let (is_serial, is_large) =",
+            ),
+            (
+                "curlew-state/src/overlay.rs",
+                "    /// Adds a record that only advances time.",
+                "pub fn commit_cancelled_task(&mut self, time_ms: u64, task: &DueTask) {
+                self.append_record(time_ms, &Origin::Task(task.occurrence.clone()), &Ok(Payload::NULL));
+            }",
+            ),
+        ],
+    },
+    Bug {
         name: "trust-prepared-admission",
         edits: &[("curlew-state/src/outcomes/pending.rs", "&& last_write_seq <= prepared.version_seq", "")],
     },

@@ -3,7 +3,8 @@
 //! A blocked attempt leaves no record, so it stays due with the same number. The overlay skips it and goes on to
 //! the later tasks. A *pass* ends when no other task is due. After a delay, the next starts at the earliest task.
 
-use crate::Overlay;
+use crate::encoding::{encode_value, split_numbered_key};
+use crate::{Overlay, TaskKey};
 
 /// The least delay between two passes.
 const MIN_RETRY_DELAY_MS: u64 = 1_000;
@@ -53,10 +54,16 @@ impl BlockedTasks {
 }
 
 impl Overlay {
-    /// Discards the open record, which is an attempt at the first due task, and skips that task.
-    pub(crate) fn block_first_task(&mut self, time_ms: u64) {
+    /// Discards the open record, which is an attempt at the task `key`, and skips that task if it is the first.
+    pub(crate) fn block_task(&mut self, key: &TaskKey, time_ms: u64) {
         self.roll_back();
-        self.store.skip_first_task();
+        if self
+            .store
+            .find_first_task_key()
+            .is_some_and(|first| *split_numbered_key(&first).1 == *encode_value(key))
+        {
+            self.store.skip_first_task();
+        }
         if matches!(self.blocked_tasks, BlockedTasks::None) {
             self.blocked_tasks = BlockedTasks::InPass { since_ms: time_ms };
         }

@@ -8,14 +8,14 @@ use curlew_types::{CallResult, Catalog, Payload, Seq};
 use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::blocked_tasks::BlockedTasks;
 use crate::deploy::BackfillPace;
-use crate::encoding::{Key, decode_value, split_numbered_key};
+use crate::encoding::{decode_value, split_numbered_key};
 use crate::outcomes::RootIndex;
 use crate::pauses::find_runnable_task;
 use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
-    Admission, BatchId, CallOrigin, DueTask, Origin, SerialCounts, SizeLimit, Speculation, Transaction,
-    Version, history, outcomes, tasks,
+    Admission, BatchId, CallOrigin, DueTask, Origin, SerialCounts, SizeLimit, Speculation, TaskPosition,
+    Transaction, Version, history, outcomes, tasks,
 };
 
 /// A batch takes no further record once it has this size, so that one Raft entry stays small.
@@ -38,9 +38,8 @@ pub struct EncodedBatch {
     pub bytes: Vec<u8>,
 }
 
-/// A task's attempt, by its position in the order in which attempts run.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TaskPosition(Key);
+/// A catalog behind a count that only one overlay uses, so that no other thread contends for it.
+pub type LocalCatalog = Arc<Arc<Catalog>>;
 
 struct UnsentBatch {
     builder: BatchBuilder,
@@ -55,7 +54,7 @@ struct UnsentBatch {
 pub struct Overlay {
     pub(crate) store: PendingStore,
     /// That of the base.
-    catalog: Arc<Arc<Catalog>>,
+    catalog: LocalCatalog,
     pub(crate) effects: EffectBuffer,
     pub(crate) buffers: Buffers,
     pub(crate) roots: RootIndex,
@@ -76,6 +75,8 @@ pub struct Overlay {
     pub(crate) last_serial_counts: SerialCounts,
     /// The size of the last batch that was taken, which predicts that of the next.
     last_batch_bytes: usize,
+    /// The size of the last record.
+    last_record_bytes: usize,
     /// The size limit after the last record.
     pub(crate) size_limit: SizeLimit,
     pub(crate) blocked_tasks: BlockedTasks,
@@ -109,6 +110,7 @@ impl Overlay {
             serial_counts: SerialCounts::default(),
             last_serial_counts: SerialCounts::default(),
             last_batch_bytes: 0,
+            last_record_bytes: 0,
             blocked_tasks: BlockedTasks::None,
             is_deploy_pending: false,
             backfill_pace: BackfillPace::default(),
@@ -123,8 +125,8 @@ impl Overlay {
         self.store.base()
     }
 
-    /// Returns the base's catalog. The outer count is this overlay's own, so no other thread contends for it.
-    pub fn share_catalog(&self) -> Arc<Arc<Catalog>> {
+    /// Returns the base's catalog.
+    pub fn share_catalog(&self) -> LocalCatalog {
         Arc::clone(&self.catalog)
     }
 
@@ -141,6 +143,11 @@ impl Overlay {
     /// Returns the time of the last record, pending or applied.
     pub fn time_ms(&self) -> u64 {
         self.time_ms
+    }
+
+    /// Returns the encoded size of the last record that this overlay added.
+    pub fn get_last_record_bytes(&self) -> usize {
+        self.last_record_bytes
     }
 
     /// Returns the number of records that are executed and not yet applied.
@@ -384,7 +391,9 @@ impl Overlay {
             });
         }
         let batch = self.unsent_batches.back_mut().expect("an open batch was just ensured");
+        let start_bytes = batch.builder.size_bytes();
         batch.builder.push_record(seq, self.time_ms, |output| append_body(&self.effects, output));
+        self.last_record_bytes = batch.builder.size_bytes() - start_bytes;
         batch.last_seq = seq;
         batch.growth_bytes += self.growth_bytes;
         self.pending_growth_bytes += std::mem::take(&mut self.growth_bytes);

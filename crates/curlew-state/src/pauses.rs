@@ -47,7 +47,7 @@ pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalo
 }
 
 /// Returns whether the task that `index_key` of `TASKS_BY_TIME_TREE` ends with is paused.
-fn is_task_paused(store: &PendingStore, index_key: &[u8]) -> bool {
+pub(crate) fn is_task_paused(store: &PendingStore, index_key: &[u8]) -> bool {
     if store.range(PAUSES_TREE, KeyRange::ALL, Direction::Ascending).get_entry().is_none() {
         return false;
     }

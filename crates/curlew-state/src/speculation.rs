@@ -62,6 +62,11 @@ pub struct Speculation {
 }
 
 impl Speculation {
+    /// Returns the encoded size of its record.
+    pub fn get_record_bytes(&self) -> usize {
+        self.footprint.get_record().len()
+    }
+
     /// Starts to load what [`Overlay::commit_speculation`] reads into this core's cache.
     pub fn prefetch(&self) {
         const MAX_PREFETCHED_BYTES: usize = 1 << 10;
@@ -142,7 +147,7 @@ impl Overlay {
     }
 
     /// Adds the record of `speculation` if it is what running the transaction now would produce, and returns
-    /// whether it did. The caller has admitted `call`, which it ran. Without one, it ran the next task that is due.
+    /// whether it did. The caller has admitted `call`, which it ran. Without one, it ran a task that is due.
     ///
     /// # Panics
     /// If a deploy is pending.

@@ -2,15 +2,17 @@
 //!
 //! Work passes from the call queue and the due tasks into the window, and from its front onto the overlay.
 //! There the executor commits a worker's speculation if it is valid, and otherwise runs the work itself.
-//! A mutation that takes long there moves to `slow_calls`.
+//! Work that takes long there, or that must wait for being large, moves to `slow_calls`.
 //!
 //! Nothing that it computes from the overlay leaves the leader before it commits: see `answers`.
 
+mod admitted;
 mod answers;
 mod attempt_index;
 mod blame;
 mod deploy;
 mod entered_sessions;
+mod large_records;
 mod pipeline;
 mod profiles;
 mod queue;
@@ -18,6 +20,7 @@ mod runner;
 mod scheduler;
 mod slow_calls;
 mod speculation;
+mod task_selector;
 mod turns;
 mod window;
 
@@ -34,6 +37,7 @@ use self::runner::Runner;
 use self::scheduler::Scheduler;
 pub use self::slow_calls::SlowResult;
 pub use self::speculation::{LogGate, SpeculationJob, SpeculationWorker};
+use self::task_selector::TaskSelector;
 pub use self::window::SpeculationConfig;
 use self::window::{Item, Window, Work};
 use crate::cluster_clock::ClockOffset;
@@ -140,6 +144,7 @@ impl Executor {
     fn replace_phase(&mut self, phase: Phase, outbox: &mut Outbox) {
         // A speculation is valid only on the overlay that it was offered from, and so is a refusal.
         self.scheduler.clear_window();
+        self.scheduler.task_selector = TaskSelector::default();
         if let Phase::Running(pipeline) = std::mem::replace(&mut self.phase, phase) {
             pipeline.answers.redirect_all(outbox);
             self.scheduler.slow_calls.redirect_all(outbox);
@@ -202,7 +207,9 @@ impl Executor {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
-        } else if let Some((call, turn)) = self.scheduler.slow_calls.pop_turn(now) {
+        } else if let Some((call, turn)) =
+            self.scheduler.slow_calls.pop_turn(now, !pipeline.large_records.is_full())
+        {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
             self.scheduler.execute_item(now, pipeline, outbox);
@@ -297,6 +304,8 @@ impl StateMachine for Executor {
         }
         // Work that could not run waits for the overlay to shrink, and so does everything behind it.
         let time_ms = self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms()).flatten();
+        let time_ms =
+            time_ms.map(|time_ms| time_ms.max(self.scheduler.task_selector.get_retry_time_ms().unwrap_or(0)));
         let turn_time = self.scheduler.slow_calls.get_next_turn_time().filter(|turn_at| *turn_at > now);
         [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time]
             .into_iter()

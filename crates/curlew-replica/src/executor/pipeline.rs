@@ -11,6 +11,7 @@ use curlew_types::Seq;
 
 use super::Permit;
 use super::answers::Answers;
+use super::large_records::LargeRecords;
 use crate::{DriverInput, Outbox, Output};
 
 /// Calls wait while this much is executed and not yet applied.
@@ -30,6 +31,7 @@ pub(super) struct Pipeline {
     pub permit: Permit,
     pub overlay: Overlay,
     pub answers: Answers,
+    pub large_records: LargeRecords,
     batch_count: u32,
     /// The last record and the size of each proposed batch that is not yet applied.
     batch_sizes: VecDeque<(Seq, usize)>,
@@ -51,6 +53,7 @@ impl Pipeline {
             permit,
             overlay: Overlay::new(base),
             answers: Answers::default(),
+            large_records: LargeRecords::default(),
             batch_count: 0,
             batch_sizes: VecDeque::new(),
             pending_bytes: 0,
@@ -95,6 +98,7 @@ impl Pipeline {
     /// Returns false if `version` is not a continuation by this pipeline's own batches.
     pub fn advance(&mut self, version: Version, apply_delay: Duration) -> bool {
         self.apply_delay = apply_delay;
+        self.large_records.remove_through(version.seq());
         while let Some((_, size_bytes)) =
             self.batch_sizes.pop_front_if(|(last_seq, _)| *last_seq <= version.seq())
         {

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_queue::Share;
 use curlew_state::SerialCounts;
-use curlew_types::Catalog;
+use curlew_types::{Catalog, TaskId};
 use hashbrown::HashMap;
 
 use crate::ReceivedMutation;
@@ -20,18 +21,16 @@ const BACKOFF_CALL_COUNT: u32 = 32 * super::window::MAX_ITEM_COUNT as u32;
 /// A procedure that changes its number of serial keys is predicted right again after this many runs.
 const MAX_SERIAL_LEAD: u8 = 8;
 
-/// Names a procedure's profile. All tasks share one.
+/// Names the profile of a procedure or of a task's declaration.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct ProfileId(usize);
 
-impl ProfileId {
-    pub const TASKS: Self = Self(0);
-}
-
 #[derive(Default)]
 pub(super) struct Profile {
-    /// The procedure's name, or `None` for tasks.
-    pub name: Option<Arc<str>>,
+    /// The name of the procedure or task.
+    pub name: Arc<str>,
+    /// The size of its last record.
+    pub record_bytes: usize,
     /// The moving average of the runs on the executor's own thread.
     pub run_time: Option<Duration>,
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
@@ -45,6 +44,11 @@ pub(super) struct Profile {
 }
 
 impl Profile {
+    /// Returns the share of the slow workers' time that it counts against, if it is a task's. No procedure has its name.
+    pub fn get_task_share(&self) -> Share {
+        Share::Calls(Arc::clone(&self.name))
+    }
+
     pub fn record_run(&mut self, run_time: Duration) {
         // One long run is more often a preempted thread than a change in the procedure.
         let update = |average: Duration| (average * 7 + run_time.min(average * 4)) / 8;
@@ -80,16 +84,12 @@ impl Profile {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Profiles {
     /// By the hash of the name. Never iterated, so its order cannot affect behaviour. Only deployed names enter it.
     ids: HashMap<u64, ProfileId>,
+    task_ids: HashMap<TaskId, ProfileId>,
     profiles: Vec<Profile>,
-}
-
-impl Default for Profiles {
-    fn default() -> Self {
-        Self { ids: HashMap::new(), profiles: vec![Profile::default()] }
-    }
 }
 
 impl Profiles {
@@ -99,10 +99,23 @@ impl Profiles {
             let name = &*call.mutation.name;
             catalog.get_procedure(name).filter(|_| name != DEPLOY_PROCEDURE)?;
             let id = ProfileId(self.profiles.len());
-            self.profiles.push(Profile { name: Some(name.into()), ..Profile::default() });
+            self.profiles.push(Profile { name: name.into(), ..Profile::default() });
             self.ids.insert(call.summary.name_hash, id);
             Some(id)
         })
+    }
+
+    /// Returns the profile of the declared task `handler`.
+    pub fn find_task_id(&mut self, catalog: &Catalog, handler: TaskId) -> ProfileId {
+        *self.task_ids.entry(handler).or_insert_with(|| {
+            let name = Arc::clone(&catalog.get_task_by_id(handler).expect("a stored task is declared").name);
+            self.profiles.push(Profile { name, ..Profile::default() });
+            ProfileId(self.profiles.len() - 1)
+        })
+    }
+
+    pub fn get_task_profile(&self, handler: TaskId) -> Option<&Profile> {
+        self.task_ids.get(&handler).map(|id| &self.profiles[id.0])
     }
 
     pub fn get_mut(&mut self, id: ProfileId) -> &mut Profile {

@@ -53,7 +53,7 @@ impl Runner {
         origin: CallOrigin,
         time_limit: Option<Duration>,
     ) -> Result<Option<CallError>, Unrecorded> {
-        call.refusal.as_deref().cloned().map_or_else(|| overlay.check_revocation(&call.auth), Err)?;
+        call.check_caller(overlay)?;
         let interpreter = &mut *self.interpreter.borrow_mut();
         if &*call.name == DEPLOY_PROCEDURE {
             let arguments = check_deploy_call(&call.auth, &call.arguments)?;
@@ -89,13 +89,25 @@ impl Runner {
         Ok(error)
     }
 
-    /// Returns the error of the attempt, if it failed.
-    pub fn run_task(&mut self, overlay: &mut Overlay, inputs: Inputs, task: &DueTask) -> Option<CallError> {
+    /// Like [`Self::run_call`], but it returns any error of the attempt, and refuses nothing.
+    pub fn run_task(
+        &mut self,
+        overlay: &mut Overlay,
+        inputs: Inputs,
+        task: &DueTask,
+        time_limit: Option<Duration>,
+    ) -> Result<Option<CallError>, Unrecorded> {
         let mut transaction = overlay.begin_task(inputs.time_ms, task);
-        let result = self.interpreter.borrow_mut().run_task(&mut transaction, task, inputs.random_seed);
+        let run_handler =
+            |interpreter: &mut Interpreter| interpreter.run_task(&mut transaction, task, inputs.random_seed);
+        let interpreter = &mut *self.interpreter.borrow_mut();
+        let result = match interpreter.run_with_time_limit(time_limit.unwrap_or(Duration::MAX), run_handler) {
+            (Err(error), true) if time_limit.is_some() => return Err(Unrecorded::Overdue(error)),
+            (result, _) => result,
+        };
         let error = result.as_ref().err().cloned();
         transaction.commit_task(result);
-        error
+        Ok(error)
     }
 
     pub fn load_bundle(&mut self, version: &Version) {

@@ -6,42 +6,45 @@ use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_queue::FlowIds;
 use curlew_state::{Admission, CallOrigin, Overlay};
 use curlew_types::limits::MAX_PENDING_MUTATIONS;
-use curlew_types::{CallError, ErrorOutcome, RESERVED_PREFIX, SystemCode};
+use curlew_types::{CallError, RESERVED_PREFIX, Seq, SystemCode};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SpeculationCounts;
-use super::blame::{BlamedWork, WorkId};
+use super::admitted::AdmittedWork;
+use super::blame::BlamedWork;
 use super::entered_sessions::EnteredSessions;
+use super::large_records::MIN_LARGE_BYTES;
 use super::pipeline::Pipeline;
-use super::profiles::{ProfileId, Profiles};
+use super::profiles::{Profile, ProfileId, Profiles};
 use super::queue::CallQueue;
-use super::runner::{Inputs, Runner, Unrecorded};
-use super::slow_calls::{SlowCall, SlowCalls, SlowResult, Turn};
+use super::runner::{Inputs, Runner};
+use super::slow_calls::{SlowCall, SlowCalls, Turn};
+use super::task_selector::{SearchBounds, SelectedTask, TaskSelector};
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
 use crate::failure_log::FailureLog;
 use crate::{Measurement, Mutation, Outbox, ReceivedMutation};
 
-/// How long a mutation may run on this thread while other procedures or tasks use it too.
+/// How long a mutation or task may run on this thread while other procedures or tasks use it too.
 const SHARED_TIME_LIMIT: Duration = Duration::from_millis(5);
 /// The same otherwise, as in a bulk load, which a worker would only slow down.
 const EXCLUSIVE_TIME_LIMIT: Duration = Duration::from_millis(50);
 /// The thread counts as shared for this long after it has changed between procedures.
 const SHARING_PERIOD: Duration = Duration::from_secs(1);
 
-/// What a call's turn came to, if the call was not refused.
-#[derive(PartialEq)]
+/// What the turn of a call or task came to, if it was not refused.
 enum Progress {
-    Recorded,
+    /// With the error that is to be logged.
+    Recorded(Option<CallError>),
     /// It is a slow call, and takes another turn.
     Postponed,
 }
 
-/// What a call's turn did.
-#[derive(Clone, Copy)]
+/// What a turn did.
+#[derive(Clone, Copy, Default)]
 struct TurnEnding {
-    /// Whether the call was admitted, and no speculation of the window took its place.
+    /// Whether the work was admitted, and no speculation of the window took its place.
     has_run: bool,
     /// Whether the overlay's last record answers the call.
     is_executed: bool,
@@ -71,6 +74,7 @@ pub(super) struct Scheduler {
     pub calls: CallQueue,
     pub turns: Turns,
     pub window: Window,
+    pub task_selector: TaskSelector,
     entered_sessions: EnteredSessions,
     pub slow_calls: SlowCalls,
     pub runner: Runner,
@@ -93,6 +97,7 @@ impl Scheduler {
             calls: CallQueue::new(MAX_PENDING_MUTATIONS),
             turns: Turns::default(),
             window: Window::default(),
+            task_selector: TaskSelector::default(),
             entered_sessions: EnteredSessions::default(),
             slow_calls: SlowCalls::default(),
             runner,
@@ -122,7 +127,7 @@ impl Scheduler {
             if std::mem::take(&mut self.has_run_slow_call) && started_at < self.shared_until {
                 self.slow_calls.pause_serial_calls(now, run_time);
             }
-            let procedure = profile.and_then(|id| self.profiles.get_mut(id).name.as_ref());
+            let procedure = profile.filter(|_| flow_ids.is_some()).map(|id| &self.profiles.get_mut(id).name);
             outbox.record(Measurement::Executed { procedure, run_time });
             self.charge_work(flow_ids, run_time.saturating_sub(charged_time));
         }
@@ -168,10 +173,10 @@ impl Scheduler {
                 None => pipeline.has_capacity_for_task(self.window.len()),
             };
             let overlay = &mut pipeline.overlay;
-            let task = may_add_task.then(|| overlay.find_due_task(self.window.get_last_task(), time_ms));
-            let (work, profile) = if let Some(position) = task.flatten() {
+            let task = may_add_task.then(|| self.select_task(overlay, time_ms));
+            let (work, profile) = if let Some((task, profile)) = task.flatten() {
                 self.turns.pass_turn(WorkKind::Task);
-                (Work::Task(position), Some(ProfileId::TASKS))
+                (Work::Task(task), Some(profile))
             } else if let Some(queued) = self.calls.pop(now) {
                 self.turns.pass_turn(WorkKind::Call);
                 // Fair order mixes up a session's calls. They must enter in order, or none could use its speculation.
@@ -206,63 +211,77 @@ impl Scheduler {
         false
     }
 
+    fn select_task(&mut self, overlay: &mut Overlay, time_ms: u64) -> Option<(SelectedTask, ProfileId)> {
+        let settled_ms = self.window.peek().map_or(time_ms, |item| item.inputs.time_ms);
+        let bounds = SearchBounds { last_task: self.window.get_last_task(), time_ms, settled_ms };
+        let has_backlog = |profile: &Profile| self.slow_calls.has_task_backlog(|| profile.get_task_share());
+        let is_eligible = |handler| !self.profiles.get_task_profile(handler).is_some_and(has_backlog);
+        let (task, handler) = self.task_selector.select_task(overlay, bounds, is_eligible)?;
+        Some((task, self.profiles.find_task_id(overlay.base().catalog(), handler)))
+    }
+
     /// Adds the record of the window's next item, unless it is a duplicate, refused, too early or a cancelled task.
     pub fn execute_item(&mut self, now: Duration, pipeline: &mut Pipeline, outbox: &mut Outbox) {
-        let overlay = &mut pipeline.overlay;
-        let next_item = self.window.peek().expect("the window has an item");
-        let mut first_task = None;
-        if let Work::Task(position) = &next_item.work {
-            first_task = overlay.find_due_task(None, next_item.inputs.time_ms);
-            // A record has since scheduled a task ahead of this one.
-            if let Some(earlier) = first_task.clone().filter(|first| first < position) {
-                self.insert_item(
-                    Work::Task(earlier),
-                    Some(ProfileId::TASKS),
-                    next_item.inputs,
-                    next_item.entered_at,
-                );
-            }
-        }
-        let (item, last_seq) = (self.window.pop().expect("the window has an item"), overlay.last_seq());
-        if let Work::Call(queued) = &item.work {
-            outbox.record(Measurement::MutationDequeued(now.saturating_sub(queued.received_at)));
-        }
+        let is_pending = self.put_earliest_task_first(&mut pipeline.overlay);
+        let (item, last_seq) =
+            (self.window.pop().expect("the window has an item"), pipeline.overlay.last_seq());
         if std::mem::replace(&mut self.last_profile, item.profile) != item.profile {
             self.shared_until = now + SHARING_PERIOD;
         }
-        let mut is_executed = false;
-        let has_run = match &item.work {
+        let ending = match &item.work {
             Work::Call(queued) => {
-                let ending = self.execute_call(now, pipeline, (&item, Turn::First), queued, outbox);
-                is_executed = ending.is_executed;
-                ending.has_run
+                outbox.record(Measurement::MutationDequeued(now.saturating_sub(queued.received_at)));
+                self.execute_call(now, pipeline, (&item, Turn::First), queued, outbox)
             }
-            Work::Task(position) if first_task.as_ref() != Some(position) => false,
-            Work::Task(_) if self.commit_attempt(overlay, &item, None) => false,
-            Work::Task(position) => {
-                let task = overlay.read_task_at(position).expect("each time index entry has its task");
-                let id = WorkId::from_task(position);
-                let error = if self.blamed_work.contains(|| id) {
-                    overlay
-                        .begin_task(item.inputs.time_ms, &task)
-                        .commit_task(Err(CallError::from_node_crash()));
-                    Some(CallError::from_node_crash())
-                } else {
-                    id.run_work(|| self.runner.run_task(overlay, item.inputs, &task))
-                };
-                if let Some(error) = error {
-                    self.failure_log.log_task_failure(item.inputs.time_ms, &task.occurrence, &error);
-                }
-                true
-            }
+            Work::Task(_) if !is_pending => TurnEnding::default(),
+            Work::Task(task) => self.execute_task(now, pipeline, (&item, Turn::First), task, outbox),
         };
         self.window.finish_item();
-        if let Some(id) = item.profile.filter(|_| pipeline.overlay.last_seq() > last_seq) {
-            self.profiles.get_mut(id).record_serial_counts(pipeline.overlay.get_last_serial_counts());
+        self.last_run = ending.has_run.then(|| LastRun::new(&item, now));
+        self.finish_turn(pipeline, (item, ending), last_seq);
+    }
+
+    /// If the window's next item is a task in order, puts any earlier task ahead of it. Returns false if the next
+    /// item is then a task that is no longer pending.
+    fn put_earliest_task_first(&mut self, overlay: &mut Overlay) -> bool {
+        let &Item { ref work, inputs, entered_at, .. } = self.window.peek().expect("the window has an item");
+        let position = match work {
+            Work::Call(_) => return true,
+            Work::Task(SelectedTask { position, is_in_order: true }) => position,
+            Work::Task(SelectedTask { position, .. }) => {
+                return overlay.get_runnable_handler(position).is_some();
+            }
+        };
+        let Some(earliest) =
+            overlay.find_due_task(None, inputs.time_ms).filter(|earliest| earliest <= position)
+        else {
+            return false;
+        };
+        // A record has since scheduled a task ahead of this one.
+        if earliest < *position {
+            let handler =
+                overlay.get_runnable_handler(&earliest).expect("a due task is stored and not paused");
+            let profile = Some(self.profiles.find_task_id(overlay.base().catalog(), handler));
+            let work = Work::Task(SelectedTask { position: earliest, is_in_order: true });
+            let inputs = Inputs { random_seed: self.draw_seed(), ..inputs };
+            self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
         }
-        self.last_run = has_run.then(|| LastRun::new(&item, now));
-        if let (Work::Call(queued), true) = (item.work, is_executed) {
-            pipeline.answers.add_executed(&pipeline.overlay, queued);
+        true
+    }
+
+    /// Notes the record of `item` if one follows `last_seq`, and passes an executed call on.
+    fn finish_turn(&mut self, pipeline: &mut Pipeline, (item, ending): (Item, TurnEnding), last_seq: Seq) {
+        let Pipeline { overlay, answers, large_records, .. } = pipeline;
+        if overlay.last_seq() == last_seq {
+            return;
+        }
+        large_records.insert_record(overlay.last_seq(), overlay.get_last_record_bytes());
+        if let Some(profile) = item.profile.map(|id| self.profiles.get_mut(id)) {
+            profile.record_serial_counts(overlay.get_last_serial_counts());
+            profile.record_bytes = overlay.get_last_record_bytes();
+        }
+        if let (Work::Call(queued), true) = (item.work, ending.is_executed) {
+            answers.add_executed(overlay, queued);
         }
     }
 
@@ -271,33 +290,70 @@ impl Scheduler {
         &mut self,
         (now, time_ms): (Duration, u64),
         pipeline: &mut Pipeline,
-        (SlowCall { received, profile, random_seed, .. }, turn): (SlowCall, Turn),
+        (call, turn): (SlowCall, Turn),
         outbox: &mut Outbox,
     ) {
-        let (work, inputs) = (Work::Call(received.clone()), Inputs { time_ms, random_seed });
+        let (work, inputs) = (call.work.clone(), Inputs { time_ms, random_seed: call.random_seed });
         let item =
-            Item { work, inputs, profile: Some(profile), charged_time: Duration::ZERO, entered_at: now };
-        let is_serial = matches!(turn, Turn::Serial);
-        let ending = self.execute_call(now, pipeline, (&item, turn), &received, outbox);
-        if ending.has_run && is_serial {
-            (self.last_run, self.has_run_slow_call) = (Some(LastRun::new(&item, now)), true);
+            Item { work, inputs, profile: Some(call.profile), charged_time: Duration::ZERO, entered_at: now };
+        let (is_serial, is_large) = (matches!(turn, Turn::Serial), matches!(turn, Turn::Large));
+        let last_seq = pipeline.overlay.last_seq();
+        let ending = match &item.work {
+            Work::Call(received) => self.execute_call(now, pipeline, (&item, turn), received, outbox),
+            Work::Task(task) if pipeline.overlay.get_runnable_handler(&task.position).is_none() => {
+                TurnEnding::default()
+            }
+            Work::Task(task) => self.execute_task(now, pipeline, (&item, turn), task, outbox),
+        };
+        if ending.has_run && (is_serial || is_large) {
+            (self.last_run, self.has_run_slow_call) = (Some(LastRun::new(&item, now)), is_serial);
         }
-        if ending.is_executed {
-            pipeline.answers.add_executed(&pipeline.overlay, received);
+        if is_large && pipeline.overlay.last_seq() > last_seq {
+            self.slow_calls.charge_record(&call, pipeline.overlay.get_last_record_bytes());
         }
+        self.finish_turn(pipeline, (item, ending), last_seq);
+    }
+
+    /// Takes the turn of a task that is pending.
+    fn execute_task(
+        &mut self,
+        now: Duration,
+        pipeline: &mut Pipeline,
+        (item, turn): (&Item, Turn),
+        SelectedTask { position, .. }: &SelectedTask,
+        outbox: &mut Outbox,
+    ) -> TurnEnding {
+        let overlay = &mut pipeline.overlay;
+        if self.slow_calls.has_attempt(&item.work) {
+            overlay.skip_task(position);
+            return TurnEnding::default();
+        }
+        if self.commit_attempt(overlay, item, None) {
+            return TurnEnding::default();
+        }
+        let task = overlay.read_task_at(position).expect("a pending task is stored");
+        match self.run_work(now, pipeline, (item, turn), AdmittedWork::Task(&task), outbox) {
+            Ok(Progress::Postponed) => pipeline.overlay.skip_task(position),
+            Ok(Progress::Recorded(None)) => {}
+            Ok(Progress::Recorded(Some(error))) => {
+                self.failure_log.log_task_failure(item.inputs.time_ms, &task.occurrence, &error)
+            }
+            Err(_) => unreachable!("a task is never refused"),
+        }
+        TurnEnding { has_run: true, is_executed: false }
     }
 
     /// Takes a call's turn. If that executes the call, the caller passes it to the pipeline's answers.
     fn execute_call(
         &mut self,
         now: Duration,
-        Pipeline { overlay, answers, .. }: &mut Pipeline,
+        pipeline: &mut Pipeline,
         (item, turn): (&Item, Turn),
         received: &ReceivedMutation,
         outbox: &mut Outbox,
     ) -> TurnEnding {
         let (call, origin) = (&*received.mutation, received.mutation.to_origin());
-        let mut ending = TurnEnding { has_run: false, is_executed: false };
+        let (Pipeline { overlay, answers, .. }, mut ending) = (&mut *pipeline, TurnEnding::default());
         match admit_call(overlay, call, &origin, item.inputs.time_ms) {
             Admission::AlreadyExecuted | Admission::Expired => {
                 answers.add_decision(overlay, received.clone(), None)
@@ -318,13 +374,19 @@ impl Scheduler {
             _ if self.commit_attempt(overlay, item, Some(&origin)) => ending.is_executed = true,
             _ => {
                 ending.has_run = true;
-                match self.run_call(now, overlay, (item, turn), (received, origin), outbox) {
+                let progress =
+                    self.run_work(now, pipeline, (item, turn), AdmittedWork::Call(call, origin), outbox);
+                let Pipeline { overlay, answers, .. } = pipeline;
+                if let Ok(Progress::Recorded(Some(error))) = &progress {
+                    self.failure_log.log_call_failure(item.inputs.time_ms, &call.name, error);
+                }
+                match progress {
                     Ok(Progress::Postponed) => return ending,
                     // The record may only start the deploy.
-                    Ok(Progress::Recorded) if &*call.name == DEPLOY_PROCEDURE => {
+                    Ok(Progress::Recorded(_)) if &*call.name == DEPLOY_PROCEDURE => {
                         answers.add_decision(overlay, received.clone(), None);
                     }
-                    Ok(Progress::Recorded) => ending.is_executed = true,
+                    Ok(Progress::Recorded(_)) => ending.is_executed = true,
                     // A deploy has made an HTTP call's procedure a query since the call was routed.
                     Err(error)
                         if call.order.is_none()
@@ -335,8 +397,11 @@ impl Scheduler {
                     Err(error) => {
                         // After any other refusal the client sends the call again, with a new token or later.
                         let is_final = !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok();
-                        let error =
-                            if self.has_other_attempt(received) { error.into_unknown() } else { error };
+                        let error = if self.has_other_attempt(&item.work, received) {
+                            error.into_unknown()
+                        } else {
+                            error
+                        };
                         answers.add_decision(overlay, received.clone(), Some(error));
                         if !is_final {
                             return ending;
@@ -350,10 +415,11 @@ impl Scheduler {
         ending
     }
 
-    /// Returns whether another attempt of `received` awaits its turn, in which it may commit.
-    fn has_other_attempt(&mut self, received: &ReceivedMutation) -> bool {
-        let call = &*received.mutation;
-        self.calls.has_attempt(received) || self.window.has_attempt(call) || self.slow_calls.has_attempt(call)
+    /// Returns whether another attempt of `received`, which is `work`, awaits its turn, in which it may commit.
+    fn has_other_attempt(&mut self, work: &Work, received: &ReceivedMutation) -> bool {
+        self.calls.has_attempt(received)
+            || self.window.has_attempt(&received.mutation)
+            || self.slow_calls.has_attempt(work)
     }
 
     /// Returns the parked calls that `call` has held up to the queue. Each releases the next as it enters the window.
@@ -370,77 +436,77 @@ impl Scheduler {
         !self.calls.is_previous_refused(call) && overlay.check_revocation(&call.auth).is_ok()
     }
 
-    /// Takes the turn of an admitted call, or returns its refusal.
-    fn run_call(
+    /// Takes the turn of admitted work, or returns its refusal.
+    fn run_work(
         &mut self,
         now: Duration,
-        overlay: &mut Overlay,
-        (&Item { inputs, profile, .. }, turn): (&Item, Turn),
-        (received, origin): (&ReceivedMutation, CallOrigin),
+        Pipeline { overlay, large_records, .. }: &mut Pipeline,
+        (item, turn): (&Item, Turn),
+        work: AdmittedWork<'_>,
         outbox: &mut Outbox,
     ) -> Result<Progress, CallError> {
-        let call = &*received.mutation;
-        let id = WorkId::from_call(call);
-        let time_limit = if now < self.shared_until { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT };
-        // Set if the call may move to a worker.
-        let profile = profile.filter(|_| {
-            self.slow_calls.max_running_count > 0
-                && !matches!(turn, Turn::Serial)
-                && !call.name.starts_with(RESERVED_PREFIX)
-        });
+        let (id, inputs, is_shared) = (item.work.get_id(), item.inputs, now < self.shared_until);
+        if self.blamed_work.contains(|| id) {
+            return work
+                .commit_failure(overlay, inputs.time_ms, CallError::from_node_crash())
+                .map(Progress::Recorded);
+        }
+        let Some(profile_id) = item.profile else {
+            let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, None));
+            return ending.expect("only a time limit abandons a run").map(Progress::Recorded);
+        };
+        let (profile, min_base_seq) = (self.profiles.get_mut(profile_id), overlay.last_seq());
+        let create_slow_call = |profile: &Profile, conflict_count| SlowCall {
+            work: item.work.clone(),
+            share: if let Work::Call(queued) = &item.work {
+                queued.share.clone()
+            } else {
+                profile.get_task_share()
+            },
+            profile: profile_id,
+            random_seed: inputs.random_seed,
+            conflict_count,
+            min_base_seq,
+        };
+        let argument_bytes = if let Work::Call(queued) = &item.work { queued.summary.size_bytes } else { 0 };
+        if matches!(turn, Turn::First)
+            && is_shared
+            && argument_bytes.max(profile.record_bytes) >= MIN_LARGE_BYTES
+            && (large_records.is_full() || self.slow_calls.has_large_calls())
+        {
+            self.slow_calls.push_large(create_slow_call(profile, 0), outbox);
+            return Ok(Progress::Postponed);
+        }
+        let time_limit = if is_shared { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT };
+        let may_move = self.slow_calls.max_running_count > 0
+            && !matches!(turn, Turn::Serial)
+            && !profile.name.starts_with(RESERVED_PREFIX);
         let max_trial_count = self.window.config.map_or(0, |config| config.max_slow_trial_count);
-        let mut slow_call_count = profile.map(|id| &mut self.profiles.get_mut(id).slow_call_count);
-        // `None` postpones the call.
+        // `None` postpones the work.
         let (ending, conflict_count) = match turn {
-            _ if self.blamed_work.contains(|| id) => {
-                (Some(Ok(commit_failure(overlay, inputs, origin, CallError::from_node_crash()))), 0)
-            }
             Turn::Returned { result, run_time, conflict_count } => {
-                slow_call_count.filter(|_| run_time < time_limit).into_iter().for_each(|count| *count = 0);
-                call.refusal.as_deref().cloned().map_or_else(|| overlay.check_revocation(&call.auth), Err)?;
-                (commit_slow_result(overlay, inputs, origin, *result), conflict_count + 1)
+                if run_time < time_limit {
+                    profile.slow_call_count = 0;
+                } else {
+                    self.failure_log.log_slow_run(inputs.time_ms, &profile.name, run_time, conflict_count);
+                }
+                (work.commit_slow_result(overlay, inputs.time_ms, *result), conflict_count + 1)
             }
-            Turn::First if slow_call_count.as_ref().is_some_and(|count| **count >= max_trial_count) => {
-                (None, 0)
-            }
-            Turn::First | Turn::Serial => {
-                let time_limit = profile.map(|_| time_limit);
-                let ending =
-                    match id.run_work(|| self.runner.run_call(overlay, inputs, call, origin, time_limit)) {
-                        Ok(bug) => Some(Ok(bug)),
-                        Err(Unrecorded::Refused(error)) => Some(Err(error)),
-                        Err(Unrecorded::Overdue(_)) => None,
-                    };
-                if let Some(count) = &mut slow_call_count {
-                    **count = if ending.is_none() { **count + 1 } else { 0 };
+            _ if may_move && profile.slow_call_count >= max_trial_count => (None, 0),
+            _ => {
+                let time_limit = may_move.then_some(time_limit);
+                let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, time_limit));
+                if may_move {
+                    profile.slow_call_count = if ending.is_none() { profile.slow_call_count + 1 } else { 0 };
                 }
                 (ending, 0)
             }
         };
         let Some(ending) = ending else {
-            let (received, profile) =
-                (received.clone(), profile.expect("only a call with a profile is postponed"));
-            let (random_seed, min_base_seq) = (inputs.random_seed, overlay.last_seq());
-            self.slow_calls
-                .push(SlowCall { received, profile, random_seed, conflict_count, min_base_seq }, outbox);
+            self.slow_calls.push(create_slow_call(profile, conflict_count), outbox);
             return Ok(Progress::Postponed);
         };
-        if let Some(error) = ending? {
-            self.failure_log.log_call_failure(inputs.time_ms, &call.name, &error);
-        }
-        Ok(Progress::Recorded)
-    }
-
-    /// Makes `work` the next item, with the time and the age of its neighbour.
-    fn insert_item(
-        &mut self,
-        work: Work,
-        profile: Option<ProfileId>,
-        neighbour: Inputs,
-        entered_at: Duration,
-    ) {
-        let inputs = Inputs { random_seed: self.draw_seed(), ..neighbour };
-        self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
+        ending.map(Progress::Recorded)
     }
 
     /// Commits a worker's result for `item` if there is a valid one, and returns whether it did.
@@ -465,35 +531,4 @@ fn admit_call(overlay: &mut Overlay, call: &Mutation, origin: &CallOrigin, time_
         call.preparation.as_ref().map(|preparation| &preparation.admission),
         time_ms,
     )
-}
-
-/// Adds a record with only `error`, and returns that for the log.
-fn commit_failure(
-    overlay: &mut Overlay,
-    inputs: Inputs,
-    origin: CallOrigin,
-    error: CallError,
-) -> Option<CallError> {
-    overlay.begin(inputs.time_ms).commit_call(origin, Err(error.clone()));
-    Some(error)
-}
-
-/// Adds the record of a worker's `result` and returns any error for the log, or returns the call's refusal. With `None`,
-/// the call must run again.
-fn commit_slow_result(
-    overlay: &mut Overlay,
-    inputs: Inputs,
-    origin: CallOrigin,
-    SlowResult { speculation, ending, .. }: SlowResult,
-) -> Option<Result<Option<CallError>, CallError>> {
-    match ending {
-        // Running it again would take the whole limit again.
-        Err(Unrecorded::Overdue(error)) if error.outcome == ErrorOutcome::NotExecuted => Some(Err(error)),
-        Err(Unrecorded::Overdue(error)) => Some(Ok(commit_failure(overlay, inputs, origin, error))),
-        // No footprint shows that the refusal still holds.
-        Err(Unrecorded::Refused(_)) => None,
-        Ok(bug) => {
-            overlay.commit_late_speculation(&speculation?, Some(&origin), inputs.time_ms).then_some(Ok(bug))
-        }
-    }
 }

@@ -12,11 +12,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use curlew_btree::prefetch_value;
-use curlew_state::{Overlay, Prediction, Speculation, Speculator, TaskPosition, Version};
-use curlew_types::Seq;
+use curlew_state::{DueTask, Overlay, Prediction, Speculation, Speculator, TaskPosition, Version};
+use curlew_types::{CallError, Seq};
 
 use super::blame::WorkId;
-use super::runner::{Inputs, Runner};
+use super::runner::{Inputs, Runner, Unrecorded};
 use super::slow_calls::SlowResult;
 use crate::{ExecutorInput, Mutation, Now, Outbox, Output, SharedInterpreter, StateMachine};
 
@@ -26,6 +26,15 @@ const MAX_OFFER_TIME: Duration = Duration::from_millis(25);
 pub(super) enum OfferedWork {
     Call(Arc<Mutation>),
     Task(TaskPosition),
+}
+
+impl OfferedWork {
+    fn get_id(&self) -> WorkId {
+        match self {
+            Self::Call(call) => WorkId::from_call(call),
+            Self::Task(position) => WorkId::from_task(position),
+        }
+    }
 }
 
 /// What a worker made of an offer: `None` if it has no result that the executor may use.
@@ -61,7 +70,7 @@ enum JobKind {
 pub(super) struct SlowJob {
     pub id: u64,
     pub base: Version,
-    pub mutation: Arc<Mutation>,
+    pub work: OfferedWork,
     pub inputs: Inputs,
     pub prediction: Prediction,
 }
@@ -147,41 +156,42 @@ impl SpeculationWorker {
         Self { runner: Runner::new(interpreter), log_gate }
     }
 
-    fn run_slow_call(&mut self, SlowJob { id, base, mutation, inputs, prediction }: SlowJob) -> SlowResult {
-        let mut ending = Ok(None);
-        let execute = |overlay: &mut Overlay| {
-            ending =
-                self.runner.run_call(overlay, inputs, &mutation, mutation.to_origin(), Some(Duration::MAX));
-        };
-        self.log_gate.is_open.set(true);
-        let speculation =
-            WorkId::from_call(&mutation).run_work(|| Speculator::new(base).run(&prediction, execute));
-        self.log_gate.is_open.set(false);
-        SlowResult { job_id: id, speculation, ending }
-    }
-
-    fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {
-        let mut has_failed = false;
-        let execute = |overlay: &mut Overlay| match &offer.work {
+    /// Returns the speculation of `work`, what the runner returned, and the attempt that it ran if it is a task.
+    fn run_work(
+        &mut self,
+        speculator: &mut Speculator,
+        (work, inputs, prediction): (&OfferedWork, Inputs, &Prediction),
+        time_limit: Duration,
+    ) -> (Option<Speculation>, Result<Option<CallError>, Unrecorded>, Option<DueTask>) {
+        let (mut ending, mut task) = (Ok(None), None);
+        let execute = |overlay: &mut Overlay| match work {
             OfferedWork::Call(call) => {
-                has_failed = self
-                    .runner
-                    .run_call(overlay, offer.inputs, call, call.to_origin(), Some(MAX_OFFER_TIME))
-                    .is_ok_and(|bug| bug.is_some());
+                ending = self.runner.run_call(overlay, inputs, call, call.to_origin(), Some(time_limit));
             }
             OfferedWork::Task(position) => {
-                if let Some(task) = overlay.read_task_at(position) {
-                    has_failed = self.runner.run_task(overlay, offer.inputs, &task).is_some();
+                task = overlay.read_task_at(position);
+                if let Some(task) = &task {
+                    ending = self.runner.run_task(overlay, inputs, task, Some(time_limit));
                 }
             }
         };
-        let id = match &offer.work {
-            OfferedWork::Call(call) => WorkId::from_call(call),
-            OfferedWork::Task(position) => WorkId::from_task(position),
-        };
-        let speculation = id.run_work(|| speculator.run(&offer.prediction, execute));
+        let speculation = work.get_id().run_work(|| speculator.run(prediction, execute));
+        (speculation, ending, task)
+    }
+
+    fn run_slow_call(&mut self, SlowJob { id, base, work, inputs, prediction }: SlowJob) -> SlowResult {
+        self.log_gate.is_open.set(true);
+        let (speculation, ending, task) =
+            self.run_work(&mut Speculator::new(base), (&work, inputs, &prediction), Duration::MAX);
+        self.log_gate.is_open.set(false);
+        SlowResult { job_id: id, speculation, ending, task }
+    }
+
+    fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {
+        let (speculation, ending, _) =
+            self.run_work(speculator, (&offer.work, offer.inputs, &offer.prediction), MAX_OFFER_TIME);
         // A procedure's bug and a task's failure are logged too.
-        let is_logged = self.log_gate.has_dropped_line.take() || has_failed;
+        let is_logged = self.log_gate.has_dropped_line.take() || matches!(ending, Ok(Some(_)));
         speculation.filter(|_| !is_logged)
     }
 }

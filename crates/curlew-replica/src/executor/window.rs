@@ -15,6 +15,7 @@ use super::blame::WorkId;
 use super::profiles::{Profile, ProfileId};
 use super::runner::Inputs;
 use super::speculation::{Attempt, JobHandle, Offer, OfferedWork, prefetch_attempts};
+use super::task_selector::SelectedTask;
 use crate::{Mutation, Outbox, Output, ReceivedMutation};
 
 pub(super) const MAX_ITEM_COUNT: usize = 1024;
@@ -49,9 +50,10 @@ impl Default for SpeculationConfig {
     }
 }
 
+#[derive(Clone)]
 pub(super) enum Work {
     Call(ReceivedMutation),
-    Task(TaskPosition),
+    Task(SelectedTask),
 }
 
 impl Work {
@@ -63,7 +65,14 @@ impl Work {
     pub fn get_id(&self) -> WorkId {
         match self {
             Self::Call(queued) => WorkId::from_call(&queued.mutation),
-            Self::Task(position) => WorkId::from_task(position),
+            Self::Task(task) => WorkId::from_task(&task.position),
+        }
+    }
+
+    pub fn share_with_worker(&mut self) -> OfferedWork {
+        match self {
+            Self::Call(queued) => OfferedWork::Call(queued.share_mutation()),
+            Self::Task(task) => OfferedWork::Task(task.position.clone()),
         }
     }
 }
@@ -103,7 +112,7 @@ pub(super) struct Window {
     passed_jobs: Vec<JobHandle>,
     /// Whether the item that was popped last is the last taken offer of the first job.
     has_popped_offer: bool,
-    /// The last task that entered, while it is in the window.
+    /// The last task that entered in order, while it is in the window.
     last_task: Option<TaskPosition>,
 }
 
@@ -168,16 +177,13 @@ impl Window {
         if is_offered {
             self.unsent_time += run_time;
             self.unsent_offers.push_back(Offer {
-                work: match &mut item.work {
-                    Work::Call(queued) => OfferedWork::Call(queued.share_mutation()),
-                    Work::Task(position) => OfferedWork::Task(position.clone()),
-                },
+                work: item.work.share_with_worker(),
                 inputs: item.inputs,
                 prediction: overlay.predict_turn(self.entries.len(), &self.serial_counts, &serial_counts),
                 attempt: Default::default(),
             });
         }
-        if let Work::Task(position) = &item.work {
+        if let Work::Task(SelectedTask { position, is_in_order: true }) = &item.work {
             self.last_task = Some(position.clone());
         }
         self.run_time += run_time;
@@ -216,7 +222,7 @@ impl Window {
         let Entry { item, is_offered, run_time, serial_counts } = self.entries.pop_front()?;
         self.run_time -= run_time;
         serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, -count));
-        if let Work::Task(position) = &item.work {
+        if let Work::Task(SelectedTask { position, is_in_order: true }) = &item.work {
             self.last_task.take_if(|last| last == position);
         }
         if is_offered && let Some(job) = self.jobs.front() {

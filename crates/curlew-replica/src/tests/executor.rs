@@ -83,6 +83,11 @@ impl Leader {
         self.executor.run_step(create_now(self.now), &mut outbox);
         let has_run_task = self.log_lines.borrow().iter().any(|line| line != "loaded");
         self.now += if has_run_task { task_duration } else { Duration::from_micros(1) };
+        self.handle_outputs(&mut outbox);
+    }
+
+    /// Applies the proposed batches, and publishes the result.
+    fn handle_outputs(&mut self, outbox: &mut Outbox) {
         for output in outbox.drain() {
             if let Output::Link(_, LinkResponse::Reply { result: Err(error), .. }) = &output {
                 self.refusals.push(error.system_code());
@@ -122,6 +127,46 @@ fn slow_recurring_tasks_and_calls_get_equal_time() {
     (0..3_100).for_each(|_| leader.run_step(Duration::from_millis(2)));
     let call_counts: Vec<_> = leader.committed.split(|name| name != "noop").map(<[String]>::len).collect();
     assert_eq!((call_counts[1], call_counts[..3].iter().sum()), (2_000, 3_000_usize));
+}
+
+#[test]
+fn a_burst_of_tasks_delays_neither_a_later_task_nor_another_declaration() {
+    const TASK_DURATION: Duration = Duration::from_micros(200);
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+    leader.grant_permit();
+    leader.send_call("scheduleBurst", 1);
+    (0..2).for_each(|_| leader.run_step(Duration::ZERO));
+    leader.committed.clear();
+    leader.now = Duration::from_millis(10);
+    (0..10_000).for_each(|_| leader.run_step(TASK_DURATION));
+
+    assert_eq!(std::collections::BTreeSet::from_iter(&leader.committed).len(), 3_002);
+    assert_eq!(leader.committed.len(), 3_002);
+    for (key, delay_ms) in [("later", 50), ("the other declaration", 0)] {
+        let index = leader.committed.iter().position(|committed| committed == key).unwrap();
+        let lateness = (TASK_DURATION * index as u32).saturating_sub(Duration::from_millis(delay_ms));
+        assert!(lateness < Duration::from_millis(50), "{key} was late by {lateness:?}");
+    }
+}
+
+#[test]
+fn a_small_call_overtakes_large_ones_that_wait_for_the_pipeline() {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+    leader.grant_permit();
+    leader.send_call("noop", 1);
+    (10..20).for_each(|id| leader.send_call("storeText", id));
+    leader.send_call("noop", 2);
+    // Nothing is applied during these steps.
+    let (mut outbox, mut step_outbox) = (Outbox::new("n1".into()), Outbox::new("n1".into()));
+    for _ in 0..100 {
+        leader.executor.run_step(create_now(leader.now), &mut step_outbox);
+        step_outbox.drain().for_each(|output| outbox.push(output));
+        leader.now += Duration::from_micros(100);
+    }
+    leader.handle_outputs(&mut outbox);
+    assert_eq!(leader.committed, ["noop", "storeText", "noop"]);
+    (0..100).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(leader.committed[3..], ["storeText"; 9]);
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn overwrite_rows(state: &mut State, number: u64) {
     let mut overlay = Overlay::new(state.publish());
     let table = overlay.base().catalog().get_table("counters").unwrap().id;
     let mut transaction = overlay.begin(START_MS);
-    for id in 0..3_000 {
+    for id in 0..4_000 {
         let row = Payload::from_value(&BTreeMap::from([("id", id), ("count", number)])).unwrap();
         transaction.upsert(table, &row.0).unwrap();
     }

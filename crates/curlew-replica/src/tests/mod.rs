@@ -44,6 +44,41 @@ const APPLICATION: &str = r#"
         return ctx.db.upsert(counters, { id, count: (ctx.db.get(counters, id)?.count ?? 0) + 1 }).count;
       },
     });
+    export const spinLater = task({
+      args: { id: t.int(), isEndless: t.bool() },
+      retry: { maxAttempts: 1 },
+      handler(ctx, { id, isEndless }) {
+        console.log(isEndless ? "endless" : "slow");
+        for (let step = 0; step < 100_000 || isEndless; step++);
+        ctx.db.upsert(counters, { id, count: (ctx.db.get(counters, id)?.count ?? 0) + 1 });
+      },
+    });
+    export const scheduleSpins = mutation({
+      args: { count: t.int(), isEndless: t.bool() },
+      access: "public",
+      handler(ctx, { count, isEndless }) {
+        for (let id = 1; id <= count; id++) ctx.tasks.schedule(spinLater, { id, isEndless }, { key: `spin${id}` });
+      },
+    });
+    export const cancelSpin = mutation({ access: "public", handler: (ctx) => ctx.tasks.cancel("spin1") });
+    export const otherWork = task({ handler: (ctx) => console.log(ctx.task.key) });
+    export const scheduleOther = mutation({
+      access: "public",
+      handler: (ctx) => ctx.tasks.schedule(otherWork, {}, { key: "the other declaration" }),
+    });
+    export const scheduleBurst = mutation({
+      access: "public",
+      handler(ctx) {
+        for (let id = 0; id < 3_000; id++) ctx.tasks.schedule(work, {}, { key: `${id}`, delayMs: 10 });
+        ctx.tasks.schedule(otherWork, {}, { key: "the other declaration", delayMs: 10 });
+        ctx.tasks.schedule(work, {}, { key: "later", delayMs: 60 });
+      },
+    });
+    export const texts = table({ id: t.int(), text: t.string() }, { primaryKey: "id" });
+    export const storeText = mutation({
+      access: "public",
+      handler: (ctx) => void ctx.db.upsert(texts, { id: 1, text: "x".repeat(600_000) }),
+    });
     export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });
     export const schedule = mutation({
       access: "public",

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
 use curlew_script::{Host, Interpreter, LogLevel};
-use curlew_state::State;
+use curlew_state::{Batch, Origin, State};
 use curlew_types::{
     Arguments, Auth, CallError, CallId, Dialect, ErrorOutcome, LogIndex, Payload, SessionCall, SessionId,
     SystemCode, Term,
@@ -53,6 +53,8 @@ struct Leader {
     jobs: VecDeque<SpeculationJob>,
     /// The number of each committed call, with its result's text or its error's code.
     outcomes: Vec<(u64, String)>,
+    /// The key of each committed task, with any error's code.
+    task_outcomes: Vec<String>,
     refusals: Vec<CallError>,
     redirect_count: usize,
 }
@@ -85,6 +87,7 @@ impl Leader {
             now: Duration::ZERO,
             jobs: VecDeque::new(),
             outcomes: Vec::new(),
+            task_outcomes: Vec::new(),
             refusals: Vec::new(),
             redirect_count: 0,
         };
@@ -121,6 +124,13 @@ impl Leader {
         match output {
             Output::SpeculationWorker(job) => self.jobs.push_back(job),
             Output::Driver(DriverInput::Propose { batch, .. }) => {
+                for record in Batch::decode(&batch).unwrap().records {
+                    if let Origin::Task(task) = record.origin {
+                        let code =
+                            record.result.err().map(|error| format!(" {}", error.code)).unwrap_or_default();
+                        self.task_outcomes.push(format!("{}{code}", task.key.as_str().unwrap()));
+                    }
+                }
                 for call in
                     self.state.apply_batch(&batch).unwrap().records.into_iter().flat_map(|record| record.call)
                 {
@@ -145,6 +155,11 @@ impl Leader {
 
     fn send_call(&mut self, call: Mutation) {
         self.send_input(ExecutorInput::Calls(vec![receive_call(self.now, call)]));
+    }
+
+    fn schedule_spins(&mut self, number: u64, count: usize, is_endless: bool) {
+        let arguments = format!(r#"{{"count":{count},"isEndless":{is_endless}}}"#);
+        self.send_call(create_json_call("scheduleSpins", 3, number, &arguments));
     }
 
     fn run_job(&mut self) {
@@ -244,6 +259,76 @@ fn a_slow_result_is_not_used_under_another_permit() {
     leader.grant_permit(2);
     leader.run_job();
     assert_eq!((leader.list_outcomes(), leader.redirect_count), (vec![], 1));
+}
+
+#[test]
+fn calls_pass_a_slow_task_which_then_commits_once() {
+    let mut leader = Leader::start();
+    leader.schedule_spins(1, 1, false);
+    leader.send_call(create_add(10, 2));
+    assert_eq!((leader.list_outcomes()[1], leader.task_outcomes.len()), ((10, "1"), 0));
+    leader.run_job();
+    leader.send_call(create_add(11, 1));
+    assert_eq!(leader.task_outcomes, ["spin1"]);
+    assert_eq!((leader.list_outcomes()[2], leader.jobs.len()), ((11, "2"), 0));
+}
+
+#[test]
+fn a_slow_task_that_was_cancelled_does_not_commit() {
+    for is_endless in [false, true] {
+        let mut leader = Leader::start();
+        leader.schedule_spins(1, 1, is_endless);
+        leader.send_call(create_json_call("cancelSpin", 2, 10, "{}"));
+        leader.run_job();
+        assert_eq!((leader.task_outcomes.len(), leader.jobs.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_slow_task_that_keeps_conflicting_runs_serially() {
+    let mut leader = Leader::start();
+    leader.schedule_spins(1, 1, false);
+    for number in [10, 11] {
+        leader.send_call(create_add(number, 1));
+        leader.run_job();
+    }
+    leader.send_call(create_add(12, 1));
+    assert_eq!(leader.task_outcomes, ["spin1"]);
+    assert_eq!(leader.list_outcomes()[3], (12, "4"));
+}
+
+#[test]
+fn a_task_that_passes_its_time_limit_on_a_worker_never_runs_again() {
+    let mut leader = Leader::start();
+    leader.schedule_spins(1, 1, true);
+    let serial_time = leader.serial_time.get();
+    leader.run_job();
+    assert_eq!(leader.task_outcomes, ["spin1 time_limit_exceeded"]);
+    assert_eq!((leader.serial_time.get(), leader.jobs.len()), (serial_time, 0));
+}
+
+#[test]
+fn a_backlog_of_slow_tasks_stays_in_the_state_and_delays_no_other_task() {
+    const TASK_COUNT: usize = 60;
+    let mut leader = Leader::start();
+    leader.schedule_spins(1, TASK_COUNT, false);
+    (10..13).for_each(|number| leader.send_call(create_add(number, 0)));
+    leader.send_call(create_json_call("scheduleOther", 2, 20, "{}"));
+    assert_eq!(leader.task_outcomes, ["the other declaration"]);
+    (0..TASK_COUNT).for_each(|_| leader.run_job());
+    assert_eq!((leader.task_outcomes.len(), leader.jobs.len()), (TASK_COUNT + 1, 0));
+    assert_eq!(leader.serial_time.get(), 3 * SLOW_TIME);
+}
+
+#[test]
+fn a_slow_task_runs_again_under_another_permit() {
+    let mut leader = Leader::start();
+    leader.schedule_spins(1, 1, false);
+    leader.grant_permit(2);
+    leader.run_job();
+    assert!(leader.task_outcomes.is_empty());
+    leader.run_job();
+    assert_eq!(leader.task_outcomes, ["spin1"]);
 }
 
 #[test]

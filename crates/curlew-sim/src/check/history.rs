@@ -158,7 +158,15 @@ impl History {
                 }
             }
             Origin::Task(occurrence) => {
-                let (expected, is_coalesced) = self.model.run_task(occurrence, time_ms, is_blamed);
+                let next_run_at_ms =
+                    effects.iter().filter(|_| self.has_slow_calls).find_map(|effect| match effect {
+                        Effect::WriteTask { key, task: Some(task) } if *key == occurrence.key => {
+                            task.run_at_ms
+                        }
+                        _ => None,
+                    });
+                let (expected, is_coalesced) =
+                    self.model.run_task(occurrence, (time_ms, next_run_at_ms), is_blamed);
                 coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
                 coverage.record_if(occurrence.key.as_str().is_none(), Path::CronTaskRun);
                 coverage.record_if(is_coalesced, Path::IntervalsCoalesced);

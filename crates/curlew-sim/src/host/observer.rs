@@ -33,6 +33,8 @@ pub(crate) struct Observations {
     /// The mutations that have reached the executor, and the batches that it has proposed.
     pub received_call_count: usize,
     pub proposal_count: usize,
+    /// The jobs that it has sent to the speculation worker.
+    pub worker_job_count: usize,
     last_permit_term: Option<Term>,
 }
 
@@ -106,6 +108,7 @@ impl World {
             }
             Output::Executor(ExecutorInput::Calls(calls)) => observations.received_call_count += calls.len(),
             Output::Driver(DriverInput::Propose { .. }) => observations.proposal_count += 1,
+            Output::SpeculationWorker(_) => observations.worker_job_count += 1,
             Output::Driver(DriverInput::DiskFull) => coverage.record(Path::DiskFullReported),
             Output::Driver(DriverInput::CheckpointWritten(Some(_))) => {
                 coverage.record(Path::CheckpointWritten)

@@ -23,6 +23,7 @@ mod rolled_back_founder;
 mod session_under_overload;
 mod session_under_rate_limit;
 mod size_limit_under_faults;
+mod slow_work;
 mod stream_balancing;
 mod unreadable_files;
 mod wiped_node_and_deposed_leader;

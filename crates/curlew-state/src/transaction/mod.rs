@@ -27,7 +27,7 @@ use usage::{Resource, Usage};
 use crate::rows::IndexChanges;
 use crate::size_limit::is_exempt_command;
 use crate::store::{ReadStore, StoreCursor, TreeId};
-use crate::{Bundle, CallOrigin, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
+use crate::{Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
 ///
@@ -48,7 +48,7 @@ pub struct Transaction<'a> {
 #[derive(Clone)]
 enum CatalogReference<'a> {
     Version(&'a Arc<Catalog>),
-    Overlay(Arc<Arc<Catalog>>),
+    Overlay(LocalCatalog),
 }
 
 impl Deref for CatalogReference<'_> {
@@ -224,8 +224,8 @@ impl<'a> Transaction<'a> {
             if result.is_ok() && !overlay.has_capacity_for_growth(overlay.growth_bytes) {
                 match &origin {
                     Origin::Call(call) if self.is_admin && is_exempt_command(call) => {}
-                    Origin::Task(_) => {
-                        overlay.block_first_task(self.time_ms);
+                    Origin::Task(occurrence) => {
+                        overlay.block_task(&occurrence.key, self.time_ms);
                         return overlay.last_seq();
                     }
                     _ => result = Err(overlay.size_limit.create_error()),

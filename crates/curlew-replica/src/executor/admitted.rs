@@ -1,0 +1,80 @@
+//! A call or task that may add its record now, and the ways in which it does that.
+
+use std::time::Duration;
+
+use curlew_state::{CallOrigin, DueTask, Overlay};
+use curlew_types::{CallError, ErrorOutcome};
+
+use super::runner::{Inputs, Runner, Unrecorded};
+use super::slow_calls::SlowResult;
+use crate::Mutation;
+
+/// The error of a record that is to be logged, or the refusal of a call, which adds no record.
+pub(super) type Ending = Result<Option<CallError>, CallError>;
+
+pub(super) enum AdmittedWork<'a> {
+    Call(&'a Mutation, CallOrigin),
+    Task(&'a DueTask),
+}
+
+impl AdmittedWork<'_> {
+    /// Runs it on this thread. With `None`, it has passed `time_limit` and left no trace.
+    pub fn run_work(
+        self,
+        runner: &mut Runner,
+        overlay: &mut Overlay,
+        inputs: Inputs,
+        time_limit: Option<Duration>,
+    ) -> Option<Ending> {
+        let result = match self {
+            Self::Call(call, origin) => runner.run_call(overlay, inputs, call, origin, time_limit),
+            Self::Task(task) => runner.run_task(overlay, inputs, task, time_limit),
+        };
+        match result {
+            Ok(error) => Some(Ok(error)),
+            Err(Unrecorded::Refused(error)) => Some(Err(error)),
+            Err(Unrecorded::Overdue(_)) => None,
+        }
+    }
+
+    /// Adds the record of a run that failed with `error`.
+    pub fn commit_failure(self, overlay: &mut Overlay, time_ms: u64, error: CallError) -> Ending {
+        match self {
+            Self::Call(_, origin) => overlay.begin(time_ms).commit_call(origin, Err(error.clone())),
+            Self::Task(task) => overlay.begin_task(time_ms, task).commit_task(Err(error.clone())),
+        };
+        Ok(Some(error))
+    }
+
+    /// Adds the record of a worker's result. With `None`, the work must run again.
+    pub fn commit_slow_result(
+        self,
+        overlay: &mut Overlay,
+        time_ms: u64,
+        SlowResult { speculation, ending, task, .. }: SlowResult,
+    ) -> Option<Ending> {
+        let origin = match &self {
+            Self::Call(call, origin) => {
+                if let Err(refusal) = call.check_caller(overlay) {
+                    return Some(Err(refusal));
+                }
+                Some(origin)
+            }
+            // Another task may have replaced it at the same time and key.
+            Self::Task(current) if task.as_ref() != Some(current) => return None,
+            Self::Task(_) => None,
+        };
+        match ending {
+            // Running it again would take the whole limit again.
+            Err(Unrecorded::Overdue(error))
+                if error.outcome == ErrorOutcome::NotExecuted && origin.is_some() =>
+            {
+                Some(Err(error))
+            }
+            Err(Unrecorded::Overdue(error)) => Some(self.commit_failure(overlay, time_ms, error)),
+            // No footprint shows that the refusal still holds.
+            Err(Unrecorded::Refused(_)) => None,
+            Ok(error) => overlay.commit_late_speculation(&speculation?, origin, time_ms).then_some(Ok(error)),
+        }
+    }
+}

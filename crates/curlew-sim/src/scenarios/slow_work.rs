@@ -1,0 +1,62 @@
+//! Work runs on a worker while the state moves on. Its reads can still be valid although it must no longer commit.
+
+use curlew_replica::SpeculationConfig;
+
+use super::{CLIENT, create_calm_config, ms, run_worlds};
+use crate::application::{Mutation, USER_ROLE};
+use crate::config::Config;
+use crate::coverage::Path;
+use crate::host::ThreadKind;
+use crate::world::{HostId, World};
+
+/// Runs `script` on clusters that treat every call and task as slow. It gets the leader.
+fn run_with_slow_work(script: impl Fn(&mut World, HostId) + Send) {
+    let speculation =
+        Some(SpeculationConfig { slow_worker_count: 2, max_slow_trial_count: 0, ..Default::default() });
+    run_worlds(
+        move |seed| Config { speculation, ..create_calm_config(3, seed) },
+        move |world| {
+            world.set_up_cluster();
+            assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
+            world.run_for(ms(1000));
+            let leader = world.find_leader().unwrap();
+            script(world, leader);
+        },
+    );
+}
+
+/// The call writes nothing, so both attempts pass validation.
+#[test]
+fn two_attempts_on_workers_commit_once() {
+    run_with_slow_work(|world, leader| {
+        world.stall_threads(leader, &[ThreadKind::SpeculationWorker], ms(300));
+        let job_count = world.get_observations(leader).worker_job_count;
+        let call = world.start_mutation(leader, Mutation::GetDriver { job: 0 });
+        world.retry_over_http(CLIENT, (leader + 1) % 3, call);
+        world.step_until("both attempts are on a worker", |world| {
+            world.get_observations(leader).worker_job_count >= job_count + 2
+        });
+        assert!(!world.checker.has_committed(call));
+        assert_eq!(world.wait_for_commit(call), None);
+        world.run_for(ms(200));
+    });
+}
+
+#[test]
+fn a_task_that_is_cancelled_while_it_is_on_a_worker_does_not_commit() {
+    run_with_slow_work(|world, leader| {
+        let accept = world.start_mutation(leader, Mutation::AcceptJob { job: 0, driver: 1, delay_ms: 200 });
+        assert_eq!(world.wait_for_commit(accept), None);
+        // The worker runs its jobs in order, so the cancellation returns first.
+        world.stall_threads(leader, &[ThreadKind::SpeculationWorker], ms(400));
+        let job_count = world.get_observations(leader).worker_job_count;
+        let complete = world.start_mutation(leader, Mutation::CompleteJob { job: 0 });
+        world.step_until("the call and the task are on a worker", |world| {
+            world.get_observations(leader).worker_job_count >= job_count + 2
+        });
+        assert!(!world.checker.has_committed(complete));
+        assert_eq!(world.wait_for_commit(complete), None);
+        world.run_for(ms(200));
+        assert_eq!(world.checker.coverage.get_count(Path::TaskRun), 0);
+    });
+}
