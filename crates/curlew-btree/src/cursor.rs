@@ -4,7 +4,7 @@ use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
 
-use crate::node::{MAX_NODE_BYTES, Node};
+use crate::node::{CELL_PREFETCH_BYTES, MAX_NODE_BYTES, Node};
 
 /// The order in which a [`Cursor`] visits keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,9 @@ impl<'a> KeyRange<'a> {
     }
 }
 
+/// A cursor at a cell loads the values of this many later entries, and the cells of twice as many.
+const LOOKAHEAD_CELL_COUNT: usize = 4;
+
 type KeyBuffer = SmallVec<[u8; 64]>;
 
 /// A position in a range of entries.
@@ -63,6 +66,8 @@ pub struct Cursor<'a> {
     /// The leaf's prefix and the current suffix.
     key: KeyBuffer,
     value: &'a [u8],
+    /// How many entries of `remaining` have had their cells prefetched.
+    prefetched_count: usize,
 }
 
 impl<'a> Cursor<'a> {
@@ -79,6 +84,7 @@ impl<'a> Cursor<'a> {
             limit: limit.map(KeyBuffer::from_slice),
             key: KeyBuffer::new(),
             value: &[],
+            prefetched_count: 0,
         };
         if let Some(root) = root {
             cursor.descend(root, origin);
@@ -102,7 +108,7 @@ impl<'a> Cursor<'a> {
         let start = start.map_or(0, |key| node.count_lower_keys(key));
         let end = end.map_or(node.entry_count(), |key| node.count_lower_keys(key));
         self.is_last_leaf = if is_ascending { end < node.entry_count() } else { start > 0 };
-        (self.leaf, self.remaining) = (Some(node), start..end);
+        (self.leaf, self.remaining, self.prefetched_count) = (Some(node), start..end, 0);
         self.key.clear();
         self.key.extend_from_slice(node.prefix());
     }
@@ -147,11 +153,32 @@ impl<'a> Cursor<'a> {
                 let (prefix_bytes, suffix) = (leaf.prefix().len(), leaf.get_suffix(index));
                 self.key.resize(prefix_bytes + suffix.len(), 0);
                 self.key[prefix_bytes..].copy_from_slice(suffix);
+                self.prefetched_count = self.prefetched_count.saturating_sub(1);
+                if self.prefetched_count <= LOOKAHEAD_CELL_COUNT && leaf.get_blob(index).is_some() {
+                    self.prefetch_cells(leaf);
+                }
                 self.value = leaf.get_value(index);
                 return;
             }
             self.enter_next_leaf();
         }
+    }
+
+    /// Starts to load the values of the cells that have been prefetched, and the cells that follow them.
+    fn prefetch_cells(&mut self, leaf: Node<'a>) {
+        let count = self.remaining.len().min(2 * LOOKAHEAD_CELL_COUNT);
+        for offset in 0..count {
+            let index = match self.direction {
+                Direction::Ascending => self.remaining.start + offset,
+                Direction::Descending => self.remaining.end - 1 - offset,
+            };
+            match leaf.get_blob(index) {
+                Some(cell) if offset < self.prefetched_count => _ = cell.prefetch_outer_value(),
+                Some(cell) => cell.pointer.prefetch(0..CELL_PREFETCH_BYTES),
+                None => {}
+            }
+        }
+        self.prefetched_count = count;
     }
 
     /// Calls `visit` with each remaining key and value, and stops at its first error.

@@ -1,13 +1,16 @@
 //! Changes one tree: edits a leaf, splits and merges nodes, and links them to their parents.
 //!
 //! Every leaf has an entry, and every inner node has two children. A node's key range never widens: a
-//! merge writes a new node. So a leaf's birth is no earlier than the last change within its key range.
+//! merge writes a new node. So a leaf's birth is no earlier than the last change within its key range, apart
+//! from new values of its cells.
 
 use std::ops::Range;
 
+use crate::cell::{fits_cell, get_cell_key};
+use crate::cell_index::hash_key;
 use crate::entry_buffer::{EntryBuffer, is_underfull, is_within_limits};
 use crate::memory::Memory;
-use crate::node::{BLOB_FLAG, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
+use crate::node::{BLOB_FLAG, CELL_PREFETCH_BYTES, Node, NodePointer, POINTER_BYTES, Shape, StoredValue};
 use crate::prefetch::PathHint;
 use crate::view::Root;
 use crate::{KeyRange, MAX_KEY_BYTES};
@@ -38,6 +41,16 @@ enum Growth {
     Grown,
     /// It is merged with a sibling if it is underfull.
     Shrunk,
+}
+
+/// Where a write puts its value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Placement {
+    /// In a new cell if the key is updated often, and otherwise as `Leaf`.
+    Adaptive,
+    /// In the leaf, or in a blob if it is large.
+    Leaf,
+    Cell,
 }
 
 /// Buffers that are reused from change to change.
@@ -108,14 +121,53 @@ impl<'a> Editor<'a> {
         path: Option<PathHint>,
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
+        let (tree, has_cells) = (self.root.id, self.root.cell_count > 0);
+        let Some(cell) = has_cells.then(|| self.memory.find_cell(hash_key(tree, key), tree, key)).flatten()
+        else {
+            return self.update_leaf(key, path, Placement::Adaptive, decide);
+        };
+        let (cell, old_value) = (cell.pointer, cell.get_outer_value());
+        let (old_length, change) = (old_value.len(), decide(Some(old_value)));
+        let mut placement = Placement::Leaf;
+        if let Change::Put(value) = &change
+            && fits_cell(key, value.as_ref())
+        {
+            // SAFETY: An indexed cell is in the tree, and `change` cannot borrow from its old value.
+            if unsafe { self.memory.replace_cell_value(cell, value.as_ref()) } {
+                self.root.entry_bytes = self.root.entry_bytes + value.as_ref().len() - old_length;
+                return true;
+            }
+            placement = Placement::Cell;
+        }
+        let was_present = self.update_leaf(key, None, placement, |_| change);
+        assert!(was_present, "the key of an indexed cell is in its tree");
+        true
+    }
+
+    /// Retires the cell of `key`, and writes its value again with `placement`.
+    pub(crate) fn move_cell_value(mut self, key: &[u8], placement: Placement) {
+        self.update_leaf(key, None, placement, |value| {
+            Change::Put(value.expect("the key of a cell is in its tree").to_vec())
+        });
+    }
+
+    /// Like [`Self::update`], and changes the key's leaf whether or not the key has a cell.
+    #[inline]
+    fn update_leaf<V: AsRef<[u8]>>(
+        &mut self,
+        key: &[u8],
+        path: Option<PathHint>,
+        placement: Placement,
+        decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
+    ) -> bool {
         let (leaf, position) = path.and_then(|path| self.follow_path(path, key)).unwrap_or_else(|| {
             self.scratch.path.clear();
             let leaf = self.descend(key, 0);
             (leaf, leaf.map_or(Err(0), |leaf| leaf.find_key(key)))
         });
         match decide(leaf.zip(position.ok()).map(|(leaf, index)| leaf.get_value(index))) {
-            Change::Put(value) => self.write_entry(leaf, position, key, Some(value.as_ref())),
-            Change::Remove if position.is_ok() => self.write_entry(leaf, position, key, None),
+            Change::Put(value) => self.write_entry(leaf, position, key, Some(value.as_ref()), placement),
+            Change::Remove if position.is_ok() => self.write_entry(leaf, position, key, None, placement),
             Change::Remove | Change::Keep => {}
         }
         position.is_ok()
@@ -127,19 +179,34 @@ impl<'a> Editor<'a> {
         position: Result<usize, usize>,
         key: &[u8],
         value: Option<&[u8]>,
+        placement: Placement,
     ) {
         check_key_length(key);
         self.root.entry_bytes += value.map_or(0, |value| key.len() + value.len());
-        let mut pointer_buffer = [0; POINTER_BYTES];
-        let value = value.map(|value| self.memory.store_value(value, &mut pointer_buffer));
         let replaced = position.map_or_else(|index| index..index, |index| index..index + 1);
+        // An old cell leaves the index first, so that a new one cannot evict it.
+        leaf.inspect(|leaf| self.discard_entries(*leaf, replaced.clone()));
+        let mut pointer_buffer = [0; POINTER_BYTES];
+        let value = value.map(|value| {
+            let needs_cell = match placement {
+                Placement::Adaptive if position.is_ok() && fits_cell(key, value) => {
+                    self.memory.cell_index.count_update(hash_key(self.root.id, key))
+                }
+                _ => placement == Placement::Cell,
+            };
+            if !needs_cell {
+                return self.memory.store_value(value, &mut pointer_buffer);
+            }
+            self.root.cell_count += 1;
+            pointer_buffer = self.memory.create_cell(self.root.id, key, value).encode();
+            StoredValue { bytes: &pointer_buffer, is_blob: true }
+        });
         self.root.entry_count += usize::from(value.is_some());
         let Some(leaf) = leaf else {
             self.scratch.entries.clear();
             self.scratch.entries.push_entry(&[], key, value.expect("an empty tree has no entry to remove"));
             return self.rebuild_path(Growth::Grown, 1);
         };
-        self.discard_entries(leaf, replaced.clone());
         if let Some((index, new)) = position.ok().zip(value)
             && let old = leaf.get_stored_value(index)
             && (old.bytes.len(), old.is_blob) == (new.bytes.len(), new.is_blob)
@@ -256,7 +323,7 @@ impl<'a> Editor<'a> {
         next_start
     }
 
-    /// Uncounts the entries at `indexes` of `leaf`, which the caller removes, and retires their blobs.
+    /// Uncounts the entries at `indexes` of `leaf`, which the caller removes, and retires their blobs and cells.
     fn discard_entries(&mut self, leaf: Node<'_>, indexes: Range<usize>) {
         self.root.entry_count -= indexes.len();
         for index in indexes.clone() {
@@ -264,8 +331,15 @@ impl<'a> Editor<'a> {
                 leaf.prefix().len() + leaf.get_suffix(index).len() + leaf.get_value(index).len();
         }
         for blob in indexes.filter_map(|index| leaf.get_blob(index)) {
-            // SAFETY: Only the entry that is being removed refers to the blob.
-            unsafe { self.memory.retire_node(blob) };
+            self.root.cell_count -= usize::from(blob.is_cell());
+            // SAFETY: Only the entry that is being removed refers to the node.
+            unsafe {
+                if blob.is_cell() {
+                    self.memory.retire_cell(blob)
+                } else {
+                    self.memory.retire_node(blob.pointer)
+                }
+            }
         }
     }
 
@@ -385,12 +459,15 @@ impl<'a> Editor<'a> {
     }
 
     /// Moves out of evacuating segments the lowest inner node that covers `key`, its ancestors and its
-    /// leaves. Returns the first key after that node's range.
-    pub(crate) fn evacuate_nodes(mut self, key: &[u8]) -> Option<Vec<u8>> {
+    /// leaves. Adds the keys of their cells that must move to `cell_keys`. Returns the first key after that node's range.
+    pub(crate) fn evacuate_nodes(mut self, key: &[u8], cell_keys: &mut Vec<Vec<u8>>) -> Option<Vec<u8>> {
         let node = self.descend(key, 1)?;
         let next_key = self.find_next_key().map(|parts| parts.concat());
         let leaves: Vec<_> = if node.height() == 0 { Vec::new() } else { node.list_references().collect() };
         leaves.iter().for_each(|leaf| leaf.prefetch(0..1));
+        if self.root.cell_count > 0 {
+            self.list_evacuating_cells(node, cell_keys);
+        }
         self.scratch.path.push((node.pointer, 0));
         let leaf_depth = self.scratch.path.len();
         for depth in 0..leaf_depth {
@@ -403,6 +480,20 @@ impl<'a> Editor<'a> {
             unsafe { self.evacuate_node(leaf_depth, leaf) };
         }
         next_key
+    }
+
+    /// Adds to `keys` those below `node` whose cell or whose value is in an evacuating segment.
+    fn list_evacuating_cells(&self, node: Node<'_>, keys: &mut Vec<Vec<u8>>) {
+        let indexes = 0..node.entry_count();
+        if node.height() > 0 {
+            return indexes.for_each(|index| self.list_evacuating_cells(node.get_child(index), keys));
+        }
+        let is_evacuating = |node: Node<'_>| self.memory.slab.is_evacuating(node.header().page);
+        let blobs = indexes.filter_map(|index| node.get_blob(index));
+        blobs.clone().for_each(|blob| blob.pointer.prefetch(0..CELL_PREFETCH_BYTES));
+        blobs.clone().for_each(|blob| _ = blob.prefetch_outer_value());
+        let cells = blobs.filter(|cell| is_evacuating(*cell) || is_evacuating(cell.prefetch_outer_value()));
+        keys.extend(cells.map(|cell| get_cell_key(cell).1.to_vec()));
     }
 
     /// Moves a node if its segment is evacuating, and returns its address.

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::editor::{Editor, Scratch};
+use crate::cell::get_cell_key;
+use crate::editor::{Editor, Placement, Scratch};
 use crate::memory::{Memory, check_pin_limits};
 use crate::overrides::LATEST_VERSION;
-use crate::prefetch::LeafQueue;
+use crate::prefetch::{LeafQueue, prefetch_cells};
 use crate::view::{Root, find_root};
 use crate::{Change, KeyRange, MemoryConfig, MemoryUsage, TreeId, TreeView};
 
@@ -89,7 +90,7 @@ impl Forest {
     #[inline]
     fn edit_tree(&mut self, id: TreeId) -> Editor<'_> {
         let index = find_root(&self.roots, id).unwrap_or_else(|index| {
-            self.roots.insert(index, Root { id, node: None, entry_count: 0, entry_bytes: 0 });
+            self.roots.insert(index, Root { id, node: None, entry_count: 0, entry_bytes: 0, cell_count: 0 });
             index
         });
         // SAFETY: It is the invariant of `roots`.
@@ -109,14 +110,29 @@ impl Forest {
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
         let path = self.upcoming_leaves.start_write(key);
-        self.edit_tree(tree).update(key, path, decide)
+        let was_present = self.edit_tree(tree).update(key, path, decide);
+        if let Some(cell) = self.memory.cell_index.evicted_cell.take() {
+            // SAFETY: An evicted cell is still in its tree. Its key is copied before it is retired.
+            let (tree, key) = get_cell_key(unsafe { cell.as_node() });
+            let key = SmallVec::<[u8; 64]>::from_slice(key);
+            self.edit_tree(tree).move_cell_value(&key, Placement::Leaf);
+        }
+        was_present
+    }
+
+    /// Lets up to `max_cell_count` often updated keys keep their values in cells, where by default none does. Updating
+    /// such a key is faster, reading it takes two more cache misses, and it takes about 200 bytes more. A lower count
+    /// than before only stops further growth.
+    pub fn set_max_cell_count(&mut self, max_cell_count: usize) {
+        self.memory.cell_index.max_cell_count = max_cell_count;
     }
 
     /// Announces the keys of the next writes, in their order, so that their cache misses overlap. A write gains
     /// only if it passes the same slice.
     pub fn prefetch_writes<'a>(&mut self, keys: impl IntoIterator<Item = (TreeId, &'a [u8])>) {
         let mut leaves = std::mem::take(&mut self.upcoming_leaves);
-        leaves.find_leaves(keys.into_iter().map(|(tree, key)| (self.get_tree(tree), key)));
+        let lookups = keys.into_iter().map(|(tree, key)| (tree, self.get_tree(tree), key));
+        leaves.find_leaves(prefetch_cells(&self.memory, lookups).into_iter());
         self.upcoming_leaves = leaves;
     }
 
@@ -150,10 +166,14 @@ impl Forest {
         }
     }
 
-    /// Removes every entry of tree `id` in constant time. Later snapshots reclaim its nodes.
+    /// Removes every entry of tree `id` without reading them. Later snapshots reclaim its nodes.
     pub fn remove_tree(&mut self, id: TreeId) {
         if let Ok(index) = find_root(&self.roots, id) {
-            self.memory.removed_subtrees.extend(self.roots.remove(index).node);
+            let root = self.roots.remove(index);
+            if root.cell_count > 0 {
+                self.memory.cell_index.remove_tree_cells(id);
+            }
+            self.memory.removed_subtrees.extend(root.node);
         }
     }
 
@@ -196,6 +216,8 @@ impl Forest {
                 unsafe { self.memory.release_version(version) };
             }
         }
+        let entry_count = self.roots.iter().map(|root| root.entry_count).sum();
+        self.memory.cell_index.grow_for_entries(entry_count);
         let compaction_step_count = 1 + self.memory.retired_count / RETIRED_NODES_PER_COMPACTION_STEP;
         if self.memory.reclaim_nodes()
             && self.compaction_position.is_none()
@@ -211,8 +233,11 @@ impl Forest {
         let retired_count = self.memory.retired_count;
         for _ in 0..step_count {
             let Some((id, key)) = self.compaction_position.take() else { break };
-            let next_key =
-                find_root(&self.roots, id).ok().and_then(|_| self.edit_tree(id).evacuate_nodes(&key));
+            let mut cell_keys = Vec::new();
+            let next_key = find_root(&self.roots, id)
+                .ok()
+                .and_then(|_| self.edit_tree(id).evacuate_nodes(&key, &mut cell_keys));
+            cell_keys.iter().for_each(|key| self.edit_tree(id).move_cell_value(key, Placement::Cell));
             self.compaction_position = next_key.map(|key| (id, key)).or_else(|| {
                 let next_root = self.roots.get(self.roots.partition_point(|root| root.id <= id))?;
                 Some((next_root.id, Vec::new()))

@@ -2,18 +2,23 @@
 //!
 //! One [`Forest`] is the only writer of a set of trees, and any thread may read the [`Snapshot`]s that
 //! it hands out, without locks. Values are borrowed slices, and a [`Cursor`] lends each key only until
-//! it moves, because keys are prefix-compressed. `journal/ordered-map.md` explains the design.
+//! it moves, because keys are prefix-compressed. `journal/ordered-map.md` and `journal/cells.md`
+//! explain the design.
 //!
 //! # Safety
 //! Every `unsafe` block relies on three invariants:
 //! 1. A node is modified only in the version in which it was born, which no snapshot has. Only its atomic
-//!    overrides, which are outside its bytes, change later.
+//!    overrides or cell slots, which are outside its bytes, change later.
 //! 2. A node is retired once, when the forest stops referring to it, and is freed only when no
 //!    snapshot between its birth and its retirement is left.
 //! 3. The memory of a dropped forest is freed with its last snapshot.
 
 #![allow(unsafe_code)]
 
+mod cell;
+mod cell_index;
+#[cfg(test)]
+mod cell_tests;
 mod cursor;
 mod editor;
 mod entry_buffer;

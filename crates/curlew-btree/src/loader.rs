@@ -110,6 +110,7 @@ impl ForestLoader {
             }
             let node = Some(build_inner_nodes(&mut forest.memory, whole.leaves));
             forest.roots.push(Root {
+                cell_count: 0,
                 id: whole.tree,
                 node,
                 entry_count: whole.entry_count,

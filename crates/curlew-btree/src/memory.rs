@@ -7,9 +7,11 @@
 
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::cell_index::CellIndex;
 use crate::node::{
     BLOB_HEIGHT, HEADER_BYTES, Header, MAX_INLINE_VALUE_BYTES, MAX_NODE_BYTES, NODE_ALIGNMENT, Node,
     NodePointer, NodeWriter, POINTER_BYTES, Shape, StoredValue,
@@ -59,7 +61,7 @@ pub struct MemoryUsage {
     pub live_bytes: usize,
     /// The nodes that only snapshots reach, or that await reclamation.
     pub pinned_bytes: usize,
-    /// Both of those, and the slab's free space.
+    /// Both of those, the slab's free space and the index of cells.
     pub reserved_bytes: usize,
 }
 
@@ -105,6 +107,7 @@ impl PinnedVersion {
 pub(crate) struct Memory {
     pub(crate) config: MemoryConfig,
     pub(crate) slab: Slab,
+    pub(crate) cell_index: CellIndex,
     heap_bytes: usize,
     pinned_bytes: usize,
     /// The version that is being written, which is greater than every snapshot's.
@@ -178,18 +181,22 @@ impl Memory {
         MemoryUsage {
             live_bytes: self.heap_bytes + self.slab.used_bytes - self.pinned_bytes,
             pinned_bytes: self.pinned_bytes,
-            reserved_bytes: self.heap_bytes + self.slab.mapped_bytes,
+            reserved_bytes: self.heap_bytes + self.slab.mapped_bytes + self.cell_index.get_size_bytes(),
         }
     }
 
-    /// Allocates a node of the current version.
+    /// Allocates a node of the current version, which compaction can move.
     #[inline]
     pub(crate) fn start_node(&mut self, shape: Shape) -> NodeWriter<'_> {
+        self.allocate_node(shape, true)
+    }
+
+    #[inline]
+    fn allocate_node(&mut self, shape: Shape, is_movable: bool) -> NodeWriter<'_> {
         let size_bytes = shape.compute_allocation_bytes();
         assert!(shape.size_bytes as usize > HEADER_BYTES, "a node's size_bytes exceeds its header");
-        // Compaction does not look into leaves, so it could not move a blob.
         let is_in_slab = size_bytes <= MAX_NODE_BYTES
-            && shape.height != BLOB_HEIGHT
+            && is_movable
             && (self.slab.mapped_bytes > 0 || self.heap_bytes >= self.config.slab_threshold_bytes);
         let (pointer, page) = if is_in_slab {
             self.slab.allocate_slot(size_bytes)
@@ -231,12 +238,28 @@ impl Memory {
         if value.len() <= MAX_INLINE_VALUE_BYTES {
             return StoredValue::new_inline(value);
         }
-        let size_bytes = u32::try_from(HEADER_BYTES + value.len()).expect("a value is smaller than 4 GiB");
-        let mut writer =
-            self.start_node(Shape { size_bytes, prefix_bytes: 0, entry_count: 0, height: BLOB_HEIGHT });
-        writer.push_bytes(value);
-        *pointer_buffer = writer.finish().encode();
+        // Compaction looks into leaves only for cells, so it could not move this blob.
+        *pointer_buffer = self.create_blob(value, false).encode();
         StoredValue { bytes: pointer_buffer, is_blob: true }
+    }
+
+    /// Allocates a blob for `value`, which is not empty.
+    #[inline]
+    pub(crate) fn create_blob(&mut self, value: &[u8], is_movable: bool) -> NodePointer {
+        let size_bytes = u32::try_from(HEADER_BYTES + value.len()).expect("a value is smaller than 4 GiB");
+        let mut writer = self.allocate_node(
+            Shape { size_bytes, prefix_bytes: 0, entry_count: 0, height: BLOB_HEIGHT },
+            is_movable,
+        );
+        writer.push_bytes(value);
+        writer.finish()
+    }
+
+    /// Returns whether a snapshot that has not been released has one of `versions`.
+    #[inline]
+    pub(crate) fn has_snapshot_in(&self, versions: Range<u64>) -> bool {
+        let index = self.pinned_versions.partition_point(|pinned| pinned.version < versions.start);
+        self.pinned_versions.get(index).is_some_and(|pinned| pinned.version < versions.end)
     }
 
     /// Frees a node, but not its descendants, once no snapshot can reach it.

@@ -4,12 +4,13 @@
 //! leaf:   header | key offsets | value offsets | prefix | key suffixes | values
 //! inner:  header | heads       | key offsets   | prefix | key suffixes | child pointers | overrides
 //! blob:   header | value
+//! cell:   header | tree id     | key           | slots
 //! ```
 //!
 //! A node of `n` entries has `n + 1` 16-bit offsets of each kind, relative to the first suffix or value.
 //! An inner node's key is the inclusive lower bound of its child. Its first key has no meaning, and is
 //! stored as an empty suffix. A head is the first four bytes of a suffix, so that most searches of an
-//! inner node compare only integers. A blob holds one value that is too large for a leaf.
+//! inner node compare only integers. A blob holds one value that is too large for a leaf, or one of a cell's.
 
 use std::cmp::Ordering;
 use std::hint::select_unpredictable;
@@ -18,6 +19,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
 
+use crate::cell::CellSlots;
 use crate::overrides::{LATEST_VERSION, Overrides};
 
 /// A node splits above this size, unless a few long keys fill it.
@@ -33,10 +35,16 @@ pub(crate) const POINTER_BYTES: usize = size_of::<usize>();
 pub(crate) const NODE_ALIGNMENT: usize = align_of::<Overrides>();
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 const HEADS_BYTES: usize = MAX_CHILDREN * size_of::<u32>();
-/// Set in the end offset of a value that is a pointer to a blob.
+/// Set in the end offset of a value that is a pointer to a blob or a cell.
 pub(crate) const BLOB_FLAG: u16 = 1 << 15;
 /// The height in a blob's header.
 pub(crate) const BLOB_HEIGHT: u8 = u8::MAX;
+/// The height in a cell's header.
+pub(crate) const CELL_HEIGHT: u8 = BLOB_HEIGHT - 1;
+/// Covers a typical cell with its slots.
+pub(crate) const CELL_PREFETCH_BYTES: usize = 3 * CACHE_LINE_BYTES;
+/// Covers a typical value of a cell.
+const CELL_VALUE_PREFETCH_BYTES: usize = 4 * CACHE_LINE_BYTES;
 /// Covers a typical inner node with its overrides, and the offsets and keys of a leaf.
 const SEARCH_PREFETCH_BYTES: usize = 11 * CACHE_LINE_BYTES;
 
@@ -55,7 +63,7 @@ pub(crate) struct Header {
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(crate) struct Shape {
-    /// Includes the header, but not the overrides.
+    /// Includes the header, but not the overrides or the slots.
     pub(crate) size_bytes: u32,
     pub(crate) prefix_bytes: u16,
     pub(crate) entry_count: u8,
@@ -66,20 +74,22 @@ pub(crate) struct Shape {
 impl Shape {
     #[inline]
     pub(crate) fn is_inner(self) -> bool {
-        self.height != 0 && self.height != BLOB_HEIGHT
+        self.height != 0 && self.height < CELL_HEIGHT
     }
 
-    /// Returns the position of an inner node's overrides.
+    /// Returns the position of an inner node's overrides, or of a cell's slots.
     #[inline]
-    fn locate_overrides(self) -> usize {
+    fn locate_atomics(self) -> usize {
         (self.size_bytes as usize).next_multiple_of(NODE_ALIGNMENT)
     }
 
-    /// Returns the size of the node with its overrides.
+    /// Returns the size of the node with its overrides or slots.
     #[inline]
     pub(crate) fn compute_allocation_bytes(self) -> usize {
         if self.is_inner() {
-            self.locate_overrides() + size_of::<Overrides>()
+            self.locate_atomics() + size_of::<Overrides>()
+        } else if self.height == CELL_HEIGHT {
+            self.locate_atomics() + size_of::<CellSlots>()
         } else {
             self.size_bytes as usize
         }
@@ -179,7 +189,7 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     }
 }
 
-/// A value as a node holds it: the value itself, or an encoded pointer to a blob or a child.
+/// A value as a node holds it: the value itself, or an encoded pointer to a blob, a cell or a child.
 #[derive(Clone, Copy)]
 pub(crate) struct StoredValue<'a> {
     pub(crate) bytes: &'a [u8],
@@ -301,19 +311,60 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Returns the blob of a leaf's entry at `index`, if it has one.
+    /// Returns the blob or the cell of a leaf's entry at `index`, if it has one. It does not read that node.
     #[inline]
-    pub(crate) fn get_blob(self, index: usize) -> Option<NodePointer> {
+    pub(crate) fn get_blob(self, index: usize) -> Option<Self> {
         let is_blob = u16::from_ne_bytes(self.value_offsets()[index + 1]) & BLOB_FLAG != 0;
-        is_blob.then(|| NodePointer::decode(&self.as_bytes()[self.locate_value(index)..]))
+        // The node is a descendant as of the same version, which `as_node` covers.
+        is_blob.then(|| Self {
+            pointer: NodePointer::decode(&self.as_bytes()[self.locate_value(index)..]),
+            ..self
+        })
     }
 
     /// Returns a leaf's value at `index`.
     #[inline]
     pub(crate) fn get_value(self, index: usize) -> &'a [u8] {
         let value = self.get_stored_value(index);
-        // SAFETY: The blob is a descendant, which `as_node` covers.
-        value.get_blob().map_or(value.bytes, |blob| &unsafe { blob.as_node() }.as_bytes()[HEADER_BYTES..])
+        value.get_blob().map_or(value.bytes, |pointer| Self { pointer, ..self }.get_outer_value())
+    }
+
+    /// Returns the value of a blob or a cell.
+    #[inline]
+    pub(crate) fn get_outer_value(self) -> &'a [u8] {
+        &self.prefetch_outer_value().as_bytes()[HEADER_BYTES..]
+    }
+
+    /// Returns the blob that holds the value of a blob or a cell. For a cell, it starts to load that blob.
+    #[inline]
+    pub(crate) fn prefetch_outer_value(self) -> Self {
+        self.pointer.prefetch(CACHE_LINE_BYTES..CELL_PREFETCH_BYTES);
+        if !self.is_cell() {
+            return self;
+        }
+        let (pointer, _) = self.cell_slots().find_blob(self.version);
+        pointer.prefetch(0..CELL_VALUE_PREFETCH_BYTES);
+        // The blob is a descendant as of the same version, which `as_node` covers.
+        Self { pointer, ..self }
+    }
+
+    #[inline]
+    pub(crate) fn is_cell(self) -> bool {
+        self.height() == CELL_HEIGHT
+    }
+
+    #[inline]
+    pub(crate) fn cell_slots(self) -> &'a CellSlots {
+        assert!(self.is_cell(), "only a cell has slots");
+        // SAFETY: `NodeWriter::new` initialized them there, within the allocation. Only their atomics change.
+        unsafe { self.pointer.0.add(self.header().shape.locate_atomics()).cast().as_ref() }
+    }
+
+    /// Returns whether a cell of a leaf got its value after `version`.
+    pub(crate) fn has_cell_changed_after(self, version: u64) -> bool {
+        let mut cells =
+            (0..self.entry_count()).filter_map(|index| self.get_blob(index)).filter(|node| node.is_cell());
+        cells.any(|cell| cell.cell_slots().find_blob(self.version).1 > version)
     }
 
     #[inline]
@@ -321,7 +372,7 @@ impl<'a> Node<'a> {
         let shape = self.header().shape;
         assert!(shape.is_inner(), "only an inner node has overrides");
         // SAFETY: `NodeWriter::new` initialized them there, within the allocation. Only their atomics change.
-        unsafe { self.pointer.0.add(shape.locate_overrides()).cast().as_ref() }
+        unsafe { self.pointer.0.add(shape.locate_atomics()).cast().as_ref() }
     }
 
     #[inline]
@@ -339,12 +390,13 @@ impl<'a> Node<'a> {
             .map_or(self.header().birth, |(_, version, _)| version)
     }
 
-    /// Returns the children of an inner node, or the blobs of a leaf.
+    /// Returns the children of an inner node, the blobs and cells of a leaf, or the blob of a cell.
     pub(crate) fn list_references(self) -> impl Iterator<Item = NodePointer> {
-        (0..self.entry_count()).filter_map(move |index| match self.height() {
+        let entries = (0..self.entry_count()).filter_map(move |index| match self.height() {
             0 => self.get_blob(index),
-            _ => Some(self.get_child(index).pointer),
-        })
+            _ => Some(self.get_child(index)),
+        });
+        entries.chain(self.is_cell().then(|| self.prefetch_outer_value())).map(|node| node.pointer)
     }
 
     /// Returns the index of the child whose key range holds `key`.
@@ -455,7 +507,9 @@ impl NodeWriter<'_> {
         let unwritten = unsafe {
             pointer.0.cast().write(header);
             if header.shape.is_inner() {
-                pointer.0.add(header.shape.locate_overrides()).cast().write(Overrides::new());
+                pointer.0.add(header.shape.locate_atomics()).cast().write(Overrides::new());
+            } else if header.shape.height == CELL_HEIGHT {
+                pointer.0.add(header.shape.locate_atomics()).cast().write(CellSlots::new());
             }
             std::slice::from_raw_parts_mut(pointer.0.add(HEADER_BYTES).cast().as_ptr(), body_bytes)
         };

@@ -8,8 +8,10 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use crate::TreeView;
-use crate::node::{CACHE_LINE_BYTES, Node, NodePointer};
+use crate::cell_index::hash_key;
+use crate::memory::Memory;
+use crate::node::{CACHE_LINE_BYTES, CELL_PREFETCH_BYTES, Node, NodePointer};
+use crate::{TreeId, TreeView};
 
 /// The leaves that are loading while a write runs. More would exceed the misses that a core can track.
 const LOOKAHEAD_LEAF_COUNT: usize = 4;
@@ -66,15 +68,50 @@ impl<'a> TreeView<'a> {
         let mut values = Vec::with_capacity(keys.len());
         for group in keys.chunks(READ_GROUP_LENGTH) {
             let lookups = group.iter().map(|&key| (self, key));
-            for Search { node: leaf, key, .. } in descend_together(lookups, NodePointer::prefetch_for_search)
-            {
-                values.push(leaf.find_key(key).ok().map(|index| leaf.get_value(index)));
+            let searches = descend_together(lookups, NodePointer::prefetch_for_search);
+            let entries: SmallVec<[_; READ_GROUP_LENGTH]> = (searches.iter())
+                .map(|&Search { node: leaf, key, .. }| leaf.find_key(key).ok().map(|index| (leaf, index)))
+                .collect();
+            if self.has_cells {
+                let cells = entries.iter().flatten().filter_map(|(leaf, index)| leaf.get_blob(*index));
+                cells.clone().for_each(|cell| cell.pointer.prefetch(0..CELL_PREFETCH_BYTES));
+                cells.for_each(|cell| _ = cell.prefetch_outer_value());
             }
+            values.extend(entries.iter().map(|entry| entry.map(|(leaf, index)| leaf.get_value(index))));
         }
         // An empty tree has no leaves.
         values.resize(keys.len(), None);
         values
     }
+}
+
+/// Starts to load the cells of those `lookups` that seem to have one, with their values. Returns the others.
+pub(crate) fn prefetch_cells<'a, 'k>(
+    memory: &Memory,
+    lookups: impl Iterator<Item = (TreeId, TreeView<'a>, &'k [u8])>,
+) -> SmallVec<[(TreeView<'a>, &'k [u8]); 64]> {
+    let index = &memory.cell_index;
+    let hashed_lookups: SmallVec<[_; 64]> = lookups
+        .map(|(id, tree, key)| {
+            let hash = tree.has_cells.then(|| hash_key(id, key));
+            (hash.inspect(|hash| index.prefetch_bucket(*hash)), tree, key)
+        })
+        .collect();
+    let (mut cells, mut others) = (SmallVec::<[_; 64]>::new(), SmallVec::new());
+    for (hash, tree, key) in hashed_lookups {
+        match hash.and_then(|hash| index.list_candidates(hash).next()) {
+            Some(cell) => {
+                cell.prefetch(0..CELL_PREFETCH_BYTES);
+                cells.push(cell);
+            }
+            None => others.push((tree, key)),
+        }
+    }
+    for cell in cells {
+        // SAFETY: A cell in the index is allocated, and `memory` is borrowed.
+        unsafe { cell.as_node() }.prefetch_outer_value();
+    }
+    others
 }
 
 struct UpcomingWrite {

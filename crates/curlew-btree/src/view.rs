@@ -3,6 +3,9 @@
 use crate::node::{Node, NodePointer};
 use crate::{Cursor, Direction, KeyRange};
 
+/// Covers the header and the offsets of a typical leaf of rows.
+const LEAF_OFFSETS_BYTES: usize = 128;
+
 /// Names a tree within its forest.
 pub type TreeId = u32;
 
@@ -15,6 +18,8 @@ pub(crate) struct Root {
     pub(crate) entry_count: usize,
     /// The total length of the keys and values.
     pub(crate) entry_bytes: usize,
+    /// The entries whose values are in cells.
+    pub(crate) cell_count: usize,
 }
 
 /// Returns the index of tree `id` in `roots`, which ascend by id, or the index at which it belongs.
@@ -29,6 +34,7 @@ pub struct TreeView<'a> {
     pub(crate) root: Option<Node<'a>>,
     entry_count: usize,
     entry_bytes: usize,
+    pub(crate) has_cells: bool,
 }
 
 impl<'a> TreeView<'a> {
@@ -39,9 +45,10 @@ impl<'a> TreeView<'a> {
     #[inline]
     pub(crate) unsafe fn find(roots: &'a [Root], id: TreeId, version: u64) -> Self {
         let Ok(index) = find_root(roots, id) else { return Self::default() };
-        let Root { node, entry_count, entry_bytes, .. } = roots[index];
+        let Root { node, entry_count, entry_bytes, cell_count, .. } = roots[index];
         // SAFETY: The caller guarantees it for `'a`.
-        Self { root: node.map(|node| unsafe { node.as_node_at(version) }), entry_count, entry_bytes }
+        let root = node.map(|node| unsafe { node.as_node_at(version) });
+        Self { root, entry_count, entry_bytes, has_cells: cell_count > 0 }
     }
 
     /// Returns the value of `key`.
@@ -93,21 +100,27 @@ impl<'a> TreeView<'a> {
 
     /// Returns true only if `range` has the same entries as in the snapshot of `version`, which must be
     /// of this forest or of one that was dropped before this one was created, and not newer than this view.
-    /// It reads the range's inner nodes, and the leaves of those that changed. A change next to `range`, compaction or an empty
-    /// tree can make it return false.
+    /// It reads the range's inner nodes and the leaves of those that changed, or all its leaves if the tree has cells.
+    /// A change next to `range`, compaction or an empty tree can make it return false.
     pub fn is_range_unchanged(self, range: KeyRange<'_>, version: u64) -> bool {
-        self.root.is_some_and(|root| is_subtree_unchanged(root, range, version))
+        self.root.is_some_and(|root| self.is_subtree_unchanged(root, range, version))
     }
-}
 
-fn is_subtree_unchanged(node: Node<'_>, range: KeyRange<'_>, version: u64) -> bool {
-    // An override in a lower node leaves no trace in its ancestors.
-    match node.height() {
-        0 => return node.header().birth <= version,
-        1 if node.find_last_change() <= version => return true,
-        _ => {}
+    fn is_subtree_unchanged(self, node: Node<'_>, range: KeyRange<'_>, version: u64) -> bool {
+        // An override in a lower node leaves no trace in its ancestors, and neither does a cell's new value.
+        match node.height() {
+            0 => {
+                return node.header().birth <= version
+                    && !(self.has_cells && node.has_cell_changed_after(version));
+            }
+            1 if self.has_cells => {
+                node.list_references().for_each(|leaf| leaf.prefetch(0..LEAF_OFFSETS_BYTES))
+            }
+            1 if node.find_last_change() <= version => return true,
+            _ => {}
+        }
+        let last_index = range.end.map_or(node.entry_count() - 1, |end| node.find_child_index(end));
+        (node.find_child_index(range.start)..=last_index)
+            .all(|index| self.is_subtree_unchanged(node.get_child(index), range, version))
     }
-    let last_index = range.end.map_or(node.entry_count() - 1, |end| node.find_child_index(end));
-    (node.find_child_index(range.start)..=last_index)
-        .all(|index| is_subtree_unchanged(node.get_child(index), range, version))
 }

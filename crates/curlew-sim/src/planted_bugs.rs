@@ -115,6 +115,22 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "checkpoint-misses-cell-value",
+        edits: &[(
+            "curlew-btree/src/view.rs",
+            "node.has_cell_changed_after(version)",
+            "node.has_cell_changed_after(u64::MAX)",
+        )],
+    },
+    Bug {
+        name: "change-cell-under-snapshot",
+        edits: &[(
+            "curlew-btree/src/cell.rs",
+            "(slot_version <= version) & (slot_version > found.1)",
+            "(version > 0) & (slot_version > found.1)",
+        )],
+    },
+    Bug {
         name: "checkpoint-misses-override",
         edits: &[(
             "curlew-btree/src/view.rs",

@@ -98,6 +98,7 @@ impl State {
             return Ok(Applied { batch_id, is_skipped: true, records: Vec::new() });
         }
         self.start_batch(&batch);
+        self.trees.allow_cells(self.metadata.size_limit.memory_bytes);
         let Self { trees, metadata, deployment, watched_trees, is_keeping_up, .. } = self;
         let records =
             apply_writes(&batch, trees, metadata, &deployment.catalog, *watched_trees, !*is_keeping_up);

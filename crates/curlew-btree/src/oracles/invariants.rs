@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use crate::Forest;
+use crate::cell::get_cell_key;
+use crate::cell_index::hash_key;
 use crate::entry_buffer::is_within_limits;
 use crate::memory::compute_allocated_bytes;
 use crate::node::{BLOB_HEIGHT, MAX_INLINE_VALUE_BYTES, Node, NodePointer};
@@ -11,6 +13,7 @@ use crate::node::{BLOB_HEIGHT, MAX_INLINE_VALUE_BYTES, Node, NodePointer};
 #[derive(Default)]
 struct Census {
     pointers: BTreeSet<NodePointer>,
+    cells: Vec<NodePointer>,
     total_bytes: usize,
 }
 
@@ -24,7 +27,11 @@ impl Census {
     fn check_subtree(&mut self, node: Node<'_>, start: &[u8], end: Option<&[u8]>) -> usize {
         self.add_node(node);
         let (height, count) = (node.height(), node.entry_count());
-        if height == BLOB_HEIGHT {
+        if node.is_cell() {
+            self.cells.push(node.pointer);
+            self.add_node(node.prefetch_outer_value());
+        }
+        if height == BLOB_HEIGHT || node.is_cell() {
             return 0;
         }
         assert!(count > usize::from(height > 0), "a node of height {height} has {count} entries");
@@ -52,12 +59,12 @@ impl Census {
                 continue;
             }
             assert_eq!(node.find_key(key), Ok(index));
-            let blob = node.get_stored_value(index).get_blob();
-            assert_eq!(blob.is_some(), node.get_value(index).len() > MAX_INLINE_VALUE_BYTES);
-            if let Some(blob) = blob {
-                // SAFETY: The blob is a descendant of `node`.
-                self.add_node(unsafe { blob.as_node() });
+            let blob = node.get_blob(index);
+            match blob.filter(|blob| blob.is_cell()) {
+                Some(cell) => assert_eq!(get_cell_key(cell).1, key),
+                None => assert_eq!(blob.is_some(), node.get_value(index).len() > MAX_INLINE_VALUE_BYTES),
             }
+            blob.map(|blob| self.check_subtree(blob, &[], None));
             entry_count += 1;
         }
         entry_count
@@ -68,13 +75,25 @@ impl Census {
 pub(crate) fn check_invariants(forest: &Forest) {
     let mut census = Census::default();
     for root in &forest.roots {
-        let tree = forest.get_tree(root.id);
+        let (tree, earlier_cell_count) = (forest.get_tree(root.id), census.cells.len());
         assert_eq!(tree.root.map_or(0, |node| census.check_subtree(node, &[], None)), tree.len());
+        assert_eq!(census.cells.len() - earlier_cell_count, root.cell_count);
+        for cell in &census.cells[earlier_cell_count..] {
+            // SAFETY: The cell is in a tree of `forest`, which is borrowed.
+            let (_, key) = get_cell_key(unsafe { cell.as_node() });
+            let found = forest.memory.find_cell(hash_key(root.id, key), root.id, key);
+            assert!(found.is_some_and(|found| found.pointer == *cell), "a cell is not indexed");
+        }
         let mut entry_bytes = 0;
         tree.range(crate::KeyRange::ALL, crate::Direction::Ascending)
             .for_each(|key, value| entry_bytes += key.len() + value.len());
         assert_eq!(entry_bytes, tree.entry_bytes());
     }
+    assert_eq!(
+        forest.memory.cell_index.list_cells().count(),
+        census.cells.len(),
+        "an indexed cell is in no tree"
+    );
     for pointer in &forest.memory.removed_subtrees {
         // SAFETY: A removed subtree is not retired yet, and `forest` is borrowed.
         census.check_subtree(unsafe { pointer.as_node() }, &[], None);

@@ -49,6 +49,8 @@ pub fn check_operations(input: &[u8]) -> bool {
         write_count: 0,
     };
     while !checker.input.is_empty() && checker.write_count < MAX_WRITE_COUNT {
+        // Few cells evict each other all the time.
+        checker.forest.set_max_cell_count([20, 100_000, 0, 300, 20][usize::from(mode % 5)]);
         checker.run_operation();
     }
     check_invariants(&checker.forest);
@@ -147,11 +149,35 @@ impl Checker<'_> {
         assert_eq!(was_present, expected.is_some());
     }
 
+    /// Updates a few keys many times, so that they get cells, and takes or drops a snapshot after each round.
+    fn update_hot_keys(&mut self, tree: usize, number: usize, argument: usize) {
+        let key_count = 1 + self.read_byte() % 40;
+        for round in 0..3 + argument % 8 {
+            (0..key_count)
+                .for_each(|index| self.write_key(tree, (number + index) % 8192, Some(argument / 8 + round)));
+            match self.read_byte() % 4 {
+                0 => self.check_reads(tree, number, argument),
+                choice => self.change_snapshots(choice < 3, round),
+            }
+        }
+    }
+
+    /// Takes a snapshot if `should_add` and there are not too many, or else checks and drops one.
+    fn change_snapshots(&mut self, should_add: bool, index: usize) {
+        if should_add && self.snapshots.len() < MAX_SNAPSHOTS {
+            self.snapshots.push((self.forest.take_snapshot(), self.model.clone()));
+        } else if !self.snapshots.is_empty() {
+            let (snapshot, model) = self.snapshots.remove(index % self.snapshots.len());
+            check_snapshot(&snapshot, &model);
+        }
+    }
+
     fn run_operation(&mut self) {
         let (operation, argument, number) = (self.read_byte(), self.read_byte(), self.read_key_number());
         let tree = usize::from(operation >= 192);
         match operation % 32 {
-            0..6 => self.write_key(tree, number, Some(argument)),
+            0..3 => self.update_hot_keys(tree, number, argument),
+            3..6 => self.write_key(tree, number, Some(argument)),
             6..9 => self.write_key(tree, number, None),
             9..17 => {
                 let is_insert = operation % 32 < 13;
@@ -170,13 +196,7 @@ impl Checker<'_> {
                 }
             }
             17..22 => self.check_reads(tree, number, argument),
-            22..25 if self.snapshots.len() < MAX_SNAPSHOTS => {
-                self.snapshots.push((self.forest.take_snapshot(), self.model.clone()));
-            }
-            22..27 if !self.snapshots.is_empty() => {
-                let (snapshot, model) = self.snapshots.remove(argument % self.snapshots.len());
-                check_snapshot(&snapshot, &model);
-            }
+            22..27 => self.change_snapshots(operation % 32 < 25, argument),
             27 => check_invariants(&self.forest),
             28 if argument < 32 => {
                 self.forest.remove_tree(tree as TreeId);
@@ -199,6 +219,8 @@ impl Checker<'_> {
         let range = KeyRange { start: &start, end: (!argument.is_multiple_of(7)).then_some(&end) };
         let (view, model) = (self.forest.get_tree(tree as TreeId), &self.model[tree]);
         assert_eq!(view.get(&start), model.get(start.as_slice()).map(|value| &**value));
+        let keys = [start.as_slice(), &end];
+        assert_eq!(view.get_many(&keys), keys.map(|key| model.get(key).map(|value| &**value)));
         check_range(view, model, range, Direction::Ascending);
         check_range(view, model, range, Direction::Descending);
         for (snapshot, old_model) in &self.snapshots {
