@@ -168,6 +168,12 @@ impl Fixture {
         std::iter::from_fn(|| self.apply_next_batch()).flatten().collect()
     }
 
+    /// Frees the bytes of the batches that have been applied.
+    pub fn forget_applied_batches(&mut self) {
+        let batches = self.batches[..self.applied_batch_count].iter_mut().rev();
+        batches.take_while(|batch| !batch.is_empty()).for_each(|batch| *batch = Vec::new());
+    }
+
     /// Applies every pending record, and returns the resulting version.
     pub fn drain(&mut self) -> Version {
         self.apply_all();

@@ -2,6 +2,7 @@
 
 mod backfills;
 mod batches;
+mod churn;
 mod deploys;
 mod fixture;
 mod history;
