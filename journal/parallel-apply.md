@@ -44,10 +44,10 @@ The stored entries stay exactly as they are, and the trees become cheaper and ar
 6. **The next free slot is prefetched,** a write **follows the path** that its prefetch found, and short values are
    **encoded on the stack.**
 
-**Side logs and the delta were not built,** so there is no losing design to name a commit of. Side logs change what applying a
+**Side logs and the delta were not built** in this round. [The next](cells.md) measures both ideas. Side logs change what applying a
 record does: which events a hot room loses, for one. Nodes upgrade with checkpoints at different log indexes, so one replays
 with the new rules what another applied with the old ones, and their hashes then differ. The old rules would have to stay for old
-batches, beside the new ones. The delta slows reads, of which there are four for each write. Both remain the way to the CPU budget.
+batches, beside the new ones. The delta slows reads, of which there are four for each write.
 
 ## Method
 
