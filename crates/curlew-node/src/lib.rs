@@ -13,7 +13,6 @@ mod logging;
 mod machine_thread;
 mod mailbox;
 mod memory_limit;
-mod merged_relay;
 mod metrics;
 mod options;
 mod peer_loop;

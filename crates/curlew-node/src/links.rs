@@ -10,7 +10,6 @@ use curlew_replica::{LinkId, Outbox, Output, RouterInput};
 
 use crate::connector::{receive_messages, send_messages};
 use crate::dispatcher::Dispatcher;
-use crate::merged_relay::MergedRelay;
 use crate::token_checks::serve_token_checks;
 use crate::transport::{Connection, MessageSender, Purpose, TransportConfig, dial_relayed_link};
 
@@ -19,17 +18,12 @@ pub(crate) struct LinkEnds {
     pub sink: Arc<dyn LinkSink>,
     /// `None` once the link has closed without having been relayed.
     relay: OnceLock<Option<MessageSender>>,
-    merged_relay: OnceLock<(Arc<MergedRelay>, usize)>,
 }
 
 impl LinkEnds {
     /// Connects the link to the node at `address`, on a thread that lasts as long as the link.
     pub fn start_relay(self: Arc<Self>, config: TransportConfig, address: String) {
         let sink = Arc::clone(&self.sink);
-        if std::env::var_os("CURLEW_RELAY_MUTATIONS").is_some() {
-            self.merged_relay.get_or_init(|| MergedRelay::join(config, address, sink));
-            return;
-        }
         let run_relay = move || {
             match dial_relayed_link(&config, &address) {
                 Ok(connection) if self.relay.set(Some(connection.get_sender())).is_ok() => {
@@ -57,7 +51,7 @@ pub(crate) struct NodeLink {
 impl NodeLink {
     /// Opens a link whose responses go to `sink`.
     pub fn open(dispatcher: &Arc<Dispatcher>, sink: Arc<dyn LinkSink>) -> Self {
-        let ends = Arc::new(LinkEnds { sink, relay: OnceLock::new(), merged_relay: OnceLock::new() });
+        let ends = Arc::new(LinkEnds { sink, relay: OnceLock::new() });
         let id = dispatcher.register_link(Arc::clone(&ends));
         dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::LinkOpened(id))));
         Self { id, ends, dispatcher: Arc::clone(dispatcher) }
@@ -69,9 +63,6 @@ impl NodeLink {
 
     /// See [`LinkReceiver::receive_requests`](curlew_replica::LinkReceiver::receive_requests).
     pub fn receive_requests(&self, requests: Vec<LinkRequest>, outbox: &mut Outbox) {
-        if let Some((relay, index)) = self.ends.merged_relay.get() {
-            return relay.push_requests(*index, requests);
-        }
         match self.ends.relay.get() {
             Some(Some(leader)) => send_messages(leader, &requests),
             _ => self.dispatcher.receiver.receive_requests(

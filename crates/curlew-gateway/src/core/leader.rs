@@ -21,10 +21,6 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long links to all nodes may take to open, before their silence shows that the shard is cut off.
 const CONNECT_GRACE: Duration = Duration::from_millis(400);
 
-/// Sends mutations through the serving follower even if the leader is reachable. See `journal/leader-links.md`.
-static PREFERS_RELAY: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("CURLEW_RELAY_MUTATIONS").is_some());
-
 struct Slot {
     target: LinkTarget,
     is_relayed: bool,
@@ -127,11 +123,7 @@ impl LeaderLinks {
         let leader_slot = self.find_leader(now, view);
         let is_direct = leader_slot.is_some_and(|slot| !slot.is_relayed);
         self.leader = leader_slot.and_then(|slot| Some(slot.link.as_ref()?.id));
-        let relay = view.serving_node.filter(|(_, status)| {
-            (!is_direct || *PREFERS_RELAY)
-                && status.node.leader.is_some()
-                && !(*PREFERS_RELAY && status.node.role == Role::Leader)
-        });
+        let relay = view.serving_node.filter(|(_, status)| !is_direct && status.node.leader.is_some());
         self.unreachable_since = relay.map(|_| self.unreachable_since.unwrap_or(now));
         let is_relay_due = self.unreachable_since.is_some_and(|since| now >= since + RELAY_DELAY);
         let relay_target = relay.filter(|_| is_relay_due).map(|(target, _)| (target, true));
@@ -206,9 +198,8 @@ impl LeaderLinks {
                 && status.unavailable != Some(UnavailableReason::NoMajority)
         });
         // Two addresses may reach one node. Changing between them would resend every pending mutation.
-        let rank_slot = |slot: &&Slot| {
-            (slot.is_relayed != *PREFERS_RELAY, slot.link.as_ref().map(|link| link.id) != self.leader)
-        };
+        let rank_slot =
+            |slot: &&Slot| (slot.is_relayed, slot.link.as_ref().map(|link| link.id) != self.leader);
         leaders.map(|(slot, _)| slot).min_by_key(rank_slot)
     }
 }
