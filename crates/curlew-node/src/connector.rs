@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::dispatcher::Dispatcher;
+use crate::link_identities::IdentityEncoder;
 use crate::links::HandOffLink;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{Connection, MessageSender, PolledConnection, TransportConfig, dial_gateway_link};
@@ -19,7 +20,7 @@ use crate::transport::{Connection, MessageSender, PolledConnection, TransportCon
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 8;
+const LINK_VERSION: u8 = 10;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -45,9 +46,10 @@ impl Connector for NodeConnector {
         let open_link = move || match dial_gateway_link(&config, &address) {
             Ok(connection) => {
                 let mut state = thread_state.lock();
-                let RemoteState::Dialing(queued) = &*state else { return };
-                send_messages(&connection.get_sender(), queued);
-                *state = RemoteState::Open(connection.get_sender());
+                let RemoteState::Dialing(queued) = &mut *state else { return };
+                let mut sender = RequestSender::new(connection.get_sender());
+                sender.send_requests(std::mem::take(queued));
+                *state = RemoteState::Open(sender);
                 thread_sink
                     .attach_reader(Box::new(RemoteReader { address, connection: connection.into_polled() }));
             }
@@ -65,13 +67,33 @@ impl Connector for NodeConnector {
     }
 }
 
+/// Sends the requests of one link to another process.
+pub(crate) struct RequestSender {
+    sender: MessageSender,
+    identities: IdentityEncoder,
+}
+
+impl RequestSender {
+    pub fn new(sender: MessageSender) -> Self {
+        Self { sender, identities: IdentityEncoder::default() }
+    }
+
+    pub fn send_requests(&mut self, requests: Vec<LinkRequest>) {
+        send_messages(&self.sender, &self.identities.encode_requests(requests));
+    }
+
+    pub fn close(&self) {
+        self.sender.close();
+    }
+}
+
 /// The gateway's end of a link to another process.
 struct RemoteLink(Arc<Mutex<RemoteState>>);
 
 enum RemoteState {
     /// Holds the requests that were sent meanwhile. The gateway bounds them.
     Dialing(Vec<LinkRequest>),
-    Open(MessageSender),
+    Open(RequestSender),
     Closed,
 }
 
@@ -79,7 +101,7 @@ impl LinkSender for RemoteLink {
     fn send(&mut self, requests: Vec<LinkRequest>) {
         match &mut *self.0.lock() {
             RemoteState::Dialing(queued) => queued.extend(requests),
-            RemoteState::Open(sender) => send_messages(sender, &requests),
+            RemoteState::Open(sender) => sender.send_requests(requests),
             RemoteState::Closed => {}
         }
     }
@@ -172,6 +194,9 @@ pub(crate) enum LinkError {
     /// Another release sent it.
     #[error("the message has link version {0}, and this release reads only version {LINK_VERSION}")]
     UnknownVersion(u8),
+    /// A call names an empty slot of the link's table of identities, or overfills that table.
+    #[error("identity slot {0} is empty or beyond the table's limit")]
+    BadSlot(usize),
     /// One of the link messages cannot be decoded.
     #[error(transparent)]
     Malformed(#[from] CodecError),

@@ -6,6 +6,7 @@ mod direct_writer;
 pub mod disk;
 mod dispatcher;
 mod jwks;
+mod link_identities;
 mod link_poller;
 mod links;
 mod log_queue;
@@ -24,6 +25,7 @@ mod token_checks;
 pub mod transport;
 mod workers;
 
+pub use link_identities::WireRequest;
 pub use logging::finish_logging;
 pub use options::{GatewayOptions, NodeOptions};
 pub use process::{NodeError, run_gateway, run_node};

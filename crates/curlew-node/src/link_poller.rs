@@ -17,6 +17,7 @@ use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::connector::decode_messages;
 use crate::dispatcher::{Dispatcher, PendingSteps};
+use crate::link_identities::IdentityDecoder;
 use crate::links::NodeLink;
 use crate::transport::PolledConnection;
 
@@ -26,6 +27,7 @@ const WAKE_TOKEN: u64 = u64::MAX;
 struct PolledLink {
     connection: PolledConnection,
     link: NodeLink,
+    identities: IdentityDecoder,
     heard_at: Instant,
 }
 
@@ -57,7 +59,15 @@ impl LinkPoller {
         let (id, mut links) = (link.get_id(), self.links.write());
         let flags = epoll::EventFlags::IN | epoll::EventFlags::RDHUP | epoll::EventFlags::ET;
         epoll::add(&self.epoll, &connection, epoll::EventData::new_u64(id.0), flags)?;
-        links.insert(id, Arc::new(Mutex::new(PolledLink { connection, link, heard_at: Instant::now() })));
+        links.insert(
+            id,
+            Arc::new(Mutex::new(PolledLink {
+                connection,
+                link,
+                identities: IdentityDecoder::default(),
+                heard_at: Instant::now(),
+            })),
+        );
         Ok(())
     }
 
@@ -101,16 +111,18 @@ impl LinkPoller {
         dispatcher: &Dispatcher,
     ) -> PendingSteps {
         let Some(shared_link) = self.links.read().get(&id).cloned() else { return PendingSteps::default() };
-        let PolledLink { connection, link, heard_at } = &mut *shared_link.lock();
+        let PolledLink { connection, link, identities, heard_at } = &mut *shared_link.lock();
         *heard_at = Instant::now();
         let (mut pending, mut is_open, mut has_more) = (PendingSteps::default(), true, true);
         while is_open && has_more {
-            let received = connection.read_messages(|bytes| match decode_messages(bytes) {
-                Ok(requests) if is_open => link.receive_requests(requests, outbox),
-                Ok(_) => {}
-                Err(error) => {
-                    tracing::warn!(%error, "closing a gateway link after an unreadable message");
-                    is_open = false;
+            let received = connection.read_messages(|bytes| {
+                match decode_messages(bytes).and_then(|requests| identities.decode_requests(requests)) {
+                    Ok(requests) if is_open => link.receive_requests(requests, outbox),
+                    Ok(_) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "closing a gateway link after an unreadable message");
+                        is_open = false;
+                    }
                 }
             });
             pending = pending.merge(dispatcher.deliver_outputs(outbox));

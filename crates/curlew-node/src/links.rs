@@ -7,9 +7,11 @@ use curlew_gateway::token::read_unix_time_ms;
 use curlew_gateway::{LinkSender, LinkSink, TokenVerifier};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_replica::{LinkId, Outbox, Output, RouterInput};
+use parking_lot::Mutex;
 
-use crate::connector::{receive_messages, send_messages};
+use crate::connector::{RequestSender, receive_messages, send_messages};
 use crate::dispatcher::Dispatcher;
+use crate::link_identities::IdentityDecoder;
 use crate::token_checks::serve_token_checks;
 use crate::transport::{Connection, MessageSender, Purpose, TransportConfig, dial_relayed_link};
 
@@ -17,7 +19,7 @@ use crate::transport::{Connection, MessageSender, Purpose, TransportConfig, dial
 pub(crate) struct LinkEnds {
     pub sink: Arc<dyn LinkSink>,
     /// `None` once the link has closed without having been relayed.
-    relay: OnceLock<Option<MessageSender>>,
+    relay: OnceLock<Option<Mutex<RequestSender>>>,
 }
 
 impl LinkEnds {
@@ -26,7 +28,9 @@ impl LinkEnds {
         let sink = Arc::clone(&self.sink);
         let run_relay = move || {
             match dial_relayed_link(&config, &address) {
-                Ok(connection) if self.relay.set(Some(connection.get_sender())).is_ok() => {
+                Ok(connection)
+                    if self.relay.set(Some(RequestSender::new(connection.get_sender()).into())).is_ok() =>
+                {
                     receive_messages(connection, |responses| self.sink.deliver(responses));
                 }
                 Ok(_) => {}
@@ -64,7 +68,7 @@ impl NodeLink {
     /// See [`LinkReceiver::receive_requests`](curlew_replica::LinkReceiver::receive_requests).
     pub fn receive_requests(&self, requests: Vec<LinkRequest>, outbox: &mut Outbox) {
         match self.ends.relay.get() {
-            Some(Some(leader)) => send_messages(leader, &requests),
+            Some(Some(leader)) => leader.lock().send_requests(requests),
             _ => self.dispatcher.receiver.receive_requests(
                 self.dispatcher.read_clocks().monotonic,
                 self.id,
@@ -77,7 +81,7 @@ impl NodeLink {
 
 impl Drop for NodeLink {
     fn drop(&mut self) {
-        self.ends.relay.get_or_init(|| None).iter().for_each(MessageSender::close);
+        self.ends.relay.get_or_init(|| None).iter().for_each(|leader| leader.lock().close());
         self.dispatcher.unregister_link(self.id);
         self.dispatcher
             .wake_threads(self.dispatcher.deliver_input(Output::Router(RouterInput::LinkClosed(self.id))));
@@ -125,7 +129,9 @@ pub(crate) fn serve_remote_link(
         }
         _ => {
             let mut link = HandOffLink::open(dispatcher, sink);
-            receive_messages(connection, |mut requests: Vec<LinkRequest>| {
+            let mut identities = IdentityDecoder::default();
+            receive_messages(connection, |requests| {
+                let Ok(mut requests) = identities.decode_requests(requests) else { return sender.close() };
                 let now_ms = read_unix_time_ms();
                 requests.retain_mut(|request| {
                     let Err(refusal) = check_request(tokens, request, now_ms) else { return true };

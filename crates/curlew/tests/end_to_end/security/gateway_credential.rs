@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use curlew_node::WireRequest;
 use curlew_node::transport::{Connection, TransportConfig, dial_gateway_link};
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::codec::{encode_link_message, take_link_message};
@@ -14,7 +15,7 @@ use super::*;
 fn send_request(link: &mut Connection, request: &LinkRequest) -> CallResult {
     // A status arrives regularly, and starts with the link's version.
     let mut bytes = vec![link.receive_message().unwrap()[0]];
-    encode_link_message(request, &mut bytes);
+    encode_link_message(&WireRequest::Plain(request.clone()), &mut bytes);
     link.get_sender().send(bytes).unwrap();
     loop {
         let message = link.receive_message().unwrap();
@@ -103,4 +104,16 @@ fn a_gateway_with_a_credential_serves_users_and_no_admin() {
     let mut command = cluster.create_command();
     command.args(["token", "--subject=ann", "--secret-file"]).arg(cluster.directory().join("credential"));
     assert_contains(run_failing(&mut command), "it is a gateway credential");
+}
+
+#[test]
+fn callers_with_large_tokens_keep_their_own_identities_across_a_link() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (_gateway, url) = start_restricted_gateway(&cluster);
+    let subjects = ["a", "b", "c"].map(|letter| letter.repeat(200));
+    let callers =
+        subjects.each_ref().map(|subject| create_caller(&cluster, subject, "driver").with_url(&url));
+    for index in [0, 1, 0, 2, 1, 1, 2, 0] {
+        assert_eq!(callers[index].call("getContext", "{}")["subject"], subjects[index]);
+    }
 }
