@@ -382,7 +382,9 @@ A13 and A14 were fixed later, by another model. Nobody else has reviewed those f
 | | **The gateway lowers `previous` past the refusals that it has passed on** | Chosen. It remembers them for 1 to 2 s. After a longer election, the next mutation still waits 2 s and is retried. |
 | A queued attempt | Scan the queue at each refusal | Quadratic in a flood of invalid calls |
 | | Index every queued call | Each valid call would pay for two hash lookups on the serial thread |
-| | **Build that index at the first refusal, and drop it when unused** | Chosen. A refusal that finds another attempt has the outcome `unknown`. |
+| | **Build that index at the first refusal, and drop it when unused** | Chosen. |
+| | Answer `unknown` at once if the index has another attempt | Built first. Seed 44 of the harness, for 90 s, then broke promise 24 with 29 such answers, for racing duplicates that were both denied. |
+| | **Hold the refusal until the other attempt's turn** | Chosen. It is final if that one is refused too. It becomes the stored outcome if that one commits, and `unknown` after 1 s. |
 
 The first rule for `call_skipped` was wrong for a call that is stamped later than its successor: its session could expire first, and the call could then run.
 The property test `no_call_runs_twice` found that. The session must now outlast the call.

@@ -243,6 +243,9 @@ impl StateMachine for Executor {
                 }
                 self.scheduler.slow_calls.refuse_expired(now.monotonic, outbox);
                 self.scheduler.blamed_work.remove_expired(now.monotonic);
+                if let Phase::Running(pipeline) = &mut self.phase {
+                    pipeline.answers.decide_held_refusals(now.monotonic, &pipeline.overlay);
+                }
                 outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
                 if let Phase::Running(pipeline) = &self.phase
                     && pipeline.overlay.is_drained()

@@ -397,12 +397,8 @@ impl Scheduler {
                     Err(error) => {
                         // After any other refusal the client sends the call again, with a new token or later.
                         let is_final = !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok();
-                        let error = if self.has_other_attempt(&item.work, received) {
-                            error.into_unknown()
-                        } else {
-                            error
-                        };
-                        answers.add_decision(overlay, received.clone(), Some(error));
+                        let has_other_attempt = self.has_other_attempt(&item.work, received);
+                        answers.add_refusal(overlay, received.clone(), error, has_other_attempt);
                         if !is_final {
                             return ending;
                         }

@@ -32,6 +32,8 @@ struct Leader {
     refusals: Vec<Option<SystemCode>>,
     /// The outcome of each refusal that went to the router, for a read barrier.
     final_outcomes: Vec<ErrorOutcome>,
+    /// The outcome of each of `refusals`.
+    reply_outcomes: Vec<ErrorOutcome>,
 }
 
 impl Leader {
@@ -53,6 +55,7 @@ impl Leader {
             committed: Vec::new(),
             refusals: Vec::new(),
             final_outcomes: Vec::new(),
+            reply_outcomes: Vec::new(),
         }
     }
 
@@ -91,6 +94,7 @@ impl Leader {
         for output in outbox.drain() {
             if let Output::Link(_, LinkResponse::Reply { result: Err(error), .. }) = &output {
                 self.refusals.push(error.system_code());
+                self.reply_outcomes.push(error.outcome);
             }
             if let Output::Router(RouterInput::Refused(refusals)) = &output {
                 self.final_outcomes.extend(refusals.iter().map(|refusal| refusal.error.outcome));
@@ -240,6 +244,11 @@ fn a_refusal_is_not_final_while_another_attempt_is_queued() {
         leader.send_input(ExecutorInput::Calls(calls));
         (0..32).for_each(|_| leader.run_step(Duration::ZERO));
         assert_eq!(leader.committed, ["noop", "noop"]);
-        assert_eq!(leader.final_outcomes, [ErrorOutcome::Unknown, ErrorOutcome::NotExecuted].repeat(2));
+        assert_eq!(leader.final_outcomes, [ErrorOutcome::NotExecuted; 3], "calls 3 and 4 never run");
+        assert_eq!(leader.reply_outcomes, []);
+
+        leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
+        leader.run_step(Duration::ZERO);
+        assert_eq!(leader.reply_outcomes, [ErrorOutcome::Unknown], "call 2 has committed");
     }
 }

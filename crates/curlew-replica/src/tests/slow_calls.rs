@@ -247,6 +247,9 @@ fn a_refusal_does_not_deny_an_attempt_that_is_on_a_worker() {
     let mut leader = Leader::start();
     leader.send_call(create_spin(1, 1));
     leader.send_call(create_json_call("spin", 1, 1, "{}"));
+    assert_eq!(leader.refusals, [], "the refusal waits for the other attempt");
+    leader.now += Duration::from_secs(1);
+    leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
     assert_eq!(leader.refusals[0].outcome, ErrorOutcome::Unknown);
     leader.run_job();
     assert_eq!(leader.list_outcomes(), [(1, "1")]);
