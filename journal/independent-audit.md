@@ -386,6 +386,9 @@ A13 and A14 were fixed later, by another model. Nobody else has reviewed those f
 | | Answer `unknown` at once if the index has another attempt | Built first. Seed 44 of the harness, for 90 s, then broke promise 24 with 29 such answers, for racing duplicates that were both denied. |
 | | **Hold the refusal until the other attempt's turn** | Chosen. It is final if that one is refused too. It becomes the stored outcome if that one commits, and `unknown` after 1 s. |
 
+Seed 44 ran again with held refusals. Promise 24 then had 23 findings, because the harness expected the original code for a resend that now gets
+`call_skipped`. It had accepted `call_expired` there, and now accepts the new code. The run was not repeated after that correction.
+
 The first rule for `call_skipped` was wrong for a call that is stamped later than its successor: its session could expire first, and the call could then run.
 The property test `no_call_runs_twice` found that. The session must now outlast the call.
 

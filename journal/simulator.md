@@ -164,8 +164,9 @@ Nine of the new planted bugs ran against 4,000 seeds. The older ones were not pl
 | `end-record-with-each-frame` | 1 |
 | `omit-deploy-event` | 179 |
 | `redirect-executed-call-as-not-run` | 20 |
-| `serve-query-without-majority` | **missed** |
+| `serve-query-without-majority` | **missed** at first |
 
 The missed bug removes the link thread's check of the node's availability. The likely reason is that the gateway stops sending queries to such a
 node anyway, and that the monitor reads the router's state and not the answers. A check of each query's answer against its node's isolation would
 rarely see a query. The monitor now offers each cut-off node's link thread a query of its own, as a gateway would that has not heard the node's status.
+With the bug planted, seed 0 fails.

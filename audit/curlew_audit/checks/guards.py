@@ -58,6 +58,9 @@ def check_refused_calls(history: History) -> Iterator[Finding]:
             continue
         if "seq" in attempt.response:
             yield Finding("refusal_adds_nothing", f"a call that must be refused has a record: {attempt}")
+        elif attempt.session_call_id is not None and attempt.error.get("code") == "call_skipped":
+            # The session's next call has run, after a refusal whose reply was lost.
+            continue
         elif is_final_refusal(attempt) and attempt.error["code"] != expected_code:
             yield Finding("error_codes", f"expected the code {expected_code}: {attempt}")
 
