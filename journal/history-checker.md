@@ -35,6 +35,14 @@ revision, and a delivery as an index into its worker's table of events.
 P5 needs no grace period. Frames that were on their way when a partition began may arrive late, so arrival time alone proves
 nothing. But a record whose call was sent after the partition began cannot have reached the cut-off node, nor can any later one.
 
+## What the simulator shares
+
+`curlew-checker` holds the rules of a listener's stream: each committed event once, in order, or an earlier gap notice. They were written three times. The
+simulator and the dispatch profiles now run one `StreamChecker`. The broadcast profiles compare bytes at 25 million deliveries a second, and share only its gap rule.
+
+The rest stays apart. The simulator reads the committed log, and checks each reply against its record as it arrives. The benchmark must not trust the log,
+so most of its checker rebuilds the order from replies and events. Each also has the model of its own application.
+
 ## Limits
 
 If every listener of a zone gets a gap notice, a timeout there may go unseen. Differences that such a change could explain

@@ -81,7 +81,7 @@ pub(crate) struct DeletedEvent {
 }
 
 /// A room of the application.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Room {
     /// `zone:ID`.
     Zone(ZoneId),

@@ -44,7 +44,7 @@ mod workload;
 pub use action::Action;
 pub use broadcast::{BroadcastSpec, Transport};
 pub use capacity::{CapacityAttempt, search_capacity};
-pub use check::{Verdict, ViolationKind, Violations, check_history};
+pub use check::{HistoryFindings, ViolationKind, Violations, check_history};
 pub use clock::Clock;
 pub use closed_loop::{ClosedLoop, LoopApplication};
 pub use cluster::ClusterAccess;

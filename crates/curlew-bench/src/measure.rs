@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::app::Room;
 use crate::check::EventLog;
-use crate::check::streams::{StreamEntry, match_stream};
+use crate::check::streams::{OwedEvent, match_deliveries};
 use crate::history::{Change, ClientId, History, Listener, OutageCause, Outcome, Write};
 use crate::latency::{FAILURE_LATENCY_US, Latencies};
 
@@ -149,11 +149,9 @@ impl<'a> Measurer<'a> {
             listener.rooms.iter().for_each(|room| listeners_by_room.entry(*room).or_default().push(listener));
         }
         let measure_listener = |mut metrics: DeliveryMetrics, listener| {
-            match_stream(self.history, self.log, listener, |entry| {
-                if let StreamEntry::Owed(room, event, delivery) = entry
-                    && interval_us.contains(&event.scheduled_us)
-                {
-                    let received_us = delivery.map(|(delivery, _)| delivery.received_us);
+            for (OwedEvent { room, event }, delivery) in match_deliveries(self.history, self.log, listener) {
+                if interval_us.contains(&event.scheduled_us) {
+                    let received_us = delivery.map(|delivery| delivery.received_us);
                     self.count_delivery(
                         &mut metrics,
                         listener,
@@ -166,7 +164,7 @@ impl<'a> Measurer<'a> {
                         received_us,
                     );
                 }
-            });
+            }
             metrics
         };
         let listeners = self.history.listeners.par_iter().with_min_len(MIN_LISTENERS_PER_TASK);
@@ -289,8 +287,8 @@ mod tests {
     fn measure_scenario<T>(edit: impl FnOnce(&mut Scenario), measure: impl FnOnce(&Measurer<'_>) -> T) -> T {
         let mut scenario = Scenario::build_valid();
         edit(&mut scenario);
-        let verdict = check_history(&scenario.dataset, &scenario.history);
-        measure(&Measurer::new(&scenario.history, &verdict.event_log))
+        let findings = check_history(&scenario.dataset, &scenario.history);
+        measure(&Measurer::new(&scenario.history, &findings.event_log))
     }
 
     /// Returns the late and owed counts of the zone rooms, the driver rooms and the surviving connections.

@@ -343,10 +343,10 @@ impl<'a> Run<'a> {
             eprintln!("checking {} writes and {} reads", history.writes.len(), history.reads.len());
         }
         let check_start_us = self.clock.read_us();
-        let mut verdict = check_history(&self.dataset, &results.history);
-        hot_results.iter().for_each(|hot| verdict.violations.merge(hot.listeners.violations.clone()));
+        let mut findings = check_history(&self.dataset, &results.history);
+        hot_results.iter().for_each(|hot| findings.violations.merge(hot.listeners.violations.clone()));
         let summary =
-            Summary::new(self.workload, &self.plan, &results, hot_results.as_ref(), verdict, &observations);
+            Summary::new(self.workload, &self.plan, &results, hot_results.as_ref(), findings, &observations);
         if self.workload.shows_progress {
             eprintln!("checking: done in {:.1} s", (self.clock.read_us() - check_start_us) as f64 / 1e6);
         }

@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use crate::broadcast::{BroadcastResults, ListenerResults};
 use crate::capacity::{CapacityAttempt, meets_capacity_rule};
-use crate::check::{Verdict, Violations};
+use crate::check::{HistoryFindings, Violations};
 use crate::fault_cost::{FAULT_WINDOW_US, compute_fault_costs, detect_leader_failures};
 use crate::history::Listener;
 use crate::interference::InterferenceSummary;
@@ -219,10 +219,10 @@ impl Summary {
         plan: &LoadPlan,
         results: &WorkerResults,
         hot_results: Option<&BroadcastResults>,
-        verdict: Verdict,
+        findings: HistoryFindings,
         observations: &Observations,
     ) -> Self {
-        let measurer = Measurer::new(&results.history, &verdict.event_log);
+        let measurer = Measurer::new(&results.history, &findings.event_log);
         let (steps, interval_us) = if plan.is_search {
             summarize_search(&measurer, observations)
         } else {
@@ -272,7 +272,7 @@ impl Summary {
             late_seconds: costs.late_seconds,
             remaining_late_share: costs.remaining_late_share.filter(|_| !crashes_us.is_empty()),
             capacity_passed: is_capacity.then(|| {
-                verdict.violations.count_all() == 0
+                findings.violations.count_all() == 0
                     && meets_capacity_rule(&deliveries, &interval_us, &crashes_us)
             }),
             class_cores: observations.threads.sum_class_cores(&interval_us),
@@ -284,8 +284,8 @@ impl Summary {
             task_count: workload.task_count,
             connection_count: workload.connection_count,
             worker_count: workload.count_workers(),
-            violation_count: verdict.violations.count_all(),
-            unchecked_count: verdict.unchecked_count,
+            violation_count: findings.violations.count_all(),
+            unchecked_count: findings.unchecked_count,
             late_share: deliveries.all.compute_share(),
             late_share_zone: deliveries.zone.compute_share(),
             late_share_driver: deliveries.driver.compute_share(),
@@ -352,7 +352,7 @@ impl Summary {
                 .iter()
                 .map(|step| step.build_summary(&measurer))
                 .collect(),
-            violations: verdict.violations.clone(),
+            violations: findings.violations.clone(),
             ..Self::default()
         };
         summary.add_balance(&results.history.listeners, observations.endpoint_count);

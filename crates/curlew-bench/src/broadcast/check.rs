@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use curlew_checker::GapCoverage;
 use curlew_types::{Cursor, Epoch, Seq};
 use serde::{Deserialize, Serialize};
 
@@ -69,8 +70,7 @@ pub struct Stream {
     pub cursor: Option<Cursor>,
     /// That of its connection's `welcome`.
     epoch: Epoch,
-    /// For each room with a gap notice, the last record that it covers.
-    gaps: BTreeMap<u32, Seq>,
+    gaps: GapCoverage<u32>,
     has_violation: bool,
 }
 
@@ -79,7 +79,7 @@ pub struct Stream {
 struct Skip {
     start_index: EventIndex,
     end_index: EventIndex,
-    gaps: BTreeMap<u32, Seq>,
+    gaps: GapCoverage<u32>,
     is_healthy: bool,
 }
 
@@ -126,8 +126,16 @@ impl Checker {
 
     pub fn create_stream(&self, listener_id: u32, is_healthy: bool) -> Stream {
         let next_index = self.schedule.get_first_index(listener_id);
-        let (last_index, cursor, epoch, gaps, has_violation) = Default::default();
-        Stream { listener_id, is_healthy, next_index, last_index, cursor, epoch, gaps, has_violation }
+        Stream {
+            listener_id,
+            is_healthy,
+            next_index,
+            last_index: None,
+            cursor: None,
+            epoch: Epoch::default(),
+            gaps: GapCoverage::default(),
+            has_violation: false,
+        }
     }
 
     /// Consumes the complete messages that start `input`, which arrived at `now_us`. Stops after the first
@@ -163,10 +171,7 @@ impl Checker {
                 }
                 Message::Gap { rooms, seq } => {
                     self.results.gap_count += usize::from(stream.is_healthy);
-                    for room in rooms {
-                        let covered_seq = stream.gaps.entry(room).or_default();
-                        *covered_seq = seq.max(*covered_seq);
-                    }
+                    stream.gaps.add_notice(rooms, seq);
                 }
                 Message::Heartbeat(cursor) => stream.cursor = cursor.or(stream.cursor),
                 Message::Joined(cursor) => {
@@ -308,12 +313,12 @@ impl Checker {
     fn find_missing_event(
         &self,
         indexes: Range<EventIndex>,
-        gaps: &BTreeMap<u32, Seq>,
+        gaps: &GapCoverage<u32>,
         outcomes: &[PublishOutcome],
     ) -> Option<EventIndex> {
         let mut events = self.schedule.list_group_events(indexes);
         let missing = events.find(|(index, event)| match outcomes[*index as usize] {
-            PublishOutcome::Committed(seq) => gaps.get(&event.room).is_none_or(|covered| *covered < seq),
+            PublishOutcome::Committed(seq) => !gaps.contains(&event.room, seq),
             PublishOutcome::Sent => true,
             PublishOutcome::Refused | PublishOutcome::Unknown => false,
         });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use curlew_consensus::{CommittedEntry, EntryPayload};
 use curlew_state::{Batch, DeployStep, Effect, Origin, Record, State, StateConfig, Version};
-use curlew_types::{CallResult, Event, Payload, Position, Seq, SystemCode};
+use curlew_types::{CallResult, Event, Payload, Seq, SystemCode};
 use serde_json::Value;
 
 use super::calls::{CallIndex, CallTable};
@@ -63,12 +63,6 @@ impl History {
     pub fn get_record(&self, seq: Seq) -> &CommittedRecord {
         let record = seq.0.checked_sub(1).and_then(|index| self.records.get(index as usize));
         record.unwrap_or_else(|| panic!("P2: a client saw record {seq}, which has not committed"))
-    }
-
-    /// Returns the events after `after`, up to and including `through`.
-    pub fn get_events(&self, after: Position, through: Position) -> &[Event] {
-        let find_end = |position| self.events.partition_point(|event| event.position <= position);
-        &self.events[find_end(after)..find_end(through.max(after))]
     }
 
     pub fn append_entry(

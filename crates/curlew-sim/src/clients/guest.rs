@@ -54,10 +54,10 @@ impl World {
                     self.checker.check_guest_removal(guest.number, room, start);
                     self.checker.coverage.record(Path::AccessWithdrawn);
                 }
-                assert!(stream.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");
+                assert!(stream.events.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");
                 guest.left_count += 1;
-                stream.rooms.retain(|joined| **joined != *room);
-                listener.rooms.clone_from(&stream.rooms);
+                stream.events.rooms.retain(|joined| **joined != *room);
+                listener.rooms.clone_from(&stream.events.rooms);
                 if listener.rooms.is_empty() {
                     (listener.stream, guest.joined_seq) = (None, None);
                     listener.rooms = draw_rooms(&mut self.random);
