@@ -36,3 +36,59 @@ A throwaway C program appended to zeroed files on ext4, on a virtual disk with a
 
 Direct writes save 12% of a sync's CPU and 45 µs, and no sleep: the cost is the device's two requests. By these figures I first kept buffered writes.
 The fleet gave another reason for direct ones ([write-ahead-log.md](write-ahead-log.md#the-log-stays-out-of-the-page-cache)).
+
+## Only a majority syncs each round
+
+A sync costs 150 to 200 µs of CPU and nearly three sleeps, so the number of syncs matters more than their kind. In the prototype, two followers that received entries only
+every 5 ms saved 0.1 to 0.5 cores, but trailed by 4 ms (prototype figures). Followers stream the events, so here they receive and apply every round at once, and
+defer only the write. The leader marks the appends of the followers outside the majority with the longest acknowledged logs.
+
+The cost is that a slow disk in that majority is no longer hidden at once. With two uncommitted rounds, every follower syncs again, and the order of
+the followers changes. In the consensus tests two stalled disks delay commits by at most 4 ms. If no round follows, the delay is at most one heartbeat, 20 ms.
+On a network as slow as the fleet's, more rounds are always in flight, so nothing is deferred. A lone caller whose calls are over 2 ms apart is unaffected too.
+
+## Measurements
+
+An idle 32-core AMD EPYC virtual machine with one disk ran `c3f357c`, and that commit with these three changes behind temporary switches, in turn, three times.
+Wake-ups are voluntary context switches over 4 s, and cores are from `schedstat`. The *round's threads* are the peer loop, the network's readers, the log writers,
+the drivers and the appliers of all five nodes. They include applying, which alone took 1.1 cores before. Each row adds one change to the row above.
+
+`curlew-bench peak --rows 200000 --tasks 40000 --connections 15000 --duration-s 10`:
+
+| | Round's threads: wake-ups a second | Their cores | Server cores | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| Before | 33,800, 33,200, 32,500 | 2.74, 2.75, 2.88 | 8.4, 8.5, 8.7 | 2.73, 2.77, 2.89 | 5.0, 4.6, 5.4 |
+| Peer loop | 24,800, 24,300, 24,800 | 2.74, 2.67, 2.59 | 8.7, 8.5, 8.0 | 2.94, 2.92, 2.71 | 6.2, 4.9, 4.9 |
+| Direct writes | 24,300, 24,600, 24,800 | 2.68, 2.67, 2.49 | 8.4, 8.4, 8.0 | 2.85, 2.81, 2.70 | 4.7, 4.7, 4.9 |
+| Deferred syncs | 19,300, 19,400, 19,100 | 2.33, 2.36, 2.47 | 8.1, 8.0, 8.5 | 2.91, 2.85, 3.00 | 4.7, 4.7, 4.8 |
+
+Each node confined to two cores, with `peak --rows 100000 --tasks 20000 --connections 5000 --calls-per-s 12500 --duration-s 8`:
+
+| | Server cores | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| Before | 3.9, 3.8, 3.6 | 2.34, 2.28, 2.09 | 4.2, 3.8, 3.7 |
+| Peer loop and direct writes | 3.8, 3.7, 4.0 | 2.33, 2.25, 2.44 | 4.0, 4.5, 4.6 |
+| Deferred syncs | 3.5, 3.4, 3.7 | 2.20, 2.17, 2.43 | 3.8, 3.6, 4.1 |
+
+Lone calls, with `max-writes --writes-per-s 100 --rows 3000 --tasks 300 --connections 100 --duration-s 8`:
+
+| | All wake-ups a second | Server cores | Write p50, ms |
+|---|---|---|---|
+| Before | 8,430, 8,320, 8,330 | 0.53, 0.56, 0.54 | 2.19, 2.29, 2.17 |
+| Peer loop and direct writes | 7,260, 7,290, 7,280 | 0.60, 0.53, 0.69 | 2.57, 2.28, 2.89 |
+
+The round's threads wake 42% less often and use 0.4 cores less. Without applying, replication and syncs take about 1.3 cores, and the kernel's workers 0.1.
+**The median latency did not improve, and the targets of 2 ms and 4 cores at `peak` are missed.** The other 5.7 cores are mostly the gateways and the query workers.
+
+A lone call was slower in two of three runs. In those runs the threads that did not change used more CPU too, so the host may be the cause. That is not established.
+
+## Wrong guesses
+
+- I expected two wake-ups fewer in series to show in the median. On this machine a wake-up is too cheap for that, and the CPU moved with the work. The loop stays for
+  the fleet, where a wake-up is dearer. Its own gain there is not measured.
+- I expected fewer flushes on the shared disk to shorten the others. The median did not move.
+
+## Left as it was
+
+Heartbeats stay beside the rounds, because they carry the proofs of a majority and the read barriers. They and all other timers are about 1,500 wake-ups a second, and
+a third of those are the connections' keepalive timers. An append's entries were already shared by all followers, and only its head is encoded for each.

@@ -132,6 +132,7 @@ impl Consensus {
         if self.run_time >= self.next_tick_at {
             self.next_tick_at = self.run_time + self.config.timeouts.heartbeat;
             self.needs_maintenance = true;
+            self.writes.set_deferral(None);
             self.tick_leader();
         }
         self.tick_election();

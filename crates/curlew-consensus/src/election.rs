@@ -61,6 +61,8 @@ impl Consensus {
         if self.leadership.is_none() && self.get_leader_name().as_ref() == Some(peer) {
             self.election.deadline = self.election.deadline.min(self.run_time + self.compute_stagger() / 2);
             self.election.cause = Some(CampaignCause::LeaderDisconnected);
+            // Only a node whose log is durable can campaign.
+            self.writes.set_deferral(None);
             // A node that still knows a leader ignores pre-votes.
             self.raft.leader_id = raft::INVALID_ID;
             // A follower that noticed sooner would otherwise lack this node's vote until its next campaign.

@@ -29,7 +29,8 @@ impl Consensus {
             GroupMessage::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat),
             _ if !self.condition.acknowledges() => {}
             GroupMessage::Commit { index } => self.learn_leader_commit(index),
-            GroupMessage::Append { previous, commit_index, ref entries } => {
+            GroupMessage::Append { previous, commit_index, ref entries, may_defer_write } => {
+                self.writes.set_deferral(may_defer_write.then_some(self.now));
                 self.leader_commit_index = self.leader_commit_index.max(commit_index);
                 if !self.catch_up.is_installing && is_valid_append(term, previous, entries) {
                     self.step_raft(leader_id, term, message);

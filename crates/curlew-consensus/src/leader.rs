@@ -14,6 +14,7 @@ use crate::membership::RaftId;
 use crate::message::{BootId, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender};
 use crate::reads::PendingRead;
 use crate::replication::Replication;
+use crate::sync_quorum::SyncQuorum;
 
 /// The bytes that are not yet committed and locally durable, at which proposals are refused.
 const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
@@ -30,6 +31,7 @@ pub(crate) struct Leadership {
     /// The latest round that a quorum has answered.
     pub confirmed_round: u64,
     pub followers: BTreeMap<RaftId, Follower>,
+    pub sync_quorum: SyncQuorum,
     pub pending_reads: VecDeque<PendingRead>,
     /// The latest round when each recent request to change members first arrived.
     pub change_rounds: BTreeMap<u64, u64>,
@@ -58,7 +60,14 @@ impl Consensus {
     ///
     /// A refusal ends the generation, so every later proposal that was computed on top of the refused
     /// one is refused too. Nothing is ever forwarded. Empty `data` commits as `EntryPayload::Empty`.
-    pub fn propose(&mut self, term: Term, generation: u64, data: Bytes) -> Result<LogIndex, Refused> {
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        term: Term,
+        generation: u64,
+        data: Bytes,
+    ) -> Result<LogIndex, Refused> {
+        self.advance_time(now);
         if self
             .get_writable()
             .is_none_or(|writable| (writable.term, writable.generation) != (term, generation))
@@ -69,6 +78,7 @@ impl Consensus {
             self.start_generation();
             return Err(Refused::Overloaded);
         }
+        self.choose_sync_quorum();
         Ok(LogIndex(self.append_entry(Entry { data, ..Entry::default() })))
     }
 
@@ -214,7 +224,7 @@ impl Consensus {
         }
     }
 
-    fn get_follower_ids(&self) -> Vec<RaftId> {
+    pub(crate) fn get_follower_ids(&self) -> Vec<RaftId> {
         let mut ids: Vec<_> =
             self.raft.prs().iter().map(|(id, _)| *id).filter(|id| *id != self.raft.id).collect();
         ids.sort_unstable();

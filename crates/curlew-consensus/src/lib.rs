@@ -29,6 +29,7 @@ mod replication;
 mod restore;
 mod stalls;
 mod status;
+mod sync_quorum;
 mod writes;
 
 pub use api::{

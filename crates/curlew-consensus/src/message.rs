@@ -12,7 +12,7 @@ use crate::log::build_entry;
 use crate::membership::{History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 1;
+pub const MESSAGE_VERSION: u32 = 2;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -118,6 +118,8 @@ pub(crate) enum GroupMessage {
         previous: LogPosition,
         commit_index: u64,
         entries: Vec<WireEntry>,
+        /// A quorum without the receiver syncs the entries at once, so it may write them with later ones.
+        may_defer_write: bool,
     },
     AppendAccepted {
         index: u64,
@@ -267,6 +269,7 @@ impl GroupMessage {
                 previous: position,
                 commit_index: message.commit,
                 entries: message.entries.into_iter().map(WireEntry::from).collect(),
+                may_defer_write: false,
             },
             MessageType::MsgAppendResponse if message.reject => Self::AppendRejected {
                 index: message.index,
@@ -295,7 +298,7 @@ impl GroupMessage {
     pub fn into_raft(self, from: RaftId, term: u64) -> Option<eraftpb::Message> {
         let mut message = eraftpb::Message { from, term, ..eraftpb::Message::default() };
         message.msg_type = match self {
-            Self::Append { previous, commit_index, entries } => {
+            Self::Append { previous, commit_index, entries, .. } => {
                 (message.log_term, message.index, message.commit) =
                     (previous.term, previous.index, commit_index);
                 message.entries = (entries.into_iter().zip(previous.index + 1..))

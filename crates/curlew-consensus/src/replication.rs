@@ -108,7 +108,12 @@ impl Consensus {
             // rejected only if they are lost.
             (ProgressState::Replicate, true, Some(previous)) => {
                 replication.append_round = leadership.round;
-                let append = GroupMessage::Append { previous, commit_index, entries: Vec::new() };
+                let append = GroupMessage::Append {
+                    previous,
+                    commit_index,
+                    entries: Vec::new(),
+                    may_defer_write: false,
+                };
                 self.send_to_id(id, self.raft.term, append);
             }
             (ProgressState::Replicate, true, None) => progress.become_probe(),
@@ -163,6 +168,8 @@ impl Consensus {
         (replication.sent_commit_index, replication.append_round) = (commit_index, leadership.round);
         let progress = self.raft.mut_prs().get_mut(id).expect("the id is a follower");
         progress.update_state(previous.index + entries.len() as u64);
-        Some(GroupMessage::Append { previous, commit_index, entries })
+        // A follower that is catching up acknowledges at once, or flow control would slow it.
+        let may_defer_write = previous.index >= commit_index && leadership.sync_quorum.may_defer_write(id);
+        Some(GroupMessage::Append { previous, commit_index, entries, may_defer_write })
     }
 }

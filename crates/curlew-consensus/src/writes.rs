@@ -18,6 +18,8 @@ use crate::rejoin::Identity;
 const STATE_VERSION: u8 = 1;
 /// How often a write of entries also refreshes the commit index and the peers' sync counts.
 const STATE_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+/// How long entries that the leader does not wait for are collected into one write.
+const MAX_WRITE_DEFERRAL: Duration = Duration::from_millis(8);
 pub(crate) const DATA_KIND: u8 = 0;
 pub(crate) const MEMBERSHIP_KIND: u8 = 1;
 
@@ -70,6 +72,8 @@ pub(crate) struct Writes {
     /// The WAL's files are copies, which become this node's own once `identity_write` completes.
     pub are_files_copied: bool,
     next_state_refresh_at: Duration,
+    /// Until then, unwritten entries wait for later ones. No timer but the tick ends that.
+    deferred_until: Option<Duration>,
 
     issued: WriteId,
     completed: WriteId,
@@ -101,6 +105,13 @@ impl Writes {
     pub fn resume(&mut self, term: u64, vote: RaftId, sync_count: u64) {
         self.written_vote = (term, vote);
         (self.boot_sync_count, self.sync_count) = (sync_count, sync_count);
+    }
+
+    /// Lets the unwritten entries wait, if the first of them arrived at `deferred_at`. `None` ends their wait.
+    pub fn set_deferral(&mut self, deferred_at: Option<Duration>) {
+        if deferred_at.is_none() || self.first_unwritten_index.is_none() {
+            self.deferred_until = deferred_at.map(|deferred_at| deferred_at + MAX_WRITE_DEFERRAL);
+        }
     }
 
     pub fn get_next_id(&self) -> WriteId {
@@ -207,12 +218,12 @@ impl Consensus {
         self.is_vote_written() && self.writes.is_completed(self.writes.vote_write)
     }
 
+    fn has_unwritten_state(&self) -> bool {
+        self.writes.is_state_changed || self.writes.needs_reset || !self.is_vote_written()
+    }
+
     fn has_unwritten_changes(&self) -> bool {
-        let writes = &self.writes;
-        writes.is_state_changed
-            || writes.needs_reset
-            || writes.first_unwritten_index.is_some()
-            || !self.is_vote_written()
+        self.has_unwritten_state() || self.writes.first_unwritten_index.is_some()
     }
 
     pub(crate) fn is_everything_durable(&self) -> bool {
@@ -258,6 +269,10 @@ impl Consensus {
     }
 
     pub(crate) fn flush_write(&mut self) {
+        if self.writes.deferred_until.is_some_and(|until| self.now < until) && !self.has_unwritten_state() {
+            return;
+        }
+        self.writes.deferred_until = None;
         let Some(identity) =
             self.identity.filter(|_| !self.writes.is_wal_abandoned && self.has_unwritten_changes())
         else {

@@ -91,6 +91,9 @@ fn init_creates_no_second_cluster_over_wiped_nodes() {
 fn node_of_another_cluster_is_ignored_and_keeps_its_data() {
     let mut other = Cluster::start(3, 2);
     other.commit(20);
+    other.wait_until("the entries are durable", |other| {
+        other.get_status(1).durable_index == other.get_committed_index()
+    });
     other.write_checkpoint(1, 0);
     let mut cluster = Cluster::start(3, 1);
     let image = other.nodes[1].capture_image();

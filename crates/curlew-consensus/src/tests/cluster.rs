@@ -252,9 +252,9 @@ impl Cluster {
     /// Proposes unique data at a node, if it is writable.
     pub fn propose(&mut self, index: usize) -> Option<LogIndex> {
         let data = Bytes::from(self.draw_id().to_le_bytes().repeat(8));
-        self.call(index, |consensus, _| {
+        self.call(index, |consensus, now| {
             let writable = consensus.get_status().writable?;
-            consensus.propose(writable.term, writable.generation, data).ok()
+            consensus.propose(now, writable.term, writable.generation, data).ok()
         })?
     }
 

@@ -18,7 +18,12 @@ static SAMPLES: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
     let process = cluster.nodes[0].process.as_mut().unwrap();
     let (consensus, applied) = (&mut process.consensus, &process.state.applied);
     let entries = vec![WireEntry { term: 2, is_membership: true, data: applied.membership.encode() }];
-    let message = GroupMessage::Append { previous: LogPosition::default(), commit_index: 1, entries };
+    let message = GroupMessage::Append {
+        previous: LogPosition::default(),
+        commit_index: 1,
+        entries,
+        may_defer_write: false,
+    };
     let append = Message {
         sender: consensus.get_sender(),
         body: Body::Group { to_id: 1, to_boot_id: 2, term: 2, message },

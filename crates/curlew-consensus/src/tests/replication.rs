@@ -17,7 +17,9 @@ fn propose_in(
     writable: Writable,
     data: Bytes,
 ) -> Result<LogIndex, Refused> {
-    cluster.call(index, |consensus, _| consensus.propose(writable.term, writable.generation, data)).unwrap()
+    cluster
+        .call(index, |consensus, now| consensus.propose(now, writable.term, writable.generation, data))
+        .unwrap()
 }
 
 /// Proposes at every writable node each millisecond, and returns the longest time without a commit.
@@ -253,7 +255,8 @@ fn overload_refusal_ends_the_generation() {
     let consensus = &mut cluster.nodes[0].process.as_mut().unwrap().consensus;
     let Writable { term, generation, .. } = consensus.get_writable().unwrap();
     let data = Bytes::from(vec![0; 8 << 20]);
-    let results: Vec<_> = (0..34).map(|_| consensus.propose(term, generation, data.clone()).err()).collect();
+    let results: Vec<_> =
+        (0..34).map(|_| consensus.propose(consensus.now, term, generation, data.clone()).err()).collect();
     assert_eq!(results[31..], [None, Some(Refused::Overloaded), Some(Refused::NotWritable)]);
 }
 
@@ -358,6 +361,64 @@ fn dropped_appends_and_acknowledgements_are_repaired_within_two_heartbeats() {
                 < milliseconds(40)
         );
     }
+}
+
+/// Runs `run_load`, and returns how many syncs each node made, in ascending order.
+fn count_syncs(cluster: &mut Cluster, duration: Duration) -> Vec<(u64, usize)> {
+    let get_count = |cluster: &Cluster, index| cluster.get_process(index).consensus.writes.sync_count;
+    let initial_counts = Vec::from_iter((0..5).map(|index| get_count(cluster, index)));
+    run_load(cluster, duration);
+    let mut counts =
+        Vec::from_iter((0..5).map(|index| (get_count(cluster, index) - initial_counts[index], index)));
+    counts.sort_unstable();
+    counts
+}
+
+fn start_with_fast_disks() -> Cluster {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = Duration::from_micros(300));
+    cluster
+}
+
+#[test]
+fn only_a_majority_syncs_each_of_frequent_rounds_and_all_sync_the_last() {
+    let mut cluster = start_with_fast_disks();
+    let sync_count: u64 = count_syncs(&mut cluster, seconds(1)).iter().map(|(count, _)| count).sum();
+    assert!((3_000..3_500).contains(&sync_count), "1,000 rounds took {sync_count} syncs");
+    cluster.run_for(milliseconds(25));
+    assert!((0..5).all(|index| cluster.get_status(index).durable_index == cluster.get_committed_index()));
+}
+
+#[test]
+fn two_stalled_disks_of_the_syncing_majority_delay_commits_by_a_few_rounds() {
+    let mut cluster = start_with_fast_disks();
+    let leader = cluster.get_leader();
+    let counts = count_syncs(&mut cluster, milliseconds(100));
+    for (_, index) in counts.into_iter().rev().filter(|(_, index)| *index != leader).take(2) {
+        cluster.nodes[index].sync_latency = seconds(5);
+    }
+    assert!(run_load(&mut cluster, milliseconds(500)) <= milliseconds(4));
+}
+
+#[test]
+fn a_deferred_write_counts_for_no_commit() {
+    let mut cluster = start_with_fast_disks();
+    run_load(&mut cluster, milliseconds(100));
+    let leader = cluster.get_leader();
+    cluster
+        .get_others(&[leader])
+        .into_iter()
+        .for_each(|index| cluster.nodes[index].sync_latency = seconds(5));
+    let last_index = cluster.get_process(leader).consensus.get_log().get_last_index();
+    run_load(&mut cluster, milliseconds(100));
+    assert!(cluster.get_status(leader).commit_index.0 <= last_index);
+}
+
+#[test]
+fn every_follower_syncs_each_round_on_a_slow_network() {
+    let mut cluster = start_with_fast_disks();
+    cluster.latency = milliseconds(1)..Duration::from_micros(1_200);
+    assert!(count_syncs(&mut cluster, seconds(1))[0].0 > 990);
 }
 
 #[test]
@@ -473,7 +534,7 @@ fn entry_that_is_replaced_and_restored_is_not_durable_through_its_first_write() 
         consensus.step_raft(
             leader_id,
             leader_term,
-            GroupMessage::Append { previous, commit_index: 0, entries },
+            GroupMessage::Append { previous, commit_index: 0, entries, may_defer_write: false },
         );
         consensus.flush_write();
     }

@@ -169,7 +169,7 @@ impl Driver {
         assert_eq!(predecessor, expected, "batch {id:?} does not follow the last proposed batch");
         // A refusal ends consensus's generation, and `update_permit` then ends the permit.
         if let Ok(index) =
-            self.consensus.propose(id.term, execution.writable.generation, Batch::compress(batch))
+            self.consensus.propose(now, id.term, execution.writable.generation, Batch::compress(batch))
         {
             execution.last_index = index;
             execution.timed_round.get_or_insert((index, now));
