@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::api::{Config, LocalCheckpoint, StartError, Timeouts, WriteId};
-use crate::consensus::{Applier, Consensus};
+use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::{build_hard_state, build_raft};
 use crate::log::{Log, is_valid_entry};
 use crate::membership::{AppliedState, LogPosition, Membership};
@@ -161,7 +161,7 @@ impl Consensus {
             build_hard_state(state.term, state.vote, commit_index),
             membership,
         );
-        self.applier = Applier::starting_at(checkpoint.index);
+        self.applier = ApplierProgress::starting_at(checkpoint.index);
         self.catch_up.checkpoint_index = checkpoint.index;
         self.catch_up.expectation_write = state.expects_checkpoint.then_some(WriteId::default());
         if !is_connected {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use curlew_types::LogIndex;
 
 use crate::api::{CheckpointRefused, Output, WriteId};
-use crate::consensus::{Applier, Consensus};
+use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::build_hard_state;
 use crate::log::Log;
 use crate::membership::AppliedState;
@@ -131,7 +131,7 @@ impl Consensus {
         let vote = if base.term > self.raft.term { raft::INVALID_ID } else { self.raft.vote };
         let hard_state = build_hard_state(self.raft.term.max(base.term), vote, base.index);
         self.rebuild_raft(self.raft.id, Log::new(base), hard_state, Arc::clone(&state.membership));
-        self.applier = Applier::starting_at(base.index);
+        self.applier = ApplierProgress::starting_at(base.index);
         self.catch_up = CatchUp { checkpoint_index: base.index, ..CatchUp::default() };
         self.writes.restart_wal();
     }

@@ -56,7 +56,7 @@ pub struct Consensus {
     pub(crate) majority_proof_at: Option<Duration>,
     pub(crate) is_shutting_down: bool,
 
-    pub(crate) applier: Applier,
+    pub(crate) applier: ApplierProgress,
     pub(crate) catch_up: CatchUp,
     pub(crate) election: Election,
     pub(crate) founding: Founding,
@@ -75,7 +75,7 @@ pub struct Consensus {
 
 /// How far the caller's applier has got.
 #[derive(Default)]
-pub(crate) struct Applier {
+pub(crate) struct ApplierProgress {
     pub emitted_index: u64,
     pub applied_index: u64,
     /// The `run_time` since which the applier has had work and made no progress.
@@ -86,7 +86,7 @@ pub(crate) struct Applier {
     pub has_damaged_checkpoint: bool,
 }
 
-impl Applier {
+impl ApplierProgress {
     pub fn starting_at(index: u64) -> Self {
         Self { emitted_index: index, applied_index: index, ..Self::default() }
     }
@@ -221,7 +221,7 @@ impl Consensus {
             leader_commit_index: 0,
             majority_proof_at: None,
             is_shutting_down: false,
-            applier: Applier::default(),
+            applier: ApplierProgress::default(),
             catch_up: CatchUp::default(),
             election: Election::default(),
             founding: Founding::default(),
@@ -301,7 +301,7 @@ impl Consensus {
             return;
         }
         let log = self.raft.store();
-        let Applier { emitted_index, applied_index, .. } = self.applier;
+        let ApplierProgress { emitted_index, applied_index, .. } = self.applier;
         let entries: Vec<_> = (emitted_index + 1..=self.get_commit_index())
             .take_while(|index| log.count_bytes(applied_index, index - 1) < MAX_UNAPPLIED_BYTES)
             .map(|index| log.get_committed_entry(index))

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Output;
 use crate::checkpoint::CatchUp;
-use crate::consensus::{Applier, Consensus};
+use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::build_hard_state;
 use crate::log::Log;
 use crate::membership::{History, Membership, MembershipVersion, RaftId};
@@ -225,7 +225,7 @@ impl Consensus {
     }
 
     pub(crate) fn discard_applied_state(&mut self) {
-        self.applier = Applier { is_discarding: true, ..Applier::default() };
+        self.applier = ApplierProgress { is_discarding: true, ..ApplierProgress::default() };
         self.catch_up = CatchUp::default();
         self.outputs.push_back(Output::DiscardAppliedState);
     }

@@ -24,7 +24,7 @@ pub enum ApplierInput {
     /// The next committed entries.
     Entries(Vec<CommittedEntry>),
     /// Whether the executor needs versions. `true` also sends it the current one.
-    FeedExecutor(bool),
+    SetExecutorSubscription(bool),
     /// Asks for the current version, to write a checkpoint from.
     PinVersion,
     /// A checkpoint has advanced at the pin cap, so the version that it holds will be dropped.
@@ -47,7 +47,7 @@ pub struct Applier {
     version: Version,
     /// Each with the time at which it arrived.
     entries: VecDeque<(CommittedEntry, Duration)>,
-    is_feeding_executor: bool,
+    is_executor_subscribed: bool,
     /// What replaces the state once the router has released it.
     replacement: Option<Replacement>,
     /// When applying stopped because old versions pin too much memory, or a checkpoint last advanced since.
@@ -76,7 +76,7 @@ impl Applier {
             applied,
             version,
             entries: VecDeque::new(),
-            is_feeding_executor: false,
+            is_executor_subscribed: false,
             replacement: None,
             paused_at: None,
         }
@@ -148,8 +148,8 @@ impl Applier {
         true
     }
 
-    fn feed_executor(&self, now: Duration, outbox: &mut Outbox) {
-        if self.is_feeding_executor {
+    fn publish_to_executor(&self, now: Duration, outbox: &mut Outbox) {
+        if self.is_executor_subscribed {
             let delay = self
                 .entries
                 .front()
@@ -184,9 +184,9 @@ impl StateMachine for Applier {
             ApplierInput::Entries(entries) => {
                 self.entries.extend(entries.into_iter().map(|entry| (entry, now.monotonic)))
             }
-            ApplierInput::FeedExecutor(is_feeding) => {
-                self.is_feeding_executor = is_feeding;
-                self.feed_executor(now.monotonic, outbox);
+            ApplierInput::SetExecutorSubscription(is_subscribed) => {
+                self.is_executor_subscribed = is_subscribed;
+                self.publish_to_executor(now.monotonic, outbox);
             }
             ApplierInput::PinVersion => {
                 outbox.push(Output::Driver(DriverInput::VersionPinned(
@@ -221,7 +221,7 @@ impl StateMachine for Applier {
         self.version = self.state.publish();
         let (version, index) = (self.version.clone(), self.applied.index);
         outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
-        self.feed_executor(now.monotonic, outbox);
+        self.publish_to_executor(now.monotonic, outbox);
         outbox.push(Output::Driver(DriverInput::Applied(index)));
         outbox.record(Measurement::StageFinished(Stage::Apply, now.monotonic));
         outbox.record(Measurement::Memory(self.state.get_memory_usage()));

@@ -25,7 +25,7 @@ pub enum PeerMessage {
         marker_id: u128,
     },
     /// The sender's periodic report.
-    Report(MemberReport),
+    MemberReport(MemberReport),
     /// Asks for the state's hash at a marker.
     GetHash {
         /// The end of the marker's record.
@@ -148,7 +148,7 @@ impl PeerMessage {
             Self::Consensus(message) => Output::Driver(DriverInput::Peer(from, message)),
             Self::CommitMarker { marker_id } => Output::Executor(ExecutorInput::CommitMarker(marker_id)),
             Self::Blame(id) => Output::Executor(ExecutorInput::Blame(id)),
-            Self::Report(report) => Output::Router(RouterInput::MemberReported(from, report)),
+            Self::MemberReport(report) => Output::Router(RouterInput::MemberReported(from, report)),
             Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),
             Self::Hash { cursor, hash } => Output::Router(RouterInput::HashReported(from, cursor, hash)),
             Self::WritingCheckpoint => Output::Driver(DriverInput::PeerWritingCheckpoint(from)),

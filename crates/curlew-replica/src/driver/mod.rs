@@ -190,7 +190,7 @@ impl Driver {
         let permit =
             next.map(|(writable, start_index)| Permit { term: writable.term, generation, start_index });
         outbox.push(Output::Executor(ExecutorInput::SetPermit(permit)));
-        outbox.push(Output::Applier(ApplierInput::FeedExecutor(permit.is_some())));
+        outbox.push(Output::Applier(ApplierInput::SetExecutorSubscription(permit.is_some())));
     }
 
     fn update_permit(&mut self, writable: Option<Writable>, outbox: &mut Outbox) {

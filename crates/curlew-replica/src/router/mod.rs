@@ -333,7 +333,7 @@ impl Router {
             stream_count: self.balancer.get_stream_count(),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
-            outbox.send(&member.name, PeerMessage::Report(report.clone()));
+            outbox.send(&member.name, PeerMessage::MemberReport(report.clone()));
         }
         self.members.insert(now.monotonic, self.name.clone(), report);
         let ConsensusView { members, is_settled_voter, .. } = &*self.consensus;
