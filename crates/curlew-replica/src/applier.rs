@@ -1,17 +1,21 @@
 //! Applies committed entries to the state, and publishes versions of it.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
-use curlew_state::{AppliedRecord, Batch, State, StateConfig, TreeSet, Version};
+use curlew_state::{Applied, AppliedRecord, Batch, BatchError, State, StateConfig, TreeSet, Version};
 
 use crate::checkpointer::Replacement;
 use crate::{DriverInput, ExecutorInput, Measurement, Now, Outbox, Output, RouterInput, Stage, StateMachine};
 
-/// A version is published after at most about this many records, so that the first of them is not
+/// A version is published once it has this many records, so that the first of them is not
 /// held up by a long backlog.
 const MAX_RECORDS_PER_VERSION: usize = 128;
+/// Waiting batches are applied together up to this size, which is about 400 records.
+const MAX_GROUP_BYTES: usize = 192 << 10;
 /// One thread applies this many bytes of compressed entries in about 5 ms. A smaller backlog needs no helpers.
 const MIN_SHARED_BACKLOG_BYTES: usize = 64 << 10;
 /// How often a paused applier checks whether the old versions that reached their cap are gone.
@@ -97,8 +101,7 @@ impl Applier {
                 true
             }
             EntryPayload::Data(bytes) => {
-                let batch = Batch::decompress(bytes).and_then(|batch| self.state.apply_batch(&batch));
-                let batch = batch.unwrap_or_else(|error| {
+                let batch = self.apply_group(bytes).unwrap_or_else(|error| {
                     panic!("committed entry {} cannot be applied: {error}", entry.index)
                 });
                 if batch.is_skipped {
@@ -112,6 +115,23 @@ impl Applier {
                 has_marker || records.len() >= MAX_RECORDS_PER_VERSION
             }
         }
+    }
+
+    /// Applies the batch of `entry`, together with as many of the waiting ones as the state takes.
+    fn apply_group(&mut self, entry: &Bytes) -> Result<Applied, BatchError> {
+        let first = Batch::decompress(entry)?;
+        let mut group_bytes = first.len();
+        let candidates = Vec::from_iter(self.entries.iter().map_while(|(entry, _)| {
+            let EntryPayload::Data(bytes) = &entry.payload else { return None };
+            group_bytes += Batch::get_decompressed_size(bytes);
+            (group_bytes <= MAX_GROUP_BYTES).then(|| (bytes, OnceCell::new()))
+        }));
+        // A malformed entry ends the group, and is reported when it comes first.
+        let following = (candidates.iter())
+            .map_while(|(bytes, batch)| batch.get_or_init(|| Batch::decompress(bytes)).as_deref().ok());
+        let (applied, following_count) = self.state.apply_batches(&first, following)?;
+        self.entries.drain(..following_count).for_each(|(entry, _)| self.applied.advance(&entry));
+        Ok(applied)
     }
 
     fn has_large_backlog(&self) -> bool {

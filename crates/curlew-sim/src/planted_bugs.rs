@@ -115,6 +115,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "skip-expiry-in-group",
+        edits: &[(
+            "curlew-state/src/state.rs",
+            "spans.push(BatchSpan::new(spans.last(), &next, self.metadata.time_ms));",
+            "spans.push(BatchSpan::new(spans.last(), &next, 0));",
+        )],
+    },
+    Bug {
         name: "checkpoint-misses-cell-value",
         edits: &[(
             "curlew-btree/src/view.rs",

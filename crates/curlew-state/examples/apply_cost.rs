@@ -119,6 +119,8 @@ struct Leader {
     random: ChaCha8Rng,
     time_ms: u64,
     batch_count: u64,
+    /// The batches that are applied together, as by a node with a backlog.
+    group_length: usize,
     /// The number of each session's last call.
     call_numbers: Vec<u64>,
     timings: Timings,
@@ -148,6 +150,7 @@ impl Leader {
             random: ChaCha8Rng::seed_from_u64(1),
             time_ms: 1_800_000_000_000,
             batch_count: 0,
+            group_length: 1,
             call_numbers: vec![0; SESSION_COUNT],
             timings: Timings::default(),
             job_ids: 0..0,
@@ -192,9 +195,11 @@ impl Leader {
         *overlay = Overlay::new(State::new().publish());
         // On a node, the router and the executor still hold the previous versions.
         let mut versions = VecDeque::from([state.publish(), state.publish()]);
-        for batch in batches {
+        for group in batches.chunks(self.group_length) {
             measure(&mut timings.apply, || {
-                assert!(!state.apply_batch(&batch.bytes).unwrap().is_skipped);
+                let following = group[1..].iter().map(|batch| &batch.bytes[..]);
+                let (applied, following_count) = state.apply_batches(&group[0].bytes, following).unwrap();
+                assert!(!applied.is_skipped && following_count + 1 == group.len());
                 versions.push_back(state.publish());
                 versions.pop_front();
             });
@@ -448,9 +453,14 @@ fn main() {
     (0..WARM_UP_ROUND_COUNT).for_each(|_| _ = leader.run_round(Mix::Locations, 512));
     leader.print_memory("history full");
 
-    for (mix, batch_length) in
-        [(Mix::Dispatch, 1), (Mix::Dispatch, 8), (Mix::Dispatch, 128), (Mix::Locations, 512)]
-    {
+    for (mix, batch_length, group_length) in [
+        (Mix::Dispatch, 1, 1),
+        (Mix::Dispatch, 8, 1),
+        (Mix::Dispatch, 8, 48),
+        (Mix::Dispatch, 128, 1),
+        (Mix::Locations, 512, 1),
+    ] {
+        leader.group_length = group_length;
         let rounds = Vec::from_iter(
             (0..record_count.div_ceil(RECORDS_PER_ROUND)).map(|_| leader.run_round(mix, batch_length)),
         );
@@ -463,7 +473,7 @@ fn main() {
         let execute = format_times(RECORDS_PER_ROUND, |timings| timings.execute);
         let apply = format_times(RECORDS_PER_ROUND, |timings| timings.apply);
         println!(
-            "{mix:?}, batches of {batch_length:3}, median ns per record: execute {execute}, apply and publish {apply}"
+            "{mix:?}, {group_length:2} batches of {batch_length:3}, median ns per record: execute {execute}, apply and publish {apply}"
         );
         println!(
             "  median ns per read: driver {}, job {}, scan of jobs {}, scan of drivers {}",

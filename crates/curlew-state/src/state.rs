@@ -3,7 +3,7 @@
 use curlew_btree::{MemoryConfig, MemoryUsage};
 use curlew_types::Epoch;
 
-use crate::apply::apply_writes;
+use crate::apply::{BatchSpan, apply_writes};
 use crate::batch::{BatchView, RecordView, decode_view};
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
@@ -14,7 +14,7 @@ use crate::pauses::write_pause;
 use crate::revocations::apply_revocation;
 use crate::store::{METADATA_TREE, Partitions, Trees, WriteStore};
 use crate::watch::TreeSet;
-use crate::{Applied, Batch, BatchError, Effect, StateConfig, Version, rows};
+use crate::{Applied, Batch, BatchError, BatchId, Effect, StateConfig, Version, rows};
 
 /// The committed state.
 #[derive(Default)]
@@ -92,19 +92,55 @@ impl State {
     /// # Panics
     /// If the batch names the right predecessor but does not fit the state, which no executor produces.
     pub fn apply_batch(&mut self, bytes: &[u8]) -> Result<Applied, BatchError> {
+        self.apply_batches(bytes, []).map(|(applied, _)| applied)
+    }
+
+    /// Like [`Self::apply_batch`], and applies some of the `following` batches together with the first. That overlaps their
+    /// cache misses, and lets helpers share small batches. Returns how many of them it applied, none of which it skipped.
+    /// It stops after a verify marker. The state is the same as after applying them one by one.
+    pub fn apply_batches<'a>(
+        &mut self,
+        bytes: &'a [u8],
+        following: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(Applied, usize), BatchError> {
         let (batch_id, predecessor) = Batch::decode_ids(bytes)?;
-        let batch = decode_view(bytes)?;
+        let mut group = decode_view(bytes)?;
         if predecessor != self.metadata.last_batch_id {
-            return Ok(Applied { batch_id, is_skipped: true, records: Vec::new() });
+            return Ok((Applied { batch_id, is_skipped: true, records: Vec::new() }, 0));
         }
-        self.start_batch(&batch);
+        self.start_batch(batch_id, &group);
+        let mut spans = vec![BatchSpan::new(None, &group, self.metadata.time_ms)];
+        // A staged deploy reads the rows after each batch.
+        let mut is_closed = self.deployment.staged.is_some() || group.has_verify_marker();
+        let mut following = following.into_iter();
+        while !is_closed
+            && let Some((batch_id, next)) = following.next().and_then(|bytes| self.decode_successor(bytes))
+        {
+            self.start_batch(batch_id, &next);
+            spans.push(BatchSpan::new(spans.last(), &next, self.metadata.time_ms));
+            is_closed = next.has_verify_marker();
+            group.append_batch(next);
+        }
         self.trees.allow_cells(self.metadata.size_limit.memory_bytes);
         let Self { trees, metadata, deployment, watched_trees, is_keeping_up, .. } = self;
-        let records =
-            apply_writes(&batch, trees, metadata, &deployment.catalog, *watched_trees, !*is_keeping_up);
-        self.metadata.last_batch_id = batch_id;
+        let records = apply_writes(
+            &group,
+            &spans,
+            trees,
+            metadata,
+            &deployment.catalog,
+            *watched_trees,
+            !*is_keeping_up,
+        );
         self.deployment.finish_batch(&mut self.trees, bytes);
-        Ok(Applied { batch_id, is_skipped: false, records })
+        Ok((Applied { batch_id: self.metadata.last_batch_id, is_skipped: false, records }, spans.len() - 1))
+    }
+
+    /// Decodes a batch, if it is valid and can be applied together with those that have been started.
+    fn decode_successor<'a>(&self, bytes: &'a [u8]) -> Option<(BatchId, BatchView<'a>)> {
+        let (batch_id, _) =
+            Batch::decode_ids(bytes).ok().filter(|ids| ids.1 == self.metadata.last_batch_id)?;
+        Some((batch_id, decode_view(bytes).ok().filter(|batch| !batch.has_schema_or_limit_change())?))
     }
 
     /// Returns the current state as an immutable version.
@@ -119,7 +155,8 @@ impl State {
     }
 
     /// Advances the sequence number and the time past `batch`, and applies its `other_effects`.
-    fn start_batch(&mut self, batch: &BatchView<'_>) {
+    fn start_batch(&mut self, batch_id: BatchId, batch: &BatchView<'_>) {
+        self.metadata.last_batch_id = batch_id;
         for &RecordView { seq, time_ms, .. } in &batch.records {
             assert_eq!(seq, self.metadata.seq.next(), "a record's seq must follow the last applied seq");
             assert!(

@@ -1,4 +1,4 @@
-//! Applies the rows, tasks, outcomes and events of a batch.
+//! Applies the rows, tasks, outcomes and events of one batch, or of several together.
 //!
 //! Each kind has its own partition of the trees, and its own job. No job reads what another writes, except as
 //! `tables` describes, so the result is the same on any number of threads. See `journal/parallel-apply.md`.
@@ -6,6 +6,8 @@
 mod pool;
 mod report;
 mod tables;
+
+use std::ops::Range;
 
 use curlew_btree::Forest;
 use curlew_types::Catalog;
@@ -32,17 +34,38 @@ const EXPIRY_STEPS_PER_TIME_RECORD: usize = 2048;
 /// A batch with fewer records, rows, tasks and events is applied in about the time that waking the helpers takes.
 const MIN_SHARED_ITEM_COUNT: usize = 96;
 
-/// Returns how many expired outcomes, and how many expired events, `batch` may remove. Batches are the same on
-/// every node, so their records can pool that work.
-fn compute_expiry_budget(batch: &BatchView<'_>) -> usize {
-    let time_records = batch.records.iter().filter(|record| matches!(record.origin, OriginView::Time));
-    (batch.records.len() + batch.events.len()) * EXPIRY_STEPS_PER_ITEM
-        + time_records.count() * EXPIRY_STEPS_PER_TIME_RECORD
+/// One of the batches that are applied together. What expires depends on where each batch ends, and must not
+/// depend on how a node groups them.
+pub(crate) struct BatchSpan {
+    records: Range<usize>,
+    events: Range<usize>,
+    /// The cluster time after the batch.
+    time_ms: u64,
+    /// How many expired outcomes, and how many expired events, the batch may remove. Batches are the same on
+    /// every node, so their records can pool that work.
+    expiry_budget: usize,
 }
 
-/// Applies all of `batch` but its `other_effects`, which `metadata` and `catalog` must already reflect.
+impl BatchSpan {
+    /// Returns the span of `batch` if it follows `previous`.
+    pub(crate) fn new(previous: Option<&Self>, batch: &BatchView<'_>, time_ms: u64) -> Self {
+        let (record_start, event_start) = previous.map_or((0, 0), |span| (span.records.end, span.events.end));
+        let time_records = batch.records.iter().filter(|record| matches!(record.origin, OriginView::Time));
+        Self {
+            records: record_start..record_start + batch.records.len(),
+            events: event_start..event_start + batch.events.len(),
+            time_ms,
+            expiry_budget: (batch.records.len() + batch.events.len()) * EXPIRY_STEPS_PER_ITEM
+                + time_records.count() * EXPIRY_STEPS_PER_TIME_RECORD,
+        }
+    }
+}
+
+/// Applies all of `batch` but its `other_effects`, which `metadata` and `catalog` must already reflect. It is the
+/// concatenation of `spans`.
 pub(crate) fn apply_writes(
     batch: &BatchView<'_>,
+    spans: &[BatchSpan],
     trees: &mut Trees,
     metadata: &mut Metadata,
     catalog: &Catalog,
@@ -50,7 +73,7 @@ pub(crate) fn apply_writes(
     can_use_helpers: bool,
 ) -> Vec<AppliedRecord> {
     let Partitions { application, history, outcomes, system } = trees.split_partitions();
-    let (config, time_ms, expiry_budget) = (metadata.config, metadata.time_ms, compute_expiry_budget(batch));
+    let config = metadata.config;
     let mut history = HistoryWriter {
         trees: history,
         summary: &mut metadata.history,
@@ -68,13 +91,17 @@ pub(crate) fn apply_writes(
             &mut || tables.write_partition(0),
             &mut || tables.write_partition(1),
             &mut || {
-                history.append_events(&batch.events);
-                history.enforce_limits(time_ms, expiry_budget);
+                for span in spans {
+                    history.append_events(&batch.events[span.events.clone()]);
+                    history.enforce_limits(span.time_ms, span.expiry_budget);
+                }
                 history.trees.reclaim_memory();
             },
             &mut || {
-                outcomes.store_outcomes(&config, &batch.records);
-                outcomes.remove_expired(time_ms, expiry_budget);
+                for span in spans {
+                    outcomes.store_outcomes(&config, &batch.records[span.records.clone()]);
+                    outcomes.remove_expired(span.time_ms, span.expiry_budget);
+                }
                 outcomes.trees.reclaim_memory();
             },
             &mut || records = list_applied_records(batch, watched_trees),

@@ -13,7 +13,7 @@ use crate::{BatchId, Effect, Outcome};
 /// What applying a batch did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
-    /// The batch.
+    /// The batch, or the last of those that were applied together.
     pub batch_id: BatchId,
     /// Whether the batch changed nothing, because its predecessor is not the last applied batch.
     pub is_skipped: bool,

@@ -106,6 +106,35 @@ pub(crate) struct BatchView<'a> {
     pub(crate) other_effects: Vec<(usize, Effect<'a>)>,
 }
 
+impl<'a> BatchView<'a> {
+    /// Returns whether it changes how later rows, outcomes or events are applied.
+    pub(crate) fn has_schema_or_limit_change(&self) -> bool {
+        (self.other_effects.iter()).any(|(_, effect)| {
+            matches!(effect, Effect::Deploy { .. } | Effect::DeployStep(_) | Effect::SetSizeLimit(_))
+        })
+    }
+
+    pub(crate) fn has_verify_marker(&self) -> bool {
+        self.records.iter().any(|record| matches!(record.origin, OriginView::VerifyMarker { .. }))
+    }
+
+    /// Adds the records of `next`, which is the following batch.
+    pub(crate) fn append_batch(&mut self, mut next: Self) {
+        let (record_count, event_count) = (self.records.len(), self.events.len());
+        for RecordView { events, .. } in &mut next.records {
+            *events = events.start + event_count..events.end + event_count;
+        }
+        next.row_writes.iter_mut().for_each(|write| write.record_index += record_count);
+        next.task_writes.iter_mut().for_each(|write| write.record_index += record_count);
+        next.other_effects.iter_mut().for_each(|(record_index, _)| *record_index += record_count);
+        self.records.append(&mut next.records);
+        self.row_writes.append(&mut next.row_writes);
+        self.task_writes.append(&mut next.task_writes);
+        self.events.append(&mut next.events);
+        self.other_effects.append(&mut next.other_effects);
+    }
+}
+
 /// The bytes that are not decoded yet.
 struct Reader<'a>(&'a [u8]);
 

@@ -223,6 +223,19 @@ impl Fixture {
     }
 }
 
+/// Applies `batches`, up to `max_count` of them together, and returns their records.
+pub fn apply_in_groups(state: &mut State, mut batches: &[Vec<u8>], max_count: usize) -> Vec<AppliedRecord> {
+    let mut records = Vec::new();
+    while let Some((first, following)) = batches.split_first() {
+        let (applied, following_count) =
+            state.apply_batches(first, following.iter().take(max_count - 1).map(Vec::as_slice)).unwrap();
+        assert!(!applied.is_skipped);
+        records.extend(applied.records);
+        batches = &following[following_count..];
+    }
+    records
+}
+
 /// Copies `version` as a checkpoint would, in short runs that arrive in reverse order.
 pub fn load_copy(version: &Version) -> State {
     let loader = StateLoader::new();

@@ -292,9 +292,7 @@ proptest! {
         let version = fixture.drain();
         model.check_reads(&mut version.begin(0));
         for (mut state, applied_batch_count) in replicas {
-            for batch in &fixture.batches[applied_batch_count..] {
-                prop_assert!(!state.apply_batch(batch).unwrap().is_skipped);
-            }
+            apply_in_groups(&mut state, &fixture.batches[applied_batch_count..], usize::MAX);
             let replica = state.publish();
             prop_assert_eq!(replica.compute_hash(), version.compute_hash());
             prop_assert_eq!((replica.catalog(), replica.bundle()), (version.catalog(), version.bundle()));
