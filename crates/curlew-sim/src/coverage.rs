@@ -93,6 +93,7 @@ define_kinds! {
         ExcessCallRefused,
         HistoryRead,
         Resume,
+        MoveAdvised,
         ClientMoved,
         AccessWithdrawn,
         HistoryGap,

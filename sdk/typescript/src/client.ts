@@ -147,6 +147,7 @@ export class CurlewClient {
         onLost: (reason) => this.handleLoss(reason),
         onMoved: () => this.resetConnection(),
         onStayed: () => this.flushRequests(),
+        hasRequests: () => this.requests.pendingCount > 0,
         isListening: () => !this.rooms.isEmpty,
         onRefused: (error) => this.closeWith(error),
         isAnswerOwed: () =>
@@ -327,6 +328,7 @@ export class CurlewClient {
         persistence ? persistence.reportFailure(id, error, rejectPromise) : rejectPromise(error);
       const { id } = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
       this.transport.checkForSuspension();
+      this.transport.cancelIdleDelay();
       this.flushRequests();
     });
   }

@@ -106,6 +106,10 @@ export class Liveness {
       this.listener.onDead(SILENCE_REASON, false);
   }
 
+  get hasShortHeartbeat(): boolean {
+    return this.getIdleProbeDelayMs() < Infinity;
+  }
+
   stopTimer(): void {
     this.timer.cancel();
     host.document?.removeEventListener?.("visibilitychange", this.armTimer);
@@ -119,7 +123,7 @@ export class Liveness {
   /** Returns the delay and the timeout of the ping that follows an unanswered request. */
   private getProbeTimes(): { delayMs: number; timeoutMs: number } {
     const { failedProbeCount, handshakeMs, hasOtherUrl } = this.options;
-    if (failedProbeCount > 0 || !(hasOtherUrl || this.getIdleProbeDelayMs() < Infinity))
+    if (failedProbeCount > 0 || !(hasOtherUrl || this.hasShortHeartbeat))
       return { delayMs: PROBE_DELAY_MS, timeoutMs: PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5) };
     const delayMs = Math.min(Math.max(2 * handshakeMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS);
     return { delayMs, timeoutMs: this.roundTripTimeoutMs };

@@ -127,6 +127,10 @@ export class Requests {
     private readonly scheduleSave?: () => void,
   ) {}
 
+  get pendingCount(): number {
+    return this.pending.size;
+  }
+
   allocateId(): number {
     return ++this.lastId;
   }

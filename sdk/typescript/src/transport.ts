@@ -21,6 +21,11 @@ import { readSubject, Token, type TokenProvider } from "./token.ts";
 const CONNECT_TIMEOUT_MS = 3_000;
 /** How long a connection must last to reset the backoff. */
 const STABLE_CONNECTION_AGE_MS = 1_000;
+/**
+ * A client that has made no request and got no event for this long is idle. It spreads its reconnect over as
+ * long, so that the busy clients of a dead node do not queue behind the idle ones.
+ */
+const IDLE_TIME_MS = 1_000;
 /** How long new requests wait for the connection's last answers, before a move is given up. */
 const ANSWER_TIMEOUT_MS = 500;
 /** How often one node may refuse one request as `unavailable` before the client tries another. */
@@ -51,6 +56,7 @@ interface TransportListener {
   /** A node refused the client permanently. */
   onRefused(error: CurlewError): void;
   isAnswerOwed(): boolean;
+  hasRequests(): boolean;
   isListening(): boolean;
 }
 
@@ -69,6 +75,8 @@ interface Standby {
 /** The state of a socket whose `welcome` has arrived. */
 interface Connection {
   openedAtMs: number;
+  /** When the last frame other than a heartbeat arrived. */
+  activeAtMs: number;
   liveness: Liveness;
   /** Cluster time minus monotonic time. */
   clockOffsetMs: number;
@@ -91,6 +99,8 @@ export class Transport {
   private connection: Connection | undefined;
   /** The backoff while there is no socket, and then the timeout for `welcome`. */
   private readonly connectTimer = new Timer();
+  /** When the backoff would end, while an idle client waits longer. */
+  private backoffEndMs: number | undefined;
   /** The connections in a row that failed before they were stable. */
   private failureCount = 0;
   /** The connections since the last answer that were dropped for an unanswered ping. */
@@ -143,6 +153,13 @@ export class Transport {
     this.connection?.liveness.recordRequest();
   }
 
+  /** Shortens an idle client's wait for its next connection, because it now has a request. */
+  cancelIdleDelay(): void {
+    if (this.backoffEndMs === undefined) return;
+    this.connectTimer.start(this.backoffEndMs - getMonotonicMs(), () => this.openSocket());
+    this.backoffEndMs = undefined;
+  }
+
   checkForSuspension(): void {
     this.connection?.liveness.checkForSuspension();
   }
@@ -184,6 +201,7 @@ export class Transport {
   }
 
   private openSocket(): void {
+    this.backoffEndMs = undefined;
     if (!this.token.isMissing) this.awaitWelcome(this.createSocket(this.urlIndex));
   }
 
@@ -215,14 +233,22 @@ export class Transport {
       this.promoteStandby(this.standby, () => this.listener.onLost(reason));
       return;
     }
+    const isIdle = !isTokenExpired && this.isIdle();
     this.dropSocket();
     // A random first step spreads a dead node's clients. Later steps visit every URL.
     this.urlIndex =
       this.failureCount === 0 ? this.drawOtherUrlIndex() : (this.urlIndex + 1) % this.socketUrls.length;
     const backoffMs = drawBackoffMs(this.failureCount++);
-    this.connectTimer.start(backoffMs, () => this.openSocket());
+    this.backoffEndMs = isIdle ? getMonotonicMs() + backoffMs : undefined;
+    this.connectTimer.start(backoffMs + (isIdle ? IDLE_TIME_MS * Math.random() : 0), () => this.openSocket());
     if (isTokenExpired) this.token.discardExpired(backoffMs);
     this.listener.onLost(reason);
+  }
+
+  private isIdle(): boolean {
+    const { connection } = this;
+    if (connection === undefined || connection.liveness.hasShortHeartbeat) return false;
+    return getMonotonicMs() >= connection.activeAtMs + IDLE_TIME_MS && !this.listener.hasRequests();
   }
 
   private startMove(cause: Standby["cause"], maxConnections?: number): void {
@@ -295,6 +321,7 @@ export class Transport {
       this.listener.onTransfer(connection.liveness.recordTransfer());
     } else {
       if (frame.heartbeat) connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();
+      else connection.activeAtMs = getMonotonicMs();
       if (frame.authenticated) this.scheduleTokenRefresh(frame.authenticated.tokenExpiresMs);
       if (frame.reply || frame.joined) this.failedProbeCount = 0;
       // Before the listener, whose callbacks may call `checkForSuspension`.
@@ -325,7 +352,12 @@ export class Transport {
         this.reconnect(reason);
       },
     });
-    this.connection = { openedAtMs: receivedAtMs, liveness, clockOffsetMs: welcome.timeMs - receivedAtMs };
+    this.connection = {
+      openedAtMs: receivedAtMs,
+      activeAtMs: receivedAtMs,
+      liveness,
+      clockOffsetMs: welcome.timeMs - receivedAtMs,
+    };
     this.scheduleTokenRefresh(welcome.tokenExpiresMs);
     this.sendNewToken();
     this.listener.onWelcome(welcome);

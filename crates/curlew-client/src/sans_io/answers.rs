@@ -24,6 +24,7 @@ const MAX_REFUSALS_PER_NODE: u32 = 3;
 impl ClientCore {
     /// Reports a frame from the open WebSocket.
     pub fn handle_frame(&mut self, now: Duration, frame: ServerFrame) {
+        let is_heartbeat = matches!(frame, ServerFrame::Heartbeat { .. });
         match (&mut self.phase, frame) {
             (Phase::Waiting { .. } | Phase::Closed(_), _) => return,
             (_, ServerFrame::Unavailable { reason }) => {
@@ -73,6 +74,9 @@ impl ClientCore {
         let is_answer_owed = self.is_answer_owed();
         if let Phase::Open(connection) = &mut self.phase {
             connection.liveness.record_received(now, is_answer_owed);
+            if !is_heartbeat {
+                connection.active_at = now;
+            }
         }
         self.flush_requests(now);
     }
@@ -94,6 +98,7 @@ impl ClientCore {
         self.phase = Phase::Open(Connection {
             node: name,
             opened_at: now,
+            active_at: now,
             liveness: Liveness::new(
                 now,
                 heartbeat_ms,
@@ -148,7 +153,8 @@ impl ClientCore {
             return self.close_with(error);
         }
         self.handle_disconnected(now, error.to_string());
-        if is_expired && let Phase::Waiting { connect_at } = self.phase {
+        self.cancel_idle_delay();
+        if is_expired && let Phase::Waiting { connect_at, .. } = self.phase {
             self.token.discard_expired(connect_at);
         }
     }

@@ -36,11 +36,16 @@ use crate::failure::{draw_backoff, is_skipped_by_leader, report_unstored};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a connection must last to reset the backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// A client that has made no request and got no event for this long is idle. It spreads its reconnect over as
+/// long, so that the busy clients of a dead node do not queue behind the idle ones.
+const IDLE_TIME: Duration = Duration::from_secs(1);
 
 enum Phase {
     /// Without a socket, until `connect_at` and until there is a token.
     Waiting {
         connect_at: Duration,
+        /// The part of that wait which a request cancels.
+        idle_delay: Duration,
     },
     /// Between `Command::Connect` and `welcome`.
     Connecting {
@@ -54,6 +59,8 @@ enum Phase {
 struct Connection {
     node: NodeName,
     opened_at: Duration,
+    /// When the last frame other than a heartbeat arrived.
+    active_at: Duration,
     liveness: Liveness,
     /// Cluster time, and the monotonic time at which the node's report of it arrived.
     clock: (u64, Duration),
@@ -134,7 +141,7 @@ impl ClientCore {
             rng,
             endpoint_count,
             endpoint_index: first_index % endpoint_count,
-            phase: Phase::Waiting { connect_at: Duration::ZERO },
+            phase: Phase::Waiting { connect_at: Duration::ZERO, idle_delay: Duration::ZERO },
             standby: None,
             failure_count: 0,
             failed_probe_count: 0,
@@ -243,6 +250,8 @@ impl ClientCore {
             }
             Phase::Open(_) | Phase::Connecting { .. } => {}
         }
+        let mut is_idle = self.config.heartbeat_interval.is_none() && self.requests.pending_count() == 0;
+        is_idle &= matches!(&self.phase, Phase::Open(connection) if now >= connection.active_at + IDLE_TIME);
         if let Phase::Open(_) = self.phase {
             self.reset_connection();
         }
@@ -256,7 +265,9 @@ impl ClientCore {
             0 => self.draw_other_endpoint(),
             _ => (self.endpoint_index + 1) % self.endpoint_count,
         };
-        self.phase = Phase::Waiting { connect_at: now + draw_backoff(&mut self.rng, self.failure_count) };
+        let idle_delay = if is_idle { IDLE_TIME.mul_f64(self.rng.random()) } else { Duration::ZERO };
+        let connect_at = now + draw_backoff(&mut self.rng, self.failure_count) + idle_delay;
+        self.phase = Phase::Waiting { connect_at, idle_delay };
         self.failure_count = self.failure_count.saturating_add(1);
         self.commands.push_back(Command::Close);
     }
@@ -313,7 +324,7 @@ impl ClientCore {
     pub fn next_timeout(&self) -> Option<Duration> {
         let phase_timeout = match &self.phase {
             Phase::Closed(_) => return None,
-            Phase::Waiting { connect_at } => Some(*connect_at).filter(|_| !self.token.is_missing()),
+            Phase::Waiting { connect_at, .. } => Some(*connect_at).filter(|_| !self.token.is_missing()),
             Phase::Connecting { deadline, .. } => Some(*deadline),
             Phase::Open(Connection { liveness, resume: Resume::Waiting { retry_at, .. }, .. }) => {
                 Some(liveness.next_timeout().min(*retry_at))
@@ -390,8 +401,15 @@ impl ClientCore {
             return Err(error.clone());
         }
         let id = self.requests.insert_request(now, body, options, &self.config)?;
+        self.cancel_idle_delay();
         self.flush_requests(now);
         Ok(id)
+    }
+
+    fn cancel_idle_delay(&mut self) {
+        if let Phase::Waiting { connect_at, idle_delay } = &mut self.phase {
+            *connect_at -= std::mem::take(idle_delay);
+        }
     }
 
     /// Forgets what belonged to the open connection, and queues its requests for the next one.
@@ -444,7 +462,7 @@ impl ClientCore {
 
     fn check_connection_timers(&mut self, now: Duration) {
         match &mut self.phase {
-            Phase::Waiting { connect_at } if now >= *connect_at && !self.token.is_missing() => {
+            Phase::Waiting { connect_at, .. } if now >= *connect_at && !self.token.is_missing() => {
                 let timeout = CONNECT_TIMEOUT + Duration::from_secs(self.failure_count.min(7).into());
                 self.phase = Phase::Connecting { started_at: now, deadline: now + timeout };
                 self.commands.push_back(Command::Connect { endpoint_index: self.endpoint_index });

@@ -45,6 +45,24 @@ fn clients_of_an_unavailable_node_spread_over_the_others_within_50_ms() {
 }
 
 #[test]
+fn idle_clients_spread_their_reconnects_over_a_second_until_they_make_a_request() {
+    let mut late_count = 0;
+    for seed in 0..50 {
+        let mut harness = Harness::new(ClientCore::new(CoreConfig::default(), 5, None, seed));
+        harness.reconnect(create_welcome(EPOCH, None));
+        harness.advance_time(1_000);
+        harness.core.handle_disconnected(harness.now, "scripted");
+        let get_delay_ms =
+            |harness: &Harness| (harness.core.next_timeout().unwrap() - harness.now).as_millis();
+        assert!(get_delay_ms(&harness) <= 1_050);
+        late_count += usize::from(get_delay_ms(&harness) > 500);
+        harness.start_query();
+        assert!(get_delay_ms(&harness) <= 50);
+    }
+    assert!((15..=35).contains(&late_count), "{late_count}");
+}
+
+#[test]
 fn attempts_that_time_out_visit_every_endpoint() {
     let mut harness = Harness::new(ClientCore::new(CoreConfig::default(), ENDPOINT_COUNT, None, 1));
     harness.advance_time(20_000);

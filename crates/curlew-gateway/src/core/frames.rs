@@ -90,6 +90,7 @@ impl Core {
         let Some(connection) = self.connections.get_mut(id) else { return false };
         if connection.phase != Phase::AwaitingHello {
             connection.heard_at = self.now;
+            self.moves.record_input(self.now, id);
         }
         connection.phase != Phase::Closing
             && connection.format != Format::EventStream

@@ -283,6 +283,7 @@ impl Core {
             let delay = now - self.next_tick_at;
             if delay >= PAUSE_THRESHOLD {
                 self.upstream.discount_pause(now, delay);
+                self.moves.discount_pause(now);
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_upstream();

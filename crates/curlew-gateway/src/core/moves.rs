@@ -23,6 +23,13 @@ pub(crate) const MOVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a shard must be out of touch, after its links have fallen silent, before its clients should leave.
 /// An election among the other nodes has ended by then.
 const ISOLATION_DELAY: Duration = Duration::from_millis(100);
+/// How long links take to work again after the process was paused. Their silence meanwhile shows no isolation.
+const PAUSE_RECOVERY_TIME: Duration = Duration::from_secs(1);
+/// The idle connections per second that an isolated gateway sends away. Those of a higher rate would queue at
+/// the other gateways, ahead of the clients that wait for an answer.
+const ISOLATION_RATE: f64 = 15_000.0;
+/// The rate rises so that all have left before the gateway disconnects its listeners.
+const MAX_ISOLATION_SPREAD: Duration = Duration::from_secs(1);
 /// The mean delay before a client that could not leave is advised again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The attempts to leave that a client gets in a drain or an isolation.
@@ -45,11 +52,23 @@ pub(super) struct Moves {
     report_at: Duration,
     out_of_touch_since: Option<Duration>,
     is_isolated: bool,
+    recovered_at: Duration,
 }
 
 impl Moves {
     pub fn get_next_time(&self) -> Option<Duration> {
         self.schedule.first().map(|&(time, _)| time)
+    }
+
+    pub fn discount_pause(&mut self, now: Duration) {
+        self.recovered_at = now + PAUSE_RECOVERY_TIME;
+    }
+
+    /// Makes the first advice of an isolation due at once, because connection `id` is no longer idle.
+    pub fn record_input(&mut self, now: Duration, id: ConnectionId) {
+        if self.is_isolated && self.advices.get(&id).is_some_and(|advice| advice.attempt_count == 0) {
+            self.schedule_advice(id, now, DisconnectReason::NoMajority, 0);
+        }
     }
 
     /// Replaces any earlier advice for connection `id`.
@@ -93,8 +112,7 @@ impl Core {
     pub fn begin_drain(&mut self, now: Duration) {
         self.now = now;
         self.is_draining = true;
-        let paced_spread = Duration::from_secs_f64(self.config.connections.get_count() as f64 / DRAIN_RATE);
-        let spread = paced_spread.min(self.config.max_drain_spread);
+        let spread = self.compute_spread(DRAIN_RATE, self.config.max_drain_spread);
         for id in self.connections.keys().collect::<Vec<_>>() {
             let mut drain_at = now + spread.mul_f64(self.rng.random());
             if self.connections[id].can_move() {
@@ -103,6 +121,11 @@ impl Core {
             }
             self.drain_connection(id, drain_at);
         }
+    }
+
+    /// Returns how long the gateway takes to advise all its connections, at `rate` a second.
+    fn compute_spread(&self, rate: f64, max_spread: Duration) -> Duration {
+        Duration::from_secs_f64(self.config.connections.get_count() as f64 / rate).min(max_spread)
     }
 
     /// Returns why a client that can move should look for another gateway, instead of being welcomed.
@@ -116,13 +139,17 @@ impl Core {
     /// Looks for an isolation, and reports the gateway's load when that is due.
     pub(super) fn update_moves(&mut self) {
         let now = self.now;
-        let is_in_touch = self.frontier.is_none() || self.leader_links.is_in_touch(now);
+        let is_in_touch =
+            self.frontier.is_none() || now < self.moves.recovered_at || self.leader_links.is_in_touch(now);
         let out_of_touch_since = (!is_in_touch).then(|| self.moves.out_of_touch_since.unwrap_or(now));
         let is_isolated = out_of_touch_since.is_some_and(|since| now >= since + ISOLATION_DELAY);
         self.moves.out_of_touch_since = out_of_touch_since;
         if !std::mem::replace(&mut self.moves.is_isolated, is_isolated) && is_isolated {
-            for (id, _) in self.connections.iter().filter(|(_, connection)| connection.can_move()) {
-                self.moves.schedule_advice(id, now, DisconnectReason::NoMajority, 0);
+            let spread = self.compute_spread(ISOLATION_RATE, MAX_ISOLATION_SPREAD);
+            for (id, connection) in self.connections.iter().filter(|(_, connection)| connection.can_move()) {
+                let is_idle = connection.call_count == 0 && connection.operations.is_none();
+                let delay = if is_idle { spread.mul_f64(self.rng.random()) } else { Duration::ZERO };
+                self.moves.schedule_advice(id, now + delay, DisconnectReason::NoMajority, 0);
             }
         }
         if now >= self.moves.report_at

@@ -201,6 +201,7 @@ impl World {
             );
             let is_expiry = matches!(&frame, ServerFrame::Closed { error } if *error.code == *SystemCode::TokenExpired.as_str());
             self.checker.coverage.record_if(is_expiry, Path::TokenExpired);
+            self.checker.coverage.record_if(matches!(frame, ServerFrame::Move { .. }), Path::MoveAdvised);
             if let ServerFrame::Reply { error: Some(error), .. } = &frame {
                 self.checker.record_excess(&error.message);
             }

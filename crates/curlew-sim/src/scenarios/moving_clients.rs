@@ -7,7 +7,8 @@ use curlew_consensus::Timeouts;
 
 use super::{ms, run_from_empty, run_scenario};
 use crate::application::{Mutation, draw_rooms};
-use crate::host::Exit;
+use crate::coverage::Path;
+use crate::host::{Exit, ThreadKind};
 use crate::network::{Closure, list_routes_between};
 use crate::world::{HostId, World};
 
@@ -88,6 +89,21 @@ fn the_clients_of_a_node_that_is_cut_off_leave_it_and_no_others_move() {
             world.open_routes(&routes);
         });
     }
+}
+
+/// Its links have timed out, but its clients have waited for nothing.
+#[test]
+fn a_node_that_resumes_after_a_pause_keeps_its_idle_clients() {
+    run_scenario(|world, [leader, _, _]| {
+        world.add_listening_sessions(4, &[leader]);
+        world.mutate_in_session(0, create_post());
+        world.run_for(ms(1000));
+        world.stall_threads(leader, &ThreadKind::ALL, ms(2500));
+        world.run_for(ms(2500));
+        let advice_count = world.checker.coverage.get_count(Path::MoveAdvised);
+        world.run_for(ms(2000));
+        assert_eq!(world.checker.coverage.get_count(Path::MoveAdvised), advice_count);
+    });
 }
 
 #[test]

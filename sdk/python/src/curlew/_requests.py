@@ -97,6 +97,10 @@ class Requests:
         # The total time for which large messages were moving. It does not count towards any timeout.
         self.transfer_s = 0.0
 
+    @property
+    def pending_count(self) -> int:
+        return len(self._pending)
+
     def allocate_id(self) -> int:
         self._last_id += 1
         return self._last_id

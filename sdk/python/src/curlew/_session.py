@@ -64,6 +64,9 @@ class Session:
     def is_answer_owed(self) -> bool:
         return self.requests.unanswered_count > 0 or self.rooms.has_pins
 
+    def has_requests(self) -> bool:
+        return self.requests.pending_count > 0
+
     def close(self, error: CurlewError) -> None:
         if isinstance(self.state, Closed):
             return
@@ -151,6 +154,7 @@ class Session:
     def _flush_requests(self) -> None:
         self._is_flush_scheduled = False
         self._transport.check_for_suspension()
+        self._transport.cancel_idle_delay()
         if self._epoch is None or not self._transport.accepts_requests:
             return
         time_ms = self._transport.estimate_cluster_time_ms()

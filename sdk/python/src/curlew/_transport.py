@@ -23,6 +23,9 @@ CONNECT_TIMEOUT_S = 3.0
 MAX_CONNECT_TIMEOUT_S = 10.0
 # How long a connection must last to reset the backoff.
 STABLE_CONNECTION_AGE_S = 1.0
+# A client that has made no request and got no event for this long is idle. It spreads its reconnect over as long,
+# so that the busy clients of a dead node do not queue behind the idle ones.
+IDLE_TIME_S = 1.0
 # How long new requests wait for the connection's last answers, before a move is given up.
 ANSWER_TIMEOUT_S = 0.5
 # How often one node may refuse one request as `unavailable` before the client tries another.
@@ -55,12 +58,16 @@ class TransportListener(Protocol):
 
     def is_answer_owed(self) -> bool: ...
 
+    def has_requests(self) -> bool: ...
+
 
 @dataclass
 class Connection:
     """The state of a socket whose `welcome` has arrived."""
 
     opened_at_s: float
+    # When the last frame other than a heartbeat arrived.
+    active_at_s: float
     liveness: Liveness
 
 
@@ -111,6 +118,8 @@ class Transport:
         self._failure_count = 0
         # The connections since the last answer that were dropped for an unanswered ping.
         self._failed_probe_count = 0
+        # When the backoff would end, while an idle client waits longer.
+        self._backoff_end_s: float | None = None
         # The backoff while there is no socket, and then the timeout for `welcome`.
         self._connect_timer = Timer()
         self._connect_timer.start(0, self._open_socket)
@@ -142,6 +151,12 @@ class Transport:
         self.send_frame(name, fields)
         if self._connection is not None:
             self._connection.liveness.record_request()
+
+    def cancel_idle_delay(self) -> None:
+        """Shortens an idle client's wait for its next connection, if it now has a request."""
+        if self._backoff_end_s is not None and self._listener.has_requests():
+            self._connect_timer.start(self._backoff_end_s - get_monotonic_s(), self._open_socket)
+            self._backoff_end_s = None
 
     def check_for_suspension(self) -> None:
         if self._connection is not None:
@@ -187,6 +202,7 @@ class Transport:
         return socket
 
     def _open_socket(self) -> None:
+        self._backoff_end_s = None
         if not self._token.is_missing:
             self._await_welcome(self._create_socket(self._url_index, self._token.take_value()))
 
@@ -219,16 +235,23 @@ class Transport:
         if self._standby:
             self._promote_standby(self._standby, lambda: self._listener.handle_loss(reason))
             return
+        is_idle = not is_token_expired and self._is_idle()
         self._drop_socket()
         # A random first step spreads a dead node's clients. Later steps visit every URL.
         is_first_step = self._failure_count == 0
         self._url_index = self._draw_other_url_index() if is_first_step else (self._url_index + 1) % len(self._urls)
         backoff_s = draw_backoff_s(self._failure_count)
-        self._connect_timer.start(backoff_s, self._open_socket)
+        self._backoff_end_s = get_monotonic_s() + backoff_s if is_idle else None
+        self._connect_timer.start(backoff_s + (jitter.uniform(0, IDLE_TIME_S) if is_idle else 0), self._open_socket)
         if is_token_expired:
             self._token.discard_expired(backoff_s)
         self._failure_count += 1
         self._listener.handle_loss(reason)
+
+    def _is_idle(self) -> bool:
+        if self._connection is None or self._heartbeat_s < math.inf:
+            return False
+        return get_monotonic_s() >= self._connection.active_at_s + IDLE_TIME_S and not self._listener.has_requests()
 
     def _start_move(self, cause: MoveCause, max_connections: int | None = None) -> None:
         if self._standby and self._standby.cause != "silence":
@@ -313,6 +336,8 @@ class Transport:
                 self._schedule_token_refresh(fields.get("tokenExpiresMs"))
             elif name in ("reply", "joined"):
                 self._failed_probe_count = 0
+            if name != "heartbeat":
+                connection.active_at_s = get_monotonic_s()
             connection.liveness.record_received()
             if name == "move":
                 self._start_move("urgent_advice" if fields.get("urgent") else "advice", fields.get("maxConnections"))
@@ -336,7 +361,7 @@ class Transport:
             on_suspect=lambda: self._start_move("silence"),
             on_dead=self._reconnect,
         )
-        self._connection = Connection(received_at_s, liveness)
+        self._connection = Connection(received_at_s, received_at_s, liveness)
         self._clock_offset_ms = welcome["timeMs"] - received_at_s * 1000
         self._schedule_token_refresh(welcome.get("tokenExpiresMs"))
         self._send_new_token()

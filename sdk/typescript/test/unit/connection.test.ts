@@ -94,6 +94,20 @@ test("the token that replaces an expired one is fetched after the backoff", asyn
   }
 });
 
+test("an idle client delays its reconnect by up to a second, until it makes a request", async () => {
+  vi.spyOn(Math, "random").mockReturnValue(0.9);
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  await vi.advanceTimersByTimeAsync(1_000);
+  socket.onclose?.();
+  await vi.advanceTimersByTimeAsync(800);
+  expect(harness.sockets).toHaveLength(1);
+  harness.client.query("get");
+  await vi.advanceTimersByTimeAsync(0);
+  expect(harness.sockets).toHaveLength(2);
+  vi.restoreAllMocks();
+});
+
 test("a node that keeps refusing a call as unavailable is replaced", async () => {
   const harness = new Harness();
   const socket = await harness.acceptConnection();

@@ -152,6 +152,7 @@ fn check_frames(url: &str, token: Option<&str>, expected_code: &str) {
             }
             "leave" => vec![(json!({"leave": {"rooms": ["zone:1"]}}), None)],
             "ping" => vec![(json!({"ping": {}}), None)],
+            "stay" => vec![(json!({"stay": {}}), None)],
             _ => panic!("the frame {kind} is not covered"),
         };
         for (frame, refusal_kind) in cases {
