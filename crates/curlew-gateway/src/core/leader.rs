@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use curlew_protocol::link::{LinkRequest, LinkStatus, Role, UnavailableReason};
 use curlew_types::Epoch;
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use super::output::{LinkId, Output, OutputQueue};
 use super::upstream::{LINK_TIMEOUT, RECONNECT_DELAY, SILENCE_TIMEOUT};
@@ -58,6 +59,7 @@ pub(super) struct LeaderLinks {
     standby_until: Duration,
     /// Since when the shard has kept links to all nodes, if it does.
     linked_to_all_since: Option<Duration>,
+    majority_heard_at: Option<Duration>,
     /// Since when the serving node has followed a leader that the shard does not reach directly.
     unreachable_since: Option<Duration>,
 }
@@ -69,16 +71,12 @@ impl LeaderLinks {
 
     /// Returns whether the shard hears a leader, or a majority of the voters, which can elect one.
     ///
-    /// A leader that is cut off takes several election timeouts to step down, so the shard's own node does not
-    /// count as one.
-    pub fn is_in_touch(&self, now: Duration) -> bool {
+    /// A leader that is cut off takes up to `MAJORITY_TIMEOUT_MS` to step down. So the shard's own node does not
+    /// count as one for that long after the other nodes fell silent.
+    pub fn check_contact(&mut self, now: Duration) -> bool {
         if self.linked_to_all_since.is_none_or(|since| now < since + CONNECT_GRACE) {
             return true;
         }
-        let is_remote_leader = |slot: &Slot| {
-            slot.target != LinkTarget::Local
-                && slot.link.as_ref().is_some_and(|link| self.leader == Some(link.id))
-        };
         let statuses = self.slots.iter().filter_map(|slot| slot.link.as_ref()?.get_fresh_status(now));
         let has_majority = |status: &LinkStatus| {
             let voters = status.node.members.iter().filter(|member| member.voter);
@@ -86,7 +84,16 @@ impl LeaderLinks {
                 voters.clone().filter(|voter| statuses.clone().any(|other| other.node.name == voter.name));
             heard.count() * 2 > voters.count()
         };
-        self.slots.iter().any(is_remote_leader) || statuses.clone().any(has_majority)
+        if statuses.clone().any(has_majority) {
+            self.majority_heard_at = Some(now);
+            return true;
+        }
+        let step_down_time = Duration::from_millis(MAJORITY_TIMEOUT_MS);
+        let doubts_own_node = self.majority_heard_at.is_some_and(|time| now < time + step_down_time);
+        let is_leader = |slot: &&Slot| slot.link.as_ref().is_some_and(|link| self.leader == Some(link.id));
+        let leader_slot = self.slots.iter().find(is_leader);
+        leader_slot
+            .is_some_and(|slot| slot.is_relayed || slot.target != LinkTarget::Local || !doubts_own_node)
     }
 
     pub fn record_mutation(&mut self, now: Duration) {
