@@ -77,7 +77,8 @@ Lone calls, with `max-writes --writes-per-s 100 --rows 3000 --tasks 300 --connec
 | Before | 8,430, 8,320, 8,330 | 0.53, 0.56, 0.54 | 2.19, 2.29, 2.17 |
 | Peer loop and direct writes | 7,260, 7,290, 7,280 | 0.60, 0.53, 0.69 | 2.57, 2.28, 2.89 |
 
-The round's threads wake 42% less often and use 0.4 cores less. Subtracting the 1.1 cores of applying, replication and syncs went from 1.7 to about 1.3 cores, within their budget of 2, and the kernel's workers take 0.1.
+The round's threads wake 42% less often and use 0.4 cores less.
+Subtracting the 1.1 cores of applying, replication and syncs went from 1.7 to about 1.3 cores, within their budget of 2, and the kernel's workers take 0.1.
 **The median latency did not improve, and the targets of 2 ms and 4 cores at `peak` are missed.** The other 5.7 cores are mostly the gateways and the query workers.
 
 A lone call was slower in two of three runs. In those runs the threads that did not change used more CPU too, so the host may be the cause. That is not established.
