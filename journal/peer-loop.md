@@ -91,5 +91,6 @@ A lone call was slower in two of three runs. In those runs the threads that did 
 
 ## Left as it was
 
-Heartbeats stay beside the rounds, because they carry the proofs of a majority and the read barriers. They and all other timers are about 1,500 wake-ups a second, and
-a third of those are the connections' keepalive timers. An append's entries were already shared by all followers, and only its head is encoded for each.
+Heartbeats stay beside the rounds, because they carry the proofs of a majority and the read barriers. The connections' keepalive timers, 550 wake-ups a second, stay too.
+With one write a second, five nodes use 0.22 to 0.27 cores and 3,200 wake-ups a second, with and without the loop (two runs each, on a busy machine).
+An append's entries were already shared by all followers, and only its head is encoded for each.
