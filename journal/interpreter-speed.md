@@ -127,6 +127,16 @@ a core on that machine makes each about 1.7 times that of the best undisturbed r
 | Write, 300 procedures | 10.6 / 15.6 / 12.2 | 9.1 / 12.9 / 11.2 | 9.4 / 13.3 / 11.3 | 8.5 / 13.2 / 10.6 |
 | Rejection, 300 procedures | 10.7 / 6.3 / 7.9 | 6.6 / 4.1 / 4.7 | 6.9 / 4.0 / 4.9 | 6.9 / 4.0 / 4.9 |
 
+## A table that grew in every call
+
+On separate machines `memmove` was the top symbol of the executor and of its workers. `/proc/PID/maps` showed 32 writable pages in each snapshot of the dispatch
+application, where 4 to 9 were expected. I guessed that reference counts had been missed by change 10. `perf record -e page-faults` showed that 27 of the
+pages were written by one instruction in `js_new_shape2`: the table of shapes was almost at its threshold, so each call that created a few shapes rehashed it, and
+the reset undid that. Any application can be that unlucky, and the tables of atoms have the same cliff.
+
+13. **The tables get headroom before the snapshot** (`snapshot-table-growth.patch`). Their thresholds move and their sizes stay, since a larger table would spread
+    a call's insertions over more pages.
+
 ## Not built
 
 | Idea | Why not |

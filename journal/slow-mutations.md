@@ -22,10 +22,33 @@ second turn with every check of the first: admission, revocation, and the valida
 No simulated call takes time, so a fifth of the simulator's seeds treat every call as slow. In those, its model takes a call's time from the task
 that the call scheduled, and requires that it is not after the record's.
 
+## Slow tasks
+
+A task takes the same path, and each declaration has its own profile. The overlay already stepped over paused and blocked tasks, and now steps over one
+that is on a worker in the same way. A write of an earlier task undoes that, so the executor may meet the task again, and then steps over it again.
+
+| Choice | Why |
+|---|---|
+| A result commits only if the position is still runnable and holds the same attempt | A failure at the time limit has no footprint, so validation alone would commit it for a cancelled or replaced task. |
+| With 32 tasks of a declaration waiting, the search stops at the next one | Skipping them all would need a rescan of the backlog for every few tasks. [The other cursors](task-bursts.md) serve the rest meanwhile. |
+| A waiting task never expires | The overlay has skipped it, and no client would send it again. |
+
+The simulator's model takes a slow task's time from the retry or the next occurrence that its record schedules.
+
+## Large records
+
+A 1 MB write runs in under 5 ms, so it is not slow, but sixteen of them put 16 MB ahead of every small call. Work whose arguments or whose procedure's last
+record have 64 KiB now waits in a fair queue, charged by bytes, while 512 KiB of large records are pending. It then runs on the executor's thread as usual.
+Sending it to a worker instead would add conflicts on a shared document, and would bound nothing. A worker's large result waits at the same limit.
+
+With only that limit, sixteen writers kept one such record in the pipeline at all times, 90 MB a second, and small writes had a p99 of 85 ms on a very busy
+machine. The next large record therefore also waits for as long as the previous one took.
+
 ## Costs and what is left
 
 - A slow call runs twice at first, and up to four times if it conflicts.
-- Slow tasks still hold the executor. Their order is that of the time index, which cannot yet skip one that is running elsewhere.
+- A deploy still evaluates its bundle on the executor's thread, about 200 ms for 300 procedures. That thread needs the evaluated runtime for its next
+  call, and a runtime is bound to its thread by the timer, the signal stack and the host. Moving one needs an `unsafe` hand-over, which was not built.
 - A slow call that takes a serial key, or schedules a task without a key, conflicts with any other that does so, or with any record. Under load it
   therefore ends up on the executor's thread, in at most a quarter of its time.
-- The worker's threshold and shares were chosen by reasoning. No load test has slow calls yet.
+- The worker's threshold and shares were chosen by reasoning.

@@ -304,6 +304,7 @@ impl<'a> Run<'a> {
         Ok(Observations {
             rss_bytes_per_connection: self.rss_bytes_per_connection,
             endpoint_count: self.endpoint_count,
+            burst_us: timeline.burst_us,
             ..timeline.observations.into_inner()
         })
     }

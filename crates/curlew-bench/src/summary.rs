@@ -306,7 +306,10 @@ impl Summary {
                 ("task_lateness", &task_lateness),
                 ("send_lag", &writes.send_lags),
                 ("read_lag", &results.read_lags),
-            ]),
+            ])
+            .into_iter()
+            .chain(observations.burst_us.into_iter().flat_map(|burst_us| measure_burst(&measurer, burst_us)))
+            .collect(),
             max_write_stall_ms: convert_to_ms(max_stall_us),
             crash_count: crashes_us.len(),
             crash_write_stalls_ms: crash_stalls_us.into_iter().map(convert_to_ms).collect(),
@@ -461,6 +464,17 @@ pub(crate) fn list_percentiles<const N: usize>(histograms: [(&str, &Latencies); 
         }
     }
     fields
+}
+
+/// Returns the lateness of the timeouts that were due at `burst_us`, and what else was late until the last had run.
+fn measure_burst(measurer: &Measurer<'_>, burst_us: u64) -> Map<String, Value> {
+    let lateness = measurer.measure_task_lateness(&(burst_us..burst_us + 1));
+    let end_us = burst_us + (lateness.get_quantile_ms(1.0).unwrap_or_default() * 1_000.0) as u64;
+    list_percentiles([
+        ("burst_lateness", &lateness),
+        ("burst_write", &measurer.measure_writes(&(burst_us..end_us)).latencies),
+        ("burst_other_lateness", &measurer.measure_task_lateness(&(burst_us + 1..end_us))),
+    ])
 }
 
 fn list_memory_trends(observations: &Observations, interval_us: &Range<u64>) -> Map<String, Value> {

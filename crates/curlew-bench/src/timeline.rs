@@ -49,6 +49,8 @@ pub(crate) struct Observations {
     pub checkpoint_watchers: Vec<CheckpointWatcher>,
     /// When some node was writing a checkpoint.
     pub checkpoints_us: Vec<Range<u64>>,
+    /// When the timeouts of a timer burst were due.
+    pub burst_us: Option<u64>,
     pub interference_steps: Vec<InterferenceStep>,
     pub search_steps: Vec<SearchStep>,
     pub overload_schedule: Option<OverloadSchedule>,

@@ -154,6 +154,7 @@ impl Executor {
 
     fn handle_version(
         &mut self,
+        now: Duration,
         version: Version,
         index: LogIndex,
         apply_delay: Duration,
@@ -167,7 +168,7 @@ impl Executor {
                 let Scheduler { window, slow_calls, .. } = &self.scheduler;
                 let base_seqs = [window.get_oldest_base_seq(), slow_calls.get_oldest_base_seq(version.seq())];
                 pipeline.overlay.set_oldest_speculation(base_seqs.into_iter().flatten().min());
-                if !pipeline.advance(version, apply_delay) {
+                if !pipeline.advance(now, version, apply_delay) {
                     self.replace_phase(Phase::Stopped, outbox);
                     outbox.push(Output::Driver(DriverInput::OverlayLost));
                 }
@@ -208,7 +209,7 @@ impl Executor {
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
         } else if let Some((call, turn)) =
-            self.scheduler.slow_calls.pop_turn(now, !pipeline.large_records.is_full())
+            self.scheduler.slow_calls.pop_turn(now, pipeline.large_records.has_capacity(now))
         {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
@@ -232,7 +233,7 @@ impl StateMachine for Executor {
                 self.replace_phase(permit.map_or(Phase::Stopped, Phase::Starting), outbox);
             }
             ExecutorInput::Published(version, index, apply_delay) => {
-                self.handle_version(version, index, apply_delay, outbox)
+                self.handle_version(now.monotonic, version, index, apply_delay, outbox)
             }
             ExecutorInput::SetBatchInterval(interval) => self.batch_interval = interval,
             ExecutorInput::SetClock(clock) => {
@@ -310,7 +311,8 @@ impl StateMachine for Executor {
         let time_ms =
             time_ms.map(|time_ms| time_ms.max(self.scheduler.task_selector.get_retry_time_ms().unwrap_or(0)));
         let turn_time = self.scheduler.slow_calls.get_next_turn_time().filter(|turn_at| *turn_at > now);
-        [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time]
+        let pause_end = Some(pipeline.large_records.get_pause_end()).filter(|end| *end > now);
+        [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time, pause_end]
             .into_iter()
             .flatten()
             .min()

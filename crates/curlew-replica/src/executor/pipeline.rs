@@ -19,6 +19,10 @@ const MAX_PENDING_RECORDS: u64 = 16_384;
 const MAX_PENDING_BYTES: usize = 16 << 20;
 /// Tasks wait sooner, so that a burst of them does not put a deep pipeline in front of every call.
 const MAX_PENDING_RECORDS_FOR_TASKS: u64 = 512;
+/// The same while committed entries hardly wait for the applier. The pending records are then being replicated, which
+/// delays no later call, and the lower limit would allow only that many tasks in a commit's latency.
+const MAX_REPLICATING_RECORDS_FOR_TASKS: u64 = 2_048;
+const MAX_APPLY_DELAY_FOR_TASKS: Duration = Duration::from_millis(2);
 /// The least interval between the batches of overlapping calls.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// Calls wait while committed entries have waited this long for the applier. That moves the backlog into the
@@ -73,7 +77,10 @@ impl Pipeline {
 
     /// Returns whether a task may follow the `queued_count` records that are yet to be executed.
     pub fn has_capacity_for_task(&self, queued_count: usize) -> bool {
-        self.overlay.pending_record_count() + (queued_count as u64) < MAX_PENDING_RECORDS_FOR_TASKS
+        let is_applier_behind = self.apply_delay >= MAX_APPLY_DELAY_FOR_TASKS;
+        let max_count =
+            if is_applier_behind { MAX_PENDING_RECORDS_FOR_TASKS } else { MAX_REPLICATING_RECORDS_FOR_TASKS };
+        self.overlay.pending_record_count() + (queued_count as u64) < max_count
     }
 
     /// Starts the age of the open batch, if it has just got its first record.
@@ -96,9 +103,9 @@ impl Pipeline {
     }
 
     /// Returns false if `version` is not a continuation by this pipeline's own batches.
-    pub fn advance(&mut self, version: Version, apply_delay: Duration) -> bool {
+    pub fn advance(&mut self, now: Duration, version: Version, apply_delay: Duration) -> bool {
         self.apply_delay = apply_delay;
-        self.large_records.remove_through(version.seq());
+        self.large_records.remove_through(now, version.seq());
         while let Some((_, size_bytes)) =
             self.batch_sizes.pop_front_if(|(last_seq, _)| *last_seq <= version.seq())
         {

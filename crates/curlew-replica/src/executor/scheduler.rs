@@ -238,7 +238,7 @@ impl Scheduler {
         };
         self.window.finish_item();
         self.last_run = ending.has_run.then(|| LastRun::new(&item, now));
-        self.finish_turn(pipeline, (item, ending), last_seq);
+        self.finish_turn(now, pipeline, (item, ending), last_seq);
     }
 
     /// If the window's next item is a task in order, puts any earlier task ahead of it. Returns false if the next
@@ -270,12 +270,18 @@ impl Scheduler {
     }
 
     /// Notes the record of `item` if one follows `last_seq`, and passes an executed call on.
-    fn finish_turn(&mut self, pipeline: &mut Pipeline, (item, ending): (Item, TurnEnding), last_seq: Seq) {
+    fn finish_turn(
+        &mut self,
+        now: Duration,
+        pipeline: &mut Pipeline,
+        (item, ending): (Item, TurnEnding),
+        last_seq: Seq,
+    ) {
         let Pipeline { overlay, answers, large_records, .. } = pipeline;
         if overlay.last_seq() == last_seq {
             return;
         }
-        large_records.insert_record(overlay.last_seq(), overlay.get_last_record_bytes());
+        large_records.insert_record(now, overlay.last_seq(), overlay.get_last_record_bytes());
         if let Some(profile) = item.profile.map(|id| self.profiles.get_mut(id)) {
             profile.record_serial_counts(overlay.get_last_serial_counts());
             profile.record_bytes = overlay.get_last_record_bytes();
@@ -311,7 +317,7 @@ impl Scheduler {
         if is_large && pipeline.overlay.last_seq() > last_seq {
             self.slow_calls.charge_record(&call, pipeline.overlay.get_last_record_bytes());
         }
-        self.finish_turn(pipeline, (item, ending), last_seq);
+        self.finish_turn(now, pipeline, (item, ending), last_seq);
     }
 
     /// Takes the turn of a task that is pending.
@@ -468,7 +474,7 @@ impl Scheduler {
         if matches!(turn, Turn::First)
             && is_shared
             && argument_bytes.max(profile.record_bytes) >= MIN_LARGE_BYTES
-            && (large_records.is_full() || self.slow_calls.has_large_calls())
+            && (!large_records.has_capacity(now) || self.slow_calls.has_large_calls())
         {
             self.slow_calls.push_large(create_slow_call(profile, 0), outbox);
             return Ok(Progress::Postponed);

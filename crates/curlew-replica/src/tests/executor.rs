@@ -169,8 +169,31 @@ fn a_small_call_overtakes_large_ones_that_wait_for_the_pipeline() {
     }
     leader.handle_outputs(&mut outbox);
     assert_eq!(leader.committed, ["noop", "storeText", "noop"]);
+    // The first took 10 ms to be applied, so the next waits as long.
+    (0..100).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(leader.committed.len(), 3);
+    leader.now += Duration::from_millis(10);
     (0..100).for_each(|_| leader.run_step(Duration::ZERO));
     assert_eq!(leader.committed[3..], ["storeText"; 9]);
+}
+
+#[test]
+fn calls_wait_only_while_committed_entries_wait_for_the_applier() {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+    leader.grant_permit();
+    for (id, (apply_delay_ms, expected_count)) in (1..).zip([(9, 1), (10, 1), (0, 3)]) {
+        let version = leader.state.publish();
+        leader.send_input(ExecutorInput::Published(
+            version,
+            LogIndex(0),
+            Duration::from_millis(apply_delay_ms),
+        ));
+        leader.send_call("noop", id);
+        let mut outbox = Outbox::new("n1".into());
+        (0..4).for_each(|_| _ = leader.executor.run_step(create_now(leader.now), &mut outbox));
+        leader.handle_outputs(&mut outbox);
+        assert_eq!(leader.committed.len(), expected_count);
+    }
 }
 
 #[test]
