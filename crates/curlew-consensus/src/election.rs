@@ -23,12 +23,18 @@ const UNFIT_DELAY_TIMEOUT_COUNT: u32 = 3;
 const MAX_WRITE_LATENCY_ALLOWANCE: Duration = Duration::from_secs(5);
 /// The followers' timeouts differ by this fraction of the range of election timeouts: 5 ms by default.
 const STAGGER_DIVISOR: u32 = 20;
+/// The least election timeout in round trips to the leader. TCP takes up to three to resend a lost heartbeat.
+const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
+/// The longest timeout that the round trip alone causes.
+const MAX_ROUND_TRIP_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// The election timer. All times are `run_time`.
 #[derive(Default)]
 pub(crate) struct Election {
     deadline: Duration,
     leader_heard_at: Duration,
+    /// What the last leader measured to this node.
+    pub leader_round_trip: Duration,
     observed_term: u64,
     recent_term_change_count: u32,
     backoff_changed_at: Duration,
@@ -79,9 +85,14 @@ impl Consensus {
         self.apply_backoff(self.config.timeouts.min_election) / 4
     }
 
-    /// Returns `timeout`, lengthened while terms change quickly, as they do on slow links and disks.
+    /// Returns `timeout`, lengthened on a long link, and while terms change quickly, as they do on slow disks.
     pub(crate) fn apply_backoff(&self, timeout: Duration) -> Duration {
-        timeout * (1 << self.election.recent_term_change_count.saturating_sub(FREE_TERM_CHANGE_COUNT))
+        let round_trip_timeout =
+            self.election.leader_round_trip.min(MAX_ROUND_TRIP_TIMEOUT / TIMEOUT_ROUND_TRIP_COUNT)
+                * TIMEOUT_ROUND_TRIP_COUNT;
+        let backoff =
+            timeout * (1 << self.election.recent_term_change_count.saturating_sub(FREE_TERM_CHANGE_COUNT));
+        backoff.max(timeout.mul_f64(round_trip_timeout.div_duration_f64(self.config.timeouts.min_election)))
     }
 
     /// Returns this node's offset among the leader's followers. The first follower waits only for the minimum

@@ -63,6 +63,7 @@ impl Consensus {
     /// Answers at once: nothing in the response depends on a pending write.
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
         let (leader_id, term) = (self.raft.leader_id, self.raft.term);
+        self.election.leader_round_trip = Duration::from_micros(heartbeat.round_trip_us);
         self.observe_heartbeat_in_quarantine(&heartbeat);
         self.learn_leader_commit(heartbeat.commit_index);
         if self.condition == Condition::Quarantined {

@@ -20,6 +20,8 @@ use crate::sync_quorum::SyncQuorum;
 const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
 /// The maximum election timeouts without word from a quorum after which a leader steps down.
 const CHECK_QUORUM_TIMEOUT_COUNT: u32 = 3;
+/// A follower's round trip falls at once, and rises by this share of each longer one's excess.
+const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
 
 /// The state of one term as leader. All times are `run_time`.
 #[derive(Default)]
@@ -48,6 +50,8 @@ pub(crate) struct Follower {
     boot_id: BootId,
     heard_at: Option<Duration>,
     answered_round: u64,
+    /// See [`Heartbeat::round_trip_us`].
+    round_trip_us: u64,
     /// The follower's clock when it sent its latest response, and this node's when that arrived.
     clock_sample_us: Option<(u64, u64)>,
     pub replication: Replication,
@@ -116,6 +120,7 @@ impl Consensus {
         self.leadership =
             led_term.map(|term| Leadership { term, started_at: self.run_time, ..Leadership::default() });
         self.start_generation();
+        self.election.leader_round_trip = Duration::ZERO;
         self.restart_election_timer();
         self.needs_maintenance = true;
     }
@@ -173,7 +178,11 @@ impl Consensus {
             return;
         }
         follower.answered_round = response.round;
-        self.stalls.link_delay.record(self.now, Duration::from_micros(now_us.saturating_sub(response.round)));
+        let round_trip_us = now_us.saturating_sub(response.round);
+        self.stalls.link_delay.record(self.now, Duration::from_micros(round_trip_us));
+        let excess_us = round_trip_us.saturating_sub(follower.round_trip_us);
+        follower.round_trip_us =
+            round_trip_us.min(follower.round_trip_us + excess_us / ROUND_TRIP_RISE_DIVISOR);
         follower.clock_sample_us = Some((response.sent_at_us, now_us));
         follower.is_fit_to_lead = response.is_fit_to_lead;
         self.check_follower_position(id, response.round, response.is_missing_entries);
@@ -255,7 +264,9 @@ impl Consensus {
             });
             let fence_index =
                 follower.and_then(|follower| follower.fence_index).filter(|index| *index <= commit_index);
-            let heartbeat = Heartbeat { round, commit_index, position, majority_proof_us, fence_index };
+            let round_trip_us = follower.map_or(0, |follower| follower.round_trip_us);
+            let heartbeat =
+                Heartbeat { round, commit_index, position, majority_proof_us, fence_index, round_trip_us };
             self.send_to_id(id, self.raft.term, GroupMessage::Heartbeat(heartbeat));
         }
     }

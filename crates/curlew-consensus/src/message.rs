@@ -176,6 +176,8 @@ pub(crate) struct Heartbeat {
     pub majority_proof_us: Option<u64>,
     /// A committed entry that the leader appended after the follower's boot.
     pub fence_index: Option<u64>,
+    /// The shortest recent round trip to the follower, which is the distance without queues or losses.
+    pub round_trip_us: u64,
 }
 
 /// What the leader believes about the follower's log.

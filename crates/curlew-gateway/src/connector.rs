@@ -46,6 +46,9 @@ pub trait GatewaySink: LinkSink {
 pub trait LinkReader: AsFd + Send {
     /// Reads once without blocking, and passes on the responses that are then complete.
     fn read_responses(&mut self, handle_response: &mut dyn FnMut(LinkResponse)) -> InputState;
+
+    /// Returns whether the start of a further response has been read.
+    fn has_partial_response(&self) -> bool;
 }
 
 /// What follows the bytes of a read.

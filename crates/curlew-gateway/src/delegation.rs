@@ -81,6 +81,7 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
             })
         }
         LinkRequest::RelayToLeader
+        | LinkRequest::Probe { .. }
         | LinkRequest::ReportLoad(_)
         | LinkRequest::StartStream { .. }
         | LinkRequest::Acknowledge { .. }

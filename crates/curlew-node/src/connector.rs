@@ -20,7 +20,7 @@ use crate::transport::{Connection, MessageSender, PolledConnection, TransportCon
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 10;
+const LINK_VERSION: u8 = 11;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -144,6 +144,10 @@ impl LinkReader for RemoteReader {
         }
         InputState::Closed
     }
+
+    fn has_partial_response(&self) -> bool {
+        self.connection.has_partial_message()
+    }
 }
 
 pub(crate) fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message]) {
@@ -212,7 +216,7 @@ mod tests {
         let mut bytes = vec![LINK_VERSION];
         encode_link_message(&request, &mut bytes);
         assert_eq!(decode_messages::<LinkRequest>(&bytes).unwrap(), [request]);
-        bytes[0] = 9;
-        assert!(decode_messages::<LinkRequest>(&bytes).unwrap_err().to_string().contains("link version 9"));
+        bytes[0] = 99;
+        assert!(decode_messages::<LinkRequest>(&bytes).unwrap_err().to_string().contains("link version 99"));
     }
 }

@@ -48,8 +48,9 @@ pub(crate) fn spawn_workers(
     for _ in 0..speculation_thread_count {
         spawn_worker("speculator", dispatcher, |dispatcher| {
             let log_gate = Rc::default();
-            let worker =
+            let mut worker =
                 SpeculationWorker::new(create_interpreter(None, Some(Rc::clone(&log_gate))), log_gate);
+            worker.enable_preload(dispatcher.receiver.clone());
             run_machine(worker, &dispatcher.mailboxes.speculation_workers, 1, dispatcher);
         });
     }

@@ -115,6 +115,11 @@ pub enum LinkRequest {
     /// Makes a follower pass every later message of the link to and from the node that it now follows. It must
     /// be the link's first request, and the next must wait for a `Status` of that leader.
     RelayToLeader,
+    /// Asks how far the node has applied. Answered by `Probed`, after the event stream through there.
+    Probe {
+        /// Echoed in the response.
+        id: RequestId,
+    },
 }
 
 /// A procedure call.
@@ -278,6 +283,13 @@ pub enum LinkResponse {
     Access(AccessResponse),
     /// Advises the gateway to stream from this member instead, which has fewer streams.
     MoveStream(NodeName),
+    /// Answers `Probe`.
+    Probed {
+        /// The request's id.
+        id: RequestId,
+        /// The last record that the node has applied.
+        applied_seq: Seq,
+    },
 }
 
 /// The result of [`LinkRequest::Authorize`].

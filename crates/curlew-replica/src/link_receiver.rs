@@ -124,6 +124,15 @@ impl LinkReceiver {
         }
     }
 
+    /// Returns the current version, if the node serves.
+    pub(crate) fn get_serving_version(&self, now: Duration) -> Option<Version> {
+        self.state
+            .read()
+            .as_ref()
+            .filter(|state| now <= state.available_until)
+            .map(|state| state.version.clone())
+    }
+
     pub(crate) fn publish_state(&self, state: Option<ServingState>) {
         // The previous version is dropped after the lock.
         let _previous = std::mem::replace(&mut *self.state.write(), state);

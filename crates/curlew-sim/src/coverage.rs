@@ -87,6 +87,8 @@ define_kinds! {
         IsolationChecked,
         MajorityServedAlone,
         GatewaySwitch,
+        NodesProbed,
+        QueryHedged,
         LinkRelayed,
         CallRedirected,
         QueueDelayReported,

@@ -32,6 +32,15 @@ struct Route {
     last_arrival: Duration,
 }
 
+/// What every connection between two hosts suffers, as TCP presents it.
+#[derive(Clone, Copy)]
+pub(crate) struct LongDistance {
+    pub one_way_delay: Duration,
+    pub loss_probability: f64,
+    /// How much later a lost segment arrives, and with it all that follow.
+    pub retransmission_delay: Duration,
+}
+
 /// A chance for each message, until a time.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Disturbance {
@@ -45,12 +54,14 @@ pub(crate) struct Network {
     pub loss: Disturbance,
     pub delay: Disturbance,
     pub duplication: Disturbance,
+    /// Only scenarios set it.
+    pub long_distance: Option<LongDistance>,
 }
 
 impl Network {
     pub fn new(host_count: usize) -> Self {
         let (loss, delay, duplication) = Default::default();
-        Self { routes: BTreeMap::new(), host_count, loss, delay, duplication }
+        Self { routes: BTreeMap::new(), host_count, loss, delay, duplication, long_distance: None }
     }
 
     pub fn add_host(&mut self) -> HostId {
@@ -135,6 +146,7 @@ impl World {
     }
 
     fn send_in_order(&mut self, from: HostId, to: HostId, extra_delay: Duration, action: Action) {
+        let long_distance = self.network.long_distance.filter(|_| from != to);
         let route = self.network.get_route(from, to);
         if route.closure_count > 0 {
             return route.held.push(action);
@@ -144,7 +156,11 @@ impl World {
         } else {
             self.random.draw_micros(50, self.config.max_network_delay_us)
         };
-        route.last_arrival = route.last_arrival.max(self.now + delay + extra_delay);
+        let distance_delay = long_distance.map_or(Duration::ZERO, |distance| {
+            distance.one_way_delay
+                + distance.retransmission_delay * self.random.random_bool(distance.loss_probability).into()
+        });
+        route.last_arrival = route.last_arrival.max(self.now + delay + extra_delay + distance_delay);
         let arrival = route.last_arrival;
         self.schedule_action(arrival, action);
     }

@@ -24,6 +24,25 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "hedge-without-cursor",
+        edits: &[(
+            "curlew-gateway/src/core/calls/mod.rs",
+            "let hedge = pending.call.clone();",
+            "let mut hedge = pending.call.clone();
+            if let CallMode::Query { after: Some(after) } = &mut hedge.mode {
+                after.position.seq.0 = 0;
+            }",
+        )],
+    },
+    Bug {
+        name: "move-stream-to-the-present",
+        edits: &[(
+            "curlew-replica/src/router/streams.rs",
+            "self.phase = Phase::Started { frontier, sent_frontier: frontier.position };",
+            "self.phase = Phase::Started { frontier: end, sent_frontier: frontier.position };",
+        )],
+    },
+    Bug {
         name: "omit-previous-without-retry",
         edits: &[(
             "curlew-client/src/sans_io/requests.rs",

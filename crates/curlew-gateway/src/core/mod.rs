@@ -17,7 +17,6 @@ mod delivery;
 mod frames;
 mod grants;
 mod history;
-mod leader;
 mod logins;
 mod moderation;
 mod moves;
@@ -50,7 +49,6 @@ use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
 use self::grants::Grants;
 use self::history::HistoryQueue;
-use self::leader::LeaderLinks;
 use self::logins::Logins;
 use self::moderation::Moderation;
 pub(crate) use self::moves::MOVE_TIMEOUT;
@@ -114,7 +112,6 @@ pub struct Core {
     /// epoch starts. It outlives a link.
     frontier: Option<Cursor>,
     requests: RequestTable,
-    leader_links: LeaderLinks,
     calls: CallTable,
     moderation: Moderation,
     /// The rooms of each unanswered `Subscribe`.
@@ -161,7 +158,6 @@ impl Core {
             has_refused_listeners: false,
             frontier: None,
             requests: RequestTable::default(),
-            leader_links: LeaderLinks::default(),
             calls: CallTable::default(),
             moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
@@ -202,8 +198,7 @@ impl Core {
         if self.admin_links.contains_key(&link) {
             return self.handle_admin_response(link, response);
         }
-        let is_leader_link = self.leader_links.record_activity(now, link);
-        if !is_leader_link && !self.upstream.record_activity(now, link) {
+        if !self.upstream.record_response(now, link, &response) {
             return;
         }
         if let LinkResponse::Status(status) = &response {
@@ -223,10 +218,6 @@ impl Core {
             }
             LinkResponse::Loads(summary) => self.handle_load_summary(summary),
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
-            LinkResponse::Status(status) if is_leader_link => {
-                self.leader_links.handle_status(link, status);
-                self.update_upstream();
-            }
             LinkResponse::Status(status) => {
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
                 if self.stream_link == Some(link) {
@@ -234,6 +225,7 @@ impl Core {
                 }
                 self.update_upstream();
             }
+            LinkResponse::Probed { .. } => self.update_upstream(),
             _ if self.stream_link != Some(link) => {}
             LinkResponse::StreamStarted { frontier } => self.handle_stream_started(frontier),
             LinkResponse::Events { gaps, events, frontier, window_bytes } => {
@@ -241,7 +233,7 @@ impl Core {
                 self.acknowledge_events(window_bytes);
             }
             LinkResponse::MoveStream(target) => {
-                self.upstream.handle_advice(now, target);
+                self.upstream.handle_advice(now, &target);
                 self.update_upstream();
             }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
@@ -266,12 +258,16 @@ impl Core {
         }
     }
 
+    /// Reports that bytes have arrived on `link` which complete no response yet.
+    pub fn handle_partial_response(&mut self, now: Duration, link: LinkId) {
+        self.upstream.record_partial_response(now, link);
+    }
+
     /// Reports that `link` has closed or could not be opened.
     pub fn handle_link_closed(&mut self, now: Duration, link: LinkId) {
         self.now = now;
         self.fail_admin_request(link);
         self.upstream.close_link(now, link, &mut self.outputs);
-        self.leader_links.close_link(now, link, &mut self.outputs);
         self.next_tick_at = self.next_tick_at.min(now + TICK_INTERVAL);
         self.update_upstream();
     }
@@ -287,13 +283,17 @@ impl Core {
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_upstream();
-            if self.upstream.is_healthy(now) && self.leader_links.get_leader_id().is_some() {
+            if self.upstream.is_healthy(now) && self.upstream.get_leader_id().is_some() {
                 self.next_tick_at = now + HEALTHY_TICK_INTERVAL;
             }
             self.update_moves();
             self.expire_requests();
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);
+        }
+        if self.upstream.get_next_check_time().is_some_and(|check_at| now >= check_at) {
+            self.upstream.check_stream(now, self.frontier, &mut self.outputs);
+            self.update_upstream();
         }
         self.calls.advance(now);
         self.deliver_answers();
@@ -311,6 +311,7 @@ impl Core {
             .into_iter()
             .flatten()
             .chain(self.calls.get_next_time(self.now))
+            .chain(self.upstream.get_next_check_time())
             .chain(self.moves.get_next_time())
             .fold(self.next_tick_at, Duration::min)
     }
@@ -373,7 +374,7 @@ impl Core {
         if self.now >= self.next_tick_at + PAUSE_THRESHOLD {
             return self.handle_timeout(self.now);
         }
-        self.upstream.update_links(self.now, &mut self.outputs);
+        self.upstream.update_links(self.now, self.frontier, &mut self.outputs);
         if self.stream_link != self.upstream.get_active_id() {
             self.stream_link = self.upstream.get_active_id();
             (self.is_streaming, self.is_forwarding) = (false, false);
@@ -386,12 +387,13 @@ impl Core {
 
         let was_forwarding = self.is_forwarding;
         self.is_forwarding = self.upstream.is_serving(self.now) && self.frontier.is_some();
-        self.call_refusal = self.upstream.get_call_refusal(self.now).filter(|_| !self.is_forwarding);
+        let refusals = self.upstream.get_refusals(self.now);
+        self.call_refusal = refusals.calls.filter(|_| !self.is_forwarding);
         if self.is_forwarding && !was_forwarding {
             self.forward_held_requests();
         }
         self.update_routes();
-        let listener_refusal = self.upstream.get_listener_refusal(self.now).filter(|_| !self.is_forwarding);
+        let listener_refusal = refusals.listeners.filter(|_| !self.is_forwarding);
         if let Some(reason) = listener_refusal.filter(|_| !self.has_refused_listeners) {
             self.disconnect_all(reason);
         }

@@ -140,7 +140,7 @@ impl Core {
     pub(super) fn update_moves(&mut self) {
         let now = self.now;
         let is_in_touch =
-            self.frontier.is_none() || now < self.moves.recovered_at || self.leader_links.check_contact(now);
+            self.frontier.is_none() || now < self.moves.recovered_at || self.upstream.check_contact(now);
         let out_of_touch_since = (!is_in_touch).then(|| self.moves.out_of_touch_since.unwrap_or(now));
         let is_isolated = out_of_touch_since.is_some_and(|since| now >= since + ISOLATION_DELAY);
         self.moves.out_of_touch_since = out_of_touch_since;
@@ -155,7 +155,7 @@ impl Core {
         if now >= self.moves.report_at
             && self.is_forwarding
             && !self.is_draining
-            && let Some(link) = self.leader_links.get_leader_id()
+            && let Some(link) = self.upstream.get_leader_id()
         {
             self.moves.report_at = now + REPORT_INTERVAL;
             let load = GatewayLoad {

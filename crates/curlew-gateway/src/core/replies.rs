@@ -7,7 +7,7 @@ use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use curlew_types::{CallError, CallResult, Cursor, Epoch};
 use rand::Rng;
 
-use super::calls::{Answer, Routes};
+use super::calls::Answer;
 use super::output::Output;
 use super::{ConnectionId, Core};
 use crate::rate_limits::add_retry_hint;
@@ -32,7 +32,7 @@ impl Core {
     ) -> RequestId {
         let id = self.requests.allocate_id();
         if !matches!(call.mode, CallMode::Query { .. }) {
-            self.leader_links.record_mutation(self.now);
+            self.upstream.extend_standby(self.now);
         }
         let refusal = admission.and_then(|()| self.check_request_capacity()).err();
         let is_sequential = frame.is_none_or(|(connection, _)| {
@@ -43,15 +43,12 @@ impl Core {
         id
     }
 
-    /// Follows the links to the leader, and tells the call table where calls go.
+    /// Tells the call table where calls go.
     pub(super) fn update_routes(&mut self) {
-        let view = self.upstream.describe_cluster(self.now, self.frontier.map(|frontier| frontier.epoch));
-        self.leader_links.update_links(self.now, &view, &mut self.outputs);
         for link in self.outputs.closed_links.drain(..) {
             self.calls.handle_link_closed(self.now, link);
         }
-        let reader = self.stream_link.filter(|_| self.is_forwarding);
-        self.calls.set_routes(self.now, Routes { reader, leader: self.leader_links.get_leader_id() });
+        self.calls.set_routes(self.now, self.upstream.get_routes(self.now, self.is_forwarding));
     }
 
     /// Returns the next batch of calls for one link.

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_protocol::link::LinkRequest;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
-use crate::core::LinkId;
+use crate::core::{Core, LinkId};
 use crate::{InputState, LinkReader, LinkSender};
 
 /// A connection's token has this bit set, because a key's version is odd. A link's id is above it.
@@ -69,17 +70,25 @@ impl Links {
         !self.readable.is_empty()
     }
 
-    /// Reads each link that may have input once, and passes on its responses. `None` reports its end.
-    pub fn read_links(&mut self, mut handle: impl FnMut(LinkId, Option<LinkResponse>)) {
+    /// Reads each link that may have input once, and passes the result to `core`.
+    pub fn read_links(&mut self, now: Duration, core: &mut Core) {
         self.readable.retain(|&id| {
             let Some(Link { reader: Some(reader), is_read_closed, .. }) = self.links.get_mut(&id) else {
                 return false;
             };
-            match reader.read_responses(&mut |response| handle(id, Some(response))) {
+            let mut response_count = 0;
+            let state = reader.read_responses(&mut |response| {
+                response_count += 1;
+                core.handle_link_response(now, id, response);
+            });
+            if response_count == 0 && reader.has_partial_response() {
+                core.handle_partial_response(now, id);
+            }
+            match state {
                 InputState::Drained => *is_read_closed,
                 InputState::Pending => true,
                 InputState::Closed => {
-                    handle(id, None);
+                    core.handle_link_closed(now, id);
                     false
                 }
             }

@@ -125,10 +125,7 @@ impl Shard {
             for message in messages.drain(..) {
                 self.handle_message(now, message);
             }
-            self.links.read_links(|link, response| match response {
-                Some(response) => self.core.handle_link_response(now, link, response),
-                None => self.core.handle_link_closed(now, link),
-            });
+            self.links.read_links(now, &mut self.core);
             self.read_sockets(now);
             self.core.handle_timeout(now);
             // Calls go to the node before the writes to clients, which take much longer.

@@ -241,6 +241,10 @@ impl NodeLink {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
             LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
+            LinkRequest::Probe { id } => {
+                self.responses
+                    .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });
+            }
             LinkRequest::CheckRevocation { id, .. } => {
                 self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
             }

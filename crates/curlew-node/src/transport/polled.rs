@@ -28,6 +28,11 @@ impl PolledConnection {
         Self { connection, ciphertext: Vec::with_capacity(READ_BUFFER_BYTES), plaintext: Vec::new() }
     }
 
+    /// Returns whether the start of a further message has been read.
+    pub fn has_partial_message(&self) -> bool {
+        !self.ciphertext.is_empty() || !self.plaintext.is_empty()
+    }
+
     /// Makes one system call, and passes on the messages that it completes. Returns whether the socket may
     /// hold more, or why the connection has ended.
     pub fn read_messages(&mut self, mut handle_message: impl FnMut(&[u8])) -> Result<bool, TransportError> {

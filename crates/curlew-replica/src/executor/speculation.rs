@@ -13,15 +13,17 @@ use std::time::Duration;
 
 use curlew_btree::prefetch_value;
 use curlew_state::{DueTask, Overlay, Prediction, Speculation, Speculator, TaskPosition, Version};
-use curlew_types::{CallError, Seq};
+use curlew_types::{CallError, Catalog, Seq};
 
 use super::blame::WorkId;
 use super::runner::{Inputs, Runner, Unrecorded};
 use super::slow_calls::SlowResult;
-use crate::{ExecutorInput, Mutation, Now, Outbox, Output, SharedInterpreter, StateMachine};
+use crate::{ExecutorInput, LinkReceiver, Mutation, Now, Outbox, Output, SharedInterpreter, StateMachine};
 
 /// The executor has passed an offered call long before this.
 const MAX_OFFER_TIME: Duration = Duration::from_millis(25);
+/// How often a worker looks for a new application.
+const PRELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum OfferedWork {
     Call(Arc<Mutation>),
@@ -148,12 +150,27 @@ impl LogGate {
 pub struct SpeculationWorker {
     runner: Runner,
     log_gate: Rc<LogGate>,
+    preload: Option<Preload>,
+}
+
+/// Keeps a worker's interpreter loaded. Otherwise a new leader's workers would load the bundle, for tens of
+/// milliseconds, just when the election has left it a backlog.
+struct Preload {
+    receiver: LinkReceiver,
+    loaded_catalog: Arc<Catalog>,
+    next_check_at: Duration,
 }
 
 impl SpeculationWorker {
     /// Creates a worker. The interpreter's host asks `log_gate` before it writes a line to the log.
     pub fn new(interpreter: SharedInterpreter, log_gate: Rc<LogGate>) -> Self {
-        Self { runner: Runner::new(interpreter), log_gate }
+        Self { runner: Runner::new(interpreter), log_gate, preload: None }
+    }
+
+    /// Makes the worker load each application that the node of `receiver` serves, ahead of its first job.
+    pub fn enable_preload(&mut self, receiver: LinkReceiver) {
+        self.preload =
+            Some(Preload { receiver, loaded_catalog: Arc::default(), next_check_at: Duration::ZERO });
     }
 
     /// Returns the speculation of `work`, what the runner returned, and the attempt that it ran if it is a task.
@@ -218,5 +235,19 @@ impl StateMachine for SpeculationWorker {
             }
             offer.attempt.get_or_init(|| self.run_offer(&mut speculator, offer));
         }
+    }
+
+    fn run_step(&mut self, now: Now, _outbox: &mut Outbox) -> Option<Duration> {
+        let preload = self.preload.as_mut()?;
+        if now.monotonic >= preload.next_check_at {
+            preload.next_check_at = now.monotonic + PRELOAD_INTERVAL;
+            if let Some(version) = preload.receiver.get_serving_version(now.monotonic)
+                && !Arc::ptr_eq(&preload.loaded_catalog, version.catalog())
+            {
+                preload.loaded_catalog = Arc::clone(version.catalog());
+                self.runner.load_bundle(&version);
+            }
+        }
+        Some(preload.next_check_at)
     }
 }

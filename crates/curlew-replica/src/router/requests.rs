@@ -108,6 +108,10 @@ impl Router {
                 let summary = self.census.handle_report(now.monotonic, link, load);
                 return outbox.respond(link, LinkResponse::Loads(summary));
             }
+            LinkRequest::Probe { id } => {
+                self.streams.send_frontier(link, outbox);
+                return outbox.respond(link, LinkResponse::Probed { id, applied_seq: self.version.seq() });
+            }
             LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
             LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use curlew_gateway::core::{self, ConnectionId, Core};
 use curlew_gateway::{GatewayConfig, LinkTarget, RateLimits, TokenVerifier, Topology};
-use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
+use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse, RequestId};
 use curlew_replica::{LinkId, RouterInput};
 use curlew_types::ClusterSecret;
 use rand::Rng;
@@ -67,6 +67,8 @@ pub(crate) struct Gateway {
     links: BTreeMap<core::LinkId, (HostId, LinkId)>,
     requests: BTreeMap<RequestId, (HostId, Responder)>,
     stream_node: Option<HostId>,
+    /// The link on which each query was first sent.
+    query_links: BTreeMap<RequestId, core::LinkId>,
 }
 
 impl Gateway {
@@ -103,7 +105,16 @@ impl World {
         };
         let core = Core::new(Duration::ZERO, self.read_clocks(host).wall_ms, config, self.random.random());
         let (sockets, closed_connections, inbox, links, requests) = Default::default();
-        Gateway { core, sockets, closed_connections, inbox, links, requests, stream_node: None }
+        Gateway {
+            core,
+            sockets,
+            closed_connections,
+            inbox,
+            links,
+            requests,
+            stream_node: None,
+            query_links: BTreeMap::new(),
+        }
     }
 
     /// Queues `input` for the gateway's thread, if the process is running.
@@ -161,6 +172,15 @@ impl World {
                     if matches!(request, LinkRequest::StartStream { .. }) {
                         gateway.stream_node = Some(node);
                     }
+                    if let LinkRequest::Call { id, call: Call { mode: CallMode::Query { .. }, .. } } = request
+                    {
+                        let first_link = *gateway.query_links.entry(*id).or_insert(link);
+                        let is_hedge = first_link != link && gateway.links.contains_key(&first_link);
+                        self.checker.coverage.record_if(is_hedge, Path::QueryHedged);
+                    }
+                    self.checker
+                        .coverage
+                        .record_if(matches!(request, LinkRequest::Probe { .. }), Path::NodesProbed);
                     let is_switch = matches!(request, LinkRequest::StartStream { after: Some(_), .. });
                     self.checker.coverage.record_if(is_switch, Path::GatewaySwitch);
                     let is_history_read = matches!(request, LinkRequest::ReadHistory { .. });

@@ -25,6 +25,7 @@ mod session_under_rate_limit;
 mod size_limit_under_faults;
 mod slow_work;
 mod stream_balancing;
+mod stream_moves;
 mod unreadable_files;
 mod wiped_node_and_deposed_leader;
 mod withdrawal_during_switch;

@@ -1,11 +1,12 @@
 //! The calls that await an answer: which node each goes to and when, what is resent after a switch, and
 //! what each caller may be told.
 //!
-//! A query goes to the node that streams the shard's events, and a mutation to the leader.
+//! A query goes to the node that streams the shard's events, and a mutation to the leader. See [`Routes`].
 
 mod batches;
 mod credits;
 mod demand;
+mod hedges;
 mod sessions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +20,7 @@ use curlew_types::{CallError, CallResult, Cursor, SystemCode};
 
 use self::batches::LinkBatches;
 use self::credits::{CreditWindow, TARGET_DELAY};
+use self::hedges::QueryHedges;
 use self::sessions::{SessionOrder, get_session_keys};
 use super::ConnectionId;
 use super::output::{DisconnectReason, LinkId};
@@ -35,6 +37,8 @@ const MUTATION_NAME_LIFETIME: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Routes {
     pub reader: Option<LinkId>,
+    /// The link that gets a copy of a query which `reader` is slow to answer.
+    pub hedge: Option<LinkId>,
     pub leader: Option<LinkId>,
 }
 
@@ -100,6 +104,7 @@ pub(super) struct CallTable {
     /// When to send the calls that await a route, although the routes have not changed.
     resend_at: Option<Duration>,
     batches: LinkBatches,
+    hedges: QueryHedges,
     answers: VecDeque<Answer>,
     shed_counts: BTreeMap<Share, u64>,
 }
@@ -206,11 +211,32 @@ impl CallTable {
         let window = find_window(&mut self.windows, pending);
         let in_flight_count = window.map_or(0, CreditWindow::take_credit);
         pending.attempt = Attempt::Sent { link, sent_at: now, in_flight_count, holds_credit: true };
+        // An HTTP call may turn out to be a mutation.
+        if matches!(pending.call.mode, CallMode::Query { .. }) {
+            self.hedges.record_query(now, id);
+        }
         self.batches.push_request(
             link,
             LinkRequest::Call { id, call: pending.call.clone() },
             pending.is_sequential,
         );
+    }
+
+    /// Sends a copy of each overdue query to another node. The first answer that has read a version counts.
+    fn hedge_queries(&mut self, now: Duration) {
+        while let Some(id) = self.hedges.pop_overdue(now) {
+            // A procedure with a window is overloaded already.
+            if let Some((pending, hedge_link)) = self.pending.get(&id).zip(self.routes.hedge)
+                && matches!(pending.attempt, Attempt::Sent { link, .. } if link != hedge_link)
+                && find_window(&mut self.windows, pending).is_none()
+                && self.hedges.spend_budget()
+            {
+                let hedge = pending.call.clone();
+                self.batches.push_request(hedge_link, LinkRequest::Call { id, call: hedge }, false);
+                // Only the first attempt is tracked.
+                self.batches.count_answer(hedge_link);
+            }
+        }
     }
 
     /// Ends the attempt of call `id`, if it has one at a node. `may_have_run` speaks of that attempt.
@@ -231,7 +257,8 @@ impl CallTable {
     /// Follows a change of the links. A route that is `None` only holds new calls: the calls at its node
     /// are resent when another link takes the route, or when theirs closes.
     pub fn set_routes(&mut self, now: Duration, routes: Routes) {
-        if std::mem::replace(&mut self.routes, routes) != routes {
+        let previous = std::mem::replace(&mut self.routes, routes);
+        if (previous.reader, previous.leader) != (routes.reader, routes.leader) {
             self.recall_calls(|pending, link| {
                 if pending.needs_leader { routes.leader } else { routes.reader }
                     .is_some_and(|route| route != link)
@@ -313,10 +340,15 @@ impl CallTable {
             self.mutation_names.insert(Arc::clone(&pending.call.name));
         }
         if self.is_sent_on(id, link) {
+            if let (CallMode::Query { .. }, Attempt::Sent { sent_at, .. }) =
+                (&pending.call.mode, pending.attempt)
+            {
+                self.hedges.record_answer(id, now.saturating_sub(sent_at));
+            }
             self.resize_window(now, id, queue_delay);
             self.end_attempt(id, false);
         } else if cursor.is_none() {
-            // It refuses an attempt that was recalled, and says nothing of the present one.
+            // It refuses a hedge or an attempt that was recalled, and says nothing of the present one.
             return None;
         }
         let has_stopped_serving = self.routes.reader != Some(link)
@@ -367,6 +399,7 @@ impl CallTable {
         if self.resend_at.is_some_and(|resend_at| now >= resend_at) {
             self.resend_calls(now);
         }
+        self.hedge_queries(now);
         for share in self.windows.keys().cloned().collect::<Vec<_>>() {
             self.advance_window(now, &share);
         }
@@ -414,7 +447,11 @@ impl CallTable {
     /// Returns when [`Self::advance`] next has work without an input, apart from timeouts of many seconds.
     pub fn get_next_time(&self, now: Duration) -> Option<Duration> {
         let shed_times = self.windows.values().filter_map(CreditWindow::get_shed_time);
-        shed_times.chain(self.resend_at).chain(self.batches.get_next_time(now)).min()
+        shed_times
+            .chain(self.resend_at)
+            .chain(self.hedges.get_next_time())
+            .chain(self.batches.get_next_time(now))
+            .min()
     }
 
     fn answer_call(

@@ -1,0 +1,61 @@
+//! Decides when a shard stops holding its clients for a switch of nodes, and refuses them.
+
+use std::time::Duration;
+
+use curlew_protocol::link::UnavailableReason;
+
+use crate::core::output::DisconnectReason;
+
+/// How long clients wait for a switch while a node states why it does not serve. Nodes notice a lost
+/// majority after 1 s, and listeners must be told within 2 s.
+const STATED_OUTAGE_GRACE: Duration = Duration::from_millis(600);
+/// How long clients wait for a switch while no node answers.
+pub(super) const SILENT_OUTAGE_GRACE: Duration = Duration::from_millis(1500);
+
+pub(super) struct Availability {
+    /// When a node last said that it serves.
+    served_at: Duration,
+    /// When a node last said that it is in touch with a majority.
+    in_majority_at: Duration,
+}
+
+/// Why clients are refused, if they are.
+pub(in crate::core) struct Refusals {
+    /// For calls, joins and new connections.
+    pub calls: Option<DisconnectReason>,
+    /// For listeners, which must be told to go elsewhere.
+    pub listeners: Option<DisconnectReason>,
+}
+
+impl Availability {
+    pub fn new(now: Duration) -> Self {
+        Self { served_at: now, in_majority_at: now }
+    }
+
+    pub fn record_status(&mut self, now: Duration, unavailable: Option<UnavailableReason>) {
+        if unavailable.is_none() {
+            self.served_at = now;
+        }
+        if matches!(unavailable, None | Some(UnavailableReason::CatchingUp)) {
+            self.in_majority_at = now;
+        }
+    }
+
+    /// Discounts a period in which this process did not run, which says nothing about the nodes.
+    pub fn discount_pause(&mut self, now: Duration, pause: Duration) {
+        self.served_at = (self.served_at + pause).min(now);
+        self.in_majority_at = (self.in_majority_at + pause).min(now);
+    }
+
+    /// `stated_reason` is why some node has lately said that it does not serve.
+    pub fn get_refusals(&self, now: Duration, stated_reason: Option<UnavailableReason>) -> Refusals {
+        let get_refusal = |outage_start: Duration| {
+            let stated_reason = stated_reason.filter(|_| now >= outage_start + STATED_OUTAGE_GRACE);
+            let has_timed_out = now >= outage_start + SILENT_OUTAGE_GRACE;
+            stated_reason
+                .map(DisconnectReason::from)
+                .or(has_timed_out.then_some(DisconnectReason::Unreachable))
+        };
+        Refusals { calls: get_refusal(self.served_at), listeners: get_refusal(self.in_majority_at) }
+    }
+}

@@ -1,0 +1,465 @@
+//! A shard's links to the nodes, and the choice of a node for its event stream, its queries and its mutations.
+//!
+//! One link is *active*: it carries the event stream. The others are *standby* links, and the stream moves to one
+//! of them when its node fails, or another is clearly ahead. An embedded gateway returns to its own node once that
+//! is ready. A standalone one prefers followers, and moves when its node advises it to.
+
+mod availability;
+mod leader;
+mod link;
+mod standby;
+mod watchdog;
+
+use std::time::Duration;
+
+use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, RequestId};
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
+use curlew_types::{Cursor, NodeName, Seq};
+use rand_chacha::ChaCha8Rng;
+
+use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
+use self::leader::LeaderRoute;
+use self::link::Link;
+use self::standby::StandbyLinks;
+use self::watchdog::{ROUND_TRIP_COUNT, StreamWatchdog, Verdict};
+use super::calls::Routes;
+use super::output::{LinkId, Output, OutputQueue};
+use crate::{LinkTarget, Topology};
+
+/// How long after its last mutation or comparison of nodes a shard keeps its links to all of them.
+const STANDBY_DURATION: Duration = Duration::from_secs(60);
+/// How long a candidate that is still connecting keeps its precedence over later ones.
+const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long the embedding node must stay ready before the shard returns to it.
+const RETURN_DELAY: Duration = Duration::from_millis(500);
+/// How long a survey may stay unanswered before it is repeated.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a shard tries to follow the advice to move.
+const ADVICE_LIFETIME: Duration = Duration::from_millis(500);
+/// How long links to all nodes may take to open, before their silence shows that the shard is cut off.
+const CONNECT_GRACE: Duration = Duration::from_millis(400);
+
+/// The probes that a shard sends when its node states that it lags or does not serve. The cause may have hit other
+/// nodes too, whose last statuses do not show it.
+struct Survey {
+    id: RequestId,
+    started_at: Duration,
+    /// How long the first answer took.
+    round_trip: Option<Duration>,
+}
+
+/// A shard's links to nodes.
+pub(super) struct Upstream {
+    is_embedded: bool,
+    active: Option<Link>,
+    /// Requests for the active link, sent as one batch.
+    outgoing: Vec<LinkRequest>,
+    standbys: StandbyLinks,
+    standby_until: Duration,
+    /// Since when the shard has kept links to all nodes, if it does.
+    linked_to_all_since: Option<Duration>,
+    majority_heard_at: Option<Duration>,
+    leader_route: LeaderRoute,
+    watchdog: StreamWatchdog,
+    availability: Availability,
+    /// The node whose active link closed last. Its standby link is probably about to close too.
+    failed_target: Option<LinkTarget>,
+    survey: Option<Survey>,
+    /// The node to which the active node has advised a move, and when that advice expires.
+    advice: Option<(LinkTarget, Duration)>,
+    /// The latest status of the embedding node, or of a standalone gateway's node, and its time.
+    reported_status: Option<(Box<LinkStatus>, Duration)>,
+    /// The active node's latest cluster time, and when it arrived.
+    cluster_time: (u64, Duration),
+}
+
+impl Upstream {
+    pub fn new(now: Duration, topology: &Topology, rng: &mut ChaCha8Rng) -> Self {
+        Self {
+            is_embedded: *topology == Topology::Embedded,
+            active: None,
+            outgoing: Vec::new(),
+            standbys: StandbyLinks::new(now, topology, rng),
+            standby_until: now,
+            linked_to_all_since: None,
+            majority_heard_at: None,
+            leader_route: LeaderRoute::default(),
+            watchdog: StreamWatchdog::default(),
+            availability: Availability::new(now),
+            failed_target: None,
+            survey: None,
+            advice: None,
+            reported_status: None,
+            cluster_time: (0, now),
+        }
+    }
+
+    pub fn get_active_id(&self) -> Option<LinkId> {
+        self.active.as_ref().map(|link| link.id)
+    }
+
+    pub fn get_active_status(&self) -> Option<&LinkStatus> {
+        self.active.as_ref()?.status.as_deref()
+    }
+
+    pub fn get_leader_id(&self) -> Option<LinkId> {
+        self.leader_route.get_leader_id()
+    }
+
+    pub fn is_embedded(&self) -> bool {
+        self.is_embedded
+    }
+
+    pub fn is_serving(&self, now: Duration) -> bool {
+        self.active.as_ref().is_some_and(|link| link.is_serving(now))
+    }
+
+    pub fn is_healthy(&self, now: Duration) -> bool {
+        self.active.as_ref().is_some_and(|link| link.is_healthy(now))
+    }
+
+    /// Returns whether the shard hears a leader, or a majority of the voters, which can elect one.
+    ///
+    /// A leader that is cut off takes up to `MAJORITY_TIMEOUT_MS` to step down. So the shard's own node does not
+    /// count as one for that long after the other nodes fell silent.
+    pub fn check_contact(&mut self, now: Duration) -> bool {
+        if self.linked_to_all_since.is_none_or(|since| now < since + CONNECT_GRACE) {
+            return true;
+        }
+        let links = self.standbys.iterate_links().chain(&self.leader_route.relay);
+        let statuses = links.clone().filter_map(|link| link.get_fresh_status(now));
+        let has_majority = |status: &LinkStatus| {
+            let voters = status.node.members.iter().filter(|member| member.voter);
+            let heard =
+                voters.clone().filter(|voter| statuses.clone().any(|other| other.node.name == voter.name));
+            heard.count() * 2 > voters.count()
+        };
+        if statuses.clone().any(has_majority) {
+            self.majority_heard_at = Some(now);
+            return true;
+        }
+        let step_down_time = Duration::from_millis(MAJORITY_TIMEOUT_MS);
+        let doubts_own_node = self.majority_heard_at.is_some_and(|time| now < time + step_down_time);
+        let is_own_node = |link: &Link| {
+            link.target == LinkTarget::Local
+                && self.leader_route.relay.as_ref().is_none_or(|relay| relay.id != link.id)
+        };
+        links
+            .clone()
+            .any(|link| self.get_leader_id() == Some(link.id) && !(doubts_own_node && is_own_node(link)))
+    }
+
+    /// Returns the status that `/v1/status` is based on, and whether it is recent.
+    pub fn get_reported_status(&self, now: Duration) -> Option<(&LinkStatus, bool)> {
+        let (status, received_at) = self.reported_status.as_ref()?;
+        Some((status, now < *received_at + SILENT_OUTAGE_GRACE))
+    }
+
+    pub fn get_cluster_time_ms(&self, now: Duration) -> u64 {
+        let (time_ms, received_at) = self.cluster_time;
+        time_ms + now.saturating_sub(received_at).as_millis() as u64
+    }
+
+    /// Returns the cluster time that a node last reported. Unlike an estimate, it does not advance in a pause.
+    pub fn get_reported_time_ms(&self) -> u64 {
+        self.cluster_time.0
+    }
+
+    /// Returns the links for calls. There is none for queries unless the shard `is_forwarding`.
+    pub fn get_routes(&self, now: Duration, is_forwarding: bool) -> Routes {
+        let active = self.active.as_ref().filter(|_| is_forwarding);
+        let mut followers =
+            self.iterate_alternatives().filter(|link| link.is_healthy(now) && !link.is_leader());
+        // A new leader has a backlog, and queries need not wait until the stream has left it.
+        let follower =
+            active.filter(|link| link.is_leader() && !self.is_embedded).and_then(|_| followers.next());
+        Routes {
+            reader: follower.or(active).map(|link| link.id),
+            hedge: active.and_then(|_| followers.next()).map(|link| link.id),
+            leader: self.get_leader_id(),
+        }
+    }
+
+    /// Returns the node for an admin request: the embedding one, or else the best one that answers.
+    pub fn get_admin_target(&self, now: Duration) -> Option<LinkTarget> {
+        let links = || self.iterate_links().filter(|_| !self.is_embedded);
+        let link = (links().find(|link| link.is_serving(now)))
+            .or_else(|| links().find(|link| link.get_fresh_status(now).is_some()));
+        link.map(|link| &link.target).or(self.standbys.iterate_targets().next()).cloned()
+    }
+
+    /// Returns why clients are refused instead of held for a switch.
+    pub fn get_refusals(&self, now: Duration) -> Refusals {
+        let stated_reason = self.iterate_links().find_map(|link| link.get_fresh_status(now)?.unavailable);
+        self.availability.get_refusals(now, stated_reason)
+    }
+
+    /// Discounts a period in which this process did not run.
+    pub fn discount_pause(&mut self, now: Duration, pause: Duration) {
+        self.availability.discount_pause(now, pause);
+    }
+
+    /// Keeps the links to all nodes open for a while.
+    pub fn extend_standby(&mut self, now: Duration) {
+        self.standby_until = now + STANDBY_DURATION;
+    }
+
+    /// Queues `request` on the active link. Without one it is dropped: activation resends the state.
+    pub fn send(&mut self, request: LinkRequest) {
+        if self.active.is_some() {
+            self.outgoing.push(request);
+        }
+    }
+
+    pub fn take_outgoing(&mut self) -> Option<Output> {
+        let link = self.get_active_id().filter(|_| !self.outgoing.is_empty())?;
+        Some(Output::Send { link, requests: std::mem::take(&mut self.outgoing) })
+    }
+
+    /// Notes that link `id` has delivered `response`, and returns whether it is one of these links.
+    pub fn record_response(&mut self, now: Duration, id: LinkId, response: &LinkResponse) -> bool {
+        match (response, self.get_active_id() == Some(id)) {
+            (LinkResponse::Events { .. } | LinkResponse::StreamStarted { .. }, true) => {
+                self.watchdog.record_progress(now)
+            }
+            (LinkResponse::Status(_) | LinkResponse::Probed { .. }, true) => self.watchdog.record_status(now),
+            (&LinkResponse::Probed { id: probe_id, applied_seq }, false) => {
+                if let Some(survey) = self.survey.as_mut().filter(|survey| survey.id == probe_id) {
+                    survey.round_trip.get_or_insert(now.saturating_sub(survey.started_at));
+                }
+                self.watchdog.record_answer(now, id, probe_id, applied_seq)
+            }
+            _ => {}
+        }
+        self.find_link(id).map(|link| link.heard_at = now).is_some()
+    }
+
+    /// Notes that link `id` has delivered a part of a large message, behind which a probe's answer would wait.
+    pub fn record_partial_response(&mut self, now: Duration, id: LinkId) {
+        if let Some(link) = self.active.as_mut().filter(|link| link.id == id) {
+            link.heard_at = now;
+            self.watchdog.record_progress(now);
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        now: Duration,
+        id: LinkId,
+        status: Box<LinkStatus>,
+        rng: &mut ChaCha8Rng,
+        outputs: &mut OutputQueue,
+    ) {
+        if let Some(relay) = self.leader_route.relay.as_mut().filter(|relay| relay.id == id) {
+            return relay.record_status(now, status);
+        }
+        let Some(is_local) = self.find_link(id).map(|link| link.target == LinkTarget::Local) else { return };
+        let is_active = self.get_active_id() == Some(id);
+        let is_authoritative = is_active || !self.is_serving(now);
+        self.availability.record_status(now, status.unavailable);
+        // A node that does not serve may have no estimate, and then reports its own clock.
+        if status.unavailable.is_none() && is_authoritative {
+            self.cluster_time = (status.time_ms, now);
+        }
+        if is_local || (!self.is_embedded && is_authoritative) {
+            self.reported_status = Some((status.clone(), now));
+        }
+        if is_active || (is_local && self.active.is_none()) {
+            let local_status = self.reported_status.as_ref().filter(|_| self.is_embedded);
+            let local_name = local_status.map(|(status, _)| &status.node.name);
+            let members = status.node.members.iter().filter(|member| Some(&member.name) != local_name);
+            self.standbys.update_members(now, members, rng, outputs);
+        }
+        self.standbys.record_name(id, &status.node.name);
+        if let Some(link) = self.find_link(id) {
+            link.record_status(now, status);
+        }
+    }
+
+    /// Follows the active node's advice to move to the member `name`.
+    pub fn handle_advice(&mut self, now: Duration, name: &NodeName) {
+        let mut members = self.get_active_status().into_iter().flat_map(|status| &status.node.members);
+        let target =
+            members.find(|member| member.name == *name).and_then(|member| self.standbys.find_target(member));
+        self.advice = target.map(|target| (target.clone(), now + ADVICE_LIFETIME));
+    }
+
+    /// Closes link `id`, if it is one of these links.
+    pub fn close_link(&mut self, now: Duration, id: LinkId, outputs: &mut OutputQueue) {
+        self.standbys.close_link(now, id, outputs);
+        self.leader_route.close_link(now, id, outputs);
+        if let Some(link) = self.active.take_if(|link| link.id == id) {
+            let silence_ms = now.saturating_sub(link.heard_at).as_millis() as u64;
+            tracing::warn!(
+                node = link.get_node_name(),
+                silence_ms,
+                "lost the link to the node that streams events"
+            );
+            outputs.close_link(id);
+            self.outgoing.clear();
+            self.failed_target = Some(link.target);
+        }
+    }
+
+    /// Returns when [`Self::check_stream`] is due.
+    pub fn get_next_check_time(&self) -> Option<Duration> {
+        let has_choice = self.active.is_some() && self.standbys.iterate_targets().nth(1).is_some();
+        has_choice.then(|| self.watchdog.get_next_check_time())
+    }
+
+    /// Compares the active node with the others, and activates one that is clearly ahead of `frontier`.
+    pub fn check_stream(&mut self, now: Duration, frontier: Option<Cursor>, outputs: &mut OutputQueue) {
+        let Some(active_id) = self.get_active_id() else { return };
+        self.extend_standby(now);
+        self.standbys.update_links(now, |_| true, outputs);
+        let mut standbys = Vec::from_iter(iterate_other_nodes(&self.standbys, self.active.as_ref()));
+        standbys.sort_by_key(|link| link.is_leader());
+        let frontier_seq = frontier.map_or(Seq(0), |frontier| frontier.position.seq);
+        if let Some(verdict) = self.watchdog.check_stream(now, (active_id, frontier_seq), &standbys, outputs)
+        {
+            self.activate_link(now, verdict, outputs);
+        }
+    }
+
+    /// Activates a better link if there is one, chooses the leader's, and opens and closes the others.
+    pub fn update_links(&mut self, now: Duration, frontier: Option<Cursor>, outputs: &mut OutputQueue) {
+        if let Some(link) = self.active.as_ref().filter(|link| link.has_timed_out(now)) {
+            self.close_link(now, link.id, outputs);
+        }
+        self.advice.take_if(|(_, expires_at)| now >= *expires_at);
+        self.update_survey(now, outputs);
+        if let Some(verdict) = self.choose_replacement(now) {
+            self.activate_link(now, verdict, outputs);
+        }
+        let serving_link = self.active.as_ref().filter(|link| link.is_serving(now));
+        let epoch = frontier.map(|frontier| frontier.epoch);
+        self.leader_route.update_route(now, self.standbys.iterate_links(), serving_link, epoch, outputs);
+
+        let leader_link = self.standbys.iterate_links().find(|link| self.get_leader_id() == Some(link.id));
+        let (leader_target, home_target) =
+            (leader_link.map(|link| link.target.clone()), self.get_home_target());
+        let needs_all = leader_target.is_none() || !self.is_healthy(now) || now < self.standby_until;
+        self.linked_to_all_since = needs_all.then(|| self.linked_to_all_since.unwrap_or(now));
+        let is_needed = |target: &LinkTarget| {
+            needs_all || [&leader_target, &home_target].iter().any(|needed| needed.as_ref() == Some(target))
+        };
+        self.standbys.update_links(now, is_needed, outputs);
+    }
+
+    fn update_survey(&mut self, now: Duration, outputs: &mut OutputQueue) {
+        if !self.active.as_ref().is_some_and(|link| link.is_unavailable() || link.get_overdue_seq().is_some())
+        {
+            self.survey = None;
+        } else if self
+            .survey
+            .as_ref()
+            .is_none_or(|survey| survey.round_trip.is_none() && now >= survey.started_at + SURVEY_TIMEOUT)
+        {
+            let id = self.watchdog.allocate_probe_id();
+            self.survey = Some(Survey { id, started_at: now, round_trip: None });
+            self.standbys.update_links(now, |_| true, outputs);
+            for link in self.iterate_alternatives() {
+                outputs.push(Output::Send { link: link.id, requests: vec![LinkRequest::Probe { id }] });
+            }
+        }
+    }
+
+    fn activate_link(&mut self, now: Duration, Verdict { link, cause }: Verdict, outputs: &mut OutputQueue) {
+        let link = self.standbys.take_link(link).expect("a replacement is a standby link");
+        if self.active.is_some() || self.failed_target.is_some() {
+            let from = self.active.as_ref().and_then(Link::get_node_name);
+            let silence_ms =
+                self.active.as_ref().map(|link| now.saturating_sub(link.heard_at).as_millis() as u64);
+            tracing::info!(from, to = link.get_node_name(), cause, silence_ms, "moving the event stream");
+        }
+        // A link streams only once, so the previous one is of no further use.
+        if let Some(previous) = self.active.replace(link) {
+            outputs.close_link(previous.id);
+        }
+        (self.advice, self.failed_target, self.survey) = (None, None, None);
+        self.outgoing.clear();
+        self.watchdog.reset(now);
+    }
+
+    /// Returns the node that the shard moves to although its node is healthy: the embedding or the advised one.
+    fn get_home_target(&self) -> Option<LinkTarget> {
+        let advised_target = self.advice.as_ref().map(|(target, _)| target.clone());
+        let target = if self.is_embedded { Some(LinkTarget::Local) } else { advised_target };
+        target.filter(|target| self.active.as_ref().is_none_or(|link| link.target != *target))
+    }
+
+    /// Follows what the nodes state. Only the watchdog draws a conclusion from a node's silence.
+    fn choose_replacement(&self, now: Duration) -> Option<Verdict> {
+        let Some(active) = &self.active else {
+            return self.choose_standby(now, None).map(|link| Verdict { link, cause: "the link closed" });
+        };
+        let (link, cause) = if active.is_unavailable() {
+            (self.choose_standby(now, None)?, "the node does not serve")
+        } else if let Some(overdue_seq) = active.get_overdue_seq() {
+            // On a long link, a follower lags whenever TCP resends a segment.
+            let Survey { started_at, round_trip, .. } = self.survey.as_ref()?;
+            round_trip.filter(|&round_trip| now >= *started_at + round_trip * ROUND_TRIP_COUNT)?;
+            (self.choose_standby(now, Some(overdue_seq))?, "the node lags behind most others")
+        } else {
+            let home_target = self.get_home_target()?;
+            let link = self
+                .standbys
+                .iterate_links()
+                .find(|link| link.target == home_target && link.is_healthy(now))?;
+            let (delay, cause) = match self.is_embedded {
+                true => (RETURN_DELAY, "the embedding node is ready"),
+                false => (Duration::ZERO, "the node advised it"),
+            };
+            (link.ready_since.filter(|&since| now >= since + delay).map(|_| link.id)?, cause)
+        };
+        Some(Verdict { link, cause })
+    }
+
+    /// Returns the best standby link that serves. With `required_seq`, its node is healthy and has applied that.
+    fn choose_standby(&self, now: Duration, required_seq: Option<Seq>) -> Option<LinkId> {
+        let mut links = Vec::from_iter(self.iterate_alternatives());
+        links.sort_by_key(|link| {
+            (
+                self.failed_target.as_ref() == Some(&link.target),
+                link.is_leader() && link.target != LinkTarget::Local,
+            )
+        });
+        let asked_at = self.survey.as_ref().map_or(Duration::ZERO, |survey| survey.started_at);
+        let has_answered = |link: &Link| link.status.is_some() && link.heard_at >= asked_at;
+        let preferred_link =
+            links.iter().find(|link| match link.status.as_ref().filter(|_| has_answered(link)) {
+                Some(status) => link.is_healthy(now) && Some(status.node.applied_seq) >= required_seq,
+                None => now < link.opened_at.max(asked_at) + PREFERENCE_TIMEOUT,
+            });
+        match preferred_link {
+            Some(link) => has_answered(link).then_some(link.id),
+            None if required_seq.is_some() => None,
+            None => links.iter().find(|link| link.is_serving(now) && has_answered(link)).map(|link| link.id),
+        }
+    }
+
+    fn iterate_links(&self) -> impl Iterator<Item = &Link> {
+        self.active.iter().chain(self.standbys.iterate_links())
+    }
+
+    fn iterate_alternatives(&self) -> impl Iterator<Item = &Link> {
+        iterate_other_nodes(&self.standbys, self.active.as_ref())
+    }
+
+    fn find_link(&mut self, id: LinkId) -> Option<&mut Link> {
+        let link = self.active.iter_mut().chain(&mut self.leader_route.relay).find(|link| link.id == id);
+        link.or_else(|| self.standbys.find_link(id))
+    }
+}
+
+/// Returns the links of `standbys` that do not lead to the node of `active`.
+fn iterate_other_nodes<'a>(
+    standbys: &'a StandbyLinks,
+    active: Option<&'a Link>,
+) -> impl Iterator<Item = &'a Link> {
+    standbys.iterate_links().filter(move |link| {
+        active.is_none_or(|active| {
+            link.target != active.target && link.get_node_name() != active.get_node_name()
+        })
+    })
+}
