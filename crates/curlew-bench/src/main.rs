@@ -208,7 +208,7 @@ struct OverloadArguments {
     /// Retries the extra calls too, instead of sending them with `retry: false`.
     #[arg(long)]
     retry_all: bool,
-    /// The cores that all nodes share during the load, on Linux [default: 4].
+    /// The cores that the nodes have together during the load, on Linux [default: one for each].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     node_cores: Option<std::num::NonZeroUsize>,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
 use futures_util::future::OptionFuture;
 
-use crate::affinity::Confinement;
+use crate::affinity::{Confinement, count_cores_per_node, start_on_cores};
 use crate::checkpoints::is_writing_checkpoint;
 use crate::cluster::{POLL_INTERVAL, RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
@@ -36,7 +36,6 @@ const WIPE_FRACTION: f64 = 0.6;
 const RETAINED_BYTES_PER_PAUSED_WRITE: f64 = 40.0;
 /// The part of `gps`'s duration for which a follower is down.
 const GPS_RESTART_FRACTION: f64 = 1.0 / 3.0;
-const OVERLOAD_NODE_CORE_COUNT: usize = 4;
 /// Gateways within the nodes would share their confinement.
 const MIN_OVERLOAD_GATEWAY_COUNT: u32 = 2;
 const HOT_LISTENER_COUNT: f64 = 50_000.0;
@@ -191,12 +190,16 @@ impl Profile {
                 (workload.get_write_rate() * pause_s * RETAINED_BYTES_PER_PAUSED_WRITE).ceil();
             config.node_arguments.push(format!("--log-retention={retention_bytes}").into());
         }
+        let node_core_count = options.node_core_count.unwrap_or(config.node_count);
+        let start_core_count =
+            (self == Self::Overload).then(|| count_cores_per_node(node_core_count, config.node_count));
         let (mut cluster, preseeded_at_ms) = match &options.seed_cache {
             Some(directory) => {
-                let (cluster, seeded_at_ms) = start_seeded_cluster(config, workload, directory).await?;
+                let (cluster, seeded_at_ms) =
+                    start_seeded_cluster(config, start_core_count, workload, directory).await?;
                 (cluster, Some(seeded_at_ms))
             }
-            None => (LocalCluster::start(config)?, None),
+            None => (start_on_cores(start_core_count, || Ok(LocalCluster::start(config)?))?, None),
         };
         let workload = &Workload { preseeded_at_ms, ..workload.clone() };
         let needed_count = count_needed_gateways(workload.count_sockets(), cluster.nodes().len());
@@ -219,14 +222,7 @@ impl Profile {
                     Self::TimerBurst => {
                         kill_leader_during_burst(cluster, timeline, workload.task_count).await
                     }
-                    Self::Overload => {
-                        confine_nodes(
-                            cluster,
-                            timeline,
-                            options.node_core_count.unwrap_or(OVERLOAD_NODE_CORE_COUNT),
-                        )
-                        .await
-                    }
+                    Self::Overload => confine_nodes(cluster, timeline, node_core_count).await,
                     Self::Gps => keep_follower_down(cluster, timeline).await,
                     Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
                     _ => kill_nodes(cluster, timeline, kill_count, options).await,

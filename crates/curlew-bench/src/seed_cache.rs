@@ -5,6 +5,7 @@ use std::path::Path;
 
 use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
 
+use crate::affinity::start_on_cores;
 use crate::cluster::ClusterAccess;
 use crate::pool::WorkerPool;
 use crate::run::{read_secret, watch_for_exits};
@@ -23,8 +24,10 @@ fn build_entry_name(workload: &Workload) -> Result<String, BenchError> {
 }
 
 /// Starts a cluster that holds `workload`'s zones, drivers and finished jobs, and returns their `seeded_at_ms`.
+/// `core_count` is that of [`start_on_cores`].
 pub(crate) async fn start_seeded_cluster(
     config: ClusterConfig,
+    core_count: Option<usize>,
     workload: &Workload,
     cache_directory: &Path,
 ) -> Result<(LocalCluster, u64), BenchError> {
@@ -44,10 +47,13 @@ pub(crate) async fn start_seeded_cluster(
         let seeded_at_ms = std::fs::read_to_string(entry.join(TIME_NAME))?.parse();
         let seeded_at_ms = seeded_at_ms
             .map_err(|error| BenchError::InvalidOptions(format!("{}: {error}", entry.display())))?;
-        let mut cluster = LocalCluster::prepare(config)?;
-        cluster.nodes_mut().iter_mut().try_for_each(ServerProcess::start)?;
-        cluster.wait_for_statuses("every node to start", |statuses| {
-            statuses.iter().all(Option::is_some).then_some(())
+        let cluster = start_on_cores(core_count, || {
+            let mut cluster = LocalCluster::prepare(config)?;
+            cluster.nodes_mut().iter_mut().try_for_each(ServerProcess::start)?;
+            cluster.wait_for_statuses("every node to start", |statuses| {
+                statuses.iter().all(Option::is_some).then_some(())
+            })?;
+            Ok(cluster)
         })?;
         run_command(&cluster, "restore", &entry)?;
         return Ok((cluster, seeded_at_ms));
@@ -56,7 +62,7 @@ pub(crate) async fn start_seeded_cluster(
     std::fs::create_dir_all(cache_directory)?;
     let new_entry = tempfile::tempdir_in(cache_directory)?;
     let curlew_binary = config.binary.clone();
-    let mut cluster = LocalCluster::start(config)?;
+    let mut cluster = start_on_cores(core_count, || Ok(LocalCluster::start(config)?))?;
     let access = ClusterAccess::new(&cluster.urls(), &read_secret(cluster.secret_file())?)?;
     access.deploy_app(&curlew_binary).await?;
     let spec = workload.build_dataset_spec(clock.read_ms())?;
