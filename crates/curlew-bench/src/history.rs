@@ -3,6 +3,7 @@
 //! Rows and events are kept as digests, and an event's contents once per worker instead of once per
 //! delivery, so that a long run fits in memory. Times are microseconds on the run's [`Clock`](crate::Clock).
 
+use std::hash::Hash;
 use std::ops::Range;
 
 use curlew_types::{Position, Seq};
@@ -28,11 +29,11 @@ impl Digest {
     /// The digest of a row that does not exist.
     pub const MISSING: Self = Self { revision: 0, hash: 0 };
 
-    pub(crate) fn from_job(row: &JobRow) -> Self {
+    pub(crate) fn from_job(row: &JobRow<impl Hash>) -> Self {
         Self { revision: row.revision, hash: compute_hash(row) }
     }
 
-    pub(crate) fn from_driver(row: &DriverRow) -> Self {
+    pub(crate) fn from_driver(row: &DriverRow<impl Hash>) -> Self {
         Self { revision: row.revision, hash: compute_hash(row) }
     }
 

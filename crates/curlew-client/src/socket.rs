@@ -32,6 +32,8 @@ const MAX_UNSENT_BYTES_FOR_PONG: usize = 64 << 10;
 thread_local! {
     /// Shared by a thread's sockets, so that it stays in cache.
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+    /// The same for a frame that is being encoded.
+    static ENCODE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -140,10 +142,14 @@ impl Socket {
     }
 
     pub(crate) fn queue_frame(&mut self, frame: &ClientFrame) -> Result<(), SocketError> {
-        let mut payload = Vec::with_capacity(256);
-        Encoding::MessagePack.encode(frame, &mut payload)?;
-        append_frame(&mut self.output, OpCode::Data(Data::Binary), &payload);
-        Ok(())
+        ENCODE_BUFFER.with_borrow_mut(|payload| {
+            payload.clear();
+            Encoding::MessagePack.encode(frame, payload)?;
+            append_frame(&mut self.output, OpCode::Data(Data::Binary), payload);
+            payload.clear();
+            payload.shrink_to(READ_BUFFER_BYTES);
+            Ok(())
+        })
     }
 
     /// Writes the queued frames, all in one system call if the socket accepts them.

@@ -102,9 +102,9 @@ pub struct ZoneRow {
 /// A row of `drivers`.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub struct DriverRow {
+pub struct DriverRow<Text = String> {
     pub id: DriverId,
-    pub name: String,
+    pub name: Text,
     pub zone: ZoneId,
     pub revision: u32,
     pub lat: Degrees,
@@ -121,14 +121,14 @@ pub struct DriverRow {
 /// A row of `jobs`.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub struct JobRow {
+pub struct JobRow<Text = String> {
     pub id: JobId,
     pub zone: ZoneId,
     pub state: JobPhase,
     pub driver_id: Option<DriverId>,
     pub revision: u32,
-    pub address: String,
-    pub note: String,
+    pub address: Text,
+    pub note: Text,
     pub lat: Degrees,
     pub lng: Degrees,
     pub fee_cents: u32,

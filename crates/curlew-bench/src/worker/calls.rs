@@ -64,10 +64,10 @@ pub fn decode_outcome(change: Change, reply: &Reply) -> Result<Outcome, String> 
     match (&reply.result, reply.seq()) {
         (Ok(payload), Some(seq)) => {
             let decoded = match change {
-                Change::Move(..) => {
-                    payload.to_value().map(|row| (Digest::from_driver(&row), row.updated_at_ms))
-                }
-                _ => payload.to_value().map(|row| (Digest::from_job(&row), row.updated_at_ms)),
+                Change::Move(..) => payload
+                    .to_value()
+                    .map(|row: DriverRow<&str>| (Digest::from_driver(&row), row.updated_at_ms)),
+                _ => payload.to_value().map(|row: JobRow<&str>| (Digest::from_job(&row), row.updated_at_ms)),
             };
             let (row, at_ms) = decoded.map_err(|error| error.to_string())?;
             Ok(Outcome::Committed { seq, at_ms, row })
@@ -99,12 +99,12 @@ pub fn decode_read(target: ReadTarget, reply: &Reply) -> Result<Option<Digest>, 
     let digest: Result<Digest, ValueError> = match target {
         ReadTarget::Job(_) => payload
             .to_value()
-            .map(|row: Option<JobRow>| row.as_ref().map_or(Digest::MISSING, Digest::from_job)),
+            .map(|row: Option<JobRow<&str>>| row.as_ref().map_or(Digest::MISSING, Digest::from_job)),
         ReadTarget::Driver(_) => (payload.to_value())
-            .map(|row: Option<DriverRow>| row.as_ref().map_or(Digest::MISSING, Digest::from_driver)),
-        ReadTarget::OpenJobs(_) => {
-            payload.to_value().map(|rows: Vec<JobRow>| Digest::from_list(rows.iter().map(Digest::from_job)))
-        }
+            .map(|row: Option<DriverRow<&str>>| row.as_ref().map_or(Digest::MISSING, Digest::from_driver)),
+        ReadTarget::OpenJobs(_) => payload
+            .to_value()
+            .map(|rows: Vec<JobRow<&str>>| Digest::from_list(rows.iter().map(Digest::from_job))),
     };
     digest.map(Some).map_err(|error| error.to_string())
 }

@@ -102,6 +102,12 @@ impl Connection {
         self.pending_calls.remove(position).map(|(_, call)| call)
     }
 
+    fn find_location(&self) -> Option<NodeIndex> {
+        let is_vanished =
+            |outage: &Outage| outage.cause == OutageCause::Vanished && outage.end_us == u64::MAX;
+        (!self.listener.outages.last().is_some_and(is_vanished)).then_some(self.node)
+    }
+
     fn get_current_outage(&mut self) -> Option<&mut Outage> {
         self.listener.outages.last_mut().filter(|outage| outage.end_us == u64::MAX)
     }
@@ -131,6 +137,8 @@ pub struct Clients {
     ready_queue: mpsc::UnboundedSender<usize>,
     /// In order of their client ids.
     connections: Vec<Connection>,
+    /// The result of `locate_client` for each connection. Unlike the connections, it fits the cache.
+    locations: Vec<Option<NodeIndex>>,
     /// All deliveries, each with its connection's index. One vector can be reserved ahead of the load.
     pub deliveries: Vec<(u32, Delivery)>,
     event_cache: EventCache,
@@ -166,6 +174,7 @@ impl Clients {
             access,
             ready_queue,
             connections: Vec::new(),
+            locations: Vec::new(),
             deliveries: Vec::new(),
             event_cache: EventCache::new(CACHED_RECORD_COUNT),
             new_answers: Vec::new(),
@@ -223,6 +232,7 @@ impl Clients {
             listener: Listener { client, rooms, ..Listener::default() },
         };
         connection.join_rooms(connection.listener.rooms.len())?;
+        self.locations.push(Some(connection.node));
         self.connections.push(connection);
         Ok(())
     }
@@ -233,10 +243,7 @@ impl Clients {
 
     /// Returns the node that `client` uses or is trying, or `None` from when it vanishes until it is back.
     pub fn locate_client(&self, client: ClientId) -> Option<NodeIndex> {
-        let connection = &self.connections[self.partition.get_offset(client)];
-        let is_vanished =
-            |outage: &Outage| outage.cause == OutageCause::Vanished && outage.end_us == u64::MAX;
-        (!connection.listener.outages.last().is_some_and(is_vanished)).then_some(connection.node)
+        self.locations[self.partition.get_offset(client)]
     }
 
     pub fn perform_action(&mut self, dataset: &Dataset, scheduled: ScheduledAction) {
@@ -246,7 +253,7 @@ impl Clients {
         let sent_us = self.clock.read_us();
         let (request, kind) = match action {
             Action::Vanish { .. } => {
-                connection.is_away = true;
+                (connection.is_away, self.locations[index]) = (true, None);
                 return connection.start_outage(OutageCause::Vanished, sent_us);
             }
             Action::Write { change, zone, timeout_ms } => {
@@ -280,6 +287,11 @@ impl Clients {
             Err(error) => self.record_reply(index, call, &error.into()),
         }
         self.poll_connection(index);
+    }
+
+    /// Starts to load connection `index`, which is out of cache at nearly every use.
+    pub fn prefetch_connection(&self, index: usize) {
+        curlew_btree::prefetch_value(&self.connections[index]);
     }
 
     /// Brings a vanished phone back, on another node.
@@ -365,7 +377,13 @@ impl Clients {
                 }
             };
             match connection.link.poll_notification(&connection.waker, record_attempt) {
-                Poll::Ready(notification) => self.handle_notification(index, notification),
+                Poll::Ready(notification @ (Notification::Reply { .. } | Notification::Item { .. })) => {
+                    self.handle_notification(index, notification)
+                }
+                Poll::Ready(notification) => {
+                    self.handle_notification(index, notification);
+                    self.locations[index] = self.connections[index].find_location();
+                }
                 Poll::Pending => return,
             }
         }

@@ -518,7 +518,10 @@ impl Worker {
     /// `batch_size` of them.
     fn poll_connections(&mut self, indexes: &mut Vec<usize>, start_us: u64, batch_size: usize) {
         for batch in indexes.chunks(batch_size) {
-            batch.iter().for_each(|index| self.clients.poll_connection(*index));
+            for (position, index) in batch.iter().enumerate() {
+                batch.get(position + 1).inspect(|next_index| self.clients.prefetch_connection(**next_index));
+                self.clients.poll_connection(*index);
+            }
             if batch.len() == batch_size {
                 self.send_due_calls(self.clock.read_us(), batch_size);
             }
@@ -566,17 +569,22 @@ impl Worker {
                 traffic.handle_commit(write.change, write.zone, at_ms);
             }
         }
+        // All are generated before any is performed, so that the cache misses of their connections overlap.
         for _ in 0..max_arrival_count {
-            if traffic.get_next_time_us()? > now_us {
+            if traffic.get_next_time_us().is_none_or(|time_us| time_us > now_us) {
                 break;
             }
             traffic.generate_actions(&|driver| self.clients.locate_client(driver.0), &mut self.action_buffer);
-            for scheduled in self.action_buffer.drain(..) {
-                if let Action::Vanish { until_us } = scheduled.action {
-                    self.returns.push(Reverse((until_us, scheduled.client)));
-                }
-                self.clients.perform_action(&self.dataset, scheduled);
+            let Some(last) = self.action_buffer.last() else { continue };
+            self.clients.prefetch_connection(self.partition.get_offset(last.client));
+            if let Action::Vanish { until_us } = last.action {
+                // The next arrival must find this phone away.
+                self.returns.push(Reverse((until_us, last.client)));
+                break;
             }
+        }
+        for scheduled in self.action_buffer.drain(..) {
+            self.clients.perform_action(&self.dataset, scheduled);
         }
         traffic.get_next_time_us()
     }

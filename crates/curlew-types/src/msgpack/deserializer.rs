@@ -74,6 +74,14 @@ impl<'a> de::Deserializer<'a> for &mut Deserializer<'a> {
         self.deserialize_u64(visitor)
     }
 
+    /// Derived visitors match a field's name by its bytes, which then need no conversion to a string.
+    fn deserialize_identifier<V: Visitor<'a>>(self, visitor: V) -> Result<V::Value, ValueError> {
+        match self.reader.read_ascii_string() {
+            Some(bytes) => visitor.visit_borrowed_bytes(bytes),
+            None => self.deserialize_any(visitor),
+        }
+    }
+
     fn deserialize_option<V: Visitor<'a>>(self, visitor: V) -> Result<V::Value, ValueError> {
         if self.reader.skip_prefix(&[NULL_BYTE]) { visitor.visit_none() } else { visitor.visit_some(self) }
     }
@@ -112,7 +120,7 @@ impl<'a> de::Deserializer<'a> for &mut Deserializer<'a> {
     forward_to_deserialize_any! {
         <V: Visitor<'a>>
         bool i8 i16 i32 i128 u8 u16 u32 u128 f32 f64 char str string bytes byte_buf unit unit_struct seq
-        tuple tuple_struct map struct identifier ignored_any
+        tuple tuple_struct map struct ignored_any
     }
 }
 

@@ -107,6 +107,15 @@ impl<'a> Reader<'a> {
         Some(bytes)
     }
 
+    /// Consumes the next token if it is an ASCII string. For a short one, that check is faster than one for UTF-8.
+    #[inline(always)]
+    pub(super) fn read_ascii_string(&mut self) -> Option<&'a [u8]> {
+        let mut lookahead = *self;
+        let bytes = lookahead.read_string_bytes().filter(|bytes| bytes.is_ascii())?;
+        *self = lookahead;
+        Some(bytes)
+    }
+
     /// Consumes the next token if it is the string `text`, and returns whether it was.
     #[inline]
     pub fn skip_string(&mut self, text: &str) -> bool {
@@ -152,11 +161,16 @@ impl<'a> Reader<'a> {
     }
 
     fn validate_nested(&mut self, depth: usize) -> Result<(), ValueError> {
+        if self.read_ascii_string().is_some() {
+            return Ok(());
+        }
         match self.read_token()? {
             Token::Array(_) | Token::Map(_) if depth == MAX_NESTING_DEPTH => Err(ValueError::TooDeep),
             Token::Array(length) => (0..length).try_for_each(|_| self.validate_nested(depth + 1)),
             Token::Map(length) => (0..length).try_for_each(|_| {
-                self.read_key()?;
+                if self.read_ascii_string().is_none() {
+                    self.read_key()?;
+                }
                 self.validate_nested(depth + 1)
             }),
             _ => Ok(()),
