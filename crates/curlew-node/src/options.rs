@@ -48,7 +48,7 @@ pub struct NodeOptions {
     #[arg(long, env = "CURLEW_QUERY_THREADS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
     pub query_threads: Option<u16>,
-    /// The threads that run a leader's backlog of mutations and tasks in parallel, and its slow mutations [default: half the cores, from 2 to 8].
+    /// The threads that run a leader's backlog of mutations and tasks in parallel, and its slow mutations [default: half the cores, from 2 to 8, but 0 on a single core].
     #[arg(long, env = "CURLEW_SPECULATION_THREADS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(0..=256))]
     pub speculation_threads: Option<u16>,
@@ -177,7 +177,9 @@ impl NodeOptions {
     }
 
     pub(crate) fn get_speculation_thread_count(&self) -> usize {
-        self.speculation_threads.map_or_else(|| (count_cores() / 2).clamp(2, 8), usize::from)
+        // On a single core, workers only take the executor's time, and preempt it until its calls seem slow.
+        let choose_count = || if count_cores() == 1 { 0 } else { (count_cores() / 2).clamp(2, 8) };
+        self.speculation_threads.map_or_else(choose_count, usize::from)
     }
 }
 

@@ -277,9 +277,10 @@ impl StateMachine for Executor {
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         let now = now.monotonic;
         self.scheduler.start_step(now, outbox);
+        let batch_interval = self.batch_interval.max(self.scheduler.calls.get_min_batch_interval(now));
         // Outputs leave when the step ends, so a batch that is due takes a step in which no code runs.
         if let Phase::Running(pipeline) = &mut self.phase
-            && pipeline.get_proposal_time(self.batch_interval, true).is_some_and(|due_at| now >= due_at)
+            && pipeline.get_proposal_time(batch_interval, true).is_some_and(|due_at| now >= due_at)
         {
             pipeline.propose_batches(now, outbox);
             return Some(now);
@@ -302,7 +303,7 @@ impl StateMachine for Executor {
             pipeline.note_record(now);
             return Some(now);
         }
-        let mut proposal_time = pipeline.get_proposal_time(self.batch_interval, false);
+        let mut proposal_time = pipeline.get_proposal_time(batch_interval, false);
         if proposal_time.take_if(|due_at| now >= *due_at).is_some() {
             pipeline.propose_batches(now, outbox);
         }

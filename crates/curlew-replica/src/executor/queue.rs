@@ -4,12 +4,16 @@
 //! credits do not: the onset of an overload, and many gateways that each send one slow call.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
 use curlew_queue::{FAIRNESS_DELAY, FairQueue, FlowIds, QueueItem};
-use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS};
+use curlew_types::limits::{
+    MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS, OVERLOAD_BATCH_INTERVAL_MS,
+    OVERLOAD_GRACE_MS,
+};
 use curlew_types::{CallError, CallId, SessionId, SystemCode};
 
 use super::attempt_index::AttemptIndex;
@@ -18,6 +22,8 @@ use crate::{Mutation, Outbox, ReceivedMutation};
 
 const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
 const MAX_PREVIOUS_WAIT: Duration = Duration::from_millis(MAX_PREVIOUS_WAIT_MS);
+/// A backlog has ended once no call has waited for `FAIRNESS_DELAY` for this long.
+const MAX_BACKLOG_PAUSE: Duration = Duration::from_millis(100);
 /// The sessions in one generation of `refused_numbers`. Forgetting one only makes its next call wait.
 const MAX_REFUSED_SESSION_COUNT: usize = 16_384;
 
@@ -31,6 +37,8 @@ pub(super) struct CallQueue {
     /// the time at which it is refused.
     parked: BTreeMap<(u64, u64, u64), (ReceivedMutation, Duration)>,
     parked_bytes: usize,
+    /// The times at which the first and the last delayed call of the latest backlog left the queue.
+    backlog_times: Range<Duration>,
     park_count: u64,
     /// The value of `park_count` at the last [`Self::report_parked`].
     reported_park_count: u64,
@@ -56,6 +64,7 @@ impl CallQueue {
             ready_attempts: AttemptIndex::default(),
             parked: BTreeMap::new(),
             parked_bytes: 0,
+            backlog_times: Range::default(),
             park_count: 0,
             reported_park_count: 0,
             refused_numbers: Default::default(),
@@ -88,10 +97,22 @@ impl CallQueue {
         let wait = now.saturating_sub(received.received_at);
         if wait >= FAIRNESS_DELAY {
             self.ready.enable_fairness();
+            if now >= self.backlog_times.end + MAX_BACKLOG_PAUSE {
+                self.backlog_times.start = now;
+            }
+            self.backlog_times.end = now;
         }
         let backlog_count = self.ready.count_item_backlog(&received);
         received.address.record_wait(wait, &received.share, backlog_count);
         Some(received)
+    }
+
+    /// Returns the least time between two rounds. During an overload, fewer rounds leave more time for the calls.
+    pub fn get_min_batch_interval(&self, now: Duration) -> Duration {
+        let Range { start, end } = self.backlog_times;
+        let is_overloaded =
+            end - start >= Duration::from_millis(OVERLOAD_GRACE_MS) && now < end + MAX_BACKLOG_PAUSE;
+        Duration::from_millis(if is_overloaded { OVERLOAD_BATCH_INTERVAL_MS } else { 0 })
     }
 
     /// Makes a call that was taken out the next of its caller to be popped.

@@ -3,18 +3,25 @@
 //!
 //! Waiting gathers nothing from clients that each send a call only when their last is answered. So such a
 //! *sequential* call waits only while the link has other calls at the node.
+//!
+//! While the shard refuses calls for a link, the interval is longer: the node then needs throughput more than latency.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkRequest;
+use curlew_types::limits::OVERLOAD_BATCH_INTERVAL_MS;
 
+use super::credits::MAX_OVERLOAD_PAUSE;
 use crate::core::LinkId;
+
+const OVERLOAD_INTERVAL: Duration = Duration::from_millis(OVERLOAD_BATCH_INTERVAL_MS);
 
 #[derive(Default)]
 struct Batch {
     requests: Vec<LinkRequest>,
     interval: Duration,
+    overloaded_until: Duration,
     next_send_at: Duration,
     has_sequential_call: bool,
     /// The calls in `requests` and those at the node.
@@ -33,6 +40,11 @@ pub(super) struct LinkBatches(BTreeMap<LinkId, Batch>);
 impl LinkBatches {
     pub fn set_interval(&mut self, link: LinkId, interval: Duration) {
         self.0.entry(link).or_default().interval = interval;
+    }
+
+    /// Notes that a call for `link` was refused as excess.
+    pub fn record_overload(&mut self, now: Duration, link: LinkId) {
+        self.0.entry(link).or_default().overloaded_until = now + MAX_OVERLOAD_PAUSE;
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -56,7 +68,8 @@ impl LinkBatches {
     pub fn take_batch(&mut self, now: Duration) -> Option<(LinkId, Vec<LinkRequest>)> {
         let (&link, batch) =
             self.0.iter_mut().find(|(_, batch)| !batch.requests.is_empty() && batch.is_due(now))?;
-        (batch.next_send_at, batch.has_sequential_call) = (now + batch.interval, false);
+        let min_interval = if now < batch.overloaded_until { OVERLOAD_INTERVAL } else { Duration::ZERO };
+        (batch.next_send_at, batch.has_sequential_call) = (now + batch.interval.max(min_interval), false);
         let capacity = batch.requests.len();
         Some((link, std::mem::replace(&mut batch.requests, Vec::with_capacity(capacity))))
     }
@@ -65,5 +78,24 @@ impl LinkBatches {
     pub fn get_next_time(&self, now: Duration) -> Option<Duration> {
         let waiting = self.0.values().filter(|batch| !batch.requests.is_empty() && batch.next_send_at > now);
         waiting.map(|batch| batch.next_send_at).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_sends_longer_batches_only_during_an_overload() {
+        let (mut batches, link) = (LinkBatches::default(), LinkId(1));
+        batches.record_overload(Duration::ZERO, link);
+        let mut count_batches = |times_ms: std::ops::Range<u64>| {
+            let sends_batch = |time_ms: &u64| {
+                batches.push_request(link, LinkRequest::RelayToLeader, false);
+                batches.take_batch(Duration::from_millis(*time_ms)).is_some()
+            };
+            times_ms.filter(sends_batch).count()
+        };
+        assert_eq!([count_batches(0..60), count_batches(300..360)], [10, 60]);
     }
 }

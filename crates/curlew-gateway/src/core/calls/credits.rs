@@ -19,7 +19,7 @@ const SHED_INTERVAL: Duration = Duration::from_millis(5);
 /// How often the counts behind the retry hint are halved.
 const COUNT_HALF_LIFE: Duration = Duration::from_millis(250);
 /// Refusals and their backoffs empty the queues for moments. Only a pause this long ends an overload.
-const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 struct WaitingCall {
     id: RequestId,

@@ -433,6 +433,9 @@ impl CallTable {
         for id in excess {
             if is_waiting(self, id) {
                 *self.shed_counts.entry(share.clone()).or_default() += 1;
+                let route =
+                    if self.pending[&id].needs_leader { self.routes.leader } else { self.routes.reader };
+                route.into_iter().for_each(|link| self.batches.record_overload(now, link));
                 let message = "the cluster gets more calls of this procedure than it can run";
                 self.answer_call(
                     id,
