@@ -2,12 +2,11 @@
 
 use serde::Serialize;
 
-use crate::error::require_option;
 use crate::goodput::{GOODPUT_SLOT_US, Goodput, MAX_LATE_CALL_SHARE};
 use crate::measure::Measurer;
 use crate::pool::WorkerPool;
 use crate::run::START_DELAY_US;
-use crate::search::{RateSearch, run_step};
+use crate::search::{CONFIRMATION_SHARES, RateSearch, run_step};
 use crate::summary::{compute_rate, convert_to_ms};
 use crate::timeline::Observations;
 use crate::worker::traffic::LoadStep;
@@ -20,6 +19,8 @@ pub(crate) const OVERLOAD_FACTORS: [f64; 2] = [2.0, 4.0];
 const SEARCH_STEP_COUNT: u32 = 12;
 /// A step of the search lasts this part of the duration: 3 s by default.
 const SEARCH_STEPS_PER_DURATION: u64 = 30;
+/// The best step is confirmed for this many steps' time, because a short one can end before its backlog is late.
+const CONFIRMATION_STEP_COUNT: u64 = 4;
 
 /// The parameters of `overload`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,7 +63,7 @@ pub struct OverloadSummary {
     pub recovery_ms: Option<f64>,
 }
 
-/// Returns the highest of several rates at which nearly all calls succeeded in time. `plan` has the peak.
+/// Returns the highest of several rates at which nearly all calls, and nearly all writes, succeeded in time. `plan` has the peak.
 async fn search_sustained_rate(
     clock: Clock,
     workers: &mut WorkerPool<Worker>,
@@ -70,25 +71,34 @@ async fn search_sustained_rate(
 ) -> Result<f64, BenchError> {
     let peak_calls_per_s = plan.step.sum_call_rates();
     let step_us = (plan.measured_us.end - plan.measured_us.start) / SEARCH_STEPS_PER_DURATION;
+    let mut run_calls = async |calls_per_s: f64, duration_us: u64| {
+        let step_plan =
+            LoadPlan { step: plan.step.add_extra_calls(calls_per_s), measured_us: 0..0, ..plan.clone() };
+        let (_, counters) = run_step(clock, workers, &step_plan, duration_us).await?;
+        let is_timely = |late_count: u64, count: u64| late_count as f64 <= count as f64 * MAX_LATE_CALL_SHARE;
+        Ok::<bool, BenchError>(counters.is_some_and(|counters| {
+            is_timely(counters.late_call_count, counters.healthy_call_count)
+                && is_timely(counters.late_write_count, counters.healthy_write_count)
+        }))
+    };
     let (mut search, mut best_calls_per_s) = (RateSearch::new(peak_calls_per_s), 0.0_f64);
     for _ in 0..SEARCH_STEP_COUNT {
         search.rate_per_s = search.rate_per_s.max(peak_calls_per_s);
-        let step = plan.step.add_extra_calls(search.rate_per_s);
-        let step_plan = LoadPlan { step, measured_us: 0..0, ..plan.clone() };
-        let (_, counters) = run_step(clock, workers, &step_plan, step_us).await?;
-        let is_sustained = counters.is_some_and(|counters| {
-            counters.late_call_count as f64 <= counters.healthy_call_count as f64 * MAX_LATE_CALL_SHARE
-        });
+        let is_sustained = run_calls(search.rate_per_s, step_us).await?;
         if is_sustained {
             best_calls_per_s = best_calls_per_s.max(search.rate_per_s);
         }
         search.record_step(is_sustained);
     }
-    require_option(
-        best_calls_per_s > 0.0,
-        format!("the servers did not sustain the peak's {peak_calls_per_s} calls/s: raise --node-cores"),
-    )?;
-    Ok(best_calls_per_s)
+    for share in CONFIRMATION_SHARES.into_iter().filter(|_| best_calls_per_s > 0.0) {
+        let calls_per_s = peak_calls_per_s.max(best_calls_per_s * share);
+        if run_calls(calls_per_s, step_us * CONFIRMATION_STEP_COUNT).await? {
+            return Ok(calls_per_s);
+        }
+    }
+    Err(BenchError::InvalidOptions(format!(
+        "the servers did not sustain the peak's {peak_calls_per_s} calls/s: raise --node-cores"
+    )))
 }
 
 impl Overload {

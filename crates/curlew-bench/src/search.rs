@@ -21,7 +21,7 @@ const ACCELERATION_STEP_COUNT: u32 = 3;
 const MIN_RATE_PER_S: f64 = 50.0;
 
 /// The shares of the best step's rate that are held for the whole duration, until one is sustained.
-const CONFIRMATION_SHARES: [f64; 5] = [1.0, 0.92, 0.82, 0.68, 0.5];
+pub const CONFIRMATION_SHARES: [f64; 5] = [1.0, 0.92, 0.82, 0.68, 0.5];
 
 /// A step that `max-writes` has run.
 pub struct SearchStep {

@@ -470,6 +470,8 @@ impl Clients {
             }
             self.counters.healthy_call_count += 1;
             self.counters.late_call_count += u64::from(call.is_late());
+            self.counters.healthy_write_count += u64::from(is_write);
+            self.counters.late_write_count += u64::from(is_write && call.is_late());
             if self.records_goodput {
                 self.results.goodput.record_call(&call);
             }

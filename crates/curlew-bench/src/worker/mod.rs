@@ -144,6 +144,9 @@ pub(crate) struct Counters {
     pub healthy_call_count: u64,
     /// Those among them that failed or took more than 100 ms.
     pub late_call_count: u64,
+    /// The writes among each of those two.
+    pub healthy_write_count: u64,
+    pub late_write_count: u64,
 }
 
 impl Counters {
@@ -158,6 +161,8 @@ impl Counters {
             slow_write_count: operator(self.slow_write_count, other.slow_write_count),
             healthy_call_count: operator(self.healthy_call_count, other.healthy_call_count),
             late_call_count: operator(self.late_call_count, other.late_call_count),
+            healthy_write_count: operator(self.healthy_write_count, other.healthy_write_count),
+            late_write_count: operator(self.late_write_count, other.late_write_count),
         }
     }
 }
