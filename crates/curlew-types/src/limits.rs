@@ -105,8 +105,12 @@ pub const MAX_PREVIOUS_WAIT_MS: u64 = 2_000;
 pub const OVERLOAD_GRACE_MS: u64 = 1_000;
 /// The time that an admitted call spends in a node's queue during overload, and again in its gateway's.
 pub const TARGET_QUEUE_DELAY_MS: u64 = 20;
-/// The least time between two batches of a link, and between two rounds of replication, during an overload.
-pub const OVERLOAD_BATCH_INTERVAL_MS: u64 = 6;
+/// A backlog of calls that has lasted this long is a standing one, for which batches become longer.
+pub const STANDING_BACKLOG_MS: u64 = 100;
+/// The least time between two batches of a link, and between two rounds of replication, from then on.
+pub const BACKLOG_BATCH_INTERVAL_MS: u64 = 6;
+/// How long that interval outlasts the backlog, which the shorter one would often bring back.
+pub const BACKLOG_BATCH_RETENTION_MS: u64 = 1_000;
 /// The waiting calls of one procedure that are not overload, however slow it is.
 pub const MIN_OVERLOAD_BACKLOG: usize = 32;
 /// The highest mean of the `retryAfterMs` of calls that are refused as excess.

@@ -11,8 +11,8 @@ use std::time::Duration;
 use curlew_protocol::link::LinkResponse;
 use curlew_queue::{FAIRNESS_DELAY, FairQueue, FlowIds, QueueItem};
 use curlew_types::limits::{
-    MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS, OVERLOAD_BATCH_INTERVAL_MS,
-    OVERLOAD_GRACE_MS,
+    BACKLOG_BATCH_INTERVAL_MS, BACKLOG_BATCH_RETENTION_MS, MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES,
+    MAX_PREVIOUS_WAIT_MS, STANDING_BACKLOG_MS, TARGET_QUEUE_DELAY_MS,
 };
 use curlew_types::{CallError, CallId, SessionId, SystemCode};
 
@@ -22,8 +22,8 @@ use crate::{Mutation, Outbox, ReceivedMutation};
 
 const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
 const MAX_PREVIOUS_WAIT: Duration = Duration::from_millis(MAX_PREVIOUS_WAIT_MS);
-/// A backlog has ended once no call has waited for `FAIRNESS_DELAY` for this long.
-const MAX_BACKLOG_PAUSE: Duration = Duration::from_millis(100);
+/// A backlog has ended once no call has been delayed for this long.
+const MAX_BACKLOG_PAUSE: Duration = Duration::from_millis(40);
 /// The sessions in one generation of `refused_numbers`. Forgetting one only makes its next call wait.
 const MAX_REFUSED_SESSION_COUNT: usize = 16_384;
 
@@ -39,6 +39,7 @@ pub(super) struct CallQueue {
     parked_bytes: usize,
     /// The times at which the first and the last delayed call of the latest backlog left the queue.
     backlog_times: Range<Duration>,
+    backlog_interval_until: Duration,
     park_count: u64,
     /// The value of `park_count` at the last [`Self::report_parked`].
     reported_park_count: u64,
@@ -65,6 +66,7 @@ impl CallQueue {
             parked: BTreeMap::new(),
             parked_bytes: 0,
             backlog_times: Range::default(),
+            backlog_interval_until: Duration::ZERO,
             park_count: 0,
             reported_park_count: 0,
             refused_numbers: Default::default(),
@@ -97,22 +99,26 @@ impl CallQueue {
         let wait = now.saturating_sub(received.received_at);
         if wait >= FAIRNESS_DELAY {
             self.ready.enable_fairness();
-            if now >= self.backlog_times.end + MAX_BACKLOG_PAUSE {
-                self.backlog_times.start = now;
-            }
-            self.backlog_times.end = now;
+        }
+        if wait >= Duration::from_millis(TARGET_QUEUE_DELAY_MS) {
+            self.record_delayed_call(now);
         }
         let backlog_count = self.ready.count_item_backlog(&received);
         received.address.record_wait(wait, &received.share, backlog_count);
         Some(received)
     }
 
-    /// Returns the least time between two rounds. During an overload, fewer rounds leave more time for the calls.
-    pub fn get_min_batch_interval(&self, now: Duration) -> Duration {
+    fn record_delayed_call(&mut self, now: Duration) {
         let Range { start, end } = self.backlog_times;
-        let is_overloaded =
-            end - start >= Duration::from_millis(OVERLOAD_GRACE_MS) && now < end + MAX_BACKLOG_PAUSE;
-        Duration::from_millis(if is_overloaded { OVERLOAD_BATCH_INTERVAL_MS } else { 0 })
+        self.backlog_times = if now < end + MAX_BACKLOG_PAUSE { start..now } else { now..now };
+        if now >= self.backlog_times.start + Duration::from_millis(STANDING_BACKLOG_MS) {
+            self.backlog_interval_until = now + Duration::from_millis(BACKLOG_BATCH_RETENTION_MS);
+        }
+    }
+
+    /// Returns the least time between two rounds. With a standing backlog, fewer rounds leave more time for the calls.
+    pub fn get_min_batch_interval(&self, now: Duration) -> Duration {
+        Duration::from_millis(if now < self.backlog_interval_until { BACKLOG_BATCH_INTERVAL_MS } else { 0 })
     }
 
     /// Makes a call that was taken out the next of its caller to be popped.
@@ -210,6 +216,24 @@ impl CallQueue {
         let parked = queue.parked.into_values().map(|(received, _)| received);
         for received in parked.chain(std::iter::from_fn(|| queue.ready.pop())) {
             outbox.redirect(received.address, false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_standing_backlog_lengthens_the_rounds_and_for_a_second() {
+        for (gap_ms, expected_intervals_ms) in [(1, [6, 0]), (50, [0, 0])] {
+            let mut queue = CallQueue::new(1);
+            (0..=200)
+                .step_by(gap_ms)
+                .for_each(|time_ms| queue.record_delayed_call(Duration::from_millis(time_ms)));
+            let get_interval_ms =
+                |time_ms| queue.get_min_batch_interval(Duration::from_millis(time_ms)).as_millis();
+            assert_eq!([1_199, 1_200].map(get_interval_ms), expected_intervals_ms);
         }
     }
 }

@@ -4,24 +4,23 @@
 //! Waiting gathers nothing from clients that each send a call only when their last is answered. So such a
 //! *sequential* call waits only while the link has other calls at the node.
 //!
-//! While the shard refuses calls for a link, the interval is longer: the node then needs throughput more than latency.
+//! While calls for a link have a standing backlog, the interval is longer: the node then needs throughput more than latency.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkRequest;
-use curlew_types::limits::OVERLOAD_BATCH_INTERVAL_MS;
+use curlew_types::limits::{BACKLOG_BATCH_INTERVAL_MS, BACKLOG_BATCH_RETENTION_MS};
 
-use super::credits::MAX_OVERLOAD_PAUSE;
 use crate::core::LinkId;
 
-const OVERLOAD_INTERVAL: Duration = Duration::from_millis(OVERLOAD_BATCH_INTERVAL_MS);
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(BACKLOG_BATCH_INTERVAL_MS);
 
 #[derive(Default)]
 struct Batch {
     requests: Vec<LinkRequest>,
     interval: Duration,
-    overloaded_until: Duration,
+    backlog_interval_until: Duration,
     next_send_at: Duration,
     has_sequential_call: bool,
     /// The calls in `requests` and those at the node.
@@ -42,9 +41,10 @@ impl LinkBatches {
         self.0.entry(link).or_default().interval = interval;
     }
 
-    /// Notes that a call for `link` was refused as excess.
-    pub fn record_overload(&mut self, now: Duration, link: LinkId) {
-        self.0.entry(link).or_default().overloaded_until = now + MAX_OVERLOAD_PAUSE;
+    /// Notes that the calls for `link` have a standing backlog.
+    pub fn record_backlog(&mut self, now: Duration, link: LinkId) {
+        self.0.entry(link).or_default().backlog_interval_until =
+            now + Duration::from_millis(BACKLOG_BATCH_RETENTION_MS);
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -68,7 +68,7 @@ impl LinkBatches {
     pub fn take_batch(&mut self, now: Duration) -> Option<(LinkId, Vec<LinkRequest>)> {
         let (&link, batch) =
             self.0.iter_mut().find(|(_, batch)| !batch.requests.is_empty() && batch.is_due(now))?;
-        let min_interval = if now < batch.overloaded_until { OVERLOAD_INTERVAL } else { Duration::ZERO };
+        let min_interval = if now < batch.backlog_interval_until { BACKLOG_INTERVAL } else { Duration::ZERO };
         (batch.next_send_at, batch.has_sequential_call) = (now + batch.interval.max(min_interval), false);
         let capacity = batch.requests.len();
         Some((link, std::mem::replace(&mut batch.requests, Vec::with_capacity(capacity))))
@@ -86,9 +86,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_link_sends_longer_batches_only_during_an_overload() {
+    fn a_link_sends_longer_batches_only_for_a_second_after_a_backlog() {
         let (mut batches, link) = (LinkBatches::default(), LinkId(1));
-        batches.record_overload(Duration::ZERO, link);
+        batches.record_backlog(Duration::ZERO, link);
         let mut count_batches = |times_ms: std::ops::Range<u64>| {
             let sends_batch = |time_ms: &u64| {
                 batches.push_request(link, LinkRequest::RelayToLeader, false);
@@ -96,6 +96,6 @@ mod tests {
             };
             times_ms.filter(sends_batch).count()
         };
-        assert_eq!([count_batches(0..60), count_batches(300..360)], [10, 60]);
+        assert_eq!([count_batches(0..60), count_batches(1_000..1_060)], [10, 60]);
     }
 }

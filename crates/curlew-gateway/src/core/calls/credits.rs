@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use curlew_protocol::link::RequestId;
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
-use curlew_types::limits::{MAX_RETRY_AFTER_MS, OVERLOAD_GRACE_MS, TARGET_QUEUE_DELAY_MS};
+use curlew_types::limits::{
+    MAX_RETRY_AFTER_MS, OVERLOAD_GRACE_MS, STANDING_BACKLOG_MS, TARGET_QUEUE_DELAY_MS,
+};
 
 use super::demand::CallerDemand;
 
@@ -19,7 +21,7 @@ const SHED_INTERVAL: Duration = Duration::from_millis(5);
 /// How often the counts behind the retry hint are halved.
 const COUNT_HALF_LIFE: Duration = Duration::from_millis(250);
 /// Refusals and their backoffs empty the queues for moments. Only a pause this long ends an overload.
-pub(super) const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
+const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 struct WaitingCall {
     id: RequestId,
@@ -89,6 +91,11 @@ impl CreditWindow {
     /// Returns whether nothing has waited for so long that the window can be dropped.
     pub fn is_idle(&self, now: Duration) -> bool {
         self.waiting.is_empty() && now >= self.congested_at + GRACE
+    }
+
+    /// Returns whether calls wait here, and have waited here or at the node for more than a short burst.
+    pub fn has_standing_backlog(&self, now: Duration) -> bool {
+        !self.waiting.is_empty() && now >= self.backlog_since + Duration::from_millis(STANDING_BACKLOG_MS)
     }
 
     /// Takes a credit, even if there is none. Returns the calls in flight with this one.

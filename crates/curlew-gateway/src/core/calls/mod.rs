@@ -209,6 +209,9 @@ impl CallTable {
     fn send_call(&mut self, now: Duration, id: RequestId, link: LinkId) {
         let pending = self.pending.get_mut(&id).expect("a sent call is pending");
         let window = find_window(&mut self.windows, pending);
+        if window.as_ref().is_some_and(|window| window.has_standing_backlog(now)) {
+            self.batches.record_backlog(now, link);
+        }
         let in_flight_count = window.map_or(0, CreditWindow::take_credit);
         pending.attempt = Attempt::Sent { link, sent_at: now, in_flight_count, holds_credit: true };
         // An HTTP call may turn out to be a mutation.
@@ -433,9 +436,6 @@ impl CallTable {
         for id in excess {
             if is_waiting(self, id) {
                 *self.shed_counts.entry(share.clone()).or_default() += 1;
-                let route =
-                    if self.pending[&id].needs_leader { self.routes.leader } else { self.routes.reader };
-                route.into_iter().for_each(|link| self.batches.record_overload(now, link));
                 let message = "the cluster gets more calls of this procedure than it can run";
                 self.answer_call(
                     id,
