@@ -55,6 +55,16 @@ pub struct GatewayConfig {
     pub paced_writes_per_s: u64,
     /// The longest that pacing delays a delivery.
     pub max_pacing_delay: Duration,
+    /// A room is hot while it owes a shard's listeners more than this many deliveries in 100 ms.
+    pub hot_delivery_count: u32,
+    /// The share of a core past which a shard is *busy*, and lets other threads make writes.
+    pub max_shard_cpu_share: f64,
+    /// The most writes that a busy shard makes itself when they are due together, and the most listeners of hot
+    /// rooms that it writes to itself.
+    pub max_shard_write_count: usize,
+    /// The bytes that a shard may send to hot rooms' listeners in each round trip to its node, however long
+    /// the network's queue is.
+    pub min_hot_window_bytes: u64,
     /// Whether writes are batched through io_uring where the kernel permits it.
     pub allows_io_uring: bool,
     /// The rate at which resumed and slow listeners are served from the history.
@@ -93,6 +103,10 @@ impl GatewayConfig {
             min_connection_surplus: 32,
             paced_writes_per_s: 10_000,
             max_pacing_delay: Duration::from_millis(90),
+            hot_delivery_count: 256,
+            max_shard_cpu_share: 0.7,
+            max_shard_write_count: 64,
+            min_hot_window_bytes: 64 << 10,
             allows_io_uring: true,
             history_bytes_per_s: 128 << 20,
             room_buffer_bytes: 256 << 20,

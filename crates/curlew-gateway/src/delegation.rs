@@ -83,6 +83,7 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
         LinkRequest::RelayToLeader
         | LinkRequest::Probe { .. }
         | LinkRequest::ReportLoad(_)
+        | LinkRequest::Echo
         | LinkRequest::StartStream { .. }
         | LinkRequest::Acknowledge { .. }
         | LinkRequest::Access(AccessRequest::Release(_)) => Ok(()),

@@ -120,6 +120,8 @@ pub enum LinkRequest {
         /// Echoed in the response.
         id: RequestId,
     },
+    /// Answered by `Echo` at once, even if the node does not serve. Its round trip shows the network's queues.
+    Echo,
 }
 
 /// A procedure call.
@@ -290,6 +292,8 @@ pub enum LinkResponse {
         /// The last record that the node has applied.
         applied_seq: Seq,
     },
+    /// Answers `Echo`.
+    Echo,
 }
 
 /// The result of [`LinkRequest::Authorize`].

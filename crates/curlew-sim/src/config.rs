@@ -57,6 +57,8 @@ pub(crate) struct Config {
     /// At 0, the few simulated clients move about once a second.
     pub min_connection_surplus: u64,
     pub room_buffer_bytes: usize,
+    /// Whether gateways may treat small rooms as hot, and are often short of CPU.
+    pub has_hot_rooms: bool,
     pub history_bytes_per_s: u64,
     pub max_requests_per_s: u32,
     pub token_lifetime: Duration,
@@ -129,6 +131,7 @@ impl Config {
             max_fault_gap_ms: random.draw_scaled(300, 1500),
             load_duration: random.draw_millis(2000, 7000),
             min_connection_surplus: random.draw_item(&[0, 32]),
+            has_hot_rooms: false,
         };
         match random.random_range(0..8) {
             0 => {
@@ -138,6 +141,7 @@ impl Config {
             1 => config.focus_on(QUORUM_FAULTS, random),
             _ => {}
         }
+        config.has_hot_rooms = random.random_bool(0.5);
         config
     }
 

@@ -59,6 +59,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "write-to-lent-socket",
+        edits: &[(
+            "curlew-gateway/src/core/schedule.rs",
+            "FlushState::Lent { priority: ref mut owed, .. } =>",
+            "FlushState::Lent { priority: ref mut owed, .. } if priority != Priority::Urgent =>",
+        )],
+    },
+    Bug {
         name: "keep-overlay",
         edits: &[(
             "curlew-replica/src/executor/mod.rs",

@@ -407,7 +407,8 @@ impl Core {
         if self.connections.contains_key(id) {
             self.begin_closing(id);
         }
-        if let Some(connection) = self.connections.remove(id) {
+        if let Some(mut connection) = self.connections.remove(id) {
+            self.flush_queue.end_loan(&mut connection.flush_state);
             self.timers.remove(&(connection.timer_at, id));
             self.config.connections.decrement();
             self.outbox_bytes -= connection.outbox.len();

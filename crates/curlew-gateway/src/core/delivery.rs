@@ -5,50 +5,110 @@ use std::time::Duration;
 use curlew_protocol::Encoding;
 use curlew_protocol::field_types::read_field_types;
 use curlew_protocol::frame::ServerFrame;
+use curlew_protocol::link::LinkRequest;
 use curlew_types::{Cursor, Payload, Position};
 use rand::Rng;
 
 use super::batch::BATCH_BYTES;
 use super::connection::Phase;
 use super::history::HistoryState;
-use super::schedule::{Entry, FlushState, Priority};
-use super::{ConnectionId, Core};
+use super::schedule::{Entry, FlushState, Priority, WriteThread};
+use super::{ConnectionId, Core, Output};
 use crate::splitting::split_large_messages;
 use crate::sse;
 use crate::wire::{Format, RunEnd};
 
-/// The paced writes that one [`Core::flush`] makes at least, if they are due. Input is read between
-/// flushes, so this bounds how long a sweep delays a reply.
+/// The writes to hot rooms' listeners that one [`Core::flush`] makes at least, if they are due. Input is read
+/// between flushes, so this bounds how long a sweep delays a reply.
 const SLICE_WRITE_COUNT: usize = 32;
 /// A write of a backlog is a whole batch, and costs as much as this many paced ones.
 const BACKLOG_WRITE_COST: usize = 4;
 
+/// What became of a write of [`Core::flush`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteResult {
+    /// The socket accepted this many bytes. After a short write, the connection gets no more until
+    /// [`Core::handle_writable`].
+    Accepted(usize),
+    /// Another thread will send this many bytes. The connection gets no more until [`Core::handle_returned`],
+    /// so only one thread at a time writes to it.
+    Lent(usize),
+}
+
+trait WriteFn: FnMut(ConnectionId, &[u8], WriteThread) -> WriteResult {}
+impl<F: FnMut(ConnectionId, &[u8], WriteThread) -> WriteResult> WriteFn for F {}
+
 impl Core {
+    /// Sets whether the shard's thread is short of CPU, so that [`Core::flush`] names other threads for writes.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.flush_queue.is_shard_busy = is_busy;
+    }
+
     /// Writes to every connection with a reply or a quiet room's event, and then to some of the others.
-    ///
-    /// `write` returns how many bytes the socket accepted. After a short write, the connection gets no
-    /// more until [`Core::handle_writable`].
-    pub fn flush(&mut self, now: Duration, mut write: impl FnMut(ConnectionId, &[u8]) -> usize) {
+    pub fn flush(
+        &mut self,
+        now: Duration,
+        mut write: impl FnMut(ConnectionId, &[u8], WriteThread) -> WriteResult,
+    ) {
         self.now = now;
-        let mut urgent_count = 0;
+        let (overflow_count, mut urgent_count) = (self.flush_queue.count_overflow_writes(), 0);
         while let Some(entry) = self.flush_queue.pop_urgent() {
-            self.flush_connection(entry, &mut write);
+            let thread =
+                if urgent_count < overflow_count { WriteThread::Overflow } else { WriteThread::Shard };
+            self.flush_connection(entry, thread, &mut write);
             urgent_count += 1;
         }
-        // The slice grows with the urgent work, so that replies cannot starve a hot room.
-        let mut remaining_count = SLICE_WRITE_COUNT.max(urgent_count);
-        while remaining_count > 0
-            && let Some(entry) = self.flush_queue.pop_paced(now)
-        {
-            self.flush_connection(entry, &mut write);
-            remaining_count -= 1;
-        }
-        // Listeners that catch up get the rest of the slice, so that they do not make the others late.
-        for _ in 0..=remaining_count / BACKLOG_WRITE_COST {
-            let Some(entry) = self.flush_queue.pop_backlog() else { break };
-            self.flush_connection(entry, &mut write);
-        }
+        // The slice grows with the urgent work, so that replies cannot starve the others.
+        let slice_count = SLICE_WRITE_COUNT.max(urgent_count);
+        self.flush_backlogs(slice_count / BACKLOG_WRITE_COST, &mut write);
+        self.flush_hot_listeners(slice_count, &mut write);
         self.request_history_pages();
+    }
+
+    fn flush_backlogs(&mut self, mut remaining_count: usize, write: &mut impl WriteFn) {
+        while remaining_count > 0
+            && let Some(entry) = self.flush_queue.pop_backlog()
+        {
+            let Some(connection) = self.connections.get(entry.id) else { continue };
+            if self.rooms.iterate_unread_heat(&connection.listener).any(|is_hot| is_hot) {
+                self.flush_queue.push_hot_backlog(entry);
+            } else {
+                self.flush_connection(entry, WriteThread::Shard, write);
+                remaining_count -= 1;
+            }
+        }
+    }
+
+    fn flush_hot_listeners(&mut self, slice_count: usize, write: &mut impl WriteFn) {
+        let thread = self.flush_queue.choose_hot_thread();
+        // A write for another thread takes the shard less than half of the time.
+        let slice_count = if thread == WriteThread::Shard { slice_count } else { 2 * slice_count };
+        let mut flush_entry = |core: &mut Self, entry| {
+            let written_bytes = core.flush_connection(entry, thread, write);
+            core.flush_queue.hot_window.record_write(written_bytes);
+        };
+        // Listeners that catch up get one write beside the others, so that neither kind can starve the other.
+        let is_sweep_due = self.flush_queue.get_paced_time(self.now) == Some(self.now);
+        let backlog_count = match () {
+            () if is_sweep_due => 1,
+            () if self.flush_queue.has_idle_hot_threads() => slice_count / BACKLOG_WRITE_COST,
+            () => 0,
+        };
+        for _ in 0..backlog_count {
+            let Some(entry) = self.flush_queue.pop_hot_backlog() else { break };
+            flush_entry(self, entry);
+        }
+        for _ in 0..slice_count {
+            let Some(entry) = self.flush_queue.pop_paced(self.now) else { break };
+            flush_entry(self, entry);
+        }
+    }
+
+    /// Returns a probe for the hot rooms' window, if one is due. An embedded gateway's stream crosses no network.
+    pub(super) fn take_probe(&mut self) -> Option<Output> {
+        let window = &mut self.flush_queue.hot_window;
+        window.set_link(self.stream_link.filter(|_| !self.upstream.is_embedded()));
+        Some(Output::Send { link: window.take_probe(self.now)?, requests: vec![LinkRequest::Echo] })
     }
 
     /// Reports that the socket of connection `id` accepts bytes again.
@@ -62,27 +122,70 @@ impl Core {
         }
     }
 
-    fn flush_connection(&mut self, entry: Entry, write: &mut impl FnMut(ConnectionId, &[u8]) -> usize) {
-        let id = entry.id;
-        if self.connections.get(id).is_none_or(|connection| !entry.is_current(connection.flush_state)) {
-            return;
+    /// Reports that the thread to which connection `id` was lent has made its write.
+    pub fn handle_returned(&mut self, now: Duration, id: ConnectionId) {
+        self.now = now;
+        if let Some(connection) = self.connections.get_mut(id)
+            && let Some(priority) = self.flush_queue.end_loan(&mut connection.flush_state)
+        {
+            self.flush_queue.push(now, id, &mut connection.flush_state, priority);
         }
-        let is_written = self.write_connection(id, write);
+    }
+
+    /// Returns the bytes that were written.
+    fn flush_connection(&mut self, entry: Entry, thread: WriteThread, write: &mut impl WriteFn) -> usize {
+        let id = entry.id;
+        let Some(connection) =
+            self.connections.get(id).filter(|connection| entry.is_current(connection.flush_state))
+        else {
+            return 0;
+        };
+        // While hot rooms' listeners wait, a reply takes no such events along, and leaves their turn as it is.
+        let kept_state = match connection.flush_state {
+            FlushState::Promoted(priority, ticket)
+                if self.flush_queue.is_hot_output_full()
+                    && connection.listener.has_unread()
+                    && self.rooms.iterate_unread_heat(&connection.listener).all(|is_hot| is_hot) =>
+            {
+                Some(FlushState::Queued(priority, ticket))
+            }
+            _ => None,
+        };
+        let (limit, thread) = if kept_state.is_some() {
+            (None, WriteThread::Shard)
+        } else {
+            (self.get_stream_limit(id), thread)
+        };
+        let (mut written_bytes, mut is_lent) = (0, false);
+        let is_written = self.write_through(id, limit, &mut |id, bytes| {
+            (written_bytes, is_lent) = match write(id, bytes, thread) {
+                WriteResult::Accepted(byte_count) => (byte_count, false),
+                WriteResult::Lent(byte_count) => (byte_count, true),
+            };
+            written_bytes
+        });
         let connection = &mut self.connections[id];
-        if !is_written {
+        let is_closing = connection.phase == Phase::Closing;
+        if is_lent {
+            assert!(thread != WriteThread::Shard, "a write for the shard's thread was lent to another");
+            let priority = (is_closing || !is_written).then_some(Priority::Backlog);
+            self.flush_queue.lend_connection(&mut connection.flush_state, thread, priority);
+        } else if is_written {
+            connection.flush_state = kept_state.unwrap_or(FlushState::Idle);
+            if is_closing {
+                self.finish_connection(id, true);
+            }
+        } else {
             connection.flush_state = FlushState::Blocked;
             self.statistics.stalled_count += usize::from(connection.stalled_since.is_none());
             connection.stalled_since.get_or_insert(self.now);
             self.update_timer(id);
-            return;
         }
-        connection.flush_state = FlushState::Idle;
-        if connection.phase == Phase::Closing {
-            self.finish_connection(id, true);
-        } else {
+        if is_written && !is_closing && kept_state.is_none() {
             self.advance_operations(id);
             self.continue_stream(id, Priority::Backlog);
         }
+        written_bytes
     }
 
     /// Makes one write with all that connection `id` is owed. Returns whether the socket took all of it.
@@ -91,7 +194,16 @@ impl Core {
         id: ConnectionId,
         write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
     ) -> bool {
-        let limit = self.get_stream_limit(id);
+        self.write_through(id, self.get_stream_limit(id), write)
+    }
+
+    /// As [`Self::write_connection`], with the events up to `limit` only.
+    fn write_through(
+        &mut self,
+        id: ConnectionId,
+        limit: Option<Cursor>,
+        write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
+    ) -> bool {
         let connection = &mut self.connections[id];
         let (listener, outbox, format) =
             (&mut connection.listener, &mut connection.outbox, connection.format);

@@ -17,6 +17,7 @@ mod delivery;
 mod frames;
 mod grants;
 mod history;
+mod hot_window;
 mod logins;
 mod moderation;
 mod moves;
@@ -47,6 +48,7 @@ use self::batch::Batch;
 use self::calls::CallTable;
 use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
+pub use self::delivery::WriteResult;
 use self::grants::Grants;
 use self::history::HistoryQueue;
 use self::logins::Logins;
@@ -59,6 +61,7 @@ pub use self::output::{LinkId, Output};
 use self::requests::{RequestTable, Requester};
 use self::rooms::{RoomKey, RoomTable};
 use self::schedule::FlushQueue;
+pub use self::schedule::WriteThread;
 use self::statistics::Statistics;
 use self::upstream::Upstream;
 use crate::GatewayConfig;
@@ -162,16 +165,13 @@ impl Core {
             moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
             admin_links: BTreeMap::new(),
-            rooms: RoomTable::default(),
+            rooms: RoomTable::new(config.hot_delivery_count),
             grants: Grants::new(shard_count),
             connections: SlotMap::default(),
             timers: BTreeSet::new(),
             awaiting_stream: BTreeSet::new(),
             waiting_joins: BTreeSet::new(),
-            flush_queue: FlushQueue::new(
-                config.paced_writes_per_s / shard_count as u64,
-                config.max_pacing_delay,
-            ),
+            flush_queue: FlushQueue::new(&config),
             history: HistoryQueue::new(config.history_bytes_per_s / shard_count as u64),
             batch: Batch::default(),
             outbox_bytes: 0,
@@ -217,6 +217,7 @@ impl Core {
                 self.calls.handle_redirect(now, link, id, may_have_run)
             }
             LinkResponse::Loads(summary) => self.handle_load_summary(summary),
+            LinkResponse::Echo => self.flush_queue.hot_window.handle_probe_answer(now, link),
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
             LinkResponse::Status(status) => {
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
@@ -326,7 +327,7 @@ impl Core {
         self.outputs.pop().or_else(|| {
             self.unsubscribe_released_rooms();
             self.send_access_requests();
-            self.upstream.take_outgoing().or_else(|| self.take_call_batch())
+            self.upstream.take_outgoing().or_else(|| self.take_call_batch()).or_else(|| self.take_probe())
         })
     }
 

@@ -19,9 +19,8 @@ use crate::wire::Format;
 /// behind reads the history, which is encoded for it alone. Many of a hot room's listeners are behind at any
 /// time, so its events outlast a stall and the reconnection after it.
 const BUFFER_RETENTIONS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(60)];
-/// A room is hot while it owes more than `HOT_DELIVERY_COUNT` deliveries in one `HEAT_WINDOW`.
+/// The period over which [`GatewayConfig::hot_delivery_count`](crate::GatewayConfig::hot_delivery_count) counts.
 const HEAT_WINDOW: Duration = Duration::from_millis(100);
-const HOT_DELIVERY_COUNT: u32 = 256;
 
 new_key_type! {
     pub(super) struct RoomKey;
@@ -44,13 +43,10 @@ struct Room {
     stale_arrival_count: u32,
     window_start: Duration,
     window_delivery_count: u32,
+    is_hot: bool,
 }
 
 impl Room {
-    fn is_hot(&self) -> bool {
-        self.window_delivery_count > HOT_DELIVERY_COUNT
-    }
-
     /// Returns the size of the evicted event, if there was one.
     fn evict_first_event(&mut self) -> Option<usize> {
         let buffer = self.buffer.as_mut()?;
@@ -139,6 +135,7 @@ impl Listener {
 /// A shard's rooms.
 #[derive(Default)]
 pub(super) struct RoomTable {
+    hot_delivery_count: u32,
     rooms: SlotMap<RoomKey, Room>,
     /// Never iterated, so its order cannot affect behaviour.
     keys: HashMap<RoomAddress, RoomKey>,
@@ -152,6 +149,10 @@ pub(super) struct RoomTable {
 }
 
 impl RoomTable {
+    pub fn new(hot_delivery_count: u32) -> Self {
+        Self { hot_delivery_count, ..Self::default() }
+    }
+
     /// Returns the number of rooms, and the bytes in their buffers.
     pub fn get_size(&self) -> (usize, usize) {
         (self.rooms.len(), self.buffered_bytes)
@@ -197,6 +198,7 @@ impl RoomTable {
                 stale_arrival_count: 0,
                 window_start: Duration::ZERO,
                 window_delivery_count: 0,
+                is_hot: false,
             })
         });
         self.rooms[key].reference_count += 1;
@@ -265,7 +267,7 @@ impl RoomTable {
                 membership.parked_index = Some(room.parked.len() as u32);
                 room.parked.push(key);
                 // Everyone has read a quiet room's events. Only a resume could use them, and it has the history.
-                if room.parked.len() == room.reference_count as usize && !room.is_hot() {
+                if room.parked.len() == room.reference_count as usize && !room.is_hot {
                     self.buffered_bytes -= room.clear_buffer();
                 }
             }
@@ -282,6 +284,11 @@ impl RoomTable {
     /// ahead of the frontier and was woken by an event that has since been evicted.
     pub fn iterate_buffered_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
         self.iterate_unread_rooms(listener).filter(|&key| self.rooms[key].buffer.is_some())
+    }
+
+    /// Returns whether each of the listener's unread rooms is hot.
+    pub fn iterate_unread_heat(&self, listener: &Listener) -> impl Iterator<Item = bool> {
+        self.iterate_unread_rooms(listener).map(|key| self.rooms[key].is_hot)
     }
 
     fn iterate_unread_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {
@@ -317,7 +324,8 @@ impl RoomTable {
             (room.window_start, room.window_delivery_count) = (now, 0);
         }
         room.window_delivery_count = room.window_delivery_count.saturating_add(room.reference_count);
-        let is_hot = room.is_hot();
+        let is_hot = room.window_delivery_count > self.hot_delivery_count;
+        room.is_hot = is_hot;
         self.arrivals[usize::from(is_hot)].push_back((key, now));
         for membership_key in room.parked.drain(..) {
             let membership = &mut self.memberships[membership_key];

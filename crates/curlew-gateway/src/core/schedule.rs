@@ -1,12 +1,15 @@
-//! The order and pace in which connections are written to.
+//! The order and pace in which connections are written to, and by which thread.
 //!
 //! A socket write costs about the same for one event as for fifty. Hot rooms' listeners are therefore
 //! written to at once while a budget of writes lasts, and otherwise after a delay that batches events.
+//! They wait longer while their own threads or their share of the network are in use.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::ConnectionId;
+use super::hot_window::HotWindow;
+use crate::GatewayConfig;
 
 /// How much unused budget of writes accumulates. A large room whose events are too far apart to be batched
 /// is thus written to at once, for as long as its average rate is within the budget.
@@ -18,6 +21,11 @@ const WRITE_DURATION: Duration = Duration::from_micros(20);
 const PACING_SLACK: Duration = Duration::from_millis(2);
 /// The granularity of waiting for budget, which keeps the caller from waking for each unit.
 const REFILL_INTERVAL: Duration = Duration::from_millis(4);
+/// The most connections that await the hot rooms' threads. It keeps them busy between two turns of the shard.
+/// The others stay in the queue, where their replies pass them and their events accumulate into one write.
+const MAX_HOT_LENT_COUNT: usize = 512;
+/// With this many connections at the hot rooms' threads, a backlog is written only beside paced writes.
+const MAX_HOT_BACKLOG_LENT_COUNT: usize = 32;
 
 /// Limits a rate, by keeping the time through which the budget is spent.
 pub(super) struct RateLimiter {
@@ -77,7 +85,7 @@ pub(super) struct Entry {
 
 impl Entry {
     pub fn is_current(self, state: FlushState) -> bool {
-        matches!(state, FlushState::Queued(_, ticket) if ticket == self.ticket)
+        matches!(state, FlushState::Queued(_, ticket) | FlushState::Promoted(_, ticket) if ticket == self.ticket)
     }
 }
 
@@ -87,8 +95,26 @@ pub(super) enum FlushState {
     Idle,
     /// It has an entry with this priority and ticket. Its other entries are stale.
     Queued(Priority, Ticket),
+    /// As `Queued`, and it also has an urgent entry with the same ticket.
+    Promoted(Priority, Ticket),
+    /// Another thread writes to it. It is queued with `priority` afterwards.
+    Lent {
+        thread: WriteThread,
+        priority: Option<Priority>,
+    },
     /// Its socket is full.
     Blocked,
+}
+
+/// The thread that should make a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteThread {
+    /// The shard's own.
+    Shard,
+    /// One that helps a busy shard with replies and quiet rooms' events.
+    Overflow,
+    /// One of a lower priority, which writes only to hot rooms' listeners.
+    HotRoom,
 }
 
 struct Cohort {
@@ -106,23 +132,37 @@ impl Cohort {
 pub(super) struct FlushQueue {
     urgent: VecDeque<Entry>,
     backlog: VecDeque<Entry>,
+    /// The entries of `backlog` that turned out to be behind in a hot room.
+    hot_backlog: VecDeque<Entry>,
     paced: VecDeque<Entry>,
     /// Divides `paced` into the groups that were queued together.
     cohorts: VecDeque<Cohort>,
     paced_writes: RateLimiter,
     max_delay: Duration,
+    max_shard_write_count: usize,
+    /// Whether the shard is short of CPU. Otherwise it makes every write itself.
+    pub is_shard_busy: bool,
+    /// The connections that are lent to the hot rooms' threads.
+    hot_lent_count: usize,
+    pub hot_window: HotWindow,
     last_ticket: Ticket,
 }
 
 impl FlushQueue {
-    pub fn new(paced_writes_per_s: u64, max_delay: Duration) -> Self {
+    pub fn new(config: &GatewayConfig) -> Self {
+        let paced_writes_per_s = config.paced_writes_per_s / config.shard_count.max(1) as u64;
         Self {
             urgent: VecDeque::new(),
             backlog: VecDeque::new(),
+            hot_backlog: VecDeque::new(),
             paced: VecDeque::new(),
             cohorts: VecDeque::new(),
             paced_writes: RateLimiter::new(paced_writes_per_s, WRITE_BURST_DURATION),
-            max_delay,
+            max_delay: config.max_pacing_delay,
+            max_shard_write_count: config.max_shard_write_count,
+            is_shard_busy: false,
+            hot_lent_count: 0,
+            hot_window: HotWindow::new(None, config.min_hot_window_bytes),
             last_ticket: Ticket(0),
         }
     }
@@ -130,8 +170,13 @@ impl FlushQueue {
     /// Queues connection `id`, unless it is blocked or already queued with at least `priority`.
     pub fn push(&mut self, now: Duration, id: ConnectionId, state: &mut FlushState, priority: Priority) {
         match *state {
-            FlushState::Blocked => return,
+            FlushState::Blocked | FlushState::Promoted(..) => return,
+            FlushState::Lent { priority: ref mut owed, .. } => return *owed = (*owed).max(Some(priority)),
             FlushState::Queued(queued, _) if queued >= priority => return,
+            FlushState::Queued(queued, ticket) if priority == Priority::Urgent => {
+                *state = FlushState::Promoted(queued, ticket);
+                return self.urgent.push_back(Entry { id, ticket });
+            }
             _ => self.last_ticket.0 = self.last_ticket.0.wrapping_add(1),
         }
         let entry = Entry { id, ticket: self.last_ticket };
@@ -150,6 +195,57 @@ impl FlushQueue {
         }
     }
 
+    /// Moves an entry from [`Self::pop_backlog`] behind the hot rooms' other listeners.
+    pub fn push_hot_backlog(&mut self, entry: Entry) {
+        self.hot_backlog.push_back(entry);
+    }
+
+    /// Records that `thread` has taken a connection's write.
+    pub fn lend_connection(
+        &mut self,
+        state: &mut FlushState,
+        thread: WriteThread,
+        priority: Option<Priority>,
+    ) {
+        *state = FlushState::Lent { thread, priority };
+        self.hot_lent_count += usize::from(thread == WriteThread::HotRoom);
+    }
+
+    /// Ends the loan of a connection, if it is lent, and returns the priority with which it is to be queued.
+    pub fn end_loan(&mut self, state: &mut FlushState) -> Option<Priority> {
+        let FlushState::Lent { thread, priority } = *state else { return None };
+        *state = FlushState::Idle;
+        self.hot_lent_count -= usize::from(thread == WriteThread::HotRoom);
+        priority
+    }
+
+    /// Returns how many of the urgent writes other threads should make. The shard keeps half of its limit, so
+    /// that a hand-off is always worth its two wake-ups.
+    pub fn count_overflow_writes(&self) -> usize {
+        let is_overflowing = self.is_shard_busy && self.urgent.len() > self.max_shard_write_count;
+        if is_overflowing { self.urgent.len() - self.max_shard_write_count / 2 } else { 0 }
+    }
+
+    /// Returns the thread for hot rooms' listeners. While they are few, none depends on a low priority.
+    pub fn choose_hot_thread(&self) -> WriteThread {
+        let listener_count = self.paced.len() + self.hot_backlog.len() + self.hot_lent_count;
+        if self.is_shard_busy && listener_count > self.max_shard_write_count {
+            WriteThread::HotRoom
+        } else {
+            WriteThread::Shard
+        }
+    }
+
+    /// Returns whether hot rooms' listeners must wait, because their threads or the network are busy.
+    pub fn is_hot_output_full(&self) -> bool {
+        (self.is_shard_busy && self.hot_lent_count >= MAX_HOT_LENT_COUNT) || !self.hot_window.is_open()
+    }
+
+    /// Returns whether a hot room's backlog may be written without delaying the listeners that keep up.
+    pub fn has_idle_hot_threads(&self) -> bool {
+        !self.is_shard_busy || self.hot_lent_count < MAX_HOT_BACKLOG_LENT_COUNT
+    }
+
     pub fn pop_urgent(&mut self) -> Option<Entry> {
         self.urgent.pop_front()
     }
@@ -158,8 +254,15 @@ impl FlushQueue {
         self.backlog.pop_front()
     }
 
+    pub fn pop_hot_backlog(&mut self) -> Option<Entry> {
+        if self.is_hot_output_full() { None } else { self.hot_backlog.pop_front() }
+    }
+
     /// Returns the next paced connection if the budget or its deadline allows.
     pub fn pop_paced(&mut self, now: Duration) -> Option<Entry> {
+        if self.is_hot_output_full() {
+            return None;
+        }
         let cohort = self.cohorts.front_mut()?;
         if !self.paced_writes.has_budget(now) && now + PACING_SLACK < cohort.get_start_time() {
             return None;
@@ -172,11 +275,22 @@ impl FlushQueue {
         self.paced.pop_front()
     }
 
-    /// Returns when a connection can next be popped.
+    /// Returns when a connection can next be popped, unless that depends on a thread or on a probe.
     pub fn get_next_time(&self, now: Duration) -> Option<Duration> {
         if !self.urgent.is_empty() || !self.backlog.is_empty() {
             return Some(now);
         }
+        if self.is_hot_output_full() {
+            return None;
+        }
+        if !self.hot_backlog.is_empty() && self.has_idle_hot_threads() {
+            return Some(now);
+        }
+        self.get_paced_time(now)
+    }
+
+    /// Returns when the budget or a deadline next allows a paced write.
+    pub fn get_paced_time(&self, now: Duration) -> Option<Duration> {
         let start_time = self.cohorts.front()?.get_start_time();
         Some(if self.paced_writes.has_budget(now) || start_time <= now + PACING_SLACK {
             now

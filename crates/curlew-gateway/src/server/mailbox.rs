@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::socket::ClientSocket;
+use super::write_batch::WriteBatch;
 use crate::core::{ConnectionId, EventStreamRequest, LinkId};
 use crate::token::Identity;
 use crate::{GatewaySink, LinkReader, LinkSink};
@@ -46,6 +47,8 @@ pub(super) enum ShardMessage {
     LinkOpened(LinkId, Box<dyn LinkReader>),
     LinkClosed(LinkId),
     TokenResult(ConnectionId, Result<Identity, CallError>),
+    /// Another thread has made these writes, and returns their sockets.
+    Written(WriteBatch),
     Drain,
     /// Exit when idle, or at `deadline`.
     Stop {

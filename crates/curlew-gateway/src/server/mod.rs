@@ -6,6 +6,7 @@
 mod accept;
 mod body;
 mod console;
+mod cpu_budget;
 mod links;
 mod log_stream;
 mod mailbox;
@@ -16,6 +17,8 @@ mod shard;
 mod socket;
 mod tls;
 mod token_workers;
+mod write_batch;
+mod write_threads;
 mod writer;
 
 use std::io;
@@ -34,6 +37,7 @@ use self::routes::Router;
 use self::shard::Shard;
 use self::tls::Handshaker;
 use self::token_workers::TokenWorkers;
+use self::write_threads::WriteThreads;
 use crate::{Connector, GatewayConfig, Topology};
 
 /// How long a drain waits after its spread: until every call has timed out and been answered.
@@ -41,7 +45,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
 /// Room for a reconnection storm. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
 
-/// A shard is about half busy when this many connections each make a call every second.
+/// With other threads for its writes, a shard keeps up with a call a second from each of this many connections.
 const CONNECTIONS_PER_SHARD: usize = 20_000;
 
 /// Starts gateways.
@@ -84,12 +88,14 @@ impl Gateway {
         };
         let token_workers = TokenWorkers::start(&config.tokens)?;
         let metrics = ShardMetrics::register(&config.metrics);
+        let write_threads = WriteThreads::start(&config)?;
         for index in 0..config.shard_count {
             let shard =
                 Shard::new(config.clone(), connector.clone(), metrics.clone(), token_workers.clone())?;
+            let (mailbox, write_threads) = (shard.get_mailbox(), write_threads.clone());
             handle
                 .shards
-                .push((shard.get_mailbox(), spawn_thread(format!("gateway-{index}"), move || shard.run())?));
+                .push((mailbox, spawn_thread(format!("gateway-{index}"), move || shard.run(write_threads))?));
         }
         let mailboxes = handle.shards.iter().map(|(mailbox, _)| mailbox.clone()).collect();
         let router = Arc::new(Router::new(&config, mailboxes, token_workers));

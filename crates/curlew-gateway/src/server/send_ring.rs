@@ -47,7 +47,7 @@ impl SendRing {
             .build()
             .user_data(pending_count as u64);
             // SAFETY: `socket` and `bytes` are borrowed for this whole call, which returns only after the
-            // entry's completion. A panic on a shard's thread aborts the process.
+            // entry's completion. A panic on a gateway's thread aborts the process.
             unsafe { self.0.submission().push(&entry) }.expect("a batch fits in the ring");
             pending_count += 1;
         }
@@ -55,7 +55,7 @@ impl SendRing {
             if let Err(error) = self.0.submit_and_wait(pending_count) {
                 let is_transient =
                     matches!(Errno::from_io_error(&error), Some(Errno::INTR | Errno::AGAIN | Errno::BUSY));
-                assert!(is_transient, "cannot submit a shard's sends to io_uring: {error}");
+                assert!(is_transient, "cannot submit sends to io_uring: {error}");
             }
             for entry in self.0.completion() {
                 let result = usize::try_from(entry.result())
@@ -64,6 +64,16 @@ impl SendRing {
                 pending_count -= 1;
             }
         }
+    }
+}
+
+impl SendRing {
+    /// Returns a ring for the calling thread if it `is_allowed` and available. Closing a ring interrupts the
+    /// thread that created it.
+    pub fn open_if(is_allowed: bool) -> Option<Self> {
+        let log_refusal =
+            |error: &io::Error| tracing::info!(%error, "io_uring is unavailable; using plain sends");
+        is_allowed.then(|| Self::new().inspect_err(log_refusal).ok()).flatten()
     }
 }
 

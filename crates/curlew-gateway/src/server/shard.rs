@@ -11,6 +11,7 @@ use slotmap::{Key, KeyData, SecondaryMap};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::accept::LINGER_TIMEOUT;
+use super::cpu_budget::CpuBudget;
 use super::links::Links;
 use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
@@ -18,6 +19,8 @@ use super::mailbox::{
 use super::metrics::ShardMetrics;
 use super::socket::{ClientSocket, ReadBuffers};
 use super::token_workers::TokenWorkers;
+use super::write_batch::WriteBatch;
+use super::write_threads::WriteThreads;
 use super::writer::Writer;
 use crate::core::{ConnectionId, Core, Output};
 use crate::token::read_unix_time_ms;
@@ -28,11 +31,14 @@ const WAKER_TOKEN: Token = Token(0);
 const EVENT_CAPACITY: usize = 1024;
 
 pub(super) struct Socket {
-    pub stream: ClientSocket,
-    /// Whether it is in the shard's `readable`.
+    /// `None` while it is in a [`WriteBatch`].
+    pub stream: Option<ClientSocket>,
+    /// Whether it is in the shard's `readable`, or has missed a read.
     is_readable: bool,
     /// Whether the client has closed its side. No further event reports the end of its data.
     is_read_closed: bool,
+    /// Whether it left `readable` unread, because `stream` was lent.
+    has_missed_read: bool,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -61,6 +67,7 @@ pub(super) struct Shard {
     readable: VecDeque<ConnectionId>,
     read_buffers: ReadBuffers,
     allows_io_uring: bool,
+    cpu_budget: CpuBudget,
     metrics: ShardMetrics,
 }
 
@@ -76,6 +83,7 @@ impl Shard {
             heartbeat_interval: config.heartbeat_interval,
             stall_timeout: config.stall_timeout,
             allows_io_uring: config.allows_io_uring,
+            cpu_budget: CpuBudget::new(config.max_shard_cpu_share),
             core: Core::new(Duration::ZERO, read_unix_time_ms(), config, rand::random()),
             started_at: Instant::now(),
             mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
@@ -99,11 +107,10 @@ impl Shard {
         self.mailbox.clone()
     }
 
-    pub fn run(mut self) {
+    pub fn run(mut self, write_threads: WriteThreads) {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut messages = Vec::new();
-        // A ring is created on this thread, because closing it interrupts the thread that created it.
-        let mut writer = Writer::new(self.allows_io_uring);
+        let mut writer = Writer::new(self.allows_io_uring, write_threads, self.mailbox.clone());
         while !self.should_stop() {
             let mut timeout = self.core.poll_timeout().saturating_sub(self.started_at.elapsed());
             if timeout.is_zero() || self.has_input() || !self.mailbox.request_wakeup() {
@@ -123,7 +130,7 @@ impl Shard {
                 self.handle_event(now, event);
             }
             for message in messages.drain(..) {
-                self.handle_message(now, message);
+                self.handle_message(now, message, &mut writer);
             }
             self.links.read_links(now, &mut self.core);
             self.read_sockets(now);
@@ -163,7 +170,10 @@ impl Shard {
             self.linger_deadlines.pop_front_if(|(_, deadline, _)| *deadline <= now)
         {
             if now < stall_deadline
-                && self.lingering.get(&id).is_some_and(|socket| socket.stream.has_unsent())
+                && self
+                    .lingering
+                    .get(&id)
+                    .is_some_and(|socket| socket.stream.iter().any(ClientSocket::has_unsent))
             {
                 self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT, stall_deadline));
             } else {
@@ -188,8 +198,10 @@ impl Shard {
         {
             self.readable.push_back(id);
         }
-        if event.is_writable() {
-            match socket.stream.flush() {
+        if event.is_writable()
+            && let Some(stream) = &mut socket.stream
+        {
+            match stream.flush() {
                 Ok(true) => self.core.handle_writable(now, id),
                 Ok(false) => {}
                 Err(_) => self.remove_socket(id),
@@ -197,7 +209,7 @@ impl Shard {
         }
     }
 
-    fn handle_message(&mut self, now: Duration, message: ShardMessage) {
+    fn handle_message(&mut self, now: Duration, message: ShardMessage, writer: &mut Writer) {
         match message {
             ShardMessage::Connection(connection) => self.add_connection(now, connection),
             ShardMessage::Call(call, responder) => {
@@ -224,6 +236,7 @@ impl Shard {
             }
             ShardMessage::LinkClosed(link) => self.core.handle_link_closed(now, link),
             ShardMessage::TokenResult(id, result) => self.core.handle_token_result(now, id, result),
+            ShardMessage::Written(batch) => self.return_sockets(now, batch, writer),
             ShardMessage::Drain => {
                 self.core.begin_drain(now);
                 // As in the core, a stalled client must not delay a drain.
@@ -251,7 +264,9 @@ impl Shard {
         }
         let is_readable = stream.is_encrypted();
         self.readable.extend(is_readable.then_some(id));
-        self.sockets.insert(id, Socket { stream, is_readable, is_read_closed: false, _permit: permit });
+        let (stream, is_read_closed, has_missed_read) = (Some(stream), false, false);
+        self.sockets
+            .insert(id, Socket { stream, is_readable, is_read_closed, has_missed_read, _permit: permit });
         self.core.handle_bytes(now, id, &mut early_input.to_vec());
     }
 
@@ -261,7 +276,11 @@ impl Shard {
             let Some(socket) = self.sockets.get_mut(id).or_else(|| self.lingering.get_mut(&id)) else {
                 continue;
             };
-            let (bytes, state) = socket.stream.read(&mut self.read_buffers);
+            let Some(stream) = &mut socket.stream else {
+                socket.has_missed_read = true;
+                continue;
+            };
+            let (bytes, state) = stream.read(&mut self.read_buffers);
             if !bytes.is_empty() {
                 self.core.handle_bytes(now, id, bytes);
             }
@@ -275,10 +294,31 @@ impl Shard {
     }
 
     fn write_sockets(&mut self, now: Duration, writer: &mut Writer) {
-        self.core.flush(now, |id, bytes| writer.write(&mut self.sockets, id, bytes));
+        self.core.set_busy(self.cpu_budget.is_exhausted(now));
+        self.core.flush(now, |id, bytes, thread| writer.write(&mut self.sockets, id, bytes, thread));
         for id in writer.finish(&mut self.sockets) {
             self.remove_socket(id);
         }
+    }
+
+    /// Takes back the sockets of a `batch` that another thread has written.
+    fn return_sockets(&mut self, now: Duration, mut batch: WriteBatch, writer: &mut Writer) {
+        for (id, stream) in batch.drain_sockets() {
+            let Some(socket) = self.sockets.get_mut(id) else {
+                // The core closes a lent connection only to reset it.
+                stream.into_iter().for_each(ClientSocket::reset);
+                continue;
+            };
+            socket.stream = stream;
+            // The flush stands in for any writable event that arrived during the loan.
+            if socket.stream.as_mut().is_some_and(|stream| stream.flush().is_ok()) {
+                self.readable.extend(std::mem::take(&mut socket.has_missed_read).then_some(id));
+                self.core.handle_returned(now, id);
+            } else {
+                self.remove_socket(id);
+            }
+        }
+        writer.recycle_batch(batch);
     }
 
     fn remove_socket(&mut self, id: ConnectionId) {
@@ -319,8 +359,8 @@ impl Shard {
     fn close_socket(&mut self, now: Duration, id: ConnectionId, is_graceful: bool) {
         let Some(mut socket) = self.sockets.remove(id) else { return };
         if !is_graceful {
-            socket.stream.reset();
-        } else if socket.stream.close_output().is_ok() {
+            socket.stream.into_iter().for_each(ClientSocket::reset);
+        } else if socket.stream.as_mut().is_some_and(|stream| stream.close_output().is_ok()) {
             self.lingering.insert(id, socket);
             self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT, now + self.stall_timeout));
         }

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
@@ -105,20 +106,27 @@ impl ClientSocket {
         !self.unsent.is_empty() || self.session.as_ref().is_some_and(|session| session.wants_write())
     }
 
-    /// Appends what must be sent for `bytes` to `output`. The caller sends it before any other use.
-    pub fn encode(&mut self, bytes: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
-        let Some(session) = &mut self.session else { return output.write_all(bytes) };
-        session.writer().write_all(bytes)?;
+    /// Returns the part of `buffer` that must be sent for its part `plaintext`, after appending that if the
+    /// socket is encrypted. The caller sends it before any other use.
+    pub fn encode(&mut self, buffer: &mut Vec<u8>, plaintext: Range<usize>) -> io::Result<Range<usize>> {
+        let Some(session) = &mut self.session else { return Ok(plaintext) };
+        let start = buffer.len();
+        session.writer().write_all(&buffer[plaintext])?;
         while session.wants_write() {
-            session.write_tls(output)?;
+            session.write_tls(buffer)?;
         }
-        Ok(())
+        Ok(start..buffer.len())
     }
 
-    /// Takes over the end of the output of [`Self::encode`], which the caller could not send.
-    pub fn send_remainder(&mut self, bytes: &[u8]) -> io::Result<()> {
+    /// Takes over the end of the output of [`Self::encode`], which the caller has not sent.
+    pub fn send_remainder(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty()
+            && let Some(byte_count) = write_once(|| self.stream.write(bytes))?
+        {
+            bytes = &bytes[byte_count..];
+        }
         self.unsent = bytes.into();
-        self.flush().map(drop)
+        Ok(())
     }
 
     /// Sends the bytes that were accepted but have not reached the kernel, and returns whether none remains.

@@ -1,89 +1,99 @@
-//! Carries out a core's writes: in batches if there is a [`SendRing`], and otherwise one at a time.
-//!
-//! A batched write counts as accepted before it is sent. What the kernel then refuses stays with its socket,
-//! which accepts nothing more until that is sent.
+//! Carries out a core's writes: gathers them into batches, and sends those or hands them to other threads.
 
-use std::io::{self, ErrorKind};
-use std::ops::Range;
-use std::os::fd::AsFd;
+use std::sync::Arc;
 
 use slotmap::SecondaryMap;
 
+use super::mailbox::Mailbox;
 use super::send_ring::{MAX_SEND_COUNT, SendRing};
 use super::shard::Socket;
-use crate::core::ConnectionId;
+use super::write_batch::WriteBatch;
+use super::write_threads::WriteThreads;
+use crate::core::{ConnectionId, WriteResult, WriteThread};
 
 /// Larger writes go to their socket directly, which bounds what a stalled one holds.
 const MAX_BATCHED_WRITE_BYTES: usize = 16 << 10;
+/// A hot room's thread takes this much of a write, which covers a listener's whole batch of events.
+const MAX_HOT_WRITE_BYTES: usize = 128 << 10;
+const MAX_SPARE_BATCH_COUNT: usize = 8;
 
 type Sockets = SecondaryMap<ConnectionId, Socket>;
 
 pub(super) struct Writer {
     ring: Option<SendRing>,
-    bytes: Vec<u8>,
-    /// Each batched write's connection, and its part of `bytes`.
-    sends: Vec<(ConnectionId, Range<usize>)>,
+    threads: WriteThreads,
+    mailbox: Arc<Mailbox>,
+    /// The batch that is being filled, and the thread that will send it.
+    batch: WriteBatch,
+    batch_thread: WriteThread,
+    spare_batches: Vec<WriteBatch>,
     failed_ids: Vec<ConnectionId>,
 }
 
 impl Writer {
-    pub fn new(allows_io_uring: bool) -> Self {
-        let log_refusal =
-            |error: &io::Error| tracing::info!(%error, "io_uring is unavailable; using plain sends");
-        let ring = allows_io_uring.then(|| SendRing::new().inspect_err(log_refusal).ok()).flatten();
-        Self { ring, bytes: Vec::new(), sends: Vec::new(), failed_ids: Vec::new() }
-    }
-
-    /// Returns how many of `bytes` connection `id` accepted. [`Self::finish`] must follow before any socket
-    /// is otherwise used.
-    pub fn write(&mut self, sockets: &mut Sockets, id: ConnectionId, bytes: &[u8]) -> usize {
-        if self.sends.len() == MAX_SEND_COUNT || self.sends.iter().any(|(batched_id, _)| *batched_id == id) {
-            self.submit_sends(sockets);
+    /// Call it on the shard's thread. Lent sockets return through `mailbox`.
+    pub fn new(allows_io_uring: bool, threads: WriteThreads, mailbox: Arc<Mailbox>) -> Self {
+        Self {
+            ring: SendRing::open_if(allows_io_uring),
+            threads,
+            mailbox,
+            batch: WriteBatch::default(),
+            batch_thread: WriteThread::Shard,
+            spare_batches: Vec::new(),
+            failed_ids: Vec::new(),
         }
-        let (socket, start) = (&mut sockets[id].stream, self.bytes.len());
-        let result = if self.ring.is_some() && bytes.len() <= MAX_BATCHED_WRITE_BYTES && !socket.has_unsent()
-        {
-            socket.encode(bytes, &mut self.bytes).map(|()| {
-                self.sends.push((id, start..self.bytes.len()));
-                bytes.len()
-            })
-        } else {
-            socket.write(bytes)
-        };
-        result.unwrap_or_else(|_| {
-            self.failed_ids.push(id);
-            0
-        })
     }
 
-    /// Sends the batch, and returns the connections whose sockets have failed.
+    /// Writes `bytes` to connection `id`, on `thread` if possible. [`Self::finish`] must follow before any socket
+    /// is otherwise used.
+    pub fn write(
+        &mut self,
+        sockets: &mut Sockets,
+        id: ConnectionId,
+        bytes: &[u8],
+        thread: WriteThread,
+    ) -> WriteResult {
+        // The core writes to no lent connection, so a missing socket is in the shard's own batch, or has failed.
+        if thread != self.batch_thread || self.batch.is_full() || sockets[id].stream.is_none() {
+            self.submit_batch(sockets);
+            self.batch_thread = thread;
+        }
+        let stream = &mut sockets[id].stream;
+        let is_batchable = thread == WriteThread::HotRoom || bytes.len() <= MAX_BATCHED_WRITE_BYTES;
+        if let Some(socket) = stream.take_if(|socket| is_batchable && !socket.has_unsent()) {
+            let byte_count = bytes.len().min(MAX_HOT_WRITE_BYTES);
+            self.batch.push_write(id, socket, &bytes[..byte_count]);
+            let is_lent = thread != WriteThread::Shard;
+            return if is_lent { WriteResult::Lent(byte_count) } else { WriteResult::Accepted(byte_count) };
+        }
+        let byte_count = stream.as_mut().and_then(|socket| socket.write(bytes).ok());
+        self.failed_ids.extend(byte_count.is_none().then_some(id));
+        WriteResult::Accepted(byte_count.unwrap_or(0))
+    }
+
+    /// Submits the last batch, and returns the connections whose sockets have failed.
     pub fn finish(&mut self, sockets: &mut Sockets) -> Vec<ConnectionId> {
-        self.submit_sends(sockets);
+        self.submit_batch(sockets);
         std::mem::take(&mut self.failed_ids)
     }
 
-    fn submit_sends(&mut self, sockets: &mut Sockets) {
-        let Some(ring) = self.ring.as_mut().filter(|_| !self.sends.is_empty()) else { return };
-        let mut remainders = Vec::new();
-        let sends =
-            self.sends.iter().map(|(id, range)| (sockets[*id].stream.as_fd(), &self.bytes[range.clone()]));
-        ring.send_all(sends, |index, result| {
-            let (id, range) = self.sends[index].clone();
-            match result {
-                Ok(sent_bytes) if sent_bytes == range.len() => {}
-                Ok(sent_bytes) => remainders.push((id, range.start + sent_bytes..range.end)),
-                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
-                    remainders.push((id, range));
-                }
-                Err(_) => self.failed_ids.push(id),
-            }
-        });
-        for (id, range) in remainders {
-            if sockets[id].stream.send_remainder(&self.bytes[range]).is_err() {
-                self.failed_ids.push(id);
-            }
+    /// Keeps the memory of an empty `batch` for a later one.
+    pub fn recycle_batch(&mut self, batch: WriteBatch) {
+        self.spare_batches.extend((self.spare_batches.len() < MAX_SPARE_BATCH_COUNT).then_some(batch));
+    }
+
+    fn submit_batch(&mut self, sockets: &mut Sockets) {
+        if self.batch.is_empty() {
+            return;
         }
-        self.sends.clear();
-        self.bytes.clear();
+        if self.batch_thread != WriteThread::Shard {
+            let batch = std::mem::replace(&mut self.batch, self.spare_batches.pop().unwrap_or_default());
+            return self.threads.submit_batch(self.batch_thread, batch, self.mailbox.clone());
+        }
+        self.batch.send_all(self.ring.as_mut(), MAX_SEND_COUNT);
+        for (id, stream) in self.batch.drain_sockets() {
+            self.failed_ids.extend(stream.is_none().then_some(id));
+            sockets[id].stream = stream;
+        }
     }
 }

@@ -2,6 +2,7 @@
 //! loopback.
 
 mod client;
+mod hot_rooms;
 mod limits;
 mod loopback;
 mod model;

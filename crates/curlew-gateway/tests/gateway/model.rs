@@ -245,6 +245,7 @@ impl NodeLink {
                 self.responses
                     .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });
             }
+            LinkRequest::Echo => self.responses.push(LinkResponse::Echo),
             LinkRequest::CheckRevocation { id, .. } => {
                 self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
             }

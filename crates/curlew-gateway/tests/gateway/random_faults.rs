@@ -71,11 +71,15 @@ fn run_seed(seed: u64) -> Simulation {
         heartbeat_interval: Duration::from_millis(if has_heartbeats { 700 } else { 3_600_000 }),
         stall_timeout: Duration::from_millis(900),
         paced_writes_per_s: 50,
+        hot_delivery_count: [256, 256, 20, 0][seed as usize / 2 % 4],
+        max_shard_write_count: [64, 2, 0][seed as usize / 3 % 3],
+        min_hot_window_bytes: [64 << 10, 100][seed as usize / 8 % 2],
         ..create_config(topology)
     };
     let mut simulation = Simulation::new(config, seed);
     simulation.max_link_delay_ms = simulation.rng.random_range(0..20);
     simulation.stream_probability = simulation.rng.random_range(0.05..1.0);
+    simulation.write_probabilities = (simulation.rng.random_range(0.05..1.0), 0.5);
     for _ in 0..CLIENT_COUNT {
         simulation.add_client(None);
     }
@@ -86,6 +90,7 @@ fn run_seed(seed: u64) -> Simulation {
             simulation.cluster.commit(&rooms, &json!("x".repeat(data_bytes)));
         }
         act_as_client(&mut simulation);
+        simulation.core.set_busy(simulation.rng.random_bool(0.8));
         if simulation.rng.random_ratio(1, 25) {
             inject_fault(&mut simulation, can_expire_history);
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_gateway::GatewayConfig;
-use curlew_gateway::core::{Core, LinkId, Output};
+use curlew_gateway::core::{ConnectionId, Core, LinkId, Output, WriteResult, WriteThread};
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ClientFrame, Features, JoinQuery, PROTOCOL_VERSION};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
@@ -38,6 +38,13 @@ pub struct Simulation {
     pub stream_start_count: usize,
     /// The answers to HTTP calls and admin requests.
     pub http_replies: Vec<Output>,
+    /// The chance that a hot room's thread, and that an overflow thread, makes a waiting write in one step.
+    pub write_probabilities: (f64, f64),
+    /// The rate of a queue through which all of the gateway's output passes, if there is one.
+    pub network_bytes_per_ms: Option<usize>,
+    /// When that queue is empty. Only requests wait for it, and clients get their bytes at once.
+    pub network_idle_at: Duration,
+    lent_writes: BTreeMap<ConnectionId, (WriteThread, Vec<u8>)>,
     links: BTreeMap<LinkId, SimulatedLink>,
 }
 
@@ -53,6 +60,10 @@ impl Simulation {
             stream_probability: 1.0,
             stream_start_count: 0,
             http_replies: Vec::new(),
+            write_probabilities: (1.0, 1.0),
+            network_bytes_per_ms: None,
+            network_idle_at: Duration::ZERO,
+            lent_writes: BTreeMap::new(),
             links: BTreeMap::new(),
         }
     }
@@ -78,17 +89,53 @@ impl Simulation {
             self.run_links();
             self.core.handle_timeout(self.now);
             loop {
-                self.core.flush(self.now, |connection, bytes| {
-                    let client = self.clients.iter_mut().find(|client| client.connection == Some(connection));
-                    client.unwrap().receive(&self.cluster, bytes)
-                });
+                self.flush_core();
                 self.dispatch_outputs();
+                self.run_write_threads();
                 if self.core.poll_timeout() > self.now {
                     break;
                 }
                 self.core.handle_timeout(self.now);
             }
         }
+    }
+
+    fn flush_core(&mut self) {
+        self.core.flush(self.now, |connection, bytes, thread| {
+            assert!(!self.lent_writes.contains_key(&connection), "two threads write to {connection:?}");
+            if let Some(bytes_per_ms) = self.network_bytes_per_ms {
+                let duration = STEP.mul_f64(bytes.len() as f64 / bytes_per_ms as f64);
+                self.network_idle_at = self.network_idle_at.max(self.now) + duration;
+            }
+            let client =
+                self.clients.iter_mut().find(|client| client.connection == Some(connection)).unwrap();
+            if thread == WriteThread::Shard || client.capacity_bytes < bytes.len() {
+                return WriteResult::Accepted(client.receive(&self.cluster, bytes));
+            }
+            // A thread takes only the start of a large write.
+            let byte_count = bytes.len().min(30_000);
+            self.lent_writes.insert(connection, (thread, bytes[..byte_count].to_vec()));
+            WriteResult::Lent(byte_count)
+        });
+    }
+
+    fn run_write_threads(&mut self) {
+        self.lent_writes.retain(|&connection, (thread, bytes)| {
+            let (hot_probability, overflow_probability) = self.write_probabilities;
+            let probability =
+                if *thread == WriteThread::HotRoom { hot_probability } else { overflow_probability };
+            if !self.rng.random_bool(probability) {
+                return true;
+            }
+            if let Some(client) = self.clients.iter_mut().find(|client| client.connection == Some(connection))
+            {
+                // The socket keeps what its client cannot take yet.
+                client.capacity_bytes = client.capacity_bytes.max(bytes.len());
+                client.receive(&self.cluster, bytes);
+            }
+            self.core.handle_returned(self.now, connection);
+            false
+        });
     }
 
     fn run_links(&mut self) {
@@ -128,13 +175,17 @@ impl Simulation {
                     );
                 }
                 Output::Send { link, requests } => {
-                    let due_at =
-                        self.now + Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
+                    let due_at = self.now.max(self.network_idle_at)
+                        + Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
                     let queue = &mut self.links.get_mut(&link).unwrap().requests;
                     queue.extend(requests.into_iter().map(|request| (due_at, request)));
                 }
                 Output::Disconnect { link } => assert!(self.links.remove(&link).is_some()),
-                Output::Close { connection, .. } => {
+                Output::Close { connection, is_graceful } => {
+                    assert!(
+                        !(is_graceful && self.lent_writes.contains_key(&connection)),
+                        "a write is cut off"
+                    );
                     for client in &mut self.clients {
                         client.connection.take_if(|id| *id == connection);
                     }

@@ -11,6 +11,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::hot_rooms::{check_lent_writes, lend_every_write};
 use crate::loopback::{HttpResponse, TestGateway, TestSocket};
 use crate::server::check_small_writes_to_a_full_socket;
 
@@ -91,6 +92,12 @@ fn every_transport_works_over_tls_and_ends_with_close_notify() {
     server.gateway.handle.take().unwrap().drain();
     assert!(events.read_event().concat().contains("shutting_down"));
     assert!(events.read_event().is_empty());
+}
+
+#[test]
+fn hot_room_s_threads_encrypt_every_event_in_commit_order() {
+    let server = TlsGateway::start(|config| lend_every_write(config, true));
+    check_lent_writes(&server.gateway, || server.open_listener());
 }
 
 #[test]

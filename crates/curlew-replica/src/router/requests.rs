@@ -80,6 +80,7 @@ impl Router {
                 }
                 return self.handle_admin_request(now, ReplyAddress::new(link, id), request, outbox);
             }
+            LinkRequest::Echo => return outbox.respond(link, LinkResponse::Echo),
             LinkRequest::CheckRevocation { id, auth } => {
                 let result = self.version.check_revocation(&auth);
                 return outbox.respond(link, LinkResponse::RevocationChecked { id, result });

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use curlew_gateway::core::{self, ConnectionId, Core};
+use curlew_gateway::core::{self, ConnectionId, Core, WriteResult, WriteThread};
 use curlew_gateway::{GatewayConfig, LinkTarget, RateLimits, TokenVerifier, Topology};
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse, RequestId};
 use curlew_replica::{LinkId, RouterInput};
@@ -13,6 +13,7 @@ use rand::Rng;
 
 use super::{ThreadKind, parse_host};
 use crate::coverage::Path;
+use crate::random::Draw;
 use crate::world::{HostId, World};
 
 pub(crate) static SECRET: LazyLock<ClusterSecret> = LazyLock::new(|| ClusterSecret::generate([7; 32]));
@@ -55,6 +56,8 @@ pub(crate) struct Socket {
     pub capacity_bytes: Option<usize>,
     /// When a write last fell short.
     pub blocked_at: Option<Duration>,
+    /// Whether a write to it waits for another thread.
+    is_lent: bool,
 }
 
 pub(crate) struct Gateway {
@@ -88,7 +91,7 @@ impl World {
         let addresses = self.get_nodes().map(|node| self.servers[node].name.clone());
         let topology =
             if is_embedded { Topology::Embedded } else { Topology::Standalone(addresses.collect()) };
-        let config = GatewayConfig {
+        let mut config = GatewayConfig {
             shard_count: 1,
             heartbeat_interval: self.config.heartbeat_interval,
             stall_timeout: self.config.stall_timeout,
@@ -103,6 +106,13 @@ impl World {
                 topology,
             )
         };
+        if self.config.has_hot_rooms {
+            config.hot_delivery_count = self.random.draw_item(&[0, 2, 256]);
+            config.paced_writes_per_s = self.random.draw_item(&[20, 10_000]);
+            config.max_pacing_delay = Duration::from_millis(20);
+            config.max_shard_write_count = self.random.draw_item(&[0, 0, 1]);
+            config.min_hot_window_bytes = self.random.draw_item(&[16, 64 << 10]);
+        }
         let core = Core::new(Duration::ZERO, self.read_clocks(host).wall_ms, config, self.random.random());
         let (sockets, closed_connections, inbox, links, requests) = Default::default();
         Gateway {
@@ -128,6 +138,7 @@ impl World {
     pub(super) fn step_gateway(&mut self, host: HostId) {
         let (clocks, world_now) = (self.read_clocks(host), self.now);
         let now = clocks.monotonic;
+        let is_busy = self.config.has_hot_rooms && self.random.random_bool(0.8);
         let process = self.servers[host].process.as_mut().expect("the process is running");
         let (process_id, gateway) = (process.id, &mut process.gateway);
         gateway.core.set_unix_time(now, clocks.wall_ms);
@@ -136,24 +147,56 @@ impl World {
             input(gateway, now);
         }
         gateway.core.handle_timeout(now);
+        gateway.core.set_busy(is_busy);
         let mut writes = Vec::new();
-        gateway.core.flush(now, |id, bytes| {
+        gateway.core.flush(now, |id, bytes, thread| {
             let socket = gateway.sockets.get_mut(&id).expect("the core writes to open sockets only");
             let written_bytes = bytes.len().min(socket.capacity_bytes.unwrap_or(usize::MAX));
             socket.capacity_bytes =
                 socket.capacity_bytes.map(|capacity_bytes| capacity_bytes - written_bytes);
             socket.blocked_at = (written_bytes < bytes.len()).then_some(world_now).or(socket.blocked_at);
-            writes.push((socket.address, bytes[..written_bytes].to_vec()));
-            written_bytes
+            assert!(!socket.is_lent, "two threads write to {id:?}");
+            socket.is_lent = thread != WriteThread::Shard && written_bytes == bytes.len();
+            writes.push((socket.address, socket.is_lent.then_some(thread), bytes[..written_bytes].to_vec()));
+            if socket.is_lent {
+                WriteResult::Lent(written_bytes)
+            } else {
+                WriteResult::Accepted(written_bytes)
+            }
         });
         let outputs: Vec<_> = std::iter::from_fn(|| gateway.core.poll_output()).collect();
         let wake_at = gateway.core.poll_timeout();
-        for (socket, bytes) in writes {
+        for (socket, thread, bytes) in writes {
             self.hash_bytes(&bytes);
-            self.send_on_stream(host, socket.client, move |world| world.receive_bytes(socket, &bytes));
+            match thread {
+                None => self.send_to_client(socket, bytes),
+                Some(thread) => self.lend_socket(socket, process_id, thread, bytes),
+            }
         }
         outputs.into_iter().for_each(|output| self.handle_gateway_output(host, process_id, output));
         self.set_timer(host, ThreadKind::Gateway, wake_at);
+    }
+
+    fn send_to_client(&mut self, socket: SocketAddress, bytes: Vec<u8>) {
+        self.send_on_stream(socket.gateway, socket.client, move |world| world.receive_bytes(socket, &bytes));
+    }
+
+    /// Lets another thread of the gateway make a write, some time later.
+    fn lend_socket(&mut self, socket: SocketAddress, process_id: u64, thread: WriteThread, bytes: Vec<u8>) {
+        let is_hot = thread == WriteThread::HotRoom;
+        self.checker.coverage.record(if is_hot { Path::HotRoomWrite } else { Path::OverflowWrite });
+        let delay = Duration::from_micros(self.random.draw_scaled(10, if is_hot { 20_000 } else { 2_000 }));
+        self.schedule_after(delay, move |world| {
+            let process = world.find_process(socket.gateway, process_id);
+            let Some(id) = process.and_then(|process| process.gateway.find_connection(socket.id)) else {
+                return;
+            };
+            world.send_to_client(socket, bytes);
+            world.push_gateway_input(socket.gateway, move |gateway, now| {
+                gateway.sockets.entry(id).and_modify(|socket| socket.is_lent = false);
+                gateway.core.handle_returned(now, id);
+            });
+        });
     }
 
     fn handle_gateway_output(&mut self, host: HostId, process_id: u64, output: core::Output) {
@@ -185,6 +228,7 @@ impl World {
                     self.checker.coverage.record_if(is_switch, Path::GatewaySwitch);
                     let is_history_read = matches!(request, LinkRequest::ReadHistory { .. });
                     self.checker.coverage.record_if(is_history_read, Path::HistoryRead);
+                    self.checker.coverage.record_if(*request == LinkRequest::Echo, Path::NetworkProbed);
                 }
                 if self.is_tracing {
                     tracing::debug!(
@@ -204,8 +248,12 @@ impl World {
                 let (node, link_id) = gateway.links.remove(&link).expect("the core closes open links only");
                 self.close_link_at_node(host, node, link_id);
             }
-            core::Output::Close { connection, .. } => {
+            core::Output::Close { connection, is_graceful } => {
                 if let Some(socket) = gateway.sockets.remove(&connection) {
+                    assert!(
+                        !(is_graceful && socket.is_lent),
+                        "the core closes {connection:?} ahead of its write"
+                    );
                     self.close_socket_at_client(socket.address);
                 } else {
                     let is_closed_by_client = gateway.closed_connections.remove(&connection);
@@ -357,6 +405,7 @@ impl World {
                 awaits_hello,
                 capacity_bytes: None,
                 blocked_at: None,
+                is_lent: false,
             };
             world.push_gateway_input(address.gateway, move |gateway, now| {
                 gateway.sockets.insert(open(&mut gateway.core, now), socket);

@@ -71,6 +71,7 @@ fn create_calm_config(member_count: usize, seed: u64) -> Config {
         max_sync_delay_us: 1000,
         preemption_probability: 0.0,
         min_connection_surplus: 32,
+        has_hot_rooms: false,
         faults: Vec::new(),
         ..drawn
     }
