@@ -20,6 +20,7 @@ mod peer_loop;
 mod process;
 mod secret_file;
 mod shared_machine;
+mod time_slice;
 mod tls;
 mod token_checks;
 pub mod transport;
