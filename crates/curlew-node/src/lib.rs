@@ -20,7 +20,6 @@ mod peer_loop;
 mod process;
 mod secret_file;
 mod shared_machine;
-mod time_slice;
 mod tls;
 mod token_checks;
 pub mod transport;

@@ -30,7 +30,6 @@ use crate::options::{ServerOptions, count_cores};
 use crate::peer_loop::PeerLoop;
 use crate::secret_file::{read_secret, watch_secret};
 use crate::shared_machine::spawn_shared_machine;
-use crate::time_slice::{GATEWAY_TIME_SLICE, NODE_TIME_SLICE, request_time_slice};
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
@@ -101,7 +100,6 @@ pub enum NodeError {
 /// [`finish_logging`](crate::finish_logging), and exits the process.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let config = options.create_replica_config()?;
-    request_time_slice(NODE_TIME_SLICE);
     let metrics = prepare_process(&options.server)?;
     let secret = read_secret(&options.server.secret_file, ClusterSecret::parse)?;
     let tokens = TokenVerifier::new(secret.clone(), KeySet::start(&options.server.login)?);
@@ -155,7 +153,6 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 
 /// Runs a standalone gateway until SIGTERM or SIGINT, then drains it.
 pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
-    request_time_slice(GATEWAY_TIME_SLICE);
     let metrics = prepare_process(&options.server)?;
     let secret = read_secret(&options.server.secret_file, ClusterSecret::parse_for_gateway)?;
     // The allocator asks for huge pages, which suit a node's rows. Here they triple the memory per connection.
