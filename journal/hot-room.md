@@ -1,5 +1,7 @@
 # Fan-out below 1.5 cores, and the hot room beside ordinary traffic
 
+write-threads.md continues this entry.
+
 ## Problem
 
 `fan-out` took 2.1 cores against a target of 1.5. `hot-room` saturated the machine, with a write p99 of 3.2 s. A call cost
