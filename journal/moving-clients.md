@@ -68,3 +68,33 @@ for pipelined mutations and their replies on a scripted socket, two alternating 
 | 16,000 | 11,480 and 13,620 ms | 546 and 606 ms |
 
 The Python client walks its window of at most 1,023 calls once for each turn of its event loop, not for each reply, and was left as it is.
+
+## Measurements on a busy machine
+
+All ran on 16 cores beside builds, at a load average of 65 to 85, and the generator reported saturation. They show direction only. Each is
+one run with `--rows 500000 --tasks 100000 --connections 50000 --calls-per-s 8000`, and none had a violation, a failed call or a gap.
+
+`rolling-restart --gateways 5 --duration-s 90` was 0.042% late from the first restart to the last. One node's restart cost 0.03 late
+seconds, and the other nine restarts none. The last gateway came back 12 s before the end, so that run could not show the final balance.
+
+`failover --duration-s 50`, with the clients on the nodes:
+
+| Fault | Late seconds of each fault | With the idle delay and the check after a pause | Target |
+|---|--:|--:|--:|
+| `--kills 3 --workers 10` | 0.29, 0.85, 0.35 | 0.32, 0.16, 0.43 | 0.2 |
+| `--kills 2 --pause-s 5` | 1.77, 2.21 | 6.90, 1.09 | 0.5 |
+
+**A kill** is paid for in handshakes: 10,000 clients reconnected within 50 ms, and the dashboards queued behind phones that awaited nothing. Idle
+clients now spread over a second. The ranges above overlap, so that gain is not proven.
+
+**The 6.90** is unexplained. A third of the deliveries were already late two seconds before that fault, and nearly all for four seconds after the node
+resumed. The run's 16,337 moves are too few for a mass move.
+
+**A pause cannot reach 0.5 with these timeouts.** A frozen node can tell nobody to leave, so each of its phones finds out with its next call, which
+then takes 450 ms. That call's event is late for every listener. The runs show it as a steady late share of 10 to 20% for as long as the pause lasts. With
+a fifth of the phones on the node and a call every 8 s, a pause of 5 s costs 0.74 late seconds for that alone, and the dashboards and the election
+add about 0.25. A machine that dies silently with its clients costs more still, for the same reason.
+
+To rescue such a call within 100 ms, a client would have to start a move after about 50 ms of silence. That would add a ping and a handshake to
+every slow call of a busy cluster, and would not help a real phone, whose round trip alone is that long. It was not tried. Standalone gateways
+avoid the cost for a node's failure, because they switch nodes for their clients.

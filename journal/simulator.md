@@ -157,6 +157,7 @@ Nine of the new planted bugs ran against 4,000 seeds. The older ones were not pl
 | Bug | First failing seed |
 |---|--:|
 | `omit-previous-without-retry` | 2 |
+| `resume-from-newest-cursor-after-move` | 11 |
 | `forget-writes-behind-slow-call` | 14 |
 | `trust-prepared-admission` | 1 |
 | `keep-grants-after-switch` | 1 |
