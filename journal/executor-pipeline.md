@@ -93,9 +93,28 @@ tenths of the time. Under Zipf transfers the executor is saturated, at about 14 
 no fair order, no parked calls, no metrics and no other core that writes the calls. Its profile is flat: no function has more than 4%. The
 largest are the interpreter's loop, `execute_item`, system calls, SipHash, the overlay's search, `take_successors` and the fair queue.
 
+## Cache misses, not instructions
+
+`perf` on one saturated node under uniform `transfer`, where nearly every call is committed from a worker's result, put most of the executor's samples on a few
+loads and atomic operations. The cores of this machine share no cache below the third level, and a link's thread, a worker and the router all touch each call.
+
+| Share of the thread | Cause | Change |
+|--:|---|---|
+| About 30% | The fair queue hashed and compared the procedure's name and the subject at both levels. SipHash was only where the miss landed. | The link's thread stores both hashes, the size and the session's position beside the call. Queueing follows no pointer. |
+| About 20% | Counting references: to the mutation for an offer and for the reply, to the subject and the name for the origin, and to the catalog twice for a run. | The call is moved, the link's thread counts the worker's reference, the origin copies its names, and each overlay has its own count for the catalog. A query borrows the catalog. |
+| About 12% | Waking workers and the router, at over 10 µs each in a virtual machine. | A long backlog has eight jobs in place of 26. Executed calls no longer wake the router. |
+| About 3% | Drawing a 32-byte seed one byte at a time. | It is filled at once. |
+
+The mutation is now prefetched over the three turns before its own, one level of pointers in each. These changes were timed only together. Two identical builds
+differed by a factor of two on the busy machine, so no figure from it is given.
+
+**The limit on the applier's delay** was suspected of holding calls back needlessly. It measures how long the oldest committed entry has waited for the applier, which is
+zero whenever the applier has no entry left, and slow replication does not count. It therefore applies only when the applier is 10 ms behind, and it stays.
+
 ## Not done
 
 - A step still executes one item. Its mailbox lock, clocks and metrics were about 4% of the thread on a cluster. Committing several speculations in a step
   would need a second validation, or would add their time to the next run's.
+- Profile-guided optimization needs a stored profile or a training run inside the build command. It was not tried.
 - Speculation still starts only behind 150 µs of work. It costs more CPU in total than a serial run, and below that backlog the executor
   has time to spare.

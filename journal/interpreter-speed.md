@@ -135,7 +135,7 @@ pages were written by one instruction in `js_new_shape2`: the table of shapes wa
 the reset undid that. Any application can be that unlucky, and the tables of atoms have the same cliff.
 
 13. **The tables get headroom before the snapshot** (`snapshot-table-growth.patch`). Their thresholds move and their sizes stay, since a larger table would spread
-    a call's insertions over more pages.
+    a call's insertions over more pages. A dispatch call now restores 5 pages in place of 32, and rehashes nothing. The time that this saves was not measured alone.
 
 ## Not built
 

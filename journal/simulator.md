@@ -159,6 +159,8 @@ Nine of the new planted bugs ran against 4,000 seeds. The older ones were not pl
 | `omit-previous-without-retry` | 2 |
 | `resume-from-newest-cursor-after-move` | 11 |
 | `forget-writes-behind-slow-call` | 14 |
+| `admit-slow-call-once` | 42 |
+| `commit-cancelled-slow-task` | 127 |
 | `trust-prepared-admission` | 1 |
 | `keep-grants-after-switch` | 1 |
 | `ignore-writes-during-access-check` | 9 |
