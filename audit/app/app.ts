@@ -11,10 +11,12 @@ import {
   table,
   task,
 } from "@curlew/server";
+import { consumeCpu } from "./cpu";
 import { vault } from "./guards";
 import { version } from "./schema-version";
 
 export * from "./guards";
+export * from "./jobs";
 export * from "./market";
 
 const ACCOUNT_COUNT = 8;
@@ -175,6 +177,13 @@ export const writeBlob = defineOperation("writeBlob", { id: t.int(), size: t.int
   });
   return undefined;
 });
+
+/** Runs on a worker, where nearly every other commit conflicts with it. */
+export const commitSlowly = defineOperation(
+  "commitSlowly",
+  { iterationCount: t.int() },
+  (_ctx, { iterationCount }) => void consumeCpu(iterationCount),
+);
 
 export const revokeSubject = defineOperation("revokeSubject", { subject: t.string() }, (ctx, { subject }) => {
   ctx.revoke(subject);

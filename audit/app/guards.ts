@@ -56,3 +56,6 @@ export const readRunCounts = query({
   access,
   handler: (ctx) => Object.fromEntries(ctx.db.scan(runCounts, {}).map((row) => [row.name, row.count])),
 });
+
+export const readIdentity = query({ access, handler: (ctx) => ctx.auth });
+export const echoIdentity = mutation({ access, handler: (ctx) => ctx.auth });

@@ -12,6 +12,7 @@ import {
   table,
   task,
 } from "@curlew/server";
+import { consumeCpu } from "./cpu";
 import { hasInvalidIndex, version } from "./schema-version";
 
 const SHELF_COUNT = 1000;
@@ -65,12 +66,6 @@ export const parcels = table(
 
 const isVisible = (row: Row<typeof items>) => row.price % HIDDEN_PRICE_PERIOD !== 0;
 const toView = ({ id, price, twin }: Row<typeof items>) => ({ id, price, twin });
-
-function consumeCpu(iterationCount: number): number {
-  let sum = 0;
-  for (let index = 0; index < iterationCount; index++) sum = (sum + index) % 1009;
-  return sum;
-}
 
 function defineOperation(
   args: object,

@@ -18,6 +18,7 @@ THINK_TIME_S = 0.01
 MAX_REPLAY_AGE_S = 300
 # Takes about 7 ms.
 SLOW_CALL_ITERATION_COUNT = 300_000
+LARGE_BLOB_COUNT = 8
 RESENT_CODES = ("overloaded", "unavailable", "outcome_unknown")
 Operation = tuple[str, JsonObject]
 
@@ -32,8 +33,10 @@ def generate_operation(generator: random.Random, operation_id: str) -> Operation
         ("claim", {"slot": slot, "delayMs": generator.randint(0, 1500), "replace": generator.random() < 0.2}),
         ("release", {"slot": slot}),
         ("writeBlob", {"id": generator.randrange(1 << 20), "size": generator.randint(1, 40_000)}),
+        ("writeBlob", {"id": generator.randrange(LARGE_BLOB_COUNT), "size": generator.randint(70_000, 600_000)}),
+        ("commitSlowly", {"iterationCount": SLOW_CALL_ITERATION_COUNT}),
     ]
-    [(procedure, args)] = generator.choices(operations, weights=[6, 3, 6, 1, 4])
+    [(procedure, args)] = generator.choices(operations, weights=[6, 3, 6, 1, 4, 0.1, 0.1])
     return procedure, {"operationId": operation_id, **args}
 
 

@@ -48,6 +48,18 @@ class WebSocket:
             raise ConnectionError(f"{name}: {fields}")
         return name, fields
 
+    async def receive_until(self, expected_name: str) -> JsonObject:
+        """Returns the fields of the next frame that is called `expected_name`."""
+        while (frame := await self.receive_frame())[0] != expected_name:
+            pass
+        return frame[1]
+
+
+def create_mutation_fields(session: str, welcome: JsonObject, call_id: int, lowest: int) -> JsonObject:
+    """Returns the session's fields of a mutation that waits for no earlier one."""
+    fields = {"id": call_id, "session": session, "previous": 0, "lowest": lowest}
+    return fields | {"epoch": welcome["epoch"], "firstSentMs": welcome["timeMs"]}
+
 
 @dataclass
 class Client:
@@ -89,7 +101,7 @@ class Client:
 
     @asynccontextmanager
     async def open_websocket(
-        self, endpoint: str, is_binary: bool, features: JsonObject | None = None
+        self, endpoint: str, is_binary: bool, features: JsonObject | None = None, max_connections: int | None = None
     ) -> AsyncIterator[tuple[WebSocket, JsonObject]]:
         """Yields an authenticated connection and its `welcome`."""
         async with asyncio.timeout(IDLE_TIMEOUT_S):
@@ -98,11 +110,12 @@ class Client:
             )
         async with socket:
             websocket = WebSocket(socket, is_binary)
-            await websocket.send_frame("hello", {"version": 2, "token": self.token, "features": features})
+            hello = {"version": 2, "token": self.token, "features": features, "maxConnections": max_connections}
+            await websocket.send_frame("hello", hello)
             _, welcome = await websocket.receive_frame()
             yield websocket, welcome
 
 
-async def create_client(cluster: Cluster, seed: int, name: str) -> Client:
-    token = await cluster.create_token(name, "teller", "auditor")
+async def create_client(cluster: Cluster, seed: int, name: str, *extra_roles: str) -> Client:
+    token = await cluster.create_token(name, "teller", "auditor", *extra_roles)
     return Client(name, token, cluster, random.Random(f"{seed}:{name}"))

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import aiohttp
 
-from curlew_audit.history import Finding, History, JsonObject
+from curlew_audit.history import Drain, Finding, History, JsonObject
 
 NODES = ["n1", "n2", "n3", "n4", "n5"]
 GATEWAY = "gateway"
@@ -124,6 +124,7 @@ class Cluster:
                 continue
             if name == GATEWAY:
                 arguments = ["gateway", "--nodes", ",".join(self.get_peer_address(name, node) for node in NODES)]
+                arguments += ["--gateway-threads", "3"]
             else:
                 arguments = ["node", "--data-dir", str(self.get_data_directory(name))]
                 arguments += ["--peer-listen", self.get_peer_address(name, name)]
@@ -150,6 +151,7 @@ class Cluster:
 
     async def stop_processes(self, names: list[str], signal_number: signal.Signals = signal.SIGKILL) -> None:
         """Signals all of `names` at once, and waits until they have exited."""
+        start_s = time.monotonic()
         self.send_signal(names, signal_number)
         for name, process in [(name, self.processes.pop(name)) for name in names if name in self.processes]:
             try:
@@ -159,6 +161,8 @@ class Cluster:
                 status = process.wait()
             if signal_number == signal.SIGTERM and status != 0:
                 self.history.live_findings.append(Finding("no_crash", f"{name} exited with {status} after SIGTERM"))
+            if signal_number == signal.SIGTERM and len(names) == 1:
+                self.history.drains.append(Drain(name, start_s, time.monotonic()))
 
     async def run_command(self, *arguments: str) -> str:
         """Runs the binary and returns its standard output."""

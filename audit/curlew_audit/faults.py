@@ -15,6 +15,7 @@ from curlew_audit.client import create_client
 from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, Cluster, ClusterError
 from curlew_audit.disk_faults import corrupt_files, restore_copy
 from curlew_audit.history import FLOODING_SUBJECT, Fault, Isolation
+from curlew_audit.movers import check_connection_limit, crowd_endpoint
 from curlew_audit.operations import Operator
 
 Injection = Callable[[], Awaitable[None]]
@@ -40,6 +41,10 @@ class FaultInjector:
             "kill_leader": partial(self.stop_nodes, 1, with_leader=True),
             "terminate_leader": partial(self.stop_nodes, 1, with_leader=True, signal_number=signal.SIGTERM),
             "kill_gateway": partial(self.cluster.stop_processes, [GATEWAY]),
+            "terminate_gateway": partial(self.cluster.stop_processes, [GATEWAY], signal.SIGTERM),
+            "crowd_and_terminate_follower": self.crowd_and_terminate_follower,
+            "crowd_gateway_and_pause_followers": self.crowd_gateway_and_pause_followers,
+            "block_gateway_links": self.block_gateway_links,
             "pause_leader": partial(self.pause_nodes, 1),
             "isolate_leader": partial(self.isolate_nodes, 1),
             "isolate_leader_and_follower": partial(self.isolate_nodes, 2),
@@ -113,6 +118,30 @@ class FaultInjector:
         self.cluster.send_signal(names, signal.SIGSTOP)
         await self.sleep_between(minimum_s, minimum_s + 3.5)
         self.cluster.send_signal(names, signal.SIGCONT)
+
+    async def crowd_and_terminate_follower(self) -> None:
+        [name] = await self.choose_nodes(1, with_leader=False)
+        client = await create_client(self.cluster, self.seed, "crowd")
+        async with crowd_endpoint(client, name):
+            await self.sleep_between(4, 5)
+            await check_connection_limit(client, name)
+            await self.cluster.stop_processes([name], signal.SIGTERM)
+            await self.sleep_between(0.5, 1)
+
+    async def crowd_gateway_and_pause_followers(self) -> None:
+        """The gateway's streams and queries must leave each follower in turn."""
+        async with crowd_endpoint(await create_client(self.cluster, self.seed, "crowd"), GATEWAY):
+            for name in await self.choose_nodes(len(NODES) - 1, with_leader=False):
+                await self.sleep_between(0.2, 0.5)
+                self.cluster.send_signal([name], signal.SIGSTOP)
+                await self.sleep_between(0.1, 1.2)
+                self.cluster.send_signal([name], signal.SIGCONT)
+
+    async def block_gateway_links(self) -> None:
+        """Holds back the bytes that two nodes at a time send to the gateway, so that they arrive after newer ones."""
+        for _ in range(8):
+            self.cluster.block_links((name, GATEWAY) for name in self.generator.sample(NODES, 2))
+            await self.sleep_between(0.05, 1)
 
     async def isolate_nodes(self, count: int) -> None:
         names = await self.choose_nodes(count, with_leader=True)

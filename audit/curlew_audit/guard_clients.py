@@ -24,13 +24,15 @@ PAUSE_DURATION_S = 2
 WITHDRAWAL_TIMEOUT_S = 2
 
 
-async def settle_call(client: Client, operation: Operation, key: str, endpoints: Sequence[str] = ENDPOINTS) -> int:
-    """Retries a mutation that is not in the journal until it has an outcome, and returns its `seq`."""
+async def settle_call(
+    client: Client, operation: Operation, key: str, endpoints: Sequence[str] = ENDPOINTS
+) -> JsonObject:
+    """Retries a mutation that is not in the journal until it has an outcome, and returns that response."""
     while True:
         endpoint = client.generator.choice(endpoints)
         attempt = await client.call_procedure(endpoint, *operation, key=key, is_recorded=False)
         if "seq" in attempt.response:
-            return int(attempt.response["seq"])
+            return attempt.response
         await asyncio.sleep(BACKOFF_S)
 
 
@@ -71,9 +73,9 @@ async def run_withdrawals(granter: Client) -> None:
             listeners = [group.create_task(listen_to_vault(guest, each)) for each in withdrawals]
             await asyncio.sleep(granter.generator.uniform(0.1, 1))
             operation = ("setGrant", {"subject": guest.name, "isGranted": False})
-            seq = await settle_call(granter, operation, f"withdraw{index}")
+            response = await settle_call(granter, operation, f"withdraw{index}")
             for withdrawal in withdrawals:
-                withdrawal.seq = seq
+                withdrawal.seq = response["seq"]
             granter.cluster.history.withdrawals += withdrawals
             await asyncio.wait(listeners, timeout=WITHDRAWAL_TIMEOUT_S)
             for task in listeners:
@@ -180,10 +182,10 @@ class MixedSession(SessionCaller):
 async def run_pauses(admin: Client) -> None:
     """Pauses and resumes a mutation and a task in turn."""
     for index, name in enumerate(itertools.cycle(["runPausable", "pausableTask"])):
-        start_seq = await settle_call(admin, ("$pause", {"name": name}), f"pause{index}", NODES)
+        start = await settle_call(admin, ("$pause", {"name": name}), f"pause{index}", NODES)
         await asyncio.sleep(PAUSE_DURATION_S)
-        end_seq = await settle_call(admin, ("$resume", {"name": name}), f"resume{index}", NODES)
-        admin.cluster.history.pauses.append(Pause(name, start_seq, end_seq))
+        end = await settle_call(admin, ("$resume", {"name": name}), f"resume{index}", NODES)
+        admin.cluster.history.pauses.append(Pause(name, start["seq"], end["seq"]))
 
 
 async def run_pausable_caller(client: Client) -> None:

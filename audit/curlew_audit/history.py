@@ -27,6 +27,8 @@ class Attempt:
     http_status: int | None = None
     after_seq: int | None = None
     session_call_id: int | None = None
+    # A mutation that is never resent, and that no later one names as `previous`.
+    is_sent_once: bool = False
 
     @property
     def operation_id(self) -> str | None:
@@ -150,6 +152,27 @@ class Pause:
 
 
 @dataclass
+class Drain:
+    """The time from a SIGTERM of `endpoint` alone to its exit."""
+
+    endpoint: str
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class MovableConnection:
+    """A connection with the feature `moves`. `advice` is the reason of its last `move` frame."""
+
+    client: str
+    endpoint: str
+    opened_s: float
+    closed_s: float = float("inf")
+    advice: str | None = None
+    has_moved: bool = False
+
+
+@dataclass
 class Finding:
     """A broken promise. A deadline miss is a late answer; anything else is a violation."""
 
@@ -173,6 +196,11 @@ class History:
     record_ends: list[RecordEnd] = field(default_factory=list)
     retries: list[Retry] = field(default_factory=list)
     pauses: list[Pause] = field(default_factory=list)
+    drains: list[Drain] = field(default_factory=list)
+    movable_connections: list[MovableConnection] = field(default_factory=list)
+    # The runs that each job of app/jobs.ts must have, and those that it has in the end.
+    expected_job_runs: dict[str, int] = field(default_factory=dict)
+    job_runs: dict[str, int] = field(default_factory=dict)
     # The records of each subject in the samples of `curlew log`.
     logged_subjects: Counter[str] = field(default_factory=Counter)
     faults: list[Fault] = field(default_factory=list)
@@ -184,6 +212,12 @@ class History:
     # How often each check during the run was made, and each operation was interrupted.
     operation_counts: Counter[str] = field(default_factory=Counter)
     live_findings: list[Finding] = field(default_factory=list)
+
+    def require(self, promise: str, holds: bool, message: str) -> None:
+        """Counts a check that is made during the run, and records a finding unless it `holds`."""
+        self.operation_counts[promise] += 1
+        if not holds:
+            self.live_findings.append(Finding(promise, message))
 
     def write_json_lines(self, path: Path) -> None:
         """Writes one `{field: item}` object per line."""

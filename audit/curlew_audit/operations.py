@@ -10,7 +10,7 @@ from contextlib import suppress
 from curlew_audit.callers import settle_operation
 from curlew_audit.client import BACKOFF_S, Client, create_client
 from curlew_audit.cluster import NODES, Cluster, ClusterError
-from curlew_audit.history import Finding, History, JsonObject, Snapshot
+from curlew_audit.history import History, JsonObject, Snapshot
 
 IMPORT_ROW_COUNT = 30_000
 POLL_INTERVAL_S = 0.005
@@ -25,11 +25,6 @@ class Operator:
         self.admin = Client("admin", cluster.admin_token, cluster, random.Random(f"{seed}:operator"))
         # The rows of each import. A row's price is its id, so a range of the price index counts one import.
         self.imports: list[list[JsonObject]] = []
-
-    def require(self, promise: str, holds: bool, message: str) -> None:
-        self.history.operation_counts[promise] += 1
-        if not holds:
-            self.history.live_findings.append(Finding(promise, message))
 
     async def run_query(self, procedure: str, args: JsonObject) -> JsonObject | None:
         """Retries on the nodes until one answers."""
@@ -58,7 +53,9 @@ class Operator:
     async def check_parcel_index(self, promise: str) -> None:
         expected = {"version": self.cluster.version, "count": IMPORT_ROW_COUNT}
         counts = [await self.count_parcels(index) for index in range(len(self.imports))]
-        self.require(promise, all(each == expected for each in counts), f"expected {expected}, the index has {counts}")
+        self.history.require(
+            promise, all(each == expected for each in counts), f"expected {expected}, the index has {counts}"
+        )
 
     async def deploy_with_backfill(self) -> None:
         await self.cluster.deploy_next_version()
@@ -70,7 +67,9 @@ class Operator:
             await self.cluster.deploy_version(self.cluster.version + 1, has_invalid_index=True)
         except ClusterError as error:
             message = str(error)
-        self.require("failed_deploy", "byUniqueShelf: the rows" in message, f"expected two rows' keys: {message}")
+        self.history.require(
+            "failed_deploy", "byUniqueShelf: the rows" in message, f"expected two rows' keys: {message}"
+        )
         await self.check_parcel_index("failed_deploy")
 
     async def import_parcels(self) -> None:
@@ -85,7 +84,9 @@ class Operator:
     async def check_imported_rows(self) -> None:
         rows = await export_table(self.cluster, "parcels")
         expected = [row for imported_rows in self.imports for row in imported_rows]
-        self.require("import", rows == expected, f"{len(rows)} exported rows differ from {len(expected)} imported")
+        self.history.require(
+            "import", rows == expected, f"{len(rows)} exported rows differ from {len(expected)} imported"
+        )
 
     async def export_items(self) -> None:
         start_s = time.monotonic()
@@ -104,15 +105,17 @@ class Operator:
         try:
             await restored.start()
             restore = await restored.run_admin_command("restore", str(directory / "backup"))
-            self.require("backup", restore == backup, f"the backup printed {backup}, and the restore {restore}")
+            self.history.require("backup", restore == backup, f"the backup printed {backup}, and the restore {restore}")
             items = await export_table(restored, "items")
             self.history.snapshots.append(Snapshot("backup", start_s, json.loads(backup)["seq"], items))
             client = await create_client(restored, 0, "backup")
             retry = await settle_operation(client, operation)
             is_same = all(retry.response[name] == earlier.response[name] for name in ("result", "seq"))
-            self.require("backup", is_same, f"after a restore, {retry} differs from {earlier}")
+            self.history.require("backup", is_same, f"after a restore, {retry} differs from {earlier}")
             frame = await resume_once(client, earlier.response["cursor"])
-            self.require("backup", frame.get("reason") == "epoch_changed", f"an old cursor got {frame}, not a gap")
+            self.history.require(
+                "backup", frame.get("reason") == "epoch_changed", f"an old cursor got {frame}, not a gap"
+            )
         finally:
             restored.close()
         await asyncio.to_thread(shutil.rmtree, directory)

@@ -51,12 +51,20 @@ PROMISES = {
     "refusal_adds_nothing": "A refused caller adds nothing to the log",
     "order_across_refusals": "Session order holds across refusals, overload and failovers",
     "pause": "A paused mutation or task does not run",
+    "drain": "In a drain, a client that can move is advised to, and none of its calls fails",
+    "isolation_advice": "A node that is cut off advises its clients to move",
+    "balance": "A crowded node sheds connections, and refuses a client that looks for an emptier one",
+    "hot_room": "A hot room's listeners miss nothing while they or their gateway's streams move",
+    "skipped": "Only a call that a later one has passed gets call_skipped, and no awaited call expires",
+    "heavy_tasks": "A slow, large or burst task commits once, and never after its replacement",
+    "identity": "A call sees the identity of its connection's current token, however large",
 }
 RETRY_CAUSES = ("expiry", "revocation", "deploy")
 MAX_PRINTED_FINDINGS = 3
 MAX_PRINTED_MESSAGE_LENGTH = 1000
 # Above the error of the estimate, whose metrics can be 200 ms old.
 MIN_SPECULATION_COUNT = 200
+LARGE_RECORD_BYTES = 64 * 1024
 
 
 def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
@@ -64,6 +72,7 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
     operations = group_operations(history).values()
     kinds = Counter(entry["kind"] for entry in history.journal)
     frames = Counter(frame.kind for frame in history.frames)
+    moves = Counter(each.advice for each in history.movable_connections if each.has_moved)
     logs = "".join(path.read_text(errors="replace") for path in output_directory.glob("*.log"))
     return {
         "attempts": len(history.attempts),
@@ -107,6 +116,17 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
         ),
         "pauses": len(history.pauses),
         "paused calls": sum(each.error.get("code") == "paused" for each in history.guard_attempts),
+        "drained connections": moves["shutting_down"],
+        "moves from isolated nodes": moves["no_majority"],
+        "moves for balance": moves["unbalanced"],
+        "skipped calls": sum(
+            each.error.get("code") == "call_skipped" for each in [*history.attempts, *history.guard_attempts]
+        ),
+        "jobs": len(history.expected_job_runs),
+        "replaced jobs": Counter(history.expected_job_runs.values())[0],
+        "logged runs of jobs on workers": sum("runJob" in line and "run_time_ms" in line for line in logs.splitlines()),
+        "large commits": sum(entry["args"].get("size", 0) >= LARGE_RECORD_BYTES for entry in history.journal),
+        "slow commits": kinds["commitSlowly"],
         **history.operation_counts,
     }
 
@@ -138,6 +158,13 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
         "refusal_adds_nothing": coverage["final refusals"] > 0 and coverage["sampled records"] > 0,
         "order_across_refusals": coverage["overloaded session calls"] > 0,
         "pause": coverage["paused calls"] > 0,
+        "drain": coverage["drained connections"] > 0,
+        "isolation_advice": coverage["moves from isolated nodes"] > 0,
+        "balance": coverage["moves for balance"] > 0 and history.operation_counts["balance"] > 0,
+        "hot_room": history.operation_counts["hot_room"] > 0,
+        "skipped": coverage["skipped calls"] > 0,
+        "heavy_tasks": coverage["replaced jobs"] > 0 and coverage["logged runs of jobs on workers"] > 0,
+        "identity": history.operation_counts["identity"] > 0,
     }
     for number, (promise, description) in enumerate(PROMISES.items(), 1):
         matching = sorted(

@@ -6,9 +6,10 @@ import time
 from contextlib import suppress
 
 from curlew_audit.callers import settle_operation
-from curlew_audit.client import BACKOFF_S, Client, create_client
+from curlew_audit.client import BACKOFF_S, Client, create_client, create_mutation_fields
 from curlew_audit.cluster import ENDPOINTS, NETWORK_ERRORS
 from curlew_audit.history import RevokedToken, TokenUse
+from curlew_audit.identities import create_large_role
 
 # Few subjects, so that each is revoked many times.
 SUBJECT_COUNT = 3
@@ -31,6 +32,24 @@ async def use_token_repeatedly(client: Client, token: RevokedToken) -> None:
         await asyncio.sleep(BACKOFF_S / 5)
 
 
+async def call_over_websocket(client: Client, token: RevokedToken) -> None:
+    """Calls until the connection ends. Unlike those over HTTP, these calls share one identity on a link."""
+    endpoint, session = client.generator.choice(ENDPOINTS), client.generator.randbytes(16).hex()
+    with suppress(*NETWORK_ERRORS):
+        async with client.open_websocket(endpoint, is_binary=True) as (websocket, welcome):
+            for call_id in itertools.count(1):
+                kind, sent_s = client.generator.choice(["mutation", "query"]), time.monotonic()
+                if kind == "query":
+                    await websocket.send_frame("query", {"id": call_id, "name": "readIdentity"})
+                else:
+                    fields = create_mutation_fields(session, welcome, call_id, call_id)
+                    await websocket.send_frame("mutate", fields | {"name": "echoIdentity"})
+                reply = await websocket.receive_until("reply")
+                seq, code = reply["seq"] if "result" in reply else None, reply.get("error", {}).get("code")
+                token.uses.append(TokenUse(kind, endpoint, sent_s, time.monotonic(), seq, code))
+                await asyncio.sleep(BACKOFF_S / 20)
+
+
 async def listen_with_token(client: Client, token: RevokedToken) -> None:
     """Records the last event of one connection."""
     use = TokenUse("event", client.generator.choice(ENDPOINTS), time.monotonic(), float("inf"), None, None)
@@ -47,12 +66,14 @@ async def run_revocations(revoker: Client) -> None:
     cluster, generator = revoker.cluster, revoker.generator
     old_tokens: list[tuple[Client, RevokedToken]] = []
     for index in itertools.count():
-        client = await create_client(cluster, index, f"revoked{index % SUBJECT_COUNT}")
+        extra_roles = [create_large_role(generator)] if index % 2 else []
+        client = await create_client(cluster, index, f"revoked{index % SUBJECT_COUNT}", *extra_roles)
         token = RevokedToken(client.name)
         cluster.history.revoked_tokens.append(token)
         async with asyncio.TaskGroup() as group:
             caller = group.create_task(use_token_repeatedly(client, token))
             listeners = [group.create_task(listen_with_token(client, token)) for _ in range(2)]
+            listeners.append(group.create_task(call_over_websocket(client, token)))
             await asyncio.sleep(generator.uniform(0.1, 1))
             token.revocation_sent_s = time.monotonic()
             args = {"operationId": f"revoke{index}", "subject": client.name}

@@ -13,14 +13,18 @@ from curlew_audit.client import BACKOFF_S, Client, create_client
 from curlew_audit.cluster import ENDPOINTS, RECOVERY_TIMEOUT_S, Cluster, ClusterError
 from curlew_audit.faults import FaultInjector
 from curlew_audit.history import FLOODING_SUBJECT, REFUSED_SUBJECT, Attempt, Finding, History, JsonObject
+from curlew_audit.identities import run_identity_caller
+from curlew_audit.jobs import JobScheduler
 from curlew_audit.listeners import EventStreamListener, Listener, WebSocketListener
 from curlew_audit.market_clients import BurstCaller, MarketListener
-from curlew_audit.operations import Operator
+from curlew_audit.movers import MovingListener
+from curlew_audit.operations import Operator, export_table
 from curlew_audit.revocations import run_revocations
 
 HTTP_CALLER_COUNT = 16
 SESSION_COUNT = 4
 BURST_SESSION_COUNT = 3
+IDENTITY_CALLER_COUNT = 4
 # Longer than any hold of app/market.ts lasts.
 HOLD_TIMEOUT_S = 3
 WARM_UP_S = 3
@@ -84,7 +88,8 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         guard_clients.MixedSession(await create_client(cluster, seed, name), is_binary, refused_share)
         for name, is_binary, refused_share in [("mixed", True, 0.3), (FLOODING_SUBJECT, False, 0.1)]
     ]
-    draining_sessions = [*burst_callers, *mixed_sessions]
+    schedulers = [JobScheduler(await create_client(cluster, seed, f"jobs{index}")) for index in range(2)]
+    draining_sessions: list[SessionCaller | JobScheduler] = [*burst_callers, *mixed_sessions, *schedulers]
     record_end_listener = guard_clients.RecordEndListener(
         await create_client(cluster, seed, "recordEnds"), set_up.response["cursor"]
     )
@@ -94,6 +99,10 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         listener_type = WebSocketListener if index % 2 else EventStreamListener
         listener_client = Client(client.name, client.token, cluster, random.Random(f"{seed}:listener{index}"))
         listeners.append(listener_type(listener_client, rooms, offline_s=15 if index >= 6 else 0))
+    movers = [
+        MovingListener(await create_client(cluster, seed, f"mover-{name}"), name, set_up.response) for name in ENDPOINTS
+    ]
+    listeners += movers
 
     async with asyncio.TaskGroup() as group:
         listener_tasks = [
@@ -108,6 +117,7 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
             guard_clients.MixedSession(refused_client, is_binary=False, refused_share=1).run(),
             guard_clients.run_pauses(operator.admin),
             guard_clients.run_pausable_caller(await create_client(cluster, seed, "pausable")),
+            *(run_identity_caller(cluster, seed, f"identity{index}") for index in range(IDENTITY_CALLER_COUNT)),
             *map(run_http_caller, clients),
             *map(run_pinned_caller, pinned, ENDPOINTS),
             *(SessionCaller(client, is_binary=index % 2 == 1).run() for index, client in enumerate(sessions)),
@@ -122,6 +132,8 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
             cluster.start_stopped_processes()
         for task in caller_tasks:
             task.cancel()
+        for mover in movers:
+            mover.call_due_s = float("inf")
         for session in draining_sessions:
             session.is_draining = True
         async with asyncio.timeout(RECOVERY_TIMEOUT_S):
@@ -134,6 +146,7 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
             task.cancel()
     async with asyncio.timeout(RECOVERY_TIMEOUT_S):
         history.journal = await read_journal(auditor)
+        history.job_runs = {row["id"]: row["count"] for row in await export_table(cluster, "jobRuns")}
         await operator.export_items()
         await operator.check_imported_rows()
 

@@ -10,10 +10,12 @@ from curlew_audit.checks import check_history
 from curlew_audit.history import (
     REFUSED_SUBJECT,
     Attempt,
+    Drain,
     Fault,
     History,
     Isolation,
     JsonObject,
+    MovableConnection,
     Pause,
     RecordEnd,
     Retry,
@@ -118,6 +120,9 @@ def create_valid_history() -> History:
     history.attempts.append(Attempt("bob", "n2", "transfer", args, 2.6, 2.7, {"error": error, "seq": 21}, 422))
     append_market_calls(history)
     append_guard_records(history)
+    history.drains.append(Drain("n1", 1.5, 2.5))
+    history.movable_connections.append(MovableConnection("ann", "n1", 0, 2.4, "shutting_down", has_moved=True))
+    history.expected_job_runs, history.job_runs = {"kept": 1, "replaced": 0}, {"kept": 1}
     uses = [TokenUse("event", "n1", 1, 3, 20, None), TokenUse("query", "n1", 3, 4, None, "token_revoked")]
     history.revoked_tokens.append(RevokedToken("bob", uses, 2, 2.5, 20))
     return history
@@ -174,6 +179,15 @@ def commit_abandoned_call_late(history: History) -> None:
 
 def replace_response(attempt: Attempt, response: JsonObject) -> None:
     attempt.response = response
+
+
+def isolate_unadvised_connection(history: History) -> None:
+    history.movable_connections.append(MovableConnection("ann", "n4", 0, 9))
+    history.isolations.append(Isolation(["n4"], 7, 10))
+
+
+def skip_call(history: History, index: int, code: str, outcome: str) -> None:
+    replace_response(history.guard_attempts[index], create_error(code, outcome))
 
 
 PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
@@ -249,6 +263,16 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ),
     ("pause", lambda history: history.guard_attempts[LAST_COUNTS].response["result"].update(runPausable=5)),
     ("pause", lambda history: history.guard_attempts[PAUSABLE_CALL].response.update(seq=215)),
+    ("drain", lambda history: vars(history.movable_connections[0]).update(has_moved=False)),
+    ("drain", lambda history: update_attempt(history, TRANSFER, is_sent_once=True, response=UNAVAILABLE)),
+    ("isolation_advice", isolate_unadvised_connection),
+    ("skipped", lambda history: skip_call(history, LAST_CALL, "call_skipped", "not_executed")),
+    ("skipped", lambda history: skip_call(history, REFUSED_CALL, "call_skipped", "unknown")),
+    ("skipped", lambda history: skip_call(history, REFUSED_CALL, "call_expired", "unknown")),
+    ("same_outcome", lambda history: refuse_retry(history, "call_skipped", "not_executed")),
+    ("heavy_tasks", lambda history: history.job_runs.update(replaced=1)),
+    ("heavy_tasks", lambda history: history.job_runs.update(kept=2)),
+    ("heavy_tasks", lambda history: history.job_runs.clear()),
 ]
 
 
@@ -275,6 +299,12 @@ def test_retry_delay_of_a_refusal_is_not_a_journal_position() -> None:
     assert get_broken_promises(history) == set()
 
 
+def test_refused_call_that_a_later_one_has_passed_may_be_skipped() -> None:
+    history = create_valid_history()
+    skip_call(history, REFUSED_CALL, "call_skipped", "not_executed")
+    assert check_history(history) == []
+
+
 def test_gap_notice_permits_missing_events() -> None:
     history = create_valid_history()
     replace_event_with_gap(history)
@@ -290,4 +320,5 @@ def test_planted_violation_is_found(promise: str, plant_violation: Callable[[His
 
 def test_every_promise_has_a_planted_violation() -> None:
     checked_during_the_run = {"equal_replicas", "recovery", "no_crash", "failed_deploy", "import"}
+    checked_during_the_run |= {"balance", "hot_room", "identity"}
     assert {promise for promise, _ in PLANTED_VIOLATIONS} | checked_during_the_run == PROMISES.keys()

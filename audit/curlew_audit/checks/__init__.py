@@ -1,6 +1,6 @@
 """Pure checks of a recorded history. Each yields the findings for the promises in report.py."""
 
-from curlew_audit.checks import availability, calls, events, guards, journal, market, order, revocations
+from curlew_audit.checks import availability, calls, events, guards, journal, market, moves, order, revocations
 from curlew_audit.history import Finding, History
 from curlew_audit.model import replay_journal
 
@@ -13,6 +13,7 @@ def check_history(history: History) -> list[Finding]:
         *journal.check_entries(history, states),
         *journal.check_expiry_tasks(history, states),
         *journal.check_interval_tasks(history),
+        *journal.check_job_runs(history),
         *calls.check_operations(history),
         *calls.check_responses(history, states),
         *order.check_sequence_numbers(history),
@@ -26,4 +27,5 @@ def check_history(history: History) -> list[Finding]:
         *market.check_market(history),
         *revocations.check_revocations(history),
         *guards.check_guards(history),
+        *moves.check_moves(history),
     ]

@@ -66,6 +66,8 @@ def check_error_shape(attempt: Attempt) -> Iterator[Finding]:
     elif error["code"] == "call_skipped" and attempt.procedure == "setAlias" and attempt.session_call_id is not None:
         # The session's next call has run, after a refusal whose reply was lost.
         expected = ("not_executed", 409)
+    elif error["code"] == "call_skipped" and attempt.is_sent_once:
+        expected = ("not_executed", 409)
     else:
         expected = ("rejected", 422) if error["source"] == "app" else TRANSIENT_ERRORS.get(error["code"])
     if expected is None or error["outcome"] != expected[0] or attempt.http_status not in (None, expected[1]):

@@ -1,5 +1,6 @@
 """Checks withdrawn access, record ends, refusals and pauses."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from curlew_audit.checks.order import check_session_order
@@ -75,6 +76,28 @@ def check_mixed_sessions(history: History) -> Iterator[Finding]:
             yield Finding("order_across_refusals", f"a session's valid call did not run: {attempt}")
 
 
+def check_skipped_calls(history: History) -> Iterator[Finding]:
+    """`call_skipped` needs a later call that may have run. No awaited call is old enough for `call_expired`."""
+    sessions = defaultdict(list)
+    for attempt in [*history.attempts, *history.guard_attempts]:
+        if attempt.session_call_id is not None:
+            sessions[attempt.client].append(attempt)
+    for attempts in sessions.values():
+        runs = [
+            (each.session_call_id or 0, each.sent_s)
+            for each in attempts
+            if get_refusal_code(each) is None and each.error.get("outcome") != "not_executed"
+        ]
+        for attempt in attempts:
+            if attempt.error.get("code") == "call_expired":
+                yield Finding("skipped", f"an awaited call expired: {attempt}")
+            elif attempt.error.get("code") == "call_skipped":
+                skipped_id = attempt.session_call_id or 0
+                is_passed = any(call_id > skipped_id and sent_s < attempt.received_s for call_id, sent_s in runs)
+                if not is_passed or attempt.error["outcome"] != "not_executed":
+                    yield Finding("skipped", f"expected not_executed, and a later call that has run: {attempt}")
+
+
 def check_pauses(history: History) -> Iterator[Finding]:
     answered = [each for each in history.guard_attempts if "result" in each.response]
     for pause in history.pauses:
@@ -90,4 +113,5 @@ def check_guards(history: History) -> Iterator[Finding]:
     yield from check_retries(history)
     yield from check_refused_calls(history)
     yield from check_mixed_sessions(history)
+    yield from check_skipped_calls(history)
     yield from check_pauses(history)

@@ -71,3 +71,10 @@ def check_interval_tasks(history: History) -> Iterator[Finding]:
             if is_overdue(history, index, due_ms):
                 del next_due_ms[every_ms]
                 yield Finding("task_runs", f"the {every_ms} ms interval task due at {due_ms} was overdue")
+
+
+def check_job_runs(history: History) -> Iterator[Finding]:
+    for job_id in history.expected_job_runs | history.job_runs:
+        expected_count, count = history.expected_job_runs.get(job_id, 0), history.job_runs.get(job_id, 0)
+        if count != expected_count:
+            yield Finding("heavy_tasks", f"job {job_id} has {count} runs, expected {expected_count}")
