@@ -265,6 +265,7 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("pause", lambda history: history.guard_attempts[PAUSABLE_CALL].response.update(seq=215)),
     ("drain", lambda history: vars(history.movable_connections[0]).update(has_moved=False)),
     ("drain", lambda history: update_attempt(history, TRANSFER, is_sent_once=True, response=UNAVAILABLE)),
+    ("progress", lambda history: history.faults.extend([Fault("a", 7, 8, True), Fault("b", 12, 13, True)])),
     ("isolation_advice", isolate_unadvised_connection),
     ("skipped", lambda history: skip_call(history, LAST_CALL, "call_skipped", "not_executed")),
     ("skipped", lambda history: skip_call(history, REFUSED_CALL, "call_skipped", "unknown")),
@@ -303,6 +304,21 @@ def test_refused_call_that_a_later_one_has_passed_may_be_skipped() -> None:
     history = create_valid_history()
     skip_call(history, REFUSED_CALL, "call_skipped", "not_executed")
     assert check_history(history) == []
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "other_received_s", "is_valid"), [(1, 9, True), (0.9, 9, False), (1, 6.9, False)]
+)
+def test_denial_is_unknown_only_after_waiting_for_another_attempt(
+    duration_s: float, other_received_s: float, is_valid: bool
+) -> None:
+    history = create_valid_history()
+    args = {"operationId": "e", "account": 0, "alias": None}
+    history.attempts += [
+        Attempt("bob", "n1", "setAlias", args, 6, other_received_s, UNAVAILABLE),
+        Attempt("bob", "n2", "setAlias", args, 7, 7 + duration_s, create_error("access_denied", "unknown")),
+    ]
+    assert get_broken_promises(history) == (set() if is_valid else {"error_codes"})
 
 
 def test_gap_notice_permits_missing_events() -> None:

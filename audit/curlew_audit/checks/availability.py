@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from curlew_audit.checks.calls import group_operations
-from curlew_audit.history import Finding, History, Isolation
+from curlew_audit.history import Fault, Finding, History, Isolation
 
 NOTICE_DEADLINE_S = 2
 # The documents promise progress without a bound. This is several times their longest failover timer.
@@ -45,7 +45,13 @@ def check_isolations(history: History) -> Iterator[Finding]:
 
 def check_progress(history: History) -> Iterator[Finding]:
     times_s = sorted(each.received_s for each in history.attempts if each.operation_id and "seq" in each.response)
-    for fault in history.faults:
+    # A stall can begin in one fault and end in the next.
+    pairs = [
+        Fault(f"{first.name}, {second.name}", first.start_s, second.end_s, keeps_majority=True)
+        for first, second in itertools.pairwise(history.faults)
+        if first.keeps_majority and second.keeps_majority
+    ]
+    for fault in [*history.faults, *pairs]:
         if fault.keeps_majority and fault.end_s < float("inf"):
             inside_s = [fault.start_s, *(each for each in times_s if fault.start_s < each < fault.end_s), fault.end_s]
             stall_s = max(later - earlier for earlier, later in itertools.pairwise(inside_s))

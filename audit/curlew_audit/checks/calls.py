@@ -12,6 +12,8 @@ TRANSIENT_ERRORS = {
     "unavailable": ("not_executed", 503),
     "outcome_unknown": ("unknown", 504),
 }
+# How long a refusal waits for another attempt of its call, before it gets the outcome `unknown`.
+REFUSAL_HOLD_S = 1
 
 
 def group_operations(history: History) -> dict[str, list[Attempt]]:
@@ -55,14 +57,23 @@ def check_operations(history: History) -> Iterator[Finding]:
                 yield Finding("durable", f"an acknowledged write is not in the journal: {attempt}")
 
 
-def check_error_shape(attempt: Attempt) -> Iterator[Finding]:
+def has_waited_for_other_attempt(attempt: Attempt, attempts: list[Attempt]) -> bool:
+    """Says whether `attempt` took `REFUSAL_HOLD_S`, and overlapped another of `attempts`, which are its call's."""
+    return attempt.received_s - attempt.sent_s >= REFUSAL_HOLD_S and any(
+        each is not attempt and each.sent_s < attempt.received_s and each.received_s > attempt.sent_s
+        for each in attempts
+    )
+
+
+def check_error_shape(attempt: Attempt, attempts: list[Attempt]) -> Iterator[Finding]:
     error = attempt.error
     if error["code"] == "time_limit_exceeded":
         # The limit is in wall time, so a paused node reaches it. The call's lack of effects is checked elsewhere.
         yield Finding("error_codes", f"a short procedure passed the time limit: {attempt}", is_deadline_miss=True)
         return
     if error["code"] == "access_denied" and attempt.procedure == "setAlias":
-        expected: tuple[str, int] | None = ("not_executed", 403)
+        is_undecided = error["outcome"] == "unknown" and has_waited_for_other_attempt(attempt, attempts)
+        expected: tuple[str, int] | None = ("unknown" if is_undecided else "not_executed", 403)
     elif error["code"] == "call_skipped" and attempt.procedure == "setAlias" and attempt.session_call_id is not None:
         # The session's next call has run, after a refusal whose reply was lost.
         expected = ("not_executed", 409)
@@ -75,9 +86,10 @@ def check_error_shape(attempt: Attempt) -> Iterator[Finding]:
 
 
 def check_responses(history: History, states: list[State]) -> Iterator[Finding]:
+    operations = group_operations(history)
     for attempt in history.attempts:
         if attempt.error:
-            yield from check_error_shape(attempt)
+            yield from check_error_shape(attempt, operations.get(attempt.operation_id or "", []))
         head = attempt.head
         if head is None or (attempt.operation_id is not None and not attempt.error):
             continue
