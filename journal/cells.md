@@ -84,6 +84,22 @@ not connected to the overlay or to checkpoints.
 cache, and overrides and prefetching have since taken both gains. This merge still copies a leaf once for each key. One that took half the time would save 0.6 µs a
 record, and each scan would still cost 3 µs more. The delta would shorten the time to publish, which the helper threads do without slowing a read. They stay.
 
+## Applying waiting batches together
+
+A log that was written at 5,000 records a second has batches of a few records. A node that replayed it applied each by itself, and none was large enough
+for the helpers. The applier now takes up to 192 KiB of waiting batches as one group. Rows, indexes and tasks depend only on the order of their writes. Outcomes and events
+still expire at the end of each batch, so the state does not depend on the groups. A deploy or a new size limit starts a group, a verify marker ends one, and a staged deploy allows none.
+
+| `apply_cost 1000000 160000 HELPERS`, elapsed µs a record, one run each on the busy machine | No helper | Three |
+|---|--:|--:|
+| Dispatch, batches of 8 | 11.7 | 15.9, with the helpers unused |
+| The same in groups of 48 | 10.8 | 9.5 |
+| Dispatch, batches of 128 | 9.8 | 7.8 |
+| Locations, batches of 512 | 5.0 | 3.4 |
+
+The two columns are separate processes, and the first row shows how far their speeds differed. **The budget of 6 µs is still missed.** No figure on this page is from an idle
+machine, and neither a restart nor a catch-up was timed again.
+
 ## Helpers only for a backlog
 
 On virtual machines with steal, a leader's apply stage once took 19 s of 20 while its thread used 0.36 core. The applier took back the jobs that no helper had
