@@ -95,6 +95,24 @@ cores. On the overloaded machine, 400,000 calls took 6.2, 4.7 and 3.8 s before, 
 Deleting old jobs was capped at 1,000 rows ten times a second, exactly the creation rate at ten times the peak, so it could never catch
 up. Batches now stay at 200 rows and become more frequent.
 
+## Cache misses and names
+
+With 16,000 connections on one worker, the kernel had 54% of the samples, allocation 5%, and checks of MessagePack and UTF-8 5.5%. Most of the
+rest was probably the first touch of a cold connection. Four changes were measured together: a worker prefetches the connections of a tick, keeps its
+clients' locations in a dense table, and decodes rows without copying their strings, and ASCII names skip the UTF-8 check.
+
+`peak --rows 300000 --tasks 40000 --connections 16000 --calls-per-s 16000 --workers 1 --duration-s 6 --gateways 1`, alternately on a busy machine, took
+39, 44 and 42 µs a call before, and 35 and 41 after. The third run after did not take place. That suggests 7 to 11%, within the noise of such runs. The floor of 20 µs is missed.
+
+On an idle 32-core machine with 2 million rows, one run each:
+
+| Command | Generator | Gateways | Nodes | Result |
+|---|--:|--:|--:|---|
+| `capacity --multiple 8 --duration-s 40` | 7.9 cores, 40 µs a call | 8.7 | 9.8 | No call failed, but 10% of the deliveries were late, and the send lag's p99 was 250 ms. |
+| `gps --duration-s 45` | 11.4 | 11.6 | 7.7 | 42,700 writes and 130,500 reads a second. The send lag's p99 was 4 s, and 99% of the deliveries were late. |
+
+Both had `generator_saturated`, and `gps` used every core. In it the gateways' threads for HTTP and for accepting took 1.3 cores, so clients were probably reconnecting. That was not examined.
+
 ## Faults from outside
 
 A new term is seen only after the election, so the fault's time is the start of the longest write stall before it. A status that
