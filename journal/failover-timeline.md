@@ -70,6 +70,27 @@ A new leader needs no credits: a gateway has a window only for a procedure that 
 Those scenarios have round trips of under 1 ms, syncs of under 1 ms, and procedures that take no time. Near capacity the backlog dominates instead: a stall of
 S at a utilization of U takes S × U / (1 − U) to drain.
 
+## Real processes
+
+One run of each, **on a busy machine** (32 cores, load average 39 to 80), so these show a direction only. The command was `curlew-bench peak --rows 500000 --tasks 40000
+--connections 4000 --calls-per-s 6000 --gateways 4 --duration-s 30 --kills 5`, with `--pause-s 1` and `--kill-followers` as the row says. Each cell is the median and the
+worst of five faults. No run had a violation or a failed call.
+
+| Fault | Figure | `86f2697` | `db66edd` |
+|---|---|--:|--:|
+| The leader is killed | Write stall, ms | 49, 61 | 35, 35 |
+| | Late seconds | 0, 0 | 0, 0 |
+| The leader is paused | Write stall, ms | | 116, 125 |
+| | Late seconds | | 0.020, 0.094 |
+| A follower is paused | Late seconds | 0.039, 0.064 | 0, 0.028 |
+
+The paused follower's streams left it after 73, 61, 90, 106 and 169 ms, because the faults were 4 s apart and each move doubles the next wait. The last two pauses of the
+leader cost five times as much as the first three although their elections were as fast, and that is unexplained. At a load average of about 100, an earlier build with the exit watch had stalls of
+36, 66 and 121 ms after kills, against 104, 62 and 65 ms without it, so noise can hide the gain. It also moved a stream from a live node once in 24 s.
+
+The first release's shorter stall after a kill (53 to 61 ms, against 75 to 79) was not reproduced side by side. The stall was mostly the freeing of memory, which is no longer part of it.
+Nothing here was measured on an idle machine, at full size, or with a silent cut of real processes.
+
 ## Long links
 
 With round trips of 100 ms and 1% loss, the simulator had four needless elections in 30 s, because a resent heartbeat is later than the timeout. The leader now tells each

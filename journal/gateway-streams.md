@@ -27,6 +27,8 @@ flow. Operations run one at a time per connection. Running them in parallel woul
 
 ## Switching nodes
 
+This was the first design. [Standby links and probes](stream-moves.md) have replaced its rules for silence and lag.
+
 While its node is unhealthy, a shard opens a link to every candidate and reads their own statuses. Trusting the failing
 node's member list for readiness would save links, but that list is stale exactly when the node is cut off.
 

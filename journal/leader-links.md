@@ -45,8 +45,8 @@ that it waits for its helper threads to wake, and then holds the executor back. 
 
 ## What got worse
 
-After a kill on one machine, the write stall rose from 53–61 ms to 75–79 ms. The cause was not found. The generators differed too.
+After a kill on one machine, the write stall rose from 53–61 ms to 75–79 ms. The generators differed too. Most of the stall was [the kernel freeing the leader's memory](failover-timeline.md#a-kill-is-noticed-late).
 
 ## Not built
 
-Identities sent once for each link, credits for bytes, a lower priority for query workers, and an even spread of streams over followers.
+Identities sent once for each link, credits for bytes, and a lower priority for query workers.

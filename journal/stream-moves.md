@@ -27,6 +27,14 @@ Two details came from cases that break a simpler rule. After a leader's death on
 alone would move every stream to it. And a status can be 100 ms old, so the first version moved a stopping leader's stream to a follower that had just
 frozen. An existing scenario found that.
 
+## Cost
+
+Simulated scenarios assert that no stream moves and no election starts in three cases: random stalls of up to 30 ms, followers that all stall together, and round trips of 100 ms
+with 1% loss. The last covers 300 s in all, and resends each lost segment once. Its first run moved the stream 31 times in 30 s, before the rule for lag waited four round trips and
+before the election timeout followed the link. Real processes ran for 60 s at a load average of 47 without a move or an election. No run lasted 30 minutes.
+
+Two planted bugs are caught: `hedge-without-cursor` by seed 48, and `move-stream-to-the-present` by seed 4.
+
 ## What a standby knows
 
 | Standby | Steady cost | A move after the verdict |
