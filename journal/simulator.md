@@ -123,6 +123,7 @@ Seeds 0 to 19,999 then passed at `5662022`, and seeds 0 to 99,999 at `136aee4` a
 | `emit-before-commit` | 1 | A read missed a record that had been handed to an applier |
 | `trust-wiped-disk` | 107 | A listener got an event that is not the committed one |
 | `rename-before-sync` | 2 | A new epoch started without cause |
+| `write-to-lent-socket`, added later and planted by itself | 4 | Two threads wrote to one connection |
 | `keep-overlay` | 4 | A committed batch was executed on another state |
 | `execute-before-log-is-applied` | 0 | The same |
 | `forget-outcomes-in-checkpoint` | 0 | A state hash differed from the log's replay |

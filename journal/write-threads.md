@@ -21,8 +21,8 @@ Each shard has its own links, so a second one halves every batch. With 11,000 co
 | 1,400 | 0.21 | 0.16 |
 | 12,000 | 0.97 | 0.69 |
 
-Idle, the gain is much smaller than that. The gateways use 4.5 to 4.6 cores at `peak` with one shard. The only run with two, in which
-the host withheld CPU, took 5.0. **The budget is missed**, at 184 µs a call. A call at `peak` is not the budget's one read and one
+Idle, the gain is much smaller than that. The gateways use 4.5 to 4.6 cores at `peak` with one shard, and used 4.9 with two at
+`4f74857`. The two were not timed alternately: the runs meant for that set `CURLEW_GATEWAY_THREADS`, which the launcher removes. **The budget is missed**, at 184 µs a call. A call at `peak` is not the budget's one read and one
 write: it comes with one delivery and 0.8 pings, so with 2.8 writes to clients, 1.8 reads, and nearly its own link message each way.
 
 | Share of a shard's samples (busy) | 1,400 calls/s | 12,000 calls/s |
@@ -66,6 +66,10 @@ So a shard now writes by itself until it uses 70% of a core, and lends only what
 more than a core's worth of listeners. Ordinary writes overflow the same way, to threads of normal priority. The only runs of that, at
 30,000 calls a second on the busy machine, were overloaded with and without it, so its gain is not measured.
 
+With 12,000 listeners on one gateway (busy, three runs), the shard stayed at 0.70 cores and its hot room's threads used 0.4 to 0.8. The hot p99
+was 218 to 370 ms, and the reads' p99 4 to 6 ms. A fourth run showed a weakness. Other work left the shard only 0.66 cores, so it seldom counted as
+busy and lent little: the hot p99 was 529 ms, and the reads' 21. A shard that has not slept for some time should lend too. That was not built.
+
 ## Short time slices
 
 Since Linux 6.12 a thread with a shorter slice preempts others when it wakes. Slices of 0.1 ms for nodes and 0.5 ms for gateways cut the
@@ -75,7 +79,7 @@ ad05f81 removed them. `--rows 2000000 --duration-s 10`, in the order of the runs
 | Slices | Hot p99, ms | Hot late share | Write p99 before, during, ms | Generator's read lag p99, ms | `peak`: cores | `peak`: write p99, ms | `fan-out`: cores, Bun's |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Short (disturbed) | 2,324 | 73% | 31.6, 513 | 359 | 13.2 | 20.9 | 1.35, 1.96 |
-| Default, two shards (disturbed) | 495 | 53% | 12.5, 80.5 | 180 | 11.6 | 19.0 | |
+| Default (disturbed) | 495 | 53% | 12.5, 80.5 | 180 | 11.6 | 19.0 | |
 | Short | 177 | 18% | 5.1, 18.8 | 61 | 11.1 | 4.9 | 1.21, 1.90 |
 | Default | 167 | 15% | 5.3, 17.4 | 51 | 10.7 | 5.0 | |
 | Short | 128 | 7% | 4.7, 13.6 | 42 | 10.9 | 5.1 | 1.36, 1.83 |
@@ -100,14 +104,15 @@ The unit tests' model of a queue corrected three mistakes. Two probes for each w
 trip that rose gradually stopped just short, and held the rate at 4% of the network's. A first window of 1 MiB measured its own queue as the base.
 
 In a network namespace whose loopback had `tc qdisc add dev lo root tbf rate 400mbit burst 256k latency 1s`, one node and one gateway
-served 1,000 calls a second and a hot room of about 1.5 times that rate (busy, one run each, with a first window of 1 MiB and a probe every 5 s for the base):
+served 1,000 calls a second and a hot room of about 1.5 times that rate (busy, one run without the window and two with it):
 
 | | Read p50, p99, ms | Write p50, p99, ms | Hot p99, ms |
 |---|--:|--:|--:|
 | Without the window | 5,612, 10,810 | 3,467, 9,839 | 6,857 |
-| With it | 10, 23 | 24, 265 | 6,107 |
+| With it | 9, 19; 10, 24 | 11, 22; 15, 32 | 5,992; 6,091 |
 
-The writes' p99 of 265 ms was not traced. The window has not run on separate machines. A node's embedded gateway has no window, because its
+Before the hot room started, the writes' p99 was 7 and 11 ms. An earlier run, with a first window of 1 MiB, had a write p99 of 265 ms.
+The window has not run on separate machines. A node's embedded gateway has no window, because its
 stream crosses no network.
 
 ## Memory
