@@ -111,6 +111,12 @@ differed by a factor of two on the busy machine, so no figure from it is given.
 **The limit on the applier's delay** was suspected of holding calls back needlessly. It measures how long the oldest committed entry has waited for the applier, which is
 zero whenever the applier has no entry left, and slow replication does not count. It therefore applies only when the applier is 10 ms behind, and it stays.
 
+## A window that went stale for ever
+
+A fault test found a leader that committed three records in 6 s. Nothing executes while the window fills, and each job ends a step. When waking a worker took over a
+millisecond, the front item was 25 ms old before the window was full, so the window was cleared and filled again without end. After a stale window, as many items as
+it held now run one at a time without the workers.
+
 ## Not done
 
 - A step still executes one item. Its mailbox lock, clocks and metrics were about 4% of the thread on a cluster. Committing several speculations in a step

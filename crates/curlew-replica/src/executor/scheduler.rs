@@ -133,7 +133,10 @@ impl Scheduler {
         }
         // The queue shares time fairly, which the window does only while its predictions hold.
         if self.window.is_stale(now) {
+            let item_count = self.window.len();
             self.clear_window();
+            // If waking the workers is what took so long, another full window would go stale too, and nothing would run.
+            self.window.suspend_offers(item_count);
         }
     }
 

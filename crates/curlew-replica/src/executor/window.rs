@@ -114,6 +114,8 @@ pub(super) struct Window {
     has_popped_offer: bool,
     /// The last task that entered in order, while it is in the window.
     last_task: Option<TaskPosition>,
+    /// The next items that enter one at a time, and are not offered.
+    unoffered_count: usize,
 }
 
 impl Window {
@@ -126,7 +128,7 @@ impl Window {
     }
 
     pub fn is_full(&self) -> bool {
-        let max_count = if self.config.is_some() { MAX_ITEM_COUNT } else { 1 };
+        let max_count = if self.config.is_some() && self.unoffered_count == 0 { MAX_ITEM_COUNT } else { 1 };
         self.entries.len() >= max_count || self.run_time >= MAX_RUN_TIME
     }
 
@@ -173,6 +175,7 @@ impl Window {
         let serial_counts = profile.as_ref().map(|profile| profile.serial_counts.clone()).unwrap_or_default();
         let is_offered = self.config.is_some_and(|config| self.run_time >= config.min_lead)
             && run_time < MAX_RUN_TIME
+            && self.unoffered_count == 0
             && profile.is_some_and(Profile::should_offer);
         if is_offered {
             self.unsent_time += run_time;
@@ -221,6 +224,7 @@ impl Window {
     pub fn pop(&mut self) -> Option<Item> {
         let Entry { item, is_offered, run_time, serial_counts } = self.entries.pop_front()?;
         self.run_time -= run_time;
+        self.unoffered_count = self.unoffered_count.saturating_sub(1);
         serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, -count));
         if let Work::Task(SelectedTask { position, is_in_order: true }) = &item.work {
             self.last_task.take_if(|last| last == position);
@@ -263,6 +267,11 @@ impl Window {
         if self.jobs.is_empty() {
             self.passed_jobs.clear();
         }
+    }
+
+    /// Makes the next `item_count` items run without the workers.
+    pub fn suspend_offers(&mut self, item_count: usize) {
+        self.unoffered_count = item_count;
     }
 
     /// Cancels the jobs, and returns the calls. The tasks are still in the state.

@@ -275,3 +275,27 @@ fn a_refusal_is_not_final_while_another_attempt_is_queued() {
         assert_eq!(leader.reply_outcomes, [ErrorOutcome::Unknown], "call 2 has committed");
     }
 }
+
+#[test]
+fn a_backlog_advances_although_each_woken_worker_preempts_the_executor() {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+    leader.executor.enable_speculation(SpeculationConfig::default());
+    leader.grant_permit();
+    // The step after a run measures it.
+    let run_step = |leader: &mut Leader, preemption: Duration| {
+        let mut outbox = Outbox::new("n1".into());
+        leader.executor.run_step(create_now(leader.now), &mut outbox);
+        let outputs = Vec::from_iter(outbox.drain());
+        let has_job = outputs.iter().any(|output| matches!(output, Output::SpeculationWorker(_)));
+        leader.now += if has_job { preemption } else { Duration::from_micros(20) };
+        outputs.into_iter().for_each(|output| outbox.push(output));
+        leader.handle_outputs(&mut outbox);
+    };
+    leader.send_call("noop", 1);
+    (0..4).for_each(|_| run_step(&mut leader, Duration::ZERO));
+    (2..=1_000).for_each(|id| leader.send_call("noop", id));
+    while leader.committed.len() < 1_000 && leader.now < Duration::from_secs(4) {
+        run_step(&mut leader, Duration::from_millis(2));
+    }
+    assert_eq!(leader.committed.len(), 1_000, "after {:?}", leader.now);
+}

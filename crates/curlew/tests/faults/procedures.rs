@@ -34,10 +34,6 @@ fn abort_hanging_thread(node: &ServerProcess, name: &str) -> Result<()> {
     Ok(())
 }
 
-fn abort_executor(node: &ServerProcess) -> Result<()> {
-    abort_hanging_thread(node, "executor")
-}
-
 fn count_hangs(cluster: &Cluster<'_>) -> [usize; CLUSTER_SIZE] {
     ALL_NODES.map(|index| cluster.count_log_messages(index, HANG_MESSAGE))
 }
@@ -109,7 +105,7 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
         let client = cluster.connect_to(&ALL_NODES);
         let arguments = json!({ "kind": "loop" });
         let call_hang = async || client.mutate("hangInMutation", encode_arguments(&arguments)).await;
-        // A mutation starts on the executor, and then again on a worker.
+        // A mutation or task starts on the executor, and then again on a worker.
         let abort_worker = |node: &ServerProcess| abort_hanging_thread(node, "speculator");
         let error = crash_during_hang(cluster, call_hang(), 2, abort_worker).await?.result.unwrap_err();
         assert!(error.is_node_crash(), "{error}");
@@ -117,11 +113,11 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
 
         cluster.wait_until_ready()?;
         let schedule_hang = call_mutation(&client, "scheduleHang", arguments.clone());
-        crash_during_hang(cluster, schedule_hang, 1, abort_executor).await?;
+        crash_during_hang(cluster, schedule_hang, 2, abort_worker).await?;
         let read_task = async || call_query(&client, "getTask", json!({ "key": "loop" })).await;
         wait_until("the task has failed", async || read_task().await["failed"] == true).await;
         assert_eq!(read_task().await["attempt"], 1);
-        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 3);
+        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 4);
 
         for signal in [Signal::KILL, Signal::ABORT] {
             cluster.wait_until_ready()?;
@@ -137,14 +133,17 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
 
 #[tokio::test]
 async fn a_single_node_does_not_run_again_the_task_in_which_it_crashed() -> Result<()> {
-    let mut cluster = LocalCluster::start(ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), 1))?;
+    let mut config = ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), 1);
+    // Without workers, the task stays on the executor's thread.
+    config.node_arguments.push("--speculation-threads=0".into());
+    let mut cluster = LocalCluster::start(config)?;
     cluster.deploy(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/app").as_ref())?;
     cluster.run_admin_command(["call", "scheduleHang", r#"{"kind":"loop"}"#])?;
     let node = &mut cluster.nodes_mut()[0];
     let log_file = node.log_file().to_owned();
     let count_hangs = || fs::read_to_string(&log_file).unwrap().matches(HANG_MESSAGE).count();
     wait_until("the node hangs", async || count_hangs() > 0).await;
-    abort_executor(node)?;
+    abort_hanging_thread(node, "executor")?;
     wait_until("the node has exited", async || node.poll_exit().unwrap().is_some()).await;
     let old_count = count_hangs();
     node.start()?;
