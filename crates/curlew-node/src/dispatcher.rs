@@ -19,6 +19,7 @@ use curlew_replica::{
 use curlew_types::NodeName;
 use parking_lot::RwLock;
 
+use crate::heap_reserve::HeapReserve;
 use crate::link_poller::LinkPoller;
 use crate::links::LinkEnds;
 use crate::mailbox::Mailbox;
@@ -81,6 +82,7 @@ pub(crate) struct Dispatcher {
     pub mailboxes: Mailboxes,
     pub receiver: LinkReceiver,
     pub poller: LinkPoller,
+    pub heap_reserve: HeapReserve,
     /// Set once the disk has been read. Until then the node exchanges nothing with its peers.
     pub transport: OnceLock<PeerTransport>,
     links: RwLock<HashMap<LinkId, Arc<LinkEnds>>>,
@@ -101,6 +103,7 @@ impl Dispatcher {
             mailboxes: Mailboxes::default(),
             receiver,
             poller,
+            heap_reserve: HeapReserve::default(),
             transport: OnceLock::new(),
             links: RwLock::default(),
             link_count: AtomicU64::new(0),
@@ -228,7 +231,15 @@ impl Dispatcher {
                 pending.router |= !matches!(input, RouterInput::Executed(_));
                 self.router.mailbox.send(input);
             }
-            Output::Executor(input) => mailboxes.executor.send(input),
+            Output::Executor(input) => {
+                match &input {
+                    // Only a busy node's links send in batches.
+                    ExecutorInput::SetBatchInterval(_) => self.heap_reserve.request_memory(),
+                    ExecutorInput::SetPermit(Some(_)) => self.heap_reserve.release_memory(),
+                    _ => {}
+                }
+                mailboxes.executor.send(input);
+            }
             Output::SpeculationWorker(job) => mailboxes.speculation_workers.send(job),
             Output::Driver(input) => {
                 self.driver.mailbox.send(input);

@@ -5,6 +5,7 @@ mod crash_report;
 mod direct_writer;
 pub mod disk;
 mod dispatcher;
+mod heap_reserve;
 mod jwks;
 mod link_identities;
 mod link_poller;

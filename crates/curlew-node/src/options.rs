@@ -163,10 +163,14 @@ impl NodeOptions {
         })
     }
 
+    /// Returns the memory that the node may use, if that is known.
+    pub(crate) fn read_memory_bytes(&self) -> Option<u64> {
+        self.memory_limit.map(|size| size.as_u64()).or_else(read_memory_limit_bytes)
+    }
+
     fn compute_size_limit(&self) -> SizeLimit {
         let log_bytes = self.log_retention.as_u64().saturating_add(EXTRA_LOG_MEMORY_BYTES);
-        let memory_bytes = self.memory_limit.map(|size| size.as_u64()).or_else(read_memory_limit_bytes);
-        let derived = memory_bytes.map_or(SizeLimit::NONE, |memory_bytes| {
+        let derived = self.read_memory_bytes().map_or(SizeLimit::NONE, |memory_bytes| {
             SizeLimit::from_memory(memory_bytes, log_bytes, StateConfig::default())
         });
         self.max_data_size.map_or(derived, |size| SizeLimit { max_data_bytes: size.as_u64(), ..derived })

@@ -124,6 +124,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
+    let (reserve_owner, memory_bytes) = (Arc::clone(&dispatcher), options.read_memory_bytes().unwrap_or(0));
+    spawn_thread("heap-reserve", move || reserve_owner.heap_reserve.run_thread(memory_bytes));
     let connector = NodeConnector {
         local_node: Some(Arc::clone(&dispatcher)),
         transport_config: transport_config.clone(),
