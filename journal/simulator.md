@@ -142,7 +142,8 @@ Seeds 0 to 19,999 then passed at `5662022`, and seeds 0 to 99,999 at `136aee4` a
 | `serve-without-majority` | 2 | A cut-off node served |
 | `never-compact-log` | 116 | The log exceeded its bound |
 
-`checkpoint-misses-override` came later, and fails each of the ten groups of seeds that CI runs.
+`checkpoint-misses-override` came later, and fails each of the ten groups of seeds that CI runs. `lose-update-of-full-cell`, `skip-expiry-in-group` and
+`checkpoint-misses-cell-value` fail at seeds 0, 2 and 4, each with a state that differs from a replay of the log.
 
 Before the focused seeds were added, `acknowledge-before-sync` needed 523 seeds and `never-compact-log` 24. Each is one
 draw, so neither difference shows much.

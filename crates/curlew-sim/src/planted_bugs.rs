@@ -158,12 +158,8 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
-        name: "change-cell-under-snapshot",
-        edits: &[(
-            "curlew-btree/src/cell.rs",
-            "(slot_version <= version) & (slot_version > found.1)",
-            "(version > 0) & (slot_version > found.1)",
-        )],
+        name: "lose-update-of-full-cell",
+        edits: &[("curlew-btree/src/cell.rs", "else { return false };", "else { return true };")],
     },
     Bug {
         name: "checkpoint-misses-override",
