@@ -69,4 +69,7 @@ The stricter search found only 35,862 calls a second, although the nodes then ca
 one stall, or on the backlog that it takes to start the longer batches. So the shares overstate the margin, and "four times" was about twice what the
 nodes can do. Against the highest rate of any search, 54,525, the write shares are 1.2 to 2.0. A load of four times 70,000 was not run.
 
+The clients of `4f74857` have no retry budget. On a busy machine, their generator offered 60,000 calls a second for 13 s to three nodes that shared one core.
+The servers kept answering, with no election or violation. But the clients built a backlog of 607,000 calls, which took 32 s to end, and every delivery was late.
+
 Credits count calls and not bytes. The node's limits on queued bytes are the only bound on those.
