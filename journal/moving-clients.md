@@ -69,6 +69,11 @@ for pipelined mutations and their replies on a scripted socket, two alternating 
 
 The Python client walks its window of at most 1,023 calls once for each turn of its event loop, not for each reply, and was left as it is.
 
+## Measurements on an idle machine
+
+[Performance](../docs/performance.md#restarts-and-clients-on-the-nodes) has one run of each at `47c0c11`. The rolling restart had no late delivery, and made
+396,821 moves for 200,000 clients. They were not alternated with `4f74857`, and no change's own gain was measured there.
+
 ## Measurements on a busy machine
 
 All ran on 16 cores beside builds, at a load average of 65 to 85, and the generator reported saturation. They show direction only. Each is
@@ -92,8 +97,8 @@ resumed. The run's 16,337 moves are too few for a mass move.
 
 **A pause cannot reach 0.5 with these timeouts.** A frozen node can tell nobody to leave, so each of its phones finds out with its next call, which
 then takes 450 ms. That call's event is late for every listener. The runs show it as a steady late share of 10 to 20% for as long as the pause lasts. With
-a fifth of the phones on the node and a call every 8 s, a pause of 5 s costs 0.74 late seconds for that alone, and the dashboards and the election
-add about 0.25. A machine that dies silently with its clients costs more still, for the same reason.
+a fifth of the phones on the node and a call every 8 s, I estimated 0.74 late seconds for that alone in a pause of 5 s, and 1.0 with the dashboards
+and the election. The idle machine measured less, 0.61 and 0.68, with a call every 7 s. A machine that dies silently with its clients costs more still, for the same reason.
 
 To rescue such a call within 100 ms, a client would have to start a move after about 50 ms of silence. That would add a ping and a handshake to
 every slow call of a busy cluster, and would not help a real phone, whose round trip alone is that long. It was not tried. Standalone gateways
