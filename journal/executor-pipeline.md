@@ -106,7 +106,19 @@ loads and atomic operations. The cores of this machine share no cache below the 
 | About 3% | Drawing a 32-byte seed one byte at a time. | It is filled at once. |
 
 The mutation is now prefetched over the three turns before its own, one level of pointers in each. These changes were timed only together. Two identical builds
-differed by a factor of two on the busy machine, so no figure from it is given.
+differed by a factor of two on the busy machine at a load average of 90.
+
+At a load average of 20 to 30, `curlew-bench PROFILE --duration-s 4 --nodes 3` ran alternately on 16 shared cores, with the data in memory. The later commit has every
+other change of the call path too. These are thousands a second, with no violation. **They give a direction only, and every target is missed in them.**
+
+| | `c3f357c` | `829a86e` |
+|---|---|---|
+| Transfer, uniform | 132, 152, 162 | 239, 248, 268 |
+| Transfer, Zipf | 72, 83, 93 | 100, 100, 145 |
+| Forum, uniform | 61, 57 | 82, 79 |
+| Forum, Zipf | 41, 39 | 58, 51 |
+
+The later commit was not profiled, and `max-writes` and `locations` have no usable run.
 
 **The limit on the applier's delay** was suspected of holding calls back needlessly. It measures how long the oldest committed entry has waited for the applier, which is
 zero whenever the applier has no entry left, and slow replication does not count. It therefore applies only when the applier is 10 ms behind, and it stays.

@@ -44,6 +44,21 @@ Sending it to a worker instead would add conflicts on a shared document, and wou
 With only that limit, sixteen writers kept one such record in the pipeline at all times, 90 MB a second, and small writes had a p99 of 85 ms on a very busy
 machine. The next large record therefore also waits for as long as the previous one took.
 
+## Measurement
+
+`interference --rows 200000 --tasks 50000 --connections 6000 --calls-per-s 25000 --duration-s 20 --nodes 3`, once, at commit `829a86e`, on 16 cores of a **busy** machine
+with the data in memory. There was no election and no violation. The target is a late share of 0.1%.
+
+| Beside | Late share | Write p99, ms | |
+|---|--:|--:|---|
+| Slow mutations | 0 | 11 | met |
+| An endless one | 0 | 14 | met |
+| Sixteen 1 MB writes | 0.27% | 91 | missed |
+| A 7 MB record each second | 3.0% | 121 | missed |
+| Slow mutations on contended rows | 26% | 540 | They end on the executor's thread, in a quarter of its time. |
+
+The pause halved the large writes, from 370 to 193, and did not lower the p99. A 7 MB record took 90 ms to commit, and no record may overtake it.
+
 ## Costs and what is left
 
 - A slow call runs twice at first, and up to four times if it conflicts.

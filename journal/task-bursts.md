@@ -30,6 +30,17 @@ Only the last was built. The others were rejected by reasoning.
 - Tasks may have 2,048 records pending while committed entries wait under 2 ms for the applier, and 512 otherwise. Records that are only being
   replicated delay no later call.
 
+## Measurement
+
+`timer-burst --rows 500000 --tasks 400000 --connections 6000 --calls-per-s 25000 --duration-s 12 --nodes 3`, once, at commit `829a86e`, on 16 cores of a **busy**
+machine with the data in memory. The generator's own send lag had a p99 of 76 ms. There was no violation, and no profile of this run explains the misses.
+
+| | Measured | Target | |
+|---|--:|--:|---|
+| The last task | 7.8 s | 5 s | missed |
+| Write p99 meanwhile, with the leader's death | 266 ms | 25 ms | missed |
+| Other tasks' lateness p99 | 11 ms | 50 ms | met |
+
 ## What is left
 
 A task of another declaration that is due in the burst's own millisecond waits for the search. It passes 32 entries for each task that runs, so such a task
