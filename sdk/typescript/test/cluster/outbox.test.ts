@@ -116,8 +116,15 @@ test("GET /v1/log gives admins what `curlew log` prints, and follows until the t
   expect((await readLog("", await dev.mintToken())).status).toBe(403);
   expect((await readLog("?form=1", adminToken)).status).toBe(400);
 
-  // These records fill several pages.
-  for (const _ of createRange(0, 6)) await client.mutate("placeOrder", { item: "x".repeat(300_000) });
+  // These records fill several pages. A client would acknowledge the last result, in a record that may fall between two reads.
+  for (const _ of createRange(0, 6)) {
+    const placed = await fetch(`${dev.urls[0]}/v1/call/placeOrder`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${adminToken}`, "content-type": "application/json" },
+      body: JSON.stringify({ item: "x".repeat(300_000) }),
+    });
+    expect(await placed.json()).toHaveProperty("result");
+  }
   const response = await readLog("", adminToken);
   expect(response.headers.get("content-type")).toBe("application/x-ndjson");
   const text = await response.text();
