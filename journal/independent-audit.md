@@ -12,6 +12,7 @@ found one weakness of overload control (A6). [The extended audit](#the-extended-
 no wrong answer, and one more weakness of overload control (A7), which is fixed. In [its repeat](#the-repeat-of-the-extended-audit)
 on bd4baa9 and 6fcbbce, all 36 promises that the harness checks held. [The audit of the second design](#the-audit-of-the-second-design)
 checks 42. It found no wrong answer, three defects that are fixed (A9 to A11), and that A6 is back for the flooded procedure (A12).
+[The last audit](#the-audit-of-moves-heavy-tasks-and-large-tokens) checks 49, which all held on a73bf96. Before that commit it found a livelock of the executor (A16).
 
 ## The problem
 
@@ -418,3 +419,67 @@ the removed lines were read, and the list of removed test names was compared for
 | The clients' slow start | Outdated on purpose. The backoff tests cover what replaced it. |
 | The simulator lets a `retry: false` call be skipped and expire | Yes: only for those calls. This audit added the same exemption for calls that may be refused for good. |
 | Protocol version 1 to 2, the size of an outcome, renamed types | Yes: the same assertions, with exact new values |
+
+## The audit of moves, heavy tasks and large tokens
+
+This audit is model-labelled, by a model that wrote none of the product and none of its fixes. It covers the changes from c3f357c to a73bf96.
+Its reading of the code and of the changed tests is in [second-reading.md](second-reading.md#second-reading-of-the-changes-after-c3f357c).
+
+**On a73bf96, all 49 promises held with both seeds, and no deadline was missed.** Each of the two runs had all 37 kinds of fault.
+
+### Runs
+
+The binaries were release builds, on one 32-core machine beside other work (load average 8 to 72). The exact commits of the first three binaries are
+unknown. Two kinds of run are left out of the table: the four single floods under A12, and the hot room below.
+
+| Binary | Harness | Seed | Seconds | Faults | Journal commits | Events | Client moves | Skipped calls | Jobs | Not held |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Shortly before 68520bc | 6a87c5e | 44 | 240 | 49 | 63,658 | 354,171 | | 187 | | 24, 47 times; see A14 |
+| The same | c8988a2 | 45 | 260 | 40 | 46,168 | 529,061 | 119 | 470 | 1,642 | 24, 14 times; 21 late, see A16 |
+| About e73a872 | c8988a2 | 46 | 260 | 43 | 51,962 | 598,624 | 125 | 634 | 1,885 | 24, once; see A17 |
+| After 1ceec8f, before 83bec33 | 47f3014, without its check across two faults | 47 | 260 | 53 | 73,430 | 850,002 | 101 | 409 | 2,227 | none |
+| a73bf96 | 47f3014 | 48 | 260 | 53 | 85,606 | 994,224 | 183 | 409 | 2,514 | none |
+| a73bf96 | 47f3014 | 49 | 260 | 53 | 80,455 | 927,615 | 101 | 370 | 2,348 | none |
+
+The first binary still answered `unknown` at once when two attempts of a denied call raced, which 68520bc had already changed. Its findings that were printed are all of that kind.
+
+### The new promises
+
+The harness prints them as 43 to 49. The new faults are a SIGTERM of the gateway, a crowd of 66 listeners on a follower that is then terminated, the same crowd
+on the gateway while each follower is paused in turn, and delays of the gateway's links. Slow mutations and records of up to 600 KB are now part of the journal's load.
+
+| No. | Promise | How it is checked | Verdict |
+|--:|---|---|---|
+| 71 | In a drain, a client that can move is advised to, and none of its calls fails | One client on each endpoint follows `move`, and never resends a call | Held, for 172 connections |
+| 72 | A node that is cut off advises its clients to move | The same clients. Their streams pass the checks of order and gaps. | Held |
+| 73 | A crowded node sheds connections, and refuses a client that looks for an emptier one | The crowd, and a `hello` with `maxConnections` 1 | Held, with 54 moves. The rate and the final balance are not checked. |
+| 74 | A hot room's listeners miss nothing while they or their gateway's streams move | Each listener of the crowd must get consecutive positions | Held, for 535,046 events |
+| 75 | Only a call that a later one has passed gets `call_skipped`, and no awaited call expires | A later call that may have run must have been sent before the answer, and the journal must lack the skipped call | Held |
+| 76 | A slow, large or burst task commits once, and never after its replacement | Each job counts its runs, and each call returns the pending job that it replaced | Held, with 341 replacements |
+| 77 | A call sees the identity of its connection's current token, however large | Tokens with a random role of 260 to 1,200 bytes are replaced by `authenticate`. Half of the revoked tokens are large too. | Held, for 45,557 calls |
+
+The harness's load does not make a shard busy, so it does not reach the write threads. A throwaway script did, once, on a73bf96: 17,600 event streams on a gateway
+with one shard, while each node was paused, the leader was killed and a quarter of the listeners stopped reading for 4 s. All 11,020,088 events arrived once and in
+order, and the hot rooms' threads used 26 s of CPU time. It used neither TLS nor WebSockets.
+
+These were **not audited**:
+
+| What | Why not |
+|---|---|
+| The log with `O_DIRECT` and deferred syncs, across a power loss | Only processes are killed. The runs used both under promise 1, but cannot show how many writes were deferred. |
+| That a query was hedged | A client cannot see it. The new faults provoke hedges, and promises 5 to 7 cover their answers. |
+| Short heartbeats, and the libraries' own moves | The harness uses no client library |
+| The pace of a drain, the time to fill a gateway, and the order of tasks in a backlog | The load is too small |
+
+### Findings
+
+| Id | Finding | Evidence | State |
+|---|---|---|---|
+| A16 | A healthy leader could stop executing. Nothing ran while the executor's window filled, each job for a worker ended a step, and a window that was 25 ms old was cleared. If waking a worker took about a millisecond or more, that repeated for ever. | In seed 45 a new leader committed three records in 6 s, until the next fault deposed it. The cause was inferred by reading. With 2 ms for each wake-up, `a_backlog_advances_although_each_woken_worker_preempts_the_executor` committed none of 999 calls in 4 s. | Fixed in 829a86e. Seeds 48 and 49 had no stall above 0.7 s during a fault that keeps a majority. |
+| A17 | A denial has the outcome `unknown` if another attempt is still queued after 1 s, which the documents did not say | Once in seed 46, after a pause of 12 s, for a call with an unanswered earlier attempt | Documented. The harness accepts it only after 1 s and with an overlapping attempt. Another model checked that change. |
+
+A16 first looked like the busy machine: one late finding of 2.2 s, in a run with a load average of 70. The leader's log showed no election and no slow sync, and
+reads were answered throughout. The check saw the stall only because one short fault lay wholly inside it, so it now also looks across two faults.
+
+A12 remains for sessions with six calls in flight, which do not count as light callers: they were refused 191 and 165 times in four floods each. In single floods,
+c3f357c refused them 30 and 65 times, and the binary of seed 47 did so 64 and 56 times. One of the runs on c3f357c also had a finding, which was not examined.

@@ -28,3 +28,62 @@ The review changed no code.
 2. `begin_closing` keeps the messages that wait for `welcome`, up to 16 MiB of the input pool, until the connection is removed. Since fixed.
 3. A WebSocket close frame that arrives before `welcome` discards the waiting messages. None of them was acknowledged.
 4. `credits.rs` referred to a journal file that did not exist. Since written.
+
+# Second reading of the changes after c3f357c
+
+This review is model-labelled too, by a model that wrote none of the product. It ran no Miri and no sanitizer. **It found no unsoundness, wrong answer,
+loss or leak by reading.** The one defect of this round, a livelock of the executor, came from a run of [the audit](independent-audit.md#the-audit-of-moves-heavy-tasks-and-large-tokens).
+The reader had been through that code minutes earlier, and had not seen it.
+
+## Unsafe code
+
+| Code | Why it holds |
+|---|---|
+| Cells in `curlew-btree` | A slot is reused only if no snapshot lies between its version and the next slot's. A reader's own slot therefore never changes, and every other slot loses with its old and its new version. A blob is retired by its own birth. A cell leaves the index before it is retired, and a removed tree's cells leave it before the tree's id is reused. |
+| `hold_in_private_table` | The thread unshares its table before it closes anything, blocks all signals, and then uses only its socket. |
+| `lower_priority` | The system call reads one `int` from the stack. |
+| `SendRing::send_all` on write threads | A batch owns its sockets and bytes until the call returns, and each ring stays on its thread. |
+| The lifetime transmute in `apply/pool.rs` | The spin only precedes the wait. The running count still changes and is last read under the lock. |
+| `JS_PostponeTableGrowth` | It changes only the counts that trigger growth of two chained tables. |
+| The patches `for-await-close` and `parameter-shadowing` | Only `for await` emits the opcode whose stack slot the first clears. The second adds each shared parameter to a closure once. Both were read without the surrounding compiler. |
+
+## Durability and order
+
+| Change | Why it holds |
+|---|---|
+| The log with `O_DIRECT` | Every frame is still followed by `fdatasync`. A write repeats only the bytes of its first block, as the page cache did, and reads them again after a failure. Adoption reopens the active segment. |
+| Deferred syncs of followers | An acknowledgement is held until the write that covers it. A change of term, vote or base ends the deferral. |
+| The peer loop | A connection is disarmed while one thread reads it, and a machine's outputs are delivered under its lock, so both keep their order. |
+| The exit watch | It only closes connections. A false alarm costs a reconnection or an election. |
+| Batches applied together | Expiry runs for each batch, and a deploy, a size limit or a verify marker ends the group. |
+| Slow and overtaking tasks | The task is compared again before its result commits. Writing its position again, or resuming it, undoes the skip. |
+| `call_skipped` and held refusals | The answer comes from a committed version of the same epoch. A held refusal becomes final only when no attempt is left in the queue, the window or the slow calls. |
+| Stream moves and hedged queries | A move holds every watched membership at the frontier until the new node has checked it. A hedge keeps its cursor and identity, and only an answer with a cursor counts. |
+| Identities on a link | A weak reference keeps an address from being reused, a failed send closes the link, and a refreshed token is a new identity. Nodes still check revocation for each call. |
+| Moves in the three clients | The old socket is closed and its open record discarded before the new one resumes. Unanswered attempts still count as possibly run. |
+| Write threads | A lent socket is absent from the shard, so no second thread can write to it. Its last frame is written before a graceful close. |
+
+## Changed tests
+
+| Change | Is the new one as strict? |
+|---|---|
+| One stream checker for the simulator and the benchmark | Yes. Each old assertion has a counterpart. |
+| The simulator's model takes a task's run time from its record when there are slow calls | **No, slightly.** It is needed, because a worker sees an earlier time. It applies to quick tasks too, so those worlds accept an interval task that fails to coalesce. The other worlds and the audit still check that. |
+| The simulator accepts `call_skipped` for a call that may be skipped | Yes. It does not require that a later call has run, which the audit now does. |
+| The audit accepts `call_skipped` for a refused call's resend (6a87c5e) | Yes: it had accepted any `unknown` there. Both were too lax, and the audit now needs a later call that may have run, and accepts no `call_expired`. |
+| The clients' probes end in a standby socket, and 300 ms later in a close | Yes: exact, and changed on purpose |
+| The gateway's spread over followers | Replaced on purpose, by a test of advice and the simulator's `stream_balancing` |
+| One heavy caller becomes 1, 2 and 5 | Stricter |
+| The export test writes 4,000 rows, not 3,000 | Yes. The rows only have to reach the pin cap, which it asserts. |
+| A hanging task is aborted on a worker, and on the executor of a node without workers | Yes: both threads are covered, with exact counts |
+| The planted bug `change-cell-under-snapshot` became `lose-update-of-full-cell` | It is another bug. No planted bug now shows that the simulator notices a snapshot that reads a later value of a cell. The B+tree's oracle compares snapshots with cells. |
+| The B+tree's oracle, the transport's handler, and the new fields of frames | Yes: the same assertions |
+
+## What remains
+
+1. A socket that is lent to a hot room's thread is not read either. Those threads run in `SCHED_IDLE`, so on a machine whose cores other work fills, that
+   connection's calls wait too.
+2. `run_blocking_steps` runs the driver for as long as it has inputs, ahead of a pending step of the log writer.
+
+The reading ends at a73bf96, and includes the fix of the livelock and the heap reserve. Not read: the load generator and the benchmark's profiles, the clients'
+liveness timers and backoffs, the Rust client's driver, the reformatted engine patches, and the tests that were only added.
