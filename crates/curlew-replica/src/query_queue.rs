@@ -42,6 +42,14 @@ struct QueueState {
     answers: Vec<(LinkId, LinkResponse)>,
     /// When the first of `answers` was added.
     answered_at: Duration,
+    waits: QueryWaits,
+}
+
+/// The jobs that have started, and how long they had waited.
+#[derive(Default)]
+pub(crate) struct QueryWaits {
+    pub query_count: u32,
+    pub total_wait: Duration,
 }
 
 pub(crate) struct Job {
@@ -84,6 +92,7 @@ impl QueryQueue {
             slow_callers: BTreeMap::new(),
             answers: Vec::new(),
             answered_at: Duration::ZERO,
+            waits: QueryWaits::default(),
         })))
     }
 
@@ -103,6 +112,11 @@ impl QueryQueue {
                 refuse_job(job, outbox);
             }
         }
+    }
+
+    /// Returns the waits since the last call.
+    pub(crate) fn take_waits(&self) -> QueryWaits {
+        std::mem::take(&mut self.0.lock().waits)
     }
 
     /// Wakes a worker if a job waits and may start.
@@ -182,6 +196,8 @@ impl QueueState {
                 self.waiting.count_backlog(&job.request.share),
             );
         }
+        self.waits.query_count += 1;
+        self.waits.total_wait += now.saturating_sub(job.since);
         self.started_count += 1;
         (job.id, job.since) = (self.started_count, now);
         let (link, caller) = (job.request.work.get_link(), job.get_caller().clone());

@@ -22,8 +22,22 @@ const STEP_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
 pub(super) struct StreamLoad {
     pub name: NodeName,
     pub stream_count: u32,
+    /// The further streams that it counts as having. See [`Handicap`](super::handicap::Handicap).
+    pub handicap: u32,
     /// Whether it is a ready follower.
     pub accepts_streams: bool,
+}
+
+impl StreamLoad {
+    fn get_weight(&self) -> u32 {
+        self.stream_count + self.handicap
+    }
+}
+
+/// Returns the streams that each ready follower would have in an even spread.
+pub(super) fn compute_mean_stream_count(loads: &[StreamLoad]) -> u32 {
+    let follower_count = loads.iter().filter(|load| load.accepts_streams).count().max(1);
+    loads.iter().map(|load| load.stream_count).sum::<u32>() / follower_count as u32
 }
 
 #[derive(Default)]
@@ -94,17 +108,18 @@ impl StreamBalancer {
 }
 
 /// Returns the source and the target of the fewest moves after which only the members that accept streams have
-/// any, and their numbers differ by at most 1.
+/// any, and their numbers, with their handicaps, differ by at most 1.
 fn plan_moves(mut loads: Vec<StreamLoad>) -> Vec<(NodeName, NodeName)> {
     let mut moves = Vec::new();
     loop {
         let targets = (0..loads.len()).filter(|&index| loads[index].accepts_streams);
-        let Some(target) = targets.min_by_key(|&index| loads[index].stream_count) else { return moves };
+        let Some(target) = targets.min_by_key(|&index| loads[index].get_weight()) else { return moves };
         let has_surplus = |load: &StreamLoad| {
-            load.stream_count > if load.accepts_streams { loads[target].stream_count + 1 } else { 0 }
+            load.stream_count > 0
+                && (!load.accepts_streams || load.get_weight() > loads[target].get_weight() + 1)
         };
         let sources = (0..loads.len()).filter(|&index| has_surplus(&loads[index]));
-        let rank_source = |&index: &usize| (!loads[index].accepts_streams, loads[index].stream_count);
+        let rank_source = |&index: &usize| (!loads[index].accepts_streams, loads[index].get_weight());
         let Some(source) = sources.max_by_key(rank_source) else { return moves };
         loads[source].stream_count -= 1;
         loads[target].stream_count += 1;
@@ -132,6 +147,7 @@ mod tests {
             let loads = Vec::from_iter((0..nodes.len()).map(|index| StreamLoad {
                 name: names[index].clone(),
                 stream_count: nodes[index].get_stream_count(),
+                handicap: 0,
                 accepts_streams: index > 0,
             }));
             let mut move_count = 0;
@@ -165,6 +181,21 @@ mod tests {
     #[test]
     fn other_links_move_in_place_of_one_that_ignores_the_advice() {
         assert_eq!(run_nodes(&[0, 4, 0], |link| link != LinkId(0)).0, [0, 2, 2]);
+    }
+
+    #[test]
+    fn a_follower_gives_up_streams_only_for_a_handicap_that_the_others_lack() {
+        let count_moves = |counts_and_handicaps: [(u32, u32); 3]| {
+            let loads = counts_and_handicaps.iter().enumerate().map(|(index, &(stream_count, handicap))| {
+                StreamLoad { name: index.to_string().into(), stream_count, handicap, accepts_streams: true }
+            });
+            let moves = plan_moves(loads.collect());
+            assert!(moves.iter().all(|(source, _)| &**source == "0"));
+            moves.len()
+        };
+        assert_eq!(count_moves([(9, 9), (9, 0), (9, 0)]), 6);
+        assert_eq!(count_moves([(9, 9), (9, 9), (8, 9)]), 0);
+        assert_eq!(count_moves([(1, 9), (0, 0), (0, 0)]), 1);
     }
 
     #[test]

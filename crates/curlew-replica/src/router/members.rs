@@ -73,7 +73,12 @@ impl Members {
         let describe_load = |(name, ReceivedReport { report, .. }): (&NodeName, &ReceivedReport)| {
             let member = members.iter().find(|member| member.name == *name)?;
             let accepts_streams = member.voter && report.is_ready && report.role == Role::Follower;
-            Some(StreamLoad { name: name.clone(), stream_count: report.stream_count, accepts_streams })
+            Some(StreamLoad {
+                name: name.clone(),
+                stream_count: report.stream_count,
+                handicap: report.stream_handicap,
+                accepts_streams,
+            })
         };
         self.reports.iter().filter_map(describe_load).collect()
     }
@@ -123,6 +128,7 @@ mod tests {
             is_ready: true,
             size_limit: SizeLimit::NONE,
             stream_count: 0,
+            stream_handicap: 0,
         };
         members.insert(Duration::ZERO, name.clone(), report);
         let member = MemberStatus {
@@ -155,6 +161,7 @@ mod tests {
             is_ready: true,
             size_limit: SizeLimit::NONE,
             stream_count: 0,
+            stream_handicap: 0,
         };
         members.insert(Duration::ZERO, correct.name.clone(), report);
         let clock = members.update_clock(Duration::ZERO, &[slow, correct], true, 8000);

@@ -6,6 +6,7 @@ mod balancer;
 mod barriers;
 mod bulk;
 mod census;
+mod handicap;
 mod lag;
 mod members;
 mod replies;
@@ -27,9 +28,10 @@ use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use self::balancer::StreamBalancer;
+use self::balancer::{StreamBalancer, compute_mean_stream_count};
 use self::barriers::Barriers;
 use self::census::GatewayCensus;
+use self::handicap::Handicap;
 use self::lag::LagMonitor;
 use self::members::Members;
 pub(crate) use self::replies::ExecutedMutation;
@@ -130,6 +132,7 @@ pub struct Router {
     receiver: LinkReceiver,
     streams: Streams,
     balancer: StreamBalancer,
+    handicap: Handicap,
     watches: AccessWatches,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
@@ -181,6 +184,7 @@ impl Router {
             queries,
             streams: Streams::default(),
             balancer: StreamBalancer::default(),
+            handicap: Handicap::default(),
             watches: AccessWatches::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
@@ -331,6 +335,7 @@ impl Router {
             is_ready: self.is_ready(),
             size_limit: self.size_limit,
             stream_count: self.balancer.get_stream_count(),
+            stream_handicap: self.handicap.get_stream_count(),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::MemberReport(report.clone()));
@@ -363,6 +368,7 @@ impl Router {
         }
         self.send_reports(now, outbox);
         let loads = self.members.list_stream_loads(&self.consensus.members);
+        self.handicap.update(now.monotonic, compute_mean_stream_count(&loads), || self.queries.take_waits());
         for (link, target) in self.balancer.take_moves(now.monotonic, &self.name, loads) {
             outbox.respond(link, LinkResponse::MoveStream(target));
         }
