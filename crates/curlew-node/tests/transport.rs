@@ -159,6 +159,8 @@ fn start_pair(config: TransportConfig) -> (TestNode, TestNode) {
 struct Proxy {
     is_dropping: AtomicBool,
     is_corrupting: AtomicBool,
+    /// Whether new connections are closed at once. The open ones go on.
+    is_refusing: AtomicBool,
     dialer_bytes: Mutex<Vec<u8>>,
     /// The dialer's side of an exit watch that has sent a keepalive.
     held_exit_watch: Mutex<Option<TcpStream>>,
@@ -170,7 +172,7 @@ impl Proxy {
         let (proxy, target) = (Arc::new(Self::default()), target.to_owned());
         let result = (Arc::clone(&proxy), address);
         thread::spawn(move || {
-            for dialer in socket.incoming().map(Result::unwrap) {
+            for dialer in socket.incoming().map(Result::unwrap).filter(|_| !proxy.is_refusing.load(SeqCst)) {
                 let Ok(acceptor) = TcpStream::connect(&target) else { return };
                 let (dialer, acceptor) = (Arc::new(dialer), Arc::new(acceptor));
                 for (input, output, is_dialer) in
@@ -340,6 +342,8 @@ fn a_peer_is_reported_when_its_exit_watch_alone_closes() {
     first.wait_until_connected(&second);
     wait_until(|| proxy.held_exit_watch.lock().is_some());
     assert!(first.disconnects.try_recv().is_err());
+    // A dying process completes no handshake. One that completed at once would make the report unnecessary.
+    proxy.is_refusing.store(true, SeqCst);
     proxy.held_exit_watch.lock().take().unwrap().shutdown(Shutdown::Both).unwrap();
     assert_eq!(&*first.disconnects.recv_timeout(TIMEOUT).unwrap(), "n2");
 }
