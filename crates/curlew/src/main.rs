@@ -1,6 +1,7 @@
 //! The `curlew` binary: parses the command line and runs one command. `docs/cli.md` is its manual.
 
 mod admin_session;
+mod allocator;
 mod backup_directory;
 mod commands;
 mod connection;
@@ -19,9 +20,6 @@ use crate::commands::{
     backup, call, codegen, demo, deploy, dev, export, import, init, listen, log, member, new, pause, recover,
     restore, secret, status, task, test, token, vendor, verify,
 };
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated store for data and server logic, which pushes changes to its clients.
 #[derive(Parser)]
@@ -90,7 +88,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Codegen(options) => codegen::run(options),
         Command::Vendor(options) => vendor::run(options),
         Command::Secret(options) => secret::run(options),
-        Command::Node(options) => Ok(curlew_node::run_node(options)?),
+        Command::Node(options) => {
+            allocator::retain_freed_memory();
+            Ok(curlew_node::run_node(options)?)
+        }
         Command::Gateway(options) => Ok(curlew_node::run_gateway(options)?),
         Command::Init(options) => run_async(init::run(options)),
         Command::Deploy(options) => run_async(deploy::run(options)),
