@@ -302,6 +302,7 @@ impl Scheduler {
         (call, turn): (SlowCall, Turn),
         outbox: &mut Outbox,
     ) {
+        let time_ms = call.choose_time_ms(time_ms);
         let (work, inputs) = (call.work.clone(), Inputs { time_ms, random_seed: call.random_seed });
         let item =
             Item { work, inputs, profile: Some(call.profile), charged_time: Duration::ZERO, entered_at: now };

@@ -50,6 +50,14 @@ impl SlowCall {
         matches!(&self.work, Work::Call(received) if now >= received.received_at + MAX_WAIT)
     }
 
+    /// Returns the time of a run at cluster time `time_ms`, whose estimate may have moved back since a task was due.
+    pub fn choose_time_ms(&self, time_ms: u64) -> u64 {
+        match &self.work {
+            Work::Call(_) => time_ms,
+            Work::Task(task) => time_ms.max(task.position.get_run_at_ms()),
+        }
+    }
+
     /// Notes the delay that a call's reply is to report.
     fn record_wait(&mut self, now: Duration, queue: &FairQueue<Self>) {
         if let Work::Call(received) = &mut self.work {
@@ -212,11 +220,12 @@ impl SlowCalls {
             return true;
         }
         self.job_count += 1;
+        let time_ms = call.choose_time_ms(time_ms.max(overlay.time_ms()));
         outbox.push(Output::SpeculationWorker(SpeculationJob::from(SlowJob {
             id: self.job_count,
             base: base.clone(),
             work: call.work.share_with_worker(),
-            inputs: Inputs { time_ms: time_ms.max(overlay.time_ms()), random_seed: call.random_seed },
+            inputs: Inputs { time_ms, random_seed: call.random_seed },
             prediction: overlay.predict_turn(0, &SerialCounts::default(), &SerialCounts::default()),
         })));
         self.runs.insert(self.job_count, Run { call: Some(call), base_seq: base.seq(), started_at: now });
