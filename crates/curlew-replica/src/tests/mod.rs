@@ -54,10 +54,10 @@ const APPLICATION: &str = r#"
       },
     });
     export const scheduleSpins = mutation({
-      args: { count: t.int(), isEndless: t.bool() },
+      args: { count: t.int(), isEndless: t.bool(), delayMs: t.int().default(0) },
       access: "public",
-      handler(ctx, { count, isEndless }) {
-        for (let id = 1; id <= count; id++) ctx.tasks.schedule(spinLater, { id, isEndless }, { key: `spin${id}` });
+      handler(ctx, { count, isEndless, delayMs }) {
+        for (let id = 1; id <= count; id++) ctx.tasks.schedule(spinLater, { id, isEndless }, { key: `spin${id}`, delayMs });
       },
     });
     export const cancelSpin = mutation({ access: "public", handler: (ctx) => ctx.tasks.cancel("spin1") });

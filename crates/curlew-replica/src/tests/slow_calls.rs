@@ -277,6 +277,19 @@ fn calls_pass_a_slow_task_which_then_commits_once() {
 }
 
 #[test]
+fn a_slow_task_commits_although_cluster_time_has_moved_back_before_its_due_time() {
+    let mut leader = Leader::start();
+    // The third task waits for a worker.
+    let arguments = r#"{"count":3,"isEndless":true,"delayMs":10000}"#;
+    leader.send_call(create_json_call("scheduleSpins", 3, 1, arguments));
+    leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS + 20_000, Duration::ZERO)));
+    assert_eq!(leader.jobs.len(), 2);
+    leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
+    (0..3).for_each(|_| leader.run_job());
+    assert_eq!(leader.task_outcomes.len(), 3);
+}
+
+#[test]
 fn a_slow_task_that_was_cancelled_does_not_commit() {
     for is_endless in [false, true] {
         let mut leader = Leader::start();
