@@ -483,3 +483,26 @@ reads were answered throughout. The check saw the stall only because one short f
 
 A12 remains for sessions with six calls in flight, which do not count as light callers: they were refused 191 and 165 times in four floods each. In single floods,
 c3f357c refused them 30 and 65 times, and the binary of seed 47 did so 64 and 56 times. One of the runs on c3f357c also had a finding, which was not examined.
+
+## The audit of 27abcde
+
+This audit is model-labelled, by a model that wrote none of the product. It repeats the last one after the followers' handicap and the allocator's option.
+Its reading is in [second-reading.md](second-reading.md#second-reading-of-the-changes-from-a73bf96-to-27abcde).
+
+**On 27abcde, all 49 promises held with both seeds. None was violated, late or not exercised.** Each seed ran once, and had all 37 kinds of fault.
+The binary was a release build (SHA-256 `12cc999d3490…`), on one 32-core machine beside other work (load average 4 to 42 at the runs' starts and ends).
+
+| Harness | Seed | Seconds | Faults | Journal commits | Events | Client moves | Skipped calls | Jobs | Not held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 47f3014 | 50 | 240 | 48 | 66,632 | 767,309 | 108 | 360 | 2,206 | none |
+| 47f3014 | 51 | 240 | 48 | 65,755 | 754,995 | 118 | 321 | 2,033 | none |
+
+These were **not audited**:
+
+| What | Why not |
+|---|---|
+| d8ddf58, which runs a slow task no earlier than it is due | It landed during the runs. The audited binary still has the leader's failed assertion that it fixes, and neither run provoked that. |
+| The handicap | It needs 5,000 queries a second on one node. The harness recorded about 350 reads a second in all, and does not check for a handicap. |
+| A node's memory without purging | The nodes ran with the option, but the harness does not measure memory. |
+
+In seed 51, no fault interrupted a failing backfill while it ran. Seed 50 had one such interruption. A12 remains: the flooded procedure's other callers were refused 101 and 99 times.

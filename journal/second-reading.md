@@ -87,3 +87,44 @@ The reader had been through that code minutes earlier, and had not seen it.
 
 The reading ends at a73bf96, and includes the fix of the livelock and the heap reserve. Not read: the load generator and the benchmark's profiles, the clients'
 liveness timers and backoffs, the Rust client's driver, the reformatted engine patches, and the tests that were only added.
+
+# Second reading of the changes from a73bf96 to 27abcde
+
+This review is model-labelled, by a model that wrote none of these changes. It built nothing, and ran none of their tests.
+**It found no unsoundness in the product, no wrong answer and no weakened test.**
+
+## The allocator's option
+
+| Question | Answer, from the source of libmimalloc-sys 0.1.49 |
+|---|---|
+| Is 15 `mi_option_purge_delay`? | Yes, in the bundled 3.3.2 and 2.3.2. The function also checks the index's bounds. |
+| Does the call do only what its comment says? | Yes. It stores one `long`, without synchronization. |
+| Does it take effect after the allocator has started? | Yes. An option that the environment does not set is "defaulted", which the call overwrites. Each purge reads the option again, and a negative value disables it. A valid `MIMALLOC_PURGE_DELAY` wins. |
+| Has a thread started? | No. Only the parsing of arguments precedes the call, and mimalloc starts no thread. The release binary's `.init_array` has only `frame_dummy`, Rust's capture of the arguments and `mi_process_attach`. |
+
+## The handicap
+
+The figures come from a throwaway Python copy of `plan_moves` and `Handicap::update`, in which moves are instant. They are not measurements.
+
+| Question | Answer |
+|---|---|
+| Does a plan end? | Yes. A move between followers needs weights that differ by 2 or more, so it lowers the sum of their squares. In 626,416 combinations of counts and handicaps on four followers, a second plan moved nothing. |
+| Can all streams leave a follower? | Not from an even spread, in any of those combinations, because the handicap is at most the mean. From an uneven one, a follower with few streams can lose them all, which is harmless. Every move has a ready follower as its target. |
+| Can streams oscillate? | **Yes, slowly.** The handicap decays, streams return, and the node falls behind again. If the node is behind only above some count, this repeats about once a minute. With four followers and a mean of 3 streams, that was 117 moves an hour. With a mean of 12 it was 357. Each cycle has a second or more of waiting queries. A node that stays behind keeps a constant count. |
+
+## Changed tests
+
+| Change | Is the new one as strict? |
+|---|---|
+| The test of `GET /v1/log` writes its six large records over HTTP | Yes. Every assertion remains, and each call must return a result. The comparison with `curlew log` no longer covers records of a session or acknowledgements, which it never required. |
+| `a_peer_is_reported_when_its_exit_watch_alone_closes` refuses redials | Yes. The proxy leaves the open connections alone and a failed dial closes none, so only the exit watch can cause the report. The test no longer covers a false alarm of a live peer, whose report a quick redial can suppress. That needs no report. |
+
+## Findings at 27abcde
+
+1. `docs/architecture.md` says that a slow machine gives up "up to two thirds of its share". With F followers the bound is (F - 1) / F: a half with three nodes,
+   and three quarters with five. The sentence also omits that the node must start 5,000 queries a second, so a node that is slower than that gives up nothing.
+2. `allocator.rs` and `heap_reserve.rs` cite `journal/heap-reserve.md`, which does not exist. `handicap.rs` cites `stream-balancing.md`, which does not mention the handicap.
+3. No document says that a node's heap now stays at its peak, or names `MIMALLOC_PURGE_DELAY`. The trees map their own segments, so they cannot reuse that memory.
+   The memory figures in `docs/fleet.md` and `docs/performance.md` predate the change, and this reading did not check the sizing rule against it.
+4. The comment on `PERIOD` says that it is longer than the balancer takes to settle and move. That takes up to 1.5 s, so a handicap can grow again before its moves have ended.
+5. `retain_freed_memory` is a safe function whose soundness depends on its caller. Its own test meets the condition only in a process of its own, as under nextest, and not under `cargo test`.
