@@ -73,3 +73,54 @@ The calls below are cases of `scripts/time_features.py calls`, each timed for 20
 
 A lone write was suspected of having slowed from 2.2 ms to as much as 2.9. Through the Rust client it has not. It is about 0.15 ms slower with JSON and 0.2 ms over HTTP.
 The other losses are idle CPU, 20 µs on a lone read, sixteen concurrent counts, the write p99 on two cores, and the memory of a small node. None was profiled.
+
+## Single runs at `98fc7c9`
+
+The host withheld 49, 25 and 44 s of CPU time in three rounds of 400, 316 and 404 s. No call failed. [Performance](../docs/performance.md) has the
+arguments, and the figures of `fan-out`.
+
+| `failover` | Late seconds of each fault | Write stalls, ms | Client moves | Mass resume, s |
+|---|--:|--:|--:|--:|
+| Gateways, kills | 0, 0, 0, 0, 0.219 | 17, 12, 20, 16, 14 | 0 | 1.29 |
+| Gateways, pauses of 3 s | 0.022, 0.019, 0.025, 0.026, 0.263 | 110, 107, 108, 107, 111 | 0 | 1.37 |
+| Clients on the nodes, kills | 0.009, 0.052, 0.077, 0.062, 0.084 | 15, 20, 13, 15, 14 | 13,300 | 1.21 |
+| Clients on the nodes, pauses of 5 s | 0.59, 0.72, 0.43, 0.45, 0.37 | 108, 104, 110, 107, 104 | 36,600 | 1.05 |
+
+The mass disconnection falls within the fifth fault's 10 s. That fault's stall was like the others', so its extra 0.22 to 0.24 late seconds with gateways are
+probably what the 40,000 reconnections cost the other clients. No run separated the two. The moves of clients on the nodes were not attributed to single faults.
+An earlier pair of runs with clients on the nodes cost 0.007, 0.035 and 0.053 late seconds for three kills, and 0.61 and 0.68 for two pauses.
+
+| Command | Result |
+|---|---|
+| `peak --restart --duration-s 30`, 60 million rows | Write p50 2.98 ms and p99 11.3 ms, two checkpoints, 11.36 GB, and a restart in 7.5 s. The first release's one run of 60 s had a p99 of 7.1 ms, 10.6 GB and 28 s. The worse p99 is unexplained. |
+| `max-writes`, 200,000 connections | 45,640 writes/s at a p50 of 12.3 ms and a p99 of 20.1 ms, on 13.7 server cores. |
+| `max-writes`, 15,000 connections | 39,430 writes/s at 10.7 and 16.4 ms, on 8.4 server cores. The first release had [39,500 to 47,300](full-size.md#against-the-baseline) with the same arguments, but its own generator and search. |
+| `timer-burst` | The last task ran after 4.65 s. The burst's write p99 was 90 ms, and the send lag's 7.7 ms. |
+| `interference`, 7 s for each kind | Write p99 of 11.5 ms (`slow`), 24 (`endless`), 16 (`large_writes`), 41 (`large_records`) and 467 (`slow_contended`, of which 3 calls committed). |
+| `fan-out` | The late share was 0.11% with TLS, 0.009% over Server-Sent Events, and at most 0.0001% otherwise. |
+
+`max-writes` shows no gain with 15,000 connections, and most cores were idle. Its median latency is already half of the limit for the p99. The 6 ms batches
+that start under a backlog may be the cause, but no run tested that.
+
+| With 15,000 connections | `baseline` (`b2359929d219`) | `98fc7c9` |
+|---|--:|--:|
+| `peak`: write p50, p99, ms | 2.85, 14.9 | 2.56, 4.17 |
+| Server cores | 15.0 | 7.4 |
+| Largest node, GB | 1.21 | 1.14 |
+| `max-writes`, writes/s | 7,825 | 39,430 |
+
+## Earlier runs
+
+`4f74857` and `fef6c28` ran alternately, each with its own generator. `transfer --duration-s 10` rose from 139,000 to 147,000 a second to 179,000 to 194,000 (uniform), and from
+72,000 to 76,000 to 91,000 to 93,000 (Zipf). With 15,000 connections and 500,000 rows, `peak` took 7.4 to 8.0 cores before and 7.6 to 8.2 after, and the write stall of a kill grew from
+53 to 61 ms to 75 to 79 ms. That was before the [fast notice of a kill](failover-timeline.md).
+
+One run of `capacity --multiple 8 --rows 2000000 --duration-s 40`, shortly before `28b94c3`, had no failed call and a late share of 10%. In the run of `rolling-restart`, the slowest
+delivery took 94 ms, the write p99 was 5.8 ms, a gateway's drain and start took 9 to 11 s, and the last two gateways ended 22% and 36% below the mean connections.
+
+## Not run
+
+`max-writes` did not run alternately against `4f74857`, or beside Valkey. `catch-up`, `locations`, a silent cut of the network, ten minutes of `capacity`, and 30 minutes
+without a fault did not run either. Only `peak` ran with 60 million rows.
+
+The plots of [`max-writes`](../docs/images/latency-against-load.svg) and of [a failover](../docs/images/latency-through-failover.svg) show the first release.
