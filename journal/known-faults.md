@@ -38,7 +38,7 @@ binary, its client, its console and its examples. The last column is what it rep
 | A large message never crosses a slow link | `no reconnect or timeout interrupts …` | A join gets `unavailable`, a mutation gets `outcome_unknown`, and an event causes a reconnect. Only the TypeScript client was run. |
 | A temporary refusal of a token is final | `a_token_that_may_become_valid_gets_a_retryable_refusal_on_every_transport` | Status 401 in place of 503, for a token before its `nbf`. The test stops there, before the rotated key. |
 | SIGHUP kills a node without TLS | `sighup_stops_neither_a_node_nor_a_gateway_without_tls` | The next connection is reset. |
-| An unreadable file stops a node | `peers_repair_a_node_with_unreadable_files` | **Not run.** It needs a simulated disk with read errors, which that commit lacks. |
+| An unreadable file stops a node | `peers_repair_a_node_with_unreadable_files` | That test needs a simulated disk with read errors, which that commit lacks. So a preloaded library failed the reads of one real node's log with `EIO`. The node exited, and at `d8ddf58` its peers repaired it. |
 | Anyone sees the peer addresses | `only_an_admin_sees_peer_addresses` | `/v1/status` lists them. |
 
 ## Limits that stay
@@ -63,7 +63,7 @@ The page of the Chromium test imported the client from `dist`, which only a unit
 
 ## Compatibility
 
-All 46 conformance cases of 4f74857, with its Rust, Python and TypeScript clients, passed against the new servers.
+All 46 conformance cases of 4f74857, with its Rust, Python and TypeScript clients, passed against the new servers, last at `a73bf96`.
 
 Three nodes of 4f74857 took 3,196 calls from 12 callers, with a backup in the middle, and were killed with checkpoints and a log tail on disk. The new nodes
 opened those directories in the same epoch. The 1,296 rows, 428 tasks and 893 events of history were equal, a revocation held, and every retry, by

@@ -175,3 +175,14 @@ The missed bug removes the link thread's check of the node's availability. The l
 node anyway, and that the monitor reads the router's state and not the answers. A check of each query's answer against its node's isolation would
 rarely see a query. The monitor now offers each cut-off node's link thread a query of its own, as a gateway would that has not heard the node's status.
 With the bug planted, seed 0 fails.
+
+## After moves, hedges and slow tasks
+
+At `27abcde`, 5 of 100,000 seeds failed: 2186, 65698, 77245, 82984 and 92085. In each, the leader failed the assertion that only a due task runs. A slow task
+was chosen when it was due, and ran on a worker at the cluster time of a later moment. That estimate can move back. The task now runs no earlier than its
+due time (`d8ddf58`), and a unit test moves the clock back. No seed of the test suite's own range had shown it. All 100,000 seeds then passed.
+
+All 41 planted bugs were planted at `c795b77`, and all were caught. The latest first failure was at seed 468, for `never-compact-log`.
+
+Two checks are weaker than they were. A world with slow calls accepts an interval task that fails to coalesce, and no planted bug covers the
+isolation of a cell's versions from one another.

@@ -24,3 +24,19 @@ spread evenly over gateways and shards, so streams are of similar weight unless 
 
 In the simulator, 13 gateways on five nodes differ by at most one stream within 3 s of a start, of a leader's death and of its return, and then
 none moves. A property test covers up to seven nodes with 200 streams each.
+
+## Slow followers
+
+Equal numbers of streams assume equal machines. In ten minutes at eight times `peak`, one follower's host withheld 2 to 3 of its cores for minutes. Its
+queries waited 4 to 25 ms, against 0.1 ms elsewhere, and its applier was busy for 85 to 90% of the time. It never stood still, so no gateway left it, and
+up to 6% of a second's deliveries were late. It also refused 16,690 reads.
+
+| Option | Verdict |
+|---|---|
+| A lower priority for query workers | Not built. The host withholds whole virtual cores, whatever runs on them. |
+| Gateways leave a node that is 50 ms behind | Not built. All its gateways would leave at once, and the balancer would send them back. |
+| A node whose queries wait reports a *handicap*: streams that it counts as having | Built. The balancer is otherwise unchanged. |
+
+The handicap is at most the followers' mean number of streams, so in an overload all reach the same one and nothing moves. It is gone after four minutes without
+a wait. A follower that is just too slow therefore regains streams and loses them again: a model of the planner made 117 to 357 moves an hour.
+Its own gain is not measured, since no host withholds time on request. Only unit tests cover it, because neither the simulator nor the audit reaches 5,000 queries a second.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::query_queue::QueryWaits;
 
-/// It is longer than the balancer takes to settle and move.
+/// It is longer than the balancer takes to settle, so that moves start between two increases.
 const PERIOD: Duration = Duration::from_secs(1);
 /// A node is behind if a period's queries waited this long on average.
 const MAX_MEAN_WAIT: Duration = Duration::from_millis(2);
