@@ -506,3 +506,5 @@ These were **not audited**:
 | A node's memory without purging | The nodes ran with the option, but the harness does not measure memory. |
 
 In seed 51, no fault interrupted a failing backfill while it ran. Seed 50 had one such interruption. A12 remains: the flooded procedure's other callers were refused 101 and 99 times.
+
+Seed 52 then ran once on d8ddf58 with the same harness, started by an author of the code. All 49 promises held through 43 faults and 62,069 commits.

@@ -90,6 +90,9 @@ An outside login's claims often take a kilobyte. Such an identity now crosses a 
 claims under 256 bytes still travel with each call. That threshold is an estimate: a connection calls about once a second, so its slot, its subject and
 its roles are all cache misses, while decoding them touches fresh memory.
 
+With eight roles of 60 bytes in each token, at six times `peak`, the leader then received 13 MB/s in place of 36, and a follower 9 in place of 38 to 44.
+Their CPU did not change measurably. That is one run of 20 s each, and in the second a gateway's machine stalled, so their latencies do not compare.
+
 ## What got worse
 
 After a kill on one machine, the write stall rose from 53–61 ms to 75–79 ms. [failover-timeline.md](failover-timeline.md) has what was found.
