@@ -124,3 +124,8 @@ delivery took 94 ms, the write p99 was 5.8 ms, a gateway's drain and start took 
 without a fault did not run either. Only `peak` ran with 60 million rows.
 
 The plots of [`max-writes`](../docs/images/latency-against-load.svg) and of [a failover](../docs/images/latency-through-failover.svg) show the first release.
+
+## Restarts at 60 million rows
+
+`rolling-restart --duration-s 360` at `d8ddf58` restarted five nodes and 18 gateways. No call failed, the late share was 0.051%, and write p99 was 19 ms. The audit still ran
+beside its first seconds. The last gateway had 45% of the mean connections 35 s after its restart. With 2 million rows, an earlier run of 260 s had no late delivery.
