@@ -129,3 +129,10 @@ The plots of [`max-writes`](../docs/images/latency-against-load.svg) and of [a f
 
 `rolling-restart --duration-s 360` at `d8ddf58` restarted five nodes and 18 gateways. No call failed, the late share was 0.051%, and write p99 was 19 ms. The audit still ran
 beside its first seconds. The last gateway had 45% of the mean connections 35 s after its restart. With 2 million rows, an earlier run of 260 s had no late delivery.
+
+## Backup at 60 million rows
+
+At `d8ddf58`, a backup during `peak` took 48 s and its restore 97 s, with the same hash. The first release took 60 and 52 s. Why the restore is slower was not examined.
+
+Write p99 was 17 ms before that backup began, and 19 ms in the rolling restart. Both ran on an ordinary virtual machine, where the 11.3 ms above had steady CPU. The first
+release had 7.1 ms. The cause of that rise at full size is not known. The log's direct writes share one disk with five nodes' checkpoints, which is the first thing to test.
