@@ -56,3 +56,9 @@ tunnelled network with round trips of about 2 ms and processors of varying speed
 In the third run, too, both nodes installed a checkpoint and the five hashes were equal. The longest write stall was 6.2 s,
 the write p50 11 ms, the p99 5.5 s and the maximum 8.8 s. The time at which the disk limit took effect is known only to
 within 10 s, so the handover's figure is an upper bound.
+
+## After direct writes and deferred syncs
+
+At `d8ddf58`, all five nodes lost power together three times, 20 s apart, during `peak --url` with 200,000 rows, 2,000 connections and 8,000 calls a second.
+The checker found no violation in 141,625 writes and 568,184 reads. No call failed, no listener got a gap notice, and writes stalled for 2.0 to 2.7 s each time.
+Followers probably deferred no sync at these machines' round trip, so that path has met power loss only in the simulator.
