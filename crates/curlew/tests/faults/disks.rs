@@ -3,6 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use curlew_protocol::admin::{AdminRequest, BackupRequest};
+use serde::de::IgnoredAny;
+
 use crate::support::*;
 
 const NEW_ID_MESSAGE: &str = "joining under a new id";
@@ -102,25 +105,30 @@ fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
 
 #[test]
 fn a_node_with_a_damaged_checkpoint_and_its_whole_log_keeps_its_id() {
-    let summary = Setup::default().run_under_load(async |cluster, _| {
-        let target = cluster.list_leader_first()?[1];
-        let list_paths =
-            |cluster: &Cluster<'_>, prefix| list_files(&cluster.data_directory(target), prefix).unwrap();
-        let first_segment = list_paths(cluster, "wal-0").into_iter().min();
-        wait_until("the follower has a checkpoint", async || {
+    let summary =
+        Setup { has_default_retention: true, ..Setup::default() }.run_under_load(async |cluster, _| {
+            let target = cluster.list_leader_first()?[1];
+            let list_paths =
+                |cluster: &Cluster<'_>, prefix| list_files(&cluster.data_directory(target), prefix).unwrap();
+            let first_segment = list_paths(cluster, "wal-0").into_iter().min();
+            // A backup makes its node write a checkpoint, long before the log is due for compaction.
             cluster.write_filler().await;
-            cluster.data_directory(target).join("checkpoint-manifest").exists()
-        })
-        .await;
-        cluster.kill_nodes(&[target])?;
-        assert_eq!(list_paths(cluster, "wal-0").into_iter().min(), first_segment);
-        list_paths(cluster, "checkpoint-").iter().try_for_each(|path| flip_bits(path))?;
-        let join_count = cluster.count_log_messages(target, NEW_ID_MESSAGE);
-        cluster.start_all()?;
-        assert_eq!(cluster.count_log_messages(target, NEW_ID_MESSAGE), join_count);
-        assert_eq!(cluster.count_log_messages(target, "the checkpoint is damaged"), 1);
-        Ok(())
-    });
+            let begin_backup = AdminRequest::Backup(BackupRequest::Begin {});
+            cluster.create_http_client(target, TIMEOUT).send_admin::<IgnoredAny>(&begin_backup).await?;
+            wait_until("the follower has a checkpoint", async || {
+                cluster.data_directory(target).join("checkpoint-manifest").exists()
+            })
+            .await;
+            cluster.write_filler().await;
+            cluster.kill_nodes(&[target])?;
+            assert_eq!(list_paths(cluster, "wal-0").into_iter().min(), first_segment);
+            list_paths(cluster, "checkpoint-").iter().try_for_each(|path| flip_bits(path))?;
+            let join_count = cluster.count_log_messages(target, NEW_ID_MESSAGE);
+            cluster.start_all()?;
+            assert_eq!(cluster.count_log_messages(target, NEW_ID_MESSAGE), join_count);
+            assert_eq!(cluster.count_log_messages(target, "the checkpoint is damaged"), 1);
+            Ok(())
+        });
     assert_eq!(summary.gap_count, 0);
 }
 

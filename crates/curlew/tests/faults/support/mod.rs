@@ -37,6 +37,8 @@ pub struct Setup {
     pub has_proxies: bool,
     /// Uses the longest election timeout, so that a busy machine alone causes no election.
     pub has_slow_elections: bool,
+    /// Leaves `--log-retention` at its default, so that no scenario is long enough to compact the log.
+    pub has_default_retention: bool,
     /// The standalone gateways, which take the checked load if there are any.
     pub gateway_count: usize,
     /// Runs before the nodes start.
@@ -100,11 +102,10 @@ impl Setup {
             let _permit = CLUSTER_PERMITS.acquire().await.unwrap();
             let mut config = ClusterConfig::new(env!("CARGO_BIN_EXE_curlew"), CLUSTER_SIZE);
             config.timeout = TIMEOUT;
-            config.node_arguments = vec![
-                format!("--log-retention={LOG_RETENTION_BYTES}").into(),
-                "--query-threads=2".into(),
-                "--speculation-threads=2".into(),
-            ];
+            config.node_arguments = vec!["--query-threads=2".into(), "--speculation-threads=2".into()];
+            if !self.has_default_retention {
+                config.node_arguments.push(format!("--log-retention={LOG_RETENTION_BYTES}").into());
+            }
             config.node_arguments.extend(self.has_slow_elections.then(|| "--election-timeout-ms=400".into()));
             let mut printer = LogPrinter(LocalCluster::prepare(config).unwrap());
             let network = self.start_processes(&mut printer.0).await.unwrap();
