@@ -141,7 +141,7 @@ impl Consensus {
                 *is_started = true;
                 None
             }
-            Ok(_) => None,
+            Ok(_) | Err(AdminError::Discovering) => None,
             Err(AdminError::AlreadyInitialized(_))
                 if *is_started
                     || (self.newest_membership.is_forming() && self.newest_membership.forks.is_empty()) =>

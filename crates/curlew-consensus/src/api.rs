@@ -263,4 +263,7 @@ pub enum AdminError {
     /// `begin_restore` has not heard from these nodes.
     #[error("no answer from {0}; a restore needs every node in --peers")]
     NotAnswering(String),
+    /// `begin_restore` was called just after the node's start.
+    #[error("the node has just started, and is still listening for the members of an existing cluster")]
+    Discovering,
 }

@@ -4,7 +4,7 @@
 //! like any node with an empty disk. The history accepts no data until all that answered the founder
 //! vote, so of two rival founders that know of each other at most one ever takes a write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ use crate::peers::View;
 
 /// How long a request to found stays valid. Its sender repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node listens before it creates a cluster. Members that are not in its `--peers` need up to
+/// 250 ms to dial it, and as long again to probe it.
+pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) type Views = BTreeMap<NodeName, View>;
 
@@ -46,19 +49,24 @@ impl Consensus {
         }
     }
 
-    /// Returns the configured peers that have not answered, or why no cluster may be created.
+    /// Returns the nodes that must still answer, or why no cluster may be created. `--peers` may predate a
+    /// growth, so the members of a cluster that lists a configured peer must be empty too.
     pub(crate) fn check_initialization(&self, views: &Views) -> Result<Vec<NodeName>, AdminError> {
-        for (name, View { report, .. }) in
-            views.iter().filter(|(name, _)| self.config.peers.contains_key(*name))
-        {
+        let (peers, members) = (&self.config.peers, &self.newest_membership.members);
+        let lists_peer = peers.keys().any(|name| members.contains_key(name));
+        let names: BTreeSet<_> = peers.keys().chain(members.keys().filter(|_| lists_peer)).collect();
+        for (name, View { report, .. }) in views.iter().filter(|(name, _)| names.contains(name)) {
             if report.condition != Condition::Empty {
                 return Err(AdminError::AlreadyInitialized(name.clone()));
             }
-            if !report.configured_names.iter().eq(self.config.peers.keys()) {
+            if peers.contains_key(name) && !report.configured_names.iter().eq(peers.keys()) {
                 return Err(AdminError::PeerListMismatch(name.clone()));
             }
         }
-        Ok(self.config.peers.keys().filter(|name| !views.contains_key(*name)).cloned().collect())
+        if self.run_time < DISCOVERY_DURATION {
+            return Err(AdminError::Discovering);
+        }
+        Ok(names.into_iter().filter(|name| !views.contains_key(*name)).cloned().collect())
     }
 
     /// Returns the member with the newest log, or why there must be no forced recovery.

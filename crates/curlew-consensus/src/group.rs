@@ -183,9 +183,9 @@ impl Consensus {
                     .apply_conf_change(&change)
                     .expect("a committed configuration follows its predecessor");
             }
-            if self.membership.is_joint() {
-                self.writes.record_end_of_joint(!self.membership.outgoing_voters.contains_key(&self.raft.id));
-            }
+            let is_promoted =
+                self.membership.is_joint() && !self.membership.outgoing_voters.contains_key(&self.raft.id);
+            self.writes.record_membership_commit(is_promoted);
             self.learn_membership(&next);
             self.membership = next;
             self.needs_maintenance = true;

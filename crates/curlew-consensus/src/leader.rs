@@ -35,8 +35,8 @@ pub(crate) struct Leadership {
     pub followers: BTreeMap<RaftId, Follower>,
     pub sync_quorum: SyncQuorum,
     pub pending_reads: VecDeque<PendingRead>,
-    /// The latest round when each recent request to change members first arrived.
-    pub change_rounds: BTreeMap<u64, u64>,
+    /// The entry that confirms each recent request to change members, by request id and configuration index.
+    pub confirmation_indexes: BTreeMap<(u64, u64), u64>,
     /// The id that each name asked to join under, and the `join_index` that it saw.
     pub pending_joins: BTreeMap<NodeName, (RaftId, u64)>,
     generation_start_index: u64,

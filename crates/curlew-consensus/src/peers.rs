@@ -252,11 +252,31 @@ impl Consensus {
         }
     }
 
-    /// Returns this node's own report, and the recent ones that answer probes sent at or after `since`.
+    /// Returns whether `view` is of a node whose data belongs to another cluster than `newest_membership`.
+    fn is_foreign(&self, view: &View) -> bool {
+        let (history, position) = view.report.membership_key;
+        view.report.condition != Condition::Empty
+            && position.index > 0
+            && !self.newest_membership.is_empty()
+            && history.cluster_id != self.newest_membership.history.cluster_id
+    }
+
+    /// Returns the members that answer with another cluster's data.
+    pub(crate) fn list_foreign_names(&self) -> Vec<NodeName> {
+        (self.get_recent_views())
+            .filter(|(name, view)| {
+                self.newest_membership.members.contains_key(*name) && self.is_foreign(view)
+            })
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
+    /// Returns this node's own report, and the recent ones that answer probes sent at or after `since`. A node
+    /// of another cluster counts as silent.
     pub(crate) fn collect_views(&self, since: Duration) -> BTreeMap<NodeName, View> {
         let own_view = View { sender: self.get_sender(), report: self.build_report(), received_at_us: 0 };
         (self.peers.get_views_since(since.max(self.now.saturating_sub(MAX_REPORT_AGE))))
-            .filter(|(_, view)| view.report.knows_boot)
+            .filter(|(_, view)| view.report.knows_boot && !self.is_foreign(view))
             .map(|(name, view)| (name.clone(), view.clone()))
             .chain([(self.config.name.clone(), own_view)])
             .collect()

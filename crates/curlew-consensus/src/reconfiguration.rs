@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use curlew_types::NodeName;
 use curlew_types::limits::{MAJORITY_TIMEOUT_MS, MAX_IDENTIFIER_BYTES};
+use raft::eraftpb::Entry;
 
 use crate::api::AdminError;
 use crate::consensus::Consensus;
@@ -14,7 +15,7 @@ use crate::message::{MemberChange, WireEntry};
 /// [`AdminError::InvalidMember`] states this limit.
 pub(crate) const MAX_MEMBER_COUNT: usize = 32;
 const MAX_REMOVED_NAME_COUNT: usize = 256;
-/// More than all members can have pending. A request that is forgotten waits for one more round.
+/// More than all members can have pending. A request that is forgotten waits for one more entry.
 const MAX_REMEMBERED_CHANGE_COUNT: usize = 4096;
 /// How far a learner may be behind the commit index when it is promoted.
 const MAX_PROMOTION_LAG_BYTES: u64 = 4 << 20;
@@ -115,7 +116,7 @@ impl Consensus {
         let log = self.get_log();
         let is_caught_up = |member: &Member| {
             let Some(id) = member.learner_id.filter(|id| self.is_responsive(*id)) else { return false };
-            let matched_index = self.raft.prs().get(id).map_or(0, |progress| progress.matched);
+            let matched_index = self.get_matched_index(id);
             matched_index >= member.join_index.max(log.get_base().index)
                 && log.count_bytes(matched_index, self.get_commit_index()) <= MAX_PROMOTION_LAG_BYTES
         };
@@ -138,19 +139,20 @@ impl Consensus {
         version: MembershipVersion,
         change: &MemberChange,
     ) -> Option<Result<(), AdminError>> {
-        let is_confirmed = self.is_confirmed_since_request(request_id);
         if !self.can_reconfigure() || !self.membership.has_quorum(|id, _| self.is_responsive(id)) {
             return None;
         }
+        let confirmation_index = self.append_confirmation(request_id)?;
         let next = match self.compute_changed_membership(change) {
             Ok(Some(next)) => next,
-            result => return is_confirmed.then(|| result.map(drop)),
+            result => return (self.get_commit_index() >= confirmation_index).then(|| result.map(drop)),
         };
         if !next.members.contains_key(&self.config.name) {
             self.start_handover();
         } else if version == self.membership.get_version()
             && !self.membership.is_joint()
             && !self.may_be_ready_under_old_id(change)
+            && next.has_quorum(|id, _| self.get_matched_index(id) >= confirmation_index)
         {
             self.propose_membership(next);
         }
@@ -165,14 +167,25 @@ impl Consensus {
             && self.now < self.membership_learned_at + STALE_READINESS_DURATION
     }
 
-    /// Returns whether a quorum has followed this leader since the request first arrived. An answer that
-    /// needs no new entry is a read, and a deposed leader would give it from an old configuration.
-    fn is_confirmed_since_request(&mut self, request_id: u64) -> bool {
-        let Some(leadership) = &mut self.leadership else { return false };
-        if leadership.change_rounds.len() >= MAX_REMEMBERED_CHANGE_COUNT {
-            leadership.change_rounds.clear();
+    /// Returns the index of an empty entry that was appended for this request after the current configuration
+    /// had committed. A voter that acknowledges it follows this leader since the request arrived, can write, and
+    /// has stored that commit. So a deposed leader gives no answer, a removal counts on no dead voter, and
+    /// every majority remembers an acknowledged change after a power loss.
+    fn append_confirmation(&mut self, request_id: u64) -> Option<u64> {
+        let (key, next_index) = ((request_id, self.membership.position.index), self.get_next_index());
+        let confirmations = &mut self.leadership.as_mut()?.confirmation_indexes;
+        if confirmations.len() >= MAX_REMEMBERED_CHANGE_COUNT {
+            confirmations.clear();
         }
-        leadership.confirmed_round > *leadership.change_rounds.entry(request_id).or_insert(leadership.round)
+        let index = *confirmations.entry(key).or_insert(next_index);
+        if index == next_index {
+            self.append_entry(Entry::default());
+        }
+        Some(index)
+    }
+
+    fn get_matched_index(&self, id: RaftId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
     }
 
     /// Returns the configuration after `change`, or `None` if the current one satisfies it.

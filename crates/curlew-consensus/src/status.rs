@@ -125,8 +125,13 @@ impl Consensus {
     fn explain_missing_majority(&self) -> String {
         let views = self.collect_views(Duration::ZERO);
         let silent_names = self.list_silent_names(&views).join(", ");
+        let foreign_names = self.list_foreign_names().join(", ");
         match self.choose_recovery_founder(&views) {
             Err(AdminError::RecoveryNotNeeded) => "waiting for a leader".to_owned(),
+            _ if !foreign_names.is_empty() => format!(
+                "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
+                 give each node its own data directory, or empty those of the cluster that is not needed"
+            ),
             _ if !silent_names.is_empty() => format!(
                 "no intact majority is reachable, with no answer from {silent_names}; \
                  if they are lost for good, run `curlew recover --accept-data-loss`"

@@ -146,9 +146,9 @@ impl Writes {
         }
     }
 
-    /// Makes it durable that a joint configuration has ended. If every node forgot that in a power
-    /// loss, the next election would need a majority of the outgoing voters, whose disks may be gone.
-    pub fn record_end_of_joint(&mut self, is_promoted: bool) {
+    /// Makes it durable that a configuration has committed. If every node forgot that in a power
+    /// loss, the next election would need a majority of the previous voters, whose disks may be gone.
+    pub fn record_membership_commit(&mut self, is_promoted: bool) {
         self.is_state_changed = true;
         if is_promoted {
             self.promotion_write = self.get_next_id();

@@ -3,6 +3,7 @@
 use curlew_protocol::link::Role;
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
+use super::node::Node;
 use crate::message::Condition;
 use crate::{AdminError, Consensus};
 
@@ -197,4 +198,104 @@ fn isolated_leader_told_to_remove_its_peers_commits_nothing() {
         cluster.commit(1);
         cluster.wait_until_converged();
     }
+}
+
+#[test]
+fn acknowledged_removal_survives_a_power_loss_of_an_idle_cluster() {
+    for node_count in [2, 4] {
+        for seed in 0..20 {
+            let mut cluster = Cluster::start(node_count, seed);
+            let leader = cluster.get_leader();
+            let removed = (leader + 1) % node_count;
+            cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(20));
+            assert_eq!(remove_member(&mut cluster, leader, removed), Ok(()));
+            cluster.nodes.iter_mut().for_each(Node::crash);
+            // Only a majority of the new configuration returns, without the leader if there is one.
+            let absent = if node_count == 2 { vec![removed] } else { vec![removed, leader] };
+            cluster.get_others(&absent).into_iter().for_each(|index| cluster.restart(index));
+            cluster.commit(1);
+        }
+    }
+}
+
+#[test]
+fn removal_just_after_a_crash_is_refused() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let (dead, alive) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.nodes[dead].crash();
+    assert_eq!(
+        remove_member(&mut cluster, leader, alive),
+        Err(AdminError::WouldLoseMajority(get_name(alive)))
+    );
+    cluster.commit(1);
+}
+
+#[test]
+fn removal_does_not_count_on_a_voter_that_cannot_write() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let (stalled, alive) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.nodes[stalled].sync_latency = seconds(3600);
+    assert!(remove_member(&mut cluster, leader, alive).is_err());
+    cluster.commit(1);
+}
+
+/// Returns a cluster that grew from `first_count` to `2 * first_count + 1` nodes. The first nodes keep their `--peers`.
+fn start_grown_cluster(first_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(first_count, 1);
+    for _ in 0..=first_count {
+        let index = cluster.add_node(0..first_count);
+        assert_eq!(add_member(&mut cluster, 0, index), Ok(()));
+        cluster.wait_until_converged();
+    }
+    cluster.commit(3);
+    cluster
+}
+
+#[test]
+fn init_at_the_start_of_a_wiped_first_node_finds_the_members_outside_its_peers() {
+    let mut cluster = start_grown_cluster(1);
+    cluster.kill(0);
+    cluster.nodes[0].wipe();
+    cluster.commit(1);
+    cluster.wait_until_converged();
+    cluster.restart(0);
+    assert!(matches!(cluster.run_admin(0, Consensus::initialize), Err(AdminError::AlreadyInitialized(_))));
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_epoch(0), cluster.get_epoch(1));
+}
+
+#[test]
+fn init_is_refused_while_members_outside_its_peers_hold_or_may_hold_data() {
+    let mut cluster = start_grown_cluster(2);
+    (0..3).for_each(|index| cluster.kill(index));
+    for index in [0, 1] {
+        cluster.nodes[index].wipe();
+        cluster.restart(index);
+    }
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.run_admin(0, Consensus::initialize), Err(AdminError::AlreadyInitialized(get_name(3))));
+    (3..5).for_each(|index| cluster.kill(index));
+    assert_eq!(
+        cluster.run_admin(0, Consensus::initialize),
+        Err(AdminError::TimedOut("no answer from n2, n3, n4".into()))
+    );
+}
+
+#[test]
+fn recovery_does_not_wait_for_a_node_of_another_cluster() {
+    let other = Cluster::start(3, 2);
+    let mut cluster = Cluster::start(3, 1);
+    cluster.accepts_data_loss = true;
+    cluster.kill(1);
+    cluster.nodes[2].restore_image(&other.nodes[2].capture_image(), true);
+    cluster.restart(2);
+    cluster.run_for(seconds(2));
+    for (index, foreign_name) in [(0, "n2"), (2, "n0")] {
+        let reason = cluster.get_status(index).not_ready_reason.unwrap();
+        assert!(reason.contains(&format!("another cluster's data is on {foreign_name}")), "{reason}");
+    }
+    assert_eq!(cluster.run_admin(0, Consensus::recover), Ok(()));
+    cluster.commit(1);
 }

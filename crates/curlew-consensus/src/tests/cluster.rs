@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::node::{Checkpoint, Node, Process, State, WAL_CONFIG};
+use crate::founding::DISCOVERY_DURATION;
 use crate::message::{Body, Condition, GroupMessage};
 use crate::{AdminError, Consensus, Message, Output, Status};
 
@@ -95,7 +96,7 @@ fn parse_name(name: &str) -> usize {
 }
 
 impl Cluster {
-    /// Starts `node_count` empty nodes that list each other.
+    /// Starts `node_count` empty nodes that list each other, and runs them until `init` need not wait.
     pub fn start_empty(node_count: usize, seed: u64) -> Self {
         let mut cluster = Self {
             now: Duration::ZERO,
@@ -122,6 +123,7 @@ impl Cluster {
             counts: BTreeMap::new(),
         };
         (0..node_count).for_each(|_| _ = cluster.add_node(0..node_count));
+        cluster.run_for(DISCOVERY_DURATION);
         cluster
     }
 

@@ -15,6 +15,7 @@ mod move_after_member_change;
 mod moving_clients;
 mod mutation_without_retry;
 mod power_loss_after_promotion;
+mod power_loss_after_removal;
 mod recovery_ahead_of_reports;
 mod retry_after_narrowing_deploy;
 mod retry_with_expired_token;

@@ -4,20 +4,21 @@
 use curlew_protocol::admin::AdminRequest;
 
 use super::{ms, run_scenario};
-use crate::host::{Exit, ThreadKind};
+use crate::host::Exit;
+use crate::network::{Closure, list_routes};
 
 #[test]
-fn the_new_epoch_has_the_acknowledged_member() {
+fn the_new_epoch_has_the_stored_member() {
     run_scenario(|world, members: [_; 3]| {
         let added = members.len();
         let name = world.servers[added].name.clone();
         let request = AdminRequest::AddMember { peer_address: name.to_string(), name };
-        world.send_admin_request(members[0], request, |_, result| assert!(result.unwrap().is_ok()));
-        world.step_until("the change has committed", |world| {
-            world.get_node_status(members[0]).membership.get_members().count() > added
-        });
-        members.into_iter().for_each(|host| world.stall_threads(host, &ThreadKind::DISK, ms(100)));
-        world.step_until("the change is acknowledged", |world| world.clients.is_idle());
+        world.send_admin_request(members[0], request, |_, result| assert!(result.is_none()));
+        // After the leader's confirmation, every node stores the change, but the leader gets no acknowledgement.
+        world.run_for(ms(20));
+        let to_leader = list_routes(&members[1..], &members[..1]);
+        world.close_routes(&to_leader, Closure::Drop);
+        world.run_for(ms(100));
 
         world.checker.may_change_epoch = true;
         for host in members {
@@ -25,6 +26,7 @@ fn the_new_epoch_has_the_acknowledged_member() {
             let disk = &world.servers[host].disk;
             disk.restore_image(&disk.capture_image(), false);
         }
+        world.open_routes(&to_leader);
         world.run_for(ms(200));
         let member_counts = members.map(|host| world.get_node_status(host).membership.get_members().count());
         assert_eq!(member_counts, [3; 3], "no node knows that the change has committed");
