@@ -49,8 +49,11 @@ fn write_rows(transaction: &mut Transaction<'_>, arguments: &Payload) -> CallRes
             format!("the import's arguments are invalid: {error}"),
         )
     };
-    let ImportArguments { replace, tables, deferred_targets } =
+    let ImportArguments { replace, tables, deferred_targets, reserved_serials } =
         arguments.to_value().map_err(convert_error)?;
+    for (name, serial) in &reserved_serials {
+        transaction.reserve_serials(find_table(transaction.catalog(), name)?.id, *serial)?;
+    }
     let mut row_index = 0;
     for (name, rows) in &tables {
         let (table, mut reader) = (find_table(transaction.catalog(), name)?.id, Reader::new(rows));

@@ -196,7 +196,7 @@ pub struct RequiredRow {
 }
 
 /// The arguments of [`IMPORT_PROCEDURE`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ImportArguments {
     /// Whether a row replaces an existing one with its primary key, instead of being refused.
     pub replace: bool,
@@ -205,4 +205,7 @@ pub struct ImportArguments {
     /// The tables and encoded primary keys of rows that later calls write, and that this call may refer to.
     /// Only a cycle of references that is too large for one call needs them.
     pub deferred_targets: Vec<(TableId, Bytes)>,
+    /// Table names, each with the highest serial key that later calls write. Assigned keys continue above it.
+    #[serde(default)]
+    pub reserved_serials: Vec<(String, i64)>,
 }

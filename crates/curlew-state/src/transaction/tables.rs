@@ -1,6 +1,7 @@
 //! Reading and writing rows.
 
 use curlew_btree::{Direction, KeyRange};
+use curlew_types::msgpack::MAX_SAFE_INTEGER;
 use curlew_types::{CallError, Catalog, Dialect, ScanOrder, ScanRange, SystemCode, TableId, TableSchema};
 
 use super::{
@@ -31,6 +32,13 @@ fn find_table(catalog: &Catalog, table: TableId) -> Result<&TableSchema, CallErr
 fn create_key_error(code: SystemCode, message: String, schema: &TableSchema, key: &[u8]) -> CallError {
     let detail = format!("{message}: primary key {}", schema.format_key(key));
     create_private_error(code, message, detail)
+}
+
+/// Raises the highest serial key of `table` from `old_serial` to `serial`.
+fn record_serial_advance(overlay: &mut Overlay, table: TableId, old_serial: i64, serial: i64) {
+    write_serial(&mut overlay.store, table, serial);
+    overlay.serial_counts.add_count(table, serial - old_serial);
+    overlay.effects.push(&Effect::AdvanceSerial { table, serial });
 }
 
 impl Buffers {
@@ -80,6 +88,22 @@ impl Transaction<'_> {
     /// Adds `object` as a row, or replaces the row with its primary key. Returns the row.
     pub fn upsert(&mut self, table: TableId, object: &[u8]) -> Result<&[u8], CallError> {
         self.put_object(table, object, true)
+    }
+
+    /// Makes every serial key that `table` assigns from now on greater than `serial`.
+    pub fn reserve_serials(&mut self, table: TableId, serial: i64) -> Result<(), CallError> {
+        let (overlay, schema) = (self.source.get_overlay()?, find_table(&self.catalog, table)?);
+        if !schema.has_serial_key() || serial > MAX_SAFE_INTEGER {
+            return Err(create_invalid_value_error(format!(
+                "cannot reserve the key {serial} of {}: expected a table with a serial key, and a key below 2^53",
+                schema.name
+            )));
+        }
+        let highest_serial = read_serial(&overlay.store, table);
+        if serial > highest_serial {
+            record_serial_advance(overlay, table, highest_serial, serial);
+        }
+        Ok(())
     }
 
     /// Replaces the fields of `patch` in the row with the primary key `key`, and returns the row.
@@ -202,9 +226,7 @@ impl Transaction<'_> {
         result.map_err(|error| usage.convert_table_error(error))?;
         buffers.record_row_write(overlay, schema, false, usage)?;
         if let Some(serial) = schema.read_serial(&buffers.value).filter(|serial| *serial > highest_serial) {
-            write_serial(&mut overlay.store, table, serial);
-            overlay.serial_counts.add_count(table, serial - highest_serial);
-            overlay.effects.push(&Effect::AdvanceSerial { table, serial });
+            record_serial_advance(overlay, table, highest_serial, serial);
         }
         Ok(&buffers.value)
     }

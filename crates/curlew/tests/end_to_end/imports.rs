@@ -312,3 +312,18 @@ fn reordered_rows_get_serial_keys_in_the_files_order() {
         importer.export_table("notes") == format_rows(|id| json!({ "id": id, "job": 1201 - id }).to_string())
     );
 }
+
+#[test]
+fn an_insert_is_not_assigned_the_key_of_a_row_that_an_import_has_yet_to_commit() {
+    let importer = Importer::start(1);
+    let mut import = BackgroundCommand::spawn(&mut importer.create_import(
+        "jobs",
+        "jobs.jsonl",
+        &create_job_lines(1..=100_000),
+    ));
+    wait_until("the first rows commit", || {
+        importer.admin.call("scanJobs", json!({ "options": { "limit": 1 } })) != json!([])
+    });
+    assert_eq!(importer.admin.call("createJob", json!({ "zone": 1 }))["id"], 100_001);
+    assert!(import.wait_for_exit().success());
+}

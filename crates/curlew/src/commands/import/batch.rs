@@ -80,7 +80,12 @@ impl BatchBuilder {
             return Ok(None);
         }
         let tables = tables.into_iter().map(|(name, rows)| (name, rows.into())).collect();
-        let arguments = Payload::from_value(&ImportArguments { replace, tables, deferred_targets })?;
+        let arguments = Payload::from_value(&ImportArguments {
+            replace,
+            tables,
+            deferred_targets,
+            ..Default::default()
+        })?;
         Ok(Some(Batch { arguments, locations }))
     }
 }
@@ -92,6 +97,8 @@ pub struct EncodedChunk {
     pub keys: Vec<RowKey>,
     /// The first row that has a serial primary key, and the first that leaves it to be assigned.
     pub serial_locations: [Option<Location>; 2],
+    /// The highest serial primary key that a row gives.
+    pub highest_serial: Option<i64>,
 }
 
 pub struct BatchEncoder {
@@ -152,6 +159,7 @@ impl BatchEncoder {
         key.clear();
         schema.write_primary_key(row, key)?;
         if !lacks_serial {
+            encoded.highest_serial = encoded.highest_serial.max(schema.read_serial(row));
             encoded.keys.push(RowKey::new(KeyKind::Primary, schema.id.0, key, location));
         }
         for index in &schema.indexes {

@@ -24,6 +24,8 @@ pub struct CheckedRows {
     pub spool: Spool,
     /// Whether that differs from the reading order.
     pub is_reordered: bool,
+    /// The highest serial key that the rows give, by table name.
+    pub highest_serials: BTreeMap<String, i64>,
 }
 
 pub struct Checker<'a> {
@@ -34,12 +36,20 @@ pub struct Checker<'a> {
     key_checker: KeyChecker,
     /// Each table's first [`EncodedChunk::serial_locations`].
     serial_locations: BTreeMap<TableId, [Option<Location>; 2]>,
+    highest_serials: BTreeMap<String, i64>,
 }
 
 impl<'a> Checker<'a> {
     pub fn create(inputs: Arc<Inputs>, session: Option<&'a AdminSession>) -> anyhow::Result<Self> {
         let (spool, key_checker) = (Spool::create()?, KeyChecker::default());
-        Ok(Self { inputs, session, spool, key_checker, serial_locations: BTreeMap::new() })
+        Ok(Self {
+            inputs,
+            session,
+            spool,
+            key_checker,
+            serial_locations: BTreeMap::new(),
+            highest_serials: BTreeMap::new(),
+        })
     }
 
     pub async fn check_file(&mut self, file_index: usize, mut source: RowSource) -> anyhow::Result<()> {
@@ -62,7 +72,13 @@ impl<'a> Checker<'a> {
         });
         let mut chunks = pin!(chunks.buffered(PARALLEL_CHUNK_COUNT));
         let first_locations = self.serial_locations.entry(file.schema.id).or_default();
-        while let Some(EncodedChunk { batches, keys, serial_locations }) = chunks.try_next().await? {
+        while let Some(EncodedChunk { batches, keys, serial_locations, highest_serial }) =
+            chunks.try_next().await?
+        {
+            if let Some(serial) = highest_serial {
+                let highest = self.highest_serials.entry(file.schema.name.to_string()).or_insert(serial);
+                *highest = serial.max(*highest);
+            }
             *first_locations = [0, 1].map(|index| first_locations[index].or(serial_locations[index]));
             if let [Some(given), Some(missing)] =
                 first_locations.map(|location| Some(inputs.describe_location(location?)))
@@ -80,9 +96,9 @@ impl<'a> Checker<'a> {
 
     /// Checks the keys of all files against each other, and orders the rows.
     pub async fn finish(mut self) -> anyhow::Result<CheckedRows> {
-        let inputs = &self.inputs;
+        let (inputs, highest_serials) = (&self.inputs, self.highest_serials);
         let Some(references) = self.key_checker.check_keys(inputs)? else {
-            return Ok(CheckedRows { spool: self.spool, is_reordered: false });
+            return Ok(CheckedRows { spool: self.spool, is_reordered: false, highest_serials });
         };
         let mut spool = order_by_references(inputs, &mut self.spool, references)?;
         // A replacing row may take a unique value only after the stored row that has it was replaced.
@@ -91,7 +107,7 @@ impl<'a> Checker<'a> {
                 .map(|batch| async move { check_on_node(session, inputs, &batch?).await });
             checks.buffered(PARALLEL_CHUNK_COUNT).try_for_each(async |_| Ok(())).await?;
         }
-        Ok(CheckedRows { spool, is_reordered: true })
+        Ok(CheckedRows { spool, is_reordered: true, highest_serials })
     }
 }
 

@@ -1,10 +1,10 @@
 //! Commits the checked batches through one session, which runs each once and in order, across failovers too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use anyhow::bail;
-use curlew_protocol::admin::IMPORT_PROCEDURE;
-use curlew_types::ErrorOutcome;
+use anyhow::{Context, bail};
+use curlew_protocol::admin::{IMPORT_PROCEDURE, ImportArguments};
+use curlew_types::{ErrorOutcome, Payload};
 
 use super::batch::Spool;
 use super::inputs::Inputs;
@@ -13,6 +13,22 @@ use crate::progress::create_row_bar;
 
 /// Enough to keep every stage of a commit busy. Another caller's record waits behind at most this many.
 const MAX_PENDING_BATCHES: usize = 8;
+
+/// Advances each table's serial counter to its entry in `highest_serials`, so that no concurrent insert is assigned
+/// the key of a row that is yet to be imported. It must succeed before the first batch is sent.
+pub async fn reserve_serials(
+    connection: &Connection,
+    highest_serials: BTreeMap<String, i64>,
+) -> anyhow::Result<()> {
+    if highest_serials.is_empty() {
+        return Ok(());
+    }
+    let arguments =
+        ImportArguments { reserved_serials: highest_serials.into_iter().collect(), ..Default::default() };
+    let client = connection.create_websocket_client();
+    let reply = client.mutate(IMPORT_PROCEDURE, Payload::from_value(&arguments)?).await;
+    reply.result.map(drop).context("nothing was imported: cannot reserve the serial keys")
+}
 
 /// `is_reordered` says whether the referenced rows were moved to the start of `spool`.
 pub async fn commit_batches(
@@ -56,7 +72,10 @@ pub async fn commit_batches(
         if is_reordered {
             report.push("the rows that other rows refer to were ordered before all others".into());
         }
-        bail!("{}\nif every row has its primary key, --replace completes the import", report.join("\n"));
+        bail!(
+            "{}\nto complete the import, run it again with only the lines that were not imported",
+            report.join("\n")
+        );
     }
     Ok(())
 }

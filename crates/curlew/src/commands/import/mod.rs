@@ -55,7 +55,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let mut session = AdminSession::new(options.connection.resolve()?)?;
     let inputs =
         Arc::new(Inputs::resolve(&mut session, &options.sources, options.format, options.replace).await?);
-    let CheckedRows { spool, is_reordered } =
+    let CheckedRows { spool, is_reordered, highest_serials } =
         check_files(&session, &inputs, &options.csv).await.with_context(|| match &inputs.files[..] {
             [file] => format!("nothing was imported from {}", file.path.display()),
             _ => "nothing was imported".into(),
@@ -64,6 +64,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     if options.dry_run {
         return print_result(format_args!("{row_count} rows are valid, and none was imported"));
     }
+    commit::reserve_serials(&session.connection, highest_serials).await?;
     commit::commit_batches(&session.connection, &inputs, spool, is_reordered).await?;
     print_result(format_args!("imported {row_count} rows"))
 }
