@@ -10,7 +10,7 @@ use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::MAX_CATALOG_BYTES;
 use curlew_types::{
     CallError, Catalog, DEPLOY_EVENT, DeployPlan, IndexSchema, Manifest, Payload, Seq, SystemCode,
-    TableSchema, plan_deploy,
+    TableSchema, check_repeated_renames, plan_deploy,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -18,7 +18,7 @@ pub(crate) use self::backfill::read_progress;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};
 use self::tasks::{check_tasks, list_cron_effects, migrate_tasks};
-use crate::encoding::{encode_value, split_numbered_key};
+use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::rename_paused_tasks;
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
@@ -32,7 +32,8 @@ const STAGED_CODE_KEY: &[u8] = b"staged_code";
 const STAGED_SOURCE_MAP_KEY: &[u8] = b"staged_source_map";
 const STAGED_PROGRESS_KEY: &[u8] = b"staged_progress";
 
-/// The catalogs that are kept, so that retained records can be shown with the names of their time.
+/// The catalogs that are kept, so that retained records can be shown with the names of their time, and so that a
+/// deploy knows which renames have been applied.
 const MAX_RETAINED_CATALOGS: usize = 1024;
 
 /// The deployed code.
@@ -85,6 +86,7 @@ impl Overlay {
         }
         assert!(self.is_drained(), "a deploy is prepared only on a drained overlay");
         let plan = plan_deploy(current, manifest, allow_drop)?;
+        check_repeated_renames(current, &plan.catalog, list_retained_catalogs(store))?;
         // Defaults can multiply a manifest's size, and a record that no link carries would stop the log.
         let size_bytes = encode_value(&plan.catalog).len();
         if size_bytes > MAX_CATALOG_BYTES {
@@ -180,6 +182,16 @@ pub(crate) fn find_catalog(store: &impl ReadStore, seq: Seq) -> Option<(Seq, &[u
     let end = seq.0.saturating_add(1).to_be_bytes();
     let cursor = store.range(CATALOGS_TREE, KeyRange::between(&[], &end), Direction::Descending);
     cursor.get_entry().map(|(key, catalog)| (Seq(split_numbered_key(key).0), catalog))
+}
+
+/// Decodes the retained catalogs one at a time, newest first.
+fn list_retained_catalogs(store: &impl ReadStore) -> impl Iterator<Item = Catalog> {
+    let mut cursor = store.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
+    std::iter::from_fn(move || {
+        let catalog = decode_value(cursor.get_entry()?.1);
+        cursor.advance();
+        Some(catalog)
+    })
 }
 
 impl Deployment {

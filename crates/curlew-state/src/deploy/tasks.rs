@@ -29,13 +29,13 @@ pub(super) fn check_tasks(store: &impl ReadStore, plan: &DeployPlan) -> Result<(
     while let Some((key, value)) = tasks.get_entry().filter(|_| !guarded.is_empty()) {
         let task: Task = decode_value(value);
         if let Some(change) = guarded.iter().find(|change| change.id == task.handler)
-            && task.run_at_ms.is_some()
+            && let state = if task.run_at_ms.is_some() { "is pending" } else { "has failed" }
             && !matches!(decode_value(key), TaskKey::Declared(_))
             && let Err(reason) = migrate_task(task, &plan.catalog)
         {
             let name = &change.name;
             return Err(refuse_deploy(format!(
-                "the task {name} is pending and {reason}; to cancel such tasks, deploy with --allow-drop {name}"
+                "the task {name} {state} and {reason}; to cancel such tasks, deploy with --allow-drop {name}"
             )));
         }
         tasks.advance();

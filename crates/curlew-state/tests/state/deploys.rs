@@ -78,6 +78,24 @@ fn pending_task_is_stranded_only_with_permission() {
 }
 
 #[test]
+fn failed_task_is_removed_only_with_permission() {
+    for manifest in [
+        change_manifest("/tasks", json!([])),
+        change_manifest("/tasks/0/args/object/0/type", json!("string")),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+        while let Some(time_ms) = fixture.overlay.get_next_task_time_ms() {
+            let task = fixture.overlay.get_due_task(time_ms).unwrap();
+            fixture.overlay.begin_task(time_ms, &task).commit_task(create_failure());
+        }
+        check_refusal(&mut fixture, manifest.clone(), "the task expire has failed and");
+        fixture.deploy(manifest, &["expire"]).unwrap();
+        assert_eq!(fixture.get_committed_task(), None);
+    }
+}
+
+#[test]
 fn pending_task_survives_a_rename_and_gains_defaults() {
     let mut fixture = Fixture::new();
     fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();

@@ -52,8 +52,12 @@ fn compare_procedures(old: &Procedure, new: &Procedure, changes: &mut Vec<String
     }
     compare_access(&format!("procedure {name}"), &old.access, &new.access, changes);
     compare_types(&format!("{name}.args"), &old.args, &new.args, Flow::FromClient, changes);
-    if let (Some(old_type), Some(new_type)) = (&old.returns, &new.returns) {
-        compare_types(&format!("{name}.returns"), old_type, new_type, Flow::ToClient, changes);
+    match (&old.returns, &new.returns) {
+        (Some(old_type), Some(new_type)) => {
+            compare_types(&format!("{name}.returns"), old_type, new_type, Flow::ToClient, changes);
+        }
+        (Some(_), None) => changes.push(format!("{name}.returns is no longer declared")),
+        (None, _) => {}
     }
 }
 

@@ -28,8 +28,20 @@ pub enum DeployError {
     DropNotAllowed {
         /// The change.
         reason: String,
-        /// The table or `table.field` whose data would be dropped.
+        /// The current name of the table or `table.field` whose data would be dropped.
         name: String,
+    },
+    /// A `renamedFrom` that was applied earlier would now move the data of another declaration.
+    #[error(
+        "{path}: an earlier deploy already applied renamedFrom {former_name:?}, and {former_name} now has other \
+         data; remove the renamedFrom to leave that data in {former_name}, or to rename it too, use a name \
+         that no earlier rename of {former_name} used"
+    )]
+    RepeatedRename {
+        /// The declaration that has the `renamedFrom`, such as `jobs.state`.
+        path: String,
+        /// The value of its `renamedFrom`.
+        former_name: Name,
     },
 }
 
@@ -48,12 +60,12 @@ pub struct IndexChange {
     pub index: IndexId,
 }
 
-/// A task whose pending occurrences a deploy may strand.
+/// A task whose pending or failed occurrences a deploy may strand.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskChange {
     /// The task.
     pub id: TaskId,
-    /// Its new name, or its last one if it is dropped.
+    /// Its name before the deploy.
     pub name: Name,
     /// Whether `allow_drop` names it, so that stranded occurrences are cancelled instead of refusing the deploy.
     pub is_drop_allowed: bool,
@@ -70,9 +82,9 @@ pub struct DeployPlan {
     pub dropped_indexes: Vec<IndexChange>,
     /// The tables whose rows to delete.
     pub dropped_tables: Vec<TableId>,
-    /// The tasks that are no longer declared. The caller checks whether any is pending.
+    /// The tasks that are no longer declared. The caller checks whether any is stored.
     pub dropped_tasks: Vec<TaskChange>,
-    /// The tasks whose argument type changed. The caller checks pending arguments against the new type.
+    /// The tasks whose argument type changed. The caller checks stored arguments against the new type.
     pub changed_tasks: Vec<TaskChange>,
     /// One line for each change.
     pub descriptions: Vec<String>,
@@ -81,7 +93,8 @@ pub struct DeployPlan {
 }
 
 /// Validates `manifest` and plans replacing `current` with it. `allow_drop` names the tables,
-/// `table.field`s and tasks whose data may be dropped.
+/// `table.field`s and tasks of `current` whose data may be dropped. A name that only `manifest` gives
+/// to a declaration permits nothing, because it may belong to another one in `current`.
 pub fn plan_deploy(
     current: &Catalog,
     mut manifest: Manifest,
@@ -157,7 +170,7 @@ impl Planner<'_> {
                 }
                 // The rows are dropped only if dropping a field would not do.
                 Err(DeployError::DropNotAllowed { name, .. })
-                    if *name == *definition.name && self.is_drop_allowed(&name) =>
+                    if *name == *old.name && self.is_drop_allowed(&name) =>
                 {
                     self.drop_table(old)
                 }
@@ -238,7 +251,7 @@ impl Planner<'_> {
                 }
                 if old.args != args {
                     self.plan.descriptions.push(format!("change the arguments of task {name}"));
-                    self.plan.changed_tasks.push(self.create_task_change(old.id, &name));
+                    self.plan.changed_tasks.push(self.create_task_change(old.id, &old.name));
                 }
                 old.id
             } else {

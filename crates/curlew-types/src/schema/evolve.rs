@@ -20,7 +20,8 @@ pub(super) fn evolve_table(
     descriptions: &mut Vec<String>,
 ) -> Result<TableSchema, DeployError> {
     let format_path = |field_name: &str| format!("{}.{field_name}", definition.name);
-    let is_drop_allowed = |field_name: &str| allow_drop.contains(&format_path(field_name));
+    let format_old_path = |index: usize| format!("{}.{}", old.name, old.columns[index].name);
+    let is_drop_allowed = |index: usize| allow_drop.contains(&format_old_path(index));
     let live_indexes: Vec<usize> =
         (0..old.columns.len()).filter(|&index| !old.columns[index].is_dropped).collect();
     let sources = match_renames(
@@ -30,7 +31,6 @@ pub(super) fn evolve_table(
 
     let mut columns = old.columns.clone();
     columns.iter_mut().for_each(|column| column.is_dropped = true);
-    let mut replaced_indexes = Vec::new();
     // A field that is removed while one of its type is added has probably been renamed.
     let added_fields = definition.fields.iter().zip(&sources).filter(|(_, source)| source.is_none());
     let removed_columns = (live_indexes.iter().enumerate())
@@ -51,10 +51,10 @@ pub(super) fn evolve_table(
                     columns[index] = column;
                     continue;
                 }
-                Err(_) if is_drop_allowed(&field.name) => replaced_indexes.push(index),
+                Err(_) if is_drop_allowed(index) => {}
                 Err(reason) => {
                     let can_replace = field.value_type.get_missing_value().is_some();
-                    let name = if can_replace { path.clone() } else { definition.name.to_string() };
+                    let name = if can_replace { format_old_path(index) } else { old.name.to_string() };
                     return Err(DeployError::DropNotAllowed { reason: format!("{path}: {reason}"), name });
                 }
             }
@@ -68,26 +68,25 @@ pub(super) fn evolve_table(
                         .find_map(|column| suggest_rename(field, column))
                         .unwrap_or_default()
                 ),
-                name: definition.name.to_string(),
+                name: old.name.to_string(),
             })?;
         columns.push(create_column(field, Some(Payload::copy_from_slice(absent_value))));
         descriptions.push(format!("add field {path}: {}", field.value_type));
     }
     for index in live_indexes.iter().copied().filter(|&index| columns[index].is_dropped) {
-        let name = &columns[index].name;
-        if !is_drop_allowed(name) && !replaced_indexes.contains(&index) {
+        let path = format_old_path(index);
+        if !is_drop_allowed(index) {
             let hint = added_fields.clone().find_map(|(field, _)| suggest_rename(field, &columns[index]));
-            let reason =
-                format!("the field {} is no longer declared{}", format_path(name), hint.unwrap_or_default());
-            return Err(DeployError::DropNotAllowed { reason, name: format_path(name) });
+            let reason = format!("the field {path} is no longer declared{}", hint.unwrap_or_default());
+            return Err(DeployError::DropNotAllowed { reason, name: path });
         }
-        descriptions.push(format!("drop field {} and its data", format_path(name)));
+        descriptions.push(format!("drop field {path} and its data"));
     }
 
     let table = assemble_table(old.id, definition, columns);
     if table.primary_key != old.primary_key {
         let reason = format!("{}: the primary key cannot change", definition.name);
-        return Err(DeployError::DropNotAllowed { reason, name: definition.name.to_string() });
+        return Err(DeployError::DropNotAllowed { reason, name: old.name.to_string() });
     }
     Ok(table)
 }

@@ -11,6 +11,7 @@ mod deploy_rooms;
 mod evolve;
 mod manifest;
 mod references;
+mod repeated_renames;
 mod room;
 mod staging;
 mod type_error;
@@ -28,6 +29,7 @@ pub use manifest::{
     IndexDefinition, Manifest, PrimaryKey, Procedure, ProcedureKind, ReferenceDefinition, RetryPolicy,
     TableDefinition, TaskDefinition,
 };
+pub use repeated_renames::check_repeated_renames;
 pub use room::{Room, RoomKey, get_room_name};
 pub use type_error::TypeError;
 pub use types::{Field, Name, Type};

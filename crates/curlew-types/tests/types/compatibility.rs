@@ -38,6 +38,7 @@ fn only_changes_that_an_old_client_can_notice_are_listed() {
         ("/procedures/0/returns/array/object/0/type", more.clone(), "run.returns[].state: the type changes"),
         ("/procedures/0/returns/array/object/0/type", fewer, ""),
         ("/procedures/0/returns/array/object/1/type", json!("string"), ""),
+        ("/procedures/0/returns", Value::Null, "run.returns is no longer declared"),
         ("/rooms/0/name", json!("area"), ""),
         ("/rooms/0/addressName", json!("area"), "room zone no longer exists"),
         ("/rooms/0/key", json!("none"), "room zone: its address is now zone"),

@@ -1,0 +1,113 @@
+//! A deploy moves and drops only the data that the operator means.
+
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::tasks::{KEYED, schedule_task};
+
+/// The lists of the fixture's manifest, each with the index of a declaration and its path without its name.
+const DECLARATIONS: [(&str, usize, &str); 3] =
+    [("/tables", 1, ""), ("/tables/0/fields", 2, "jobs."), ("/tasks", 0, "")];
+
+/// Returns the fixture's manifest without indexes, with a copy of the declaration at `index` of the list at `pointer`.
+/// `changes` replaces properties of the copy. Also returns the original's name.
+fn copy_declaration(pointer: &str, index: usize, changes: Value) -> (Value, String) {
+    let mut manifest = create_manifest();
+    manifest["tables"][0]["indexes"] = json!([]);
+    let list = manifest.pointer_mut(pointer).unwrap().as_array_mut().unwrap();
+    let mut copy = list[index].clone();
+    let name = copy["name"].as_str().unwrap().to_owned();
+    copy.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+    list.push(copy);
+    (manifest, name)
+}
+
+/// Returns a manifest that renames a declaration to `legacy` and reuses its name, and that name.
+fn rename_to_legacy(pointer: &str, index: usize) -> (Value, String) {
+    let (_, name) = copy_declaration(pointer, index, json!({}));
+    copy_declaration(pointer, index, json!({ "name": "legacy", "renamedFrom": name }))
+}
+
+#[test]
+fn a_rollback_does_not_repeat_a_rename_whose_former_name_is_reused() {
+    for (pointer, index, prefix) in DECLARATIONS {
+        let (mut fixture, (renaming, _)) = (Fixture::new(), rename_to_legacy(pointer, index));
+        let path = format!("{prefix}legacy");
+        fixture.deploy(renaming.clone(), &[]).unwrap();
+        fixture.deploy(renaming.clone(), &[]).unwrap();
+        fixture.deploy(create_manifest(), &[&path]).unwrap();
+
+        let error = fixture.deploy(renaming, &[]).unwrap_err();
+        assert!(error.message.starts_with(&format!("{path}: an earlier deploy already applied")), "{error}");
+        fixture.deploy(copy_declaration(pointer, index, json!({ "name": "legacy" })).0, &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_rollback_does_not_repeat_a_swap() {
+    let (mut fixture, mut swapping) = (Fixture::new(), create_manifest());
+    swapping["tables"][1]["fields"] = json!([
+        { "name": "id", "type": "serial" },
+        { "name": "text", "type": "string" },
+        { "name": "title", "type": { "default": { "type": "string", "value": "" } } },
+    ]);
+    let plain = swapping.clone();
+    swapping["tables"][1]["fields"][1]["renamedFrom"] = json!("title");
+    swapping["tables"][1]["fields"][2]["renamedFrom"] = json!("text");
+    for manifest in [&plain, &swapping, &plain] {
+        fixture.deploy(manifest.clone(), &[]).unwrap();
+    }
+    assert!(fixture.deploy(swapping, &[]).unwrap_err().message.contains("already applied renamedFrom"));
+}
+
+#[test]
+fn data_that_was_renamed_back_can_take_the_same_rename_again() {
+    for (pointer, index, prefix) in DECLARATIONS {
+        let (mut fixture, (renaming, name)) = (Fixture::new(), rename_to_legacy(pointer, index));
+        let mut reverting = create_manifest();
+        reverting.pointer_mut(pointer).unwrap()[index]["renamedFrom"] = json!("legacy");
+        fixture.deploy(renaming.clone(), &[]).unwrap();
+        fixture.deploy(reverting, &[&format!("{prefix}{name}")]).unwrap();
+        fixture.deploy(renaming, &[]).unwrap();
+    }
+}
+
+#[test]
+fn allow_drop_does_not_cover_the_declaration_that_is_renamed_to_its_name() {
+    let required_field = json!({ "name": "rank", "type": "int" });
+    let incompatible_changes = [
+        (
+            "fields",
+            json!([{ "name": "id", "type": "serial" }, { "name": "text", "type": "string" }, required_field]),
+        ),
+        ("type", json!({ "nullable": "int" })),
+        ("args", json!({ "object": [required_field] })),
+    ];
+    for ((pointer, index, prefix), (property, value)) in DECLARATIONS.into_iter().zip(incompatible_changes) {
+        let (mut manifest, name) = copy_declaration(pointer, index, json!({ "name": "obsolete" }));
+        let mut fixture = Fixture::new();
+        fixture.deploy(manifest.clone(), &[]).unwrap();
+        fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
+
+        let list = manifest.pointer_mut(pointer).unwrap().as_array_mut().unwrap();
+        list.remove(index);
+        let replacement = list.last_mut().unwrap();
+        (replacement["renamedFrom"], replacement[property]) = (json!(name), value);
+        let [obsolete_path, source_path] = ["obsolete", &name].map(|name| format!("{prefix}{name}"));
+        let error = fixture.deploy(manifest.clone(), &[&obsolete_path]).unwrap_err();
+        assert!(error.message.ends_with(&format!("--allow-drop {source_path}")), "{error}");
+        fixture.deploy(manifest, &[&obsolete_path, &source_path]).unwrap();
+    }
+}
+
+#[test]
+fn allow_drop_does_not_cover_a_field_of_the_table_that_is_renamed_to_its_table() {
+    let (mut manifest, _) = copy_declaration("/tables", 1, json!({ "name": "obsolete" }));
+    let mut fixture = Fixture::new();
+    fixture.deploy(manifest.clone(), &[]).unwrap();
+    manifest["tables"].as_array_mut().unwrap().remove(1);
+    manifest["tables"][1]["renamedFrom"] = json!("notes");
+    manifest["tables"][1]["fields"].as_array_mut().unwrap().pop();
+    let error = fixture.deploy(manifest, &["obsolete", "obsolete.text"]).unwrap_err();
+    assert!(error.message.ends_with("--allow-drop notes.text"), "{error}");
+}
