@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_storage::{Wal, WalContents, WalRecovery};
+use curlew_types::LogIndex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::api::{Config, LocalCheckpoint, StartError, Timeouts, WriteId};
+use crate::api::{Config, LocalCheckpoint, Output, StartError, Timeouts, WriteId};
 use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::{build_hard_state, build_raft};
 use crate::log::{Log, is_valid_entry};
@@ -166,6 +167,9 @@ impl Consensus {
         self.catch_up.expectation_write = state.expects_checkpoint.then_some(WriteId::default());
         if !is_connected {
             self.restart_log_after(applied);
+        } else if let through @ 1.. = self.get_log().get_base().index {
+            // The files may hold older entries, which the checkpoint covers and the caller did not load.
+            self.outputs.push_back(Output::CompactWal { through: LogIndex(through) });
         }
         (self.condition, self.rejoin.distrust_reason) = if state.is_distrusted {
             (Condition::Damaged, "its id was given up before this start".to_owned())

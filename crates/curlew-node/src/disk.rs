@@ -1,5 +1,6 @@
 //! The data directory on the real file system.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
@@ -60,7 +61,8 @@ impl FileDisk {
     pub fn open(path: &Path, lock_timeout: Duration) -> Result<Self, OpenDiskError> {
         let convert_error = |source| OpenDiskError::Io { path: path.to_owned(), source };
         let absolute_path = std::path::absolute(path).map_err(convert_error)?;
-        create_directory(&absolute_path).map_err(convert_error)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(&absolute_path).map_err(convert_error)?;
+        sync_ancestors(&absolute_path, |directory| directory.sync_all()).map_err(convert_error)?;
         let directory = File::open(&absolute_path).map_err(convert_error)?;
         let deadline = Instant::now() + lock_timeout;
         loop {
@@ -117,12 +119,21 @@ fn retry_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// Creates `path` and its missing ancestors. Each parent is synced, or a power loss could lose them all.
-fn create_directory(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_directory(parent)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(parent)?.sync_all()
+/// Calls `sync` on each directory above `path`, as given and with its symbolic links resolved. Whoever created or
+/// moved `path` may not have synced them, and a power loss would then lose the whole directory.
+fn sync_ancestors(path: &Path, mut sync: impl FnMut(&File) -> io::Result<()>) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    let resolved_path = path.canonicalize()?;
+    let ancestors = BTreeSet::from_iter(path.ancestors().skip(1).chain(resolved_path.ancestors().skip(1)));
+    ancestors.into_iter().try_for_each(|ancestor| match File::open(ancestor).and_then(|file| sync(&file)) {
+        // This user may not read the ancestor, or its file system has no sync, as in a read-only image.
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem | Unsupported) =>
+        {
+            Ok(())
+        }
+        result => result,
+    })
 }
 
 impl Disk for FileDisk {
@@ -254,5 +265,22 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn a_file_system_without_birth_times_is_recognized() {
         assert!(!FileDisk::open_read_only(Path::new("/proc")).unwrap().has_birth_times());
+    }
+
+    #[test]
+    fn the_parents_of_a_symbolic_link_and_of_its_target_are_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let [volume, links] = ["volume", "links"].map(|name| root.path().join(name));
+        fs::create_dir_all(volume.join("data")).unwrap();
+        fs::create_dir(&links).unwrap();
+        std::os::unix::fs::symlink(volume.join("data"), links.join("data")).unwrap();
+        let mut synced_inodes = Vec::new();
+        sync_ancestors(&links.join("data"), |file| {
+            file.metadata().map(|metadata| synced_inodes.push(metadata.ino()))
+        })
+        .unwrap();
+        for path in [root.path(), &volume, &links] {
+            assert!(synced_inodes.contains(&path.metadata().unwrap().ino()), "{}", path.display());
+        }
     }
 }

@@ -20,8 +20,6 @@ const MAX_GROUP_BYTES: usize = 192 << 10;
 const MIN_SHARED_BACKLOG_BYTES: usize = 64 << 10;
 /// How often a paused applier checks whether the old versions that reached their cap are gone.
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The longest such pause in which no checkpoint advances. The version's holder is then taken to be stuck.
-const MAX_PIN_PAUSE: Duration = Duration::from_secs(120);
 
 /// An input of the [`Applier`].
 pub enum ApplierInput {
@@ -31,8 +29,6 @@ pub enum ApplierInput {
     SetExecutorSubscription(bool),
     /// Asks for the current version, to write a checkpoint from.
     PinVersion,
-    /// A checkpoint has advanced at the pin cap, so the version that it holds will be dropped.
-    CheckpointAdvanced,
     /// The trees whose written keys the router needs, until the state is replaced.
     WatchTrees(TreeSet),
     /// Replaces the state.
@@ -54,8 +50,8 @@ pub struct Applier {
     is_executor_subscribed: bool,
     /// What replaces the state once the router has released it.
     replacement: Option<Replacement>,
-    /// When applying stopped because old versions pin too much memory, or a checkpoint last advanced since.
-    paused_at: Option<Duration>,
+    /// Whether applying has stopped because old versions pin too much memory.
+    is_paused: bool,
 }
 
 impl Applier {
@@ -82,7 +78,7 @@ impl Applier {
             entries: VecDeque::new(),
             is_executor_subscribed: false,
             replacement: None,
-            paused_at: None,
+            is_paused: false,
         }
     }
 
@@ -146,26 +142,17 @@ impl Applier {
 
     /// Returns whether applying must wait until an old version is dropped. A version cannot be taken from
     /// its reader, so this is what bounds the memory that it pins.
-    fn check_pin_cap(&mut self, now: Duration, outbox: &mut Outbox) -> bool {
+    fn check_pin_cap(&mut self) -> bool {
         if self.version.store().is_pin_cap_reached() {
             // Publishing reclaims the versions that have been dropped.
             self.version = self.state.publish();
         }
-        if !self.version.store().is_pin_cap_reached() {
-            self.paused_at = None;
-            return false;
-        }
-        let pinned_bytes = self.state.get_memory_usage().pinned_bytes;
-        let paused_at = *self.paused_at.get_or_insert_with(|| {
+        let was_paused = std::mem::replace(&mut self.is_paused, self.version.store().is_pin_cap_reached());
+        if self.is_paused && !was_paused {
+            let pinned_bytes = self.state.get_memory_usage().pinned_bytes;
             tracing::warn!(pinned_bytes, "applying waits until a checkpoint or a reader drops its version");
-            now
-        });
-        if now - paused_at > MAX_PIN_PAUSE {
-            outbox.push(Output::Fatal(format!(
-                "an old version has pinned {pinned_bytes} bytes for {MAX_PIN_PAUSE:?}, and only a restart frees them"
-            )));
         }
-        true
+        self.is_paused
     }
 
     fn publish_to_executor(&self, now: Duration, outbox: &mut Outbox) {
@@ -214,7 +201,6 @@ impl StateMachine for Applier {
                     self.applied.clone(),
                 )));
             }
-            ApplierInput::CheckpointAdvanced => self.paused_at = self.paused_at.and(Some(now.monotonic)),
             ApplierInput::WatchTrees(trees) => self.state.watch_trees(trees),
             ApplierInput::ReplaceState(replacement) => {
                 self.entries.clear();
@@ -227,7 +213,7 @@ impl StateMachine for Applier {
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         self.entries.front()?;
-        if self.check_pin_cap(now.monotonic, outbox) {
+        if self.check_pin_cap() {
             return Some(now.monotonic + PIN_POLL_INTERVAL);
         }
         self.state.set_keeping_up(!self.has_large_backlog());
@@ -291,33 +277,10 @@ mod tests {
         let mut outbox = Outbox::new("n1".into());
         let (mut applier, old_versions) = create_applier(&mut outbox);
         assert!(!run_steps(&mut applier, Duration::ZERO, &mut outbox));
-        assert!(!run_steps(&mut applier, MAX_PIN_PAUSE, &mut outbox));
+        assert!(!run_steps(&mut applier, Duration::from_secs(3600), &mut outbox));
         assert_eq!(applier.version.seq(), Seq(0));
         drop(old_versions);
-        assert!(!run_steps(&mut applier, MAX_PIN_PAUSE * 2, &mut outbox));
+        assert!(!run_steps(&mut applier, Duration::from_secs(3601), &mut outbox));
         assert_eq!(applier.version.seq(), Seq(3));
-    }
-
-    #[test]
-    fn slow_checkpoint_does_not_stop_the_node_while_it_advances() {
-        let mut outbox = Outbox::new("n1".into());
-        let (mut applier, _old_versions) = create_applier(&mut outbox);
-        for monotonic in (0..4).map(|count| MAX_PIN_PAUSE * count) {
-            assert!(!run_steps(&mut applier, monotonic, &mut outbox));
-            applier.handle_input(
-                Now { monotonic, wall_ms: 0 },
-                ApplierInput::CheckpointAdvanced,
-                &mut outbox,
-            );
-        }
-        assert!(run_steps(&mut applier, MAX_PIN_PAUSE * 5, &mut outbox));
-    }
-
-    #[test]
-    fn version_that_is_never_dropped_stops_the_node() {
-        let mut outbox = Outbox::new("n1".into());
-        let (mut applier, _old_versions) = create_applier(&mut outbox);
-        assert!(!run_steps(&mut applier, Duration::ZERO, &mut outbox));
-        assert!(run_steps(&mut applier, MAX_PIN_PAUSE * 2, &mut outbox));
     }
 }

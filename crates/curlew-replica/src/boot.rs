@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_consensus::{AppliedState, Config, Consensus, LocalCheckpoint, StartError, StoredLog};
 use curlew_state::State;
-use curlew_storage::{CheckpointStore, Disk, StorageError, Wal};
+use curlew_storage::{CheckpointStore, Disk, LoadLimit, StorageError, Wal, check_directory};
 use curlew_types::parallel::RunParallel;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -48,7 +48,7 @@ pub fn boot_from_disk(
     read_clock: impl FnOnce() -> Duration,
     outbox: &mut Outbox,
 ) -> Result<StorageMachines, BootError> {
-    let (wal, log) = StoredLog::split(Wal::open(Arc::clone(&disk), config.wal)?);
+    check_directory(&*disk)?;
     let mut store = CheckpointStore::new(Arc::clone(&disk));
     let (local_checkpoint, (state, applied, summary)) = match load_latest(&store, run_parallel) {
         Ok(Some(loaded)) => (LocalCheckpoint::Intact(loaded.1.clone()), loaded),
@@ -61,6 +61,8 @@ pub fn boot_from_disk(
         }
         Err(error) => return Err(error.into()),
     };
+    let limit = LoadLimit { checkpoint_index: applied.index, memory_bytes: config.get_log_memory_bytes() };
+    let (wal, log) = StoredLog::split(Wal::open_with_limit(Arc::clone(&disk), config.wal, limit)?);
     let mut random = ChaCha8Rng::from_seed(config.derive_seed("consensus"));
     let (name, peers, timeouts) = (config.name.clone(), config.peers.clone(), config.timeouts);
     let consensus_config = Config { name, peers, seed: random.random(), timeouts };

@@ -61,6 +61,11 @@ impl ReplicaConfig {
         }
     }
 
+    /// Returns the size of the newest log that stays in memory.
+    pub(crate) fn get_log_memory_bytes(&self) -> u64 {
+        self.log_retention_bytes.saturating_add(self.extra_log_memory_bytes)
+    }
+
     /// Returns a seed for one machine, independent of the other machines' seeds.
     pub(crate) fn derive_seed(&self, purpose: &str) -> [u8; 32] {
         let mut random = ChaCha8Rng::from_seed(self.seed);

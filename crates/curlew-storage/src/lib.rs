@@ -27,5 +27,6 @@ pub use transfer::{
     TransferServer,
 };
 pub use wal::{
-    LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRead, WalRecovery,
+    LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRead,
+    WalRecovery,
 };

@@ -38,6 +38,8 @@ const PIN_TIMEOUT: Duration = Duration::from_secs(20);
 pub enum CheckpointerInput {
     /// Writes a checkpoint of a version, which ends at a durable entry.
     Write(Version, AppliedState),
+    /// No checkpoint can start, because the log is not durable. The backups that wait for one fail.
+    FailBackups,
     /// Starts to fetch a checkpoint, or updates the running fetch.
     Fetch {
         /// The lowest index that is of use.
@@ -118,6 +120,9 @@ impl Checkpointer {
                     CheckpointWriter::new(&self.store, source, applied.index, metadata, self.config)?;
                 // The files of a restore that was abandoned for `init` become garbage.
                 (self.write, self.restore) = (Some(PacedWrite::new(writer, now)), None);
+            }
+            CheckpointerInput::FailBackups => {
+                self.backups.fail_waiting("it cannot write its log, because its disk is full or stalled")
             }
             CheckpointerInput::Fetch { min_index, peers } => match &mut self.fetch {
                 Some(fetch) => fetch.renew_request(now, min_index, peers),
@@ -245,13 +250,12 @@ impl Checkpointer {
             return Ok(Some(write.step_at));
         }
         let bytes_per_s = (!self.is_cluster_idle).then_some(self.bytes_per_s);
-        let summary = match write.run_step(now, bytes_per_s, self.run_parallel) {
-            Ok(WriterStep::Advanced { .. }) => {
-                if write.writer.source().0.store().is_pin_cap_reached() {
-                    outbox.push(Output::Applier(ApplierInput::CheckpointAdvanced));
-                }
-                return Ok(Some(write.step_at));
-            }
+        let step = write.run_step(now, bytes_per_s, self.run_parallel);
+        for damage in write.writer.take_damages() {
+            tracing::warn!(%damage, "a file of the previous checkpoint is damaged, and is written again");
+        }
+        let summary = match step {
+            Ok(WriterStep::Advanced { .. }) => return Ok(Some(write.step_at)),
             Ok(WriterStep::Committed(checkpoint)) => {
                 self.backups.handle_written(&checkpoint, &write.writer.source().0, self.run_parallel);
                 let summary = summarize_checkpoint(&checkpoint);

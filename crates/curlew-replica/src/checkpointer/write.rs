@@ -60,8 +60,9 @@ impl PacedWrite {
             run_in_background(run_parallel, || self.writer.step())?
         };
         self.step_at = now;
-        if let WriterStep::Advanced { scanned_bytes, .. } = step {
-            self.step_at += Duration::from_secs_f64(scanned_bytes as f64 / bytes_per_s as f64);
+        if let WriterStep::Advanced { scanned_bytes, verified_bytes, .. } = step {
+            self.step_at +=
+                Duration::from_secs_f64(scanned_bytes.max(verified_bytes) as f64 / bytes_per_s as f64);
         }
         Ok(step)
     }

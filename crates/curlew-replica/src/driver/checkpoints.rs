@@ -23,6 +23,8 @@ use crate::{
 /// With less log than this in one `NOTICE_INTERVAL`, a checkpoint is not throttled.
 const MAX_IDLE_LOG_BYTES: u64 = 4 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// How long a pinned version waits for the local log to reach it, before the attempt fails.
+const DURABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the log is considered for compaction and eviction. Each frees what one interval has added.
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
 /// The driver runs at least once per heartbeat. A longer gap was a pause of the process, and is not replay time.
@@ -48,6 +50,7 @@ pub(super) struct CheckpointScheduler {
     applier_busy_at: Option<Duration>,
     /// Whether a backup waits for a checkpoint that has not started yet.
     is_requested: bool,
+    durability_deadline: Duration,
     next_write_at: Duration,
     next_compaction_at: Duration,
 }
@@ -80,11 +83,12 @@ impl CheckpointScheduler {
             phase: Phase::Idle,
             latest,
             retention_bytes: config.log_retention_bytes,
-            memory_bytes: config.log_retention_bytes.saturating_add(config.extra_log_memory_bytes),
+            memory_bytes: config.get_log_memory_bytes(),
             policy: CheckpointPolicy::new(config.log_retention_bytes, (seed % FOLLOWER_RANK_COUNT) as u32),
             uncovered: UncoveredLog::default(),
             applier_busy_at: None,
             is_requested: false,
+            durability_deadline: Duration::ZERO,
             next_write_at: Duration::ZERO,
             next_compaction_at: Duration::ZERO,
         }
@@ -259,6 +263,9 @@ impl CheckpointScheduler {
             consensus.compact(self.latest.index, self.retention_bytes);
             consensus.evict_entries(self.memory_bytes);
         }
+        if !matches!(self.phase, Phase::AwaitingDurability(..)) {
+            self.durability_deadline = now + DURABILITY_TIMEOUT;
+        }
         let log_bytes = self.uncovered.decompressed_bytes;
         match &self.phase {
             Phase::Idle if self.is_checkpoint_due(now, consensus, status) => {
@@ -271,6 +278,12 @@ impl CheckpointScheduler {
                 self.phase =
                     Phase::Writing { covered: self.uncovered, started_at: now, notice: (now, log_bytes) };
                 self.send_notices(status, false, outbox);
+            }
+            Phase::AwaitingDurability(..) if now >= self.durability_deadline => {
+                self.phase = Phase::Idle;
+                // The latest checkpoint is damaged, or there is none.
+                self.is_requested |= self.latest.index == LogIndex(0);
+                outbox.push(Output::Checkpointer(CheckpointerInput::FailBackups));
             }
             &Phase::Writing { covered, started_at, notice: (noticed_at, noticed_bytes) }
                 if now >= noticed_at + NOTICE_INTERVAL =>

@@ -433,6 +433,10 @@ impl StateMachine for Router {
             RouterInput::Applied { version, index, records } => {
                 let previous = std::mem::replace(&mut self.version, version).cursor();
                 self.applied_index = index;
+                if previous.epoch != self.version.epoch() {
+                    // An index of the previous history may be beyond the end of this one's log.
+                    self.barriers.reset();
+                }
                 self.watches.handle_version(previous, &self.version, records.as_deref(), outbox);
                 match records.filter(|_| previous.epoch == self.version.epoch()) {
                     Some(records) => self.handle_records(now, previous, records, outbox),

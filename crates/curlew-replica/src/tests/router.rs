@@ -1,13 +1,18 @@
 //! The router of a cluster of one node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::link::{MemberStatus, Role};
-use curlew_types::{LogIndex, NodeName, Term};
+use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::link::{LinkRequest, MemberStatus, Role};
+use curlew_state::StateConfig;
+use curlew_types::{Auth, Epoch, LogIndex, NodeName, Term};
 
 use super::{create_now, create_state};
 use crate::router::ConsensusView;
-use crate::{ExecutorInput, LinkId, Outbox, Output, ReplicaConfig, Router, RouterInput, StateMachine};
+use crate::{
+    DriverInput, ExecutorInput, LinkId, Outbox, Output, ReplicaConfig, Router, RouterInput, StateMachine,
+};
 
 const LINK: LinkId = LinkId(1);
 const NOW: Duration = Duration::from_secs(100);
@@ -63,4 +68,31 @@ fn an_available_node_asks_its_executor_once_to_load_the_bundle() {
             .count()
     });
     assert_eq!(load_counts, [1, 0]);
+}
+
+#[test]
+fn a_barrier_of_the_previous_history_holds_no_read_after_a_recovery() {
+    let mut router = start_router();
+    let answer_barrier = |router: &mut Router, outputs: Vec<Output>, index| {
+        let ids = outputs.into_iter().filter_map(|output| match output {
+            Output::Driver(DriverInput::RequestBarrier(id)) => Some(id),
+            _ => None,
+        });
+        run_router(router, NOW, ids.map(|id| RouterInput::BarrierReached(id, LogIndex(index))).collect())
+    };
+    let create_read = |id| {
+        let (auth, request) = (Arc::new(Auth::ANONYMOUS), AdminRequest::ReadLog { from: None });
+        RouterInput::LinkRequests(LINK, vec![LinkRequest::Admin { id, auth, request }])
+    };
+    let outputs = run_router(&mut router, NOW, vec![create_read(1)]);
+    answer_barrier(&mut router, outputs, 100);
+
+    let mut state = create_state();
+    state.set_epoch(Epoch(u64::MAX), StateConfig::default());
+    let founding =
+        RouterInput::Applied { version: state.publish(), index: LogIndex(2), records: Some(Vec::new()) };
+    let outputs = run_router(&mut router, NOW, vec![founding, create_read(2)]);
+    let outputs = answer_barrier(&mut router, outputs, 2);
+    let reads = outputs.iter().filter(|output| matches!(output, Output::Driver(DriverInput::ReadLog(..))));
+    assert_eq!(reads.count(), 2);
 }

@@ -32,6 +32,8 @@ struct RangeFiles {
     pin_counts: Mutex<BTreeMap<u128, usize>>,
     /// The files whose last scrub could not read them. They count as missing.
     unreadable_hashes: Mutex<BTreeSet<u128>>,
+    /// The files that this process has synced. Any other may be a copy that is only in the page cache.
+    synced_hashes: Mutex<BTreeSet<u128>>,
     /// Serializes the creation and the removal of one file. The hash selects the lock.
     locks: [Mutex<()>; FILE_LOCK_COUNT],
 }
@@ -62,6 +64,7 @@ impl CheckpointStore {
             directory: Directory(disk),
             pin_counts: Mutex::default(),
             unreadable_hashes: Mutex::default(),
+            synced_hashes: Mutex::default(),
             locks: Default::default(),
         };
         Self { files: Arc::new(files), current: Arc::default(), manifest_lock: Arc::default() }
@@ -74,7 +77,8 @@ impl CheckpointStore {
     pub fn recover(&self) -> Result<Option<Checkpoint>> {
         let _guard = self.manifest_lock.lock();
         let Some(checkpoint) = self.read_manifest()? else { return Ok(None) };
-        self.files.directory.sync()?;
+        self.files.directory.open_file(FileName::Manifest)?.sync()?;
+        self.sync_range_files(&checkpoint)?;
         *self.current.lock() = Some(checkpoint.clone());
         Ok(Some(checkpoint))
     }
@@ -125,7 +129,7 @@ impl CheckpointStore {
                 if is_temporary {
                     directory.remove_temporary_file(name)?;
                 } else if !pin_counts.lock().contains_key(&hash) {
-                    directory.remove_file(name)?;
+                    self.files.remove_file(hash)?;
                 }
             }
         }
@@ -165,9 +169,7 @@ impl CheckpointStore {
             Err(StorageError::Damaged(damage)) if damage.is_unreadable => {
                 self.files.unreadable_hashes.lock().insert(range.file_hash);
             }
-            Err(StorageError::Damaged(_)) => {
-                self.files.directory.remove_file(FileName::Range(range.file_hash))?
-            }
+            Err(StorageError::Damaged(_)) => self.files.remove_file(range.file_hash)?,
             Err(_) => {}
             Ok(()) => {
                 self.files.unreadable_hashes.lock().remove(&range.file_hash);
@@ -217,6 +219,18 @@ impl CheckpointStore {
         }
     }
 
+    /// Makes the contents and the names of the range files of `checkpoint` durable.
+    fn sync_range_files(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let RangeFiles { directory, synced_hashes, .. } = &*self.files;
+        for range in &checkpoint.get_manifest().ranges {
+            if !synced_hashes.lock().contains(&range.file_hash) {
+                directory.open_file(FileName::Range(range.file_hash))?.sync()?;
+                synced_hashes.lock().insert(range.file_hash);
+            }
+        }
+        directory.sync()
+    }
+
     pub(super) fn evict_from_cache(&self, range: &RangeInfo) {
         self.files.directory.0.evict_from_cache(&FileName::Range(range.file_hash).to_string());
     }
@@ -226,6 +240,7 @@ impl CheckpointStore {
         let _guard = self.files.get_lock(hash).lock();
         self.files.directory.create_file(FileName::Range(hash), |file| file.write_at(0, contents))?;
         self.files.unreadable_hashes.lock().remove(&hash);
+        self.files.synced_hashes.lock().insert(hash);
         Ok(())
     }
 
@@ -264,7 +279,7 @@ impl CheckpointStore {
         }
         let directory = &self.files.directory;
         self.check_files_exist(checkpoint)?;
-        directory.sync()?;
+        self.sync_range_files(checkpoint)?;
         directory.create_file(FileName::Manifest, |file| file.write_at(0, &checkpoint.0.encoded))?;
         // The commit point. If the sync fails, either manifest may survive, so both must keep their files.
         directory.sync().inspect_err(|_| self.files.pin_permanently(checkpoint))?;
@@ -276,6 +291,11 @@ impl CheckpointStore {
 impl RangeFiles {
     fn get_lock(&self, hash: u128) -> &Mutex<()> {
         &self.locks[hash as usize % FILE_LOCK_COUNT]
+    }
+
+    fn remove_file(&self, hash: u128) -> Result<()> {
+        self.synced_hashes.lock().remove(&hash);
+        self.directory.remove_file(FileName::Range(hash))
     }
 
     fn pin_file(&self, hash: u128) {

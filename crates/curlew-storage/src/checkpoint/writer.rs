@@ -2,6 +2,8 @@
 //!
 //! Ranges keep the previous checkpoint's boundaries, so a change rewrites only its own range. A range
 //! splits when it exceeds twice the target size, and joins its successor when it falls below a quarter.
+//!
+//! The log is compacted behind a new checkpoint, so a file is shared only after it is read and verified.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -14,7 +16,7 @@ use parking_lot::Mutex;
 use super::manifest::{KeyBounds, Manifest, RangeInfo};
 use super::range_file::{append_entry, compute_hash, encode_file};
 use super::store::{Checkpoint, CheckpointStore, FilePins};
-use crate::error::Result;
+use crate::error::{Damage, Result, StorageError};
 
 /// An immutable set of ordered byte maps, called trees.
 pub trait CheckpointSource {
@@ -62,6 +64,8 @@ pub enum WriterStep {
     Advanced {
         /// The uncompressed bytes that were read from the source.
         scanned_bytes: u64,
+        /// The bytes of shared files that were read from the disk.
+        verified_bytes: u64,
         /// The bytes that were written to the disk.
         written_bytes: u64,
     },
@@ -89,6 +93,7 @@ pub struct CheckpointWriter<Source> {
     entries: Vec<u8>,
     /// The ranges of the current step whose files are to be written, by their index in the manifest.
     unwritten: Vec<(usize, Vec<u8>)>,
+    damages: Vec<Damage>,
     is_finished: bool,
 }
 
@@ -122,6 +127,7 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
             next_key: Bytes::new(),
             entries: Vec::new(),
             unwritten: Vec::new(),
+            damages: Vec::new(),
             is_finished: false,
         })
     }
@@ -160,6 +166,12 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         Ok(if is_committed { WriterStep::Committed(checkpoint) } else { WriterStep::Superseded })
     }
 
+    /// Returns the damage that was found since the last call in the previous checkpoint's files. Their ranges
+    /// are written again.
+    pub fn take_damages(&mut self) -> Vec<Damage> {
+        std::mem::take(&mut self.damages)
+    }
+
     /// Returns what is being written.
     pub fn source(&self) -> &Source {
         &self.source
@@ -175,8 +187,11 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         let (passed_count, finished_count) = (self.list_passed_ranges().len(), self.manifest.ranges.len());
         for _ in 0..range_count {
             let Some(&tree) = self.trees.last() else { break };
-            scanned_bytes += self.take_range(tree) as u64;
+            scanned_bytes += self.take_range(tree)? as u64;
         }
+        // The unwritten ranges have no size yet.
+        let verified_bytes =
+            self.manifest.ranges[finished_count..].iter().map(|range| range.file_bytes).sum();
         // The new files reuse the cache's pages of those that they supersede. Otherwise removing the old files
         // frees gigabytes at once, and a virtual machine that reports free pages to its host then loses its
         // network for about an election timeout. See journal/fleet.md.
@@ -198,35 +213,37 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
             written_bytes += range.file_bytes;
             self.entries = entries;
         }
-        Ok(WriterStep::Advanced { scanned_bytes, written_bytes })
+        Ok(WriterStep::Advanced { scanned_bytes, verified_bytes, written_bytes })
     }
 
     /// Shares the next range of `tree`, or adds it to `unwritten`. Returns the bytes that it scanned.
-    fn take_range(&mut self, tree: u32) -> usize {
+    fn take_range(&mut self, tree: u32) -> Result<usize> {
         let start_key = self.next_key.clone();
         let Span { end_key, previous_range } = self.find_span(tree, &start_key);
         let target_bytes = self.config.target_range_bytes;
         let limit_bytes = if previous_range.is_some() { 2 * target_bytes } else { target_bytes };
-        let shareable = previous_range.filter(|range| self.existing_hashes.contains(&range.file_hash));
+        let mut shareable = previous_range.filter(|range| self.existing_hashes.contains(&range.file_hash));
         let bounds = KeyBounds { start: &start_key, end: end_key.as_deref() };
         self.entries.clear();
 
         let previous_version = self.previous.as_ref().and_then(Checkpoint::get_source_version);
-        if let (Some(range), Some(version)) = (&shareable, previous_version)
-            && self.source.is_range_unchanged(tree, bounds, version)
+        if let Some(version) = previous_version
+            && let Some(range) = shareable.take_if(|_| self.source.is_range_unchanged(tree, bounds, version))
+            && self.verify_file(&range)?
         {
-            return self.finish_range(Some(range.clone()), end_key);
+            return Ok(self.finish_range(Some(range), end_key));
         }
 
         let mut cut = None;
         let mut is_complete = self.scan_span(tree, bounds, limit_bytes, &mut cut);
         if is_complete && self.entries.is_empty() {
-            return self.finish_range(None, end_key);
+            return Ok(self.finish_range(None, end_key));
         }
         if let Some(range) =
             shareable.filter(|range| is_complete && range.entries_hash == compute_hash(&self.entries))
+            && self.verify_file(&range)?
         {
-            return self.finish_range(Some(range), end_key);
+            return Ok(self.finish_range(Some(range), end_key));
         }
 
         let mut end_key = end_key;
@@ -248,7 +265,19 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         let scanned_bytes = self.finish_range(Some(range), end_key);
         self.entries.truncate(range_bytes);
         self.unwritten.push((range_index, std::mem::take(&mut self.entries)));
-        scanned_bytes
+        Ok(scanned_bytes)
+    }
+
+    /// Returns whether the device holds the file of `range` intact. The page cache would hide its damage.
+    fn verify_file(&mut self, range: &RangeInfo) -> Result<bool> {
+        self.store.evict_from_cache(range);
+        match self.store.scrub_range(range) {
+            Err(StorageError::Damaged(damage)) => {
+                self.damages.push(damage);
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
     }
 
     fn list_previous_ranges(&self) -> &[RangeInfo] {

@@ -105,6 +105,15 @@ pub struct WalContents {
     pub sync_count: u64,
 }
 
+/// The old entries that [`Wal::open_with_limit`] leaves out of [`WalContents`]. They stay on disk.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadLimit {
+    /// Every entry after this index is loaded.
+    pub checkpoint_index: LogIndex,
+    /// So are the newest entries of this total size.
+    pub memory_bytes: u64,
+}
+
 /// What [`Wal::open`] found.
 pub enum WalRecovery {
     /// Nothing was ever synced. Continue with [`Wal::create`].
@@ -149,8 +158,17 @@ impl Wal {
     ///
     /// A directory with foreign files or an unknown format version is refused and left unchanged.
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<WalRecovery> {
+        Self::open_with_limit(
+            disk,
+            config,
+            LoadLimit { checkpoint_index: LogIndex(0), memory_bytes: u64::MAX },
+        )
+    }
+
+    /// Like [`Wal::open`], but never holds more of the log than `limit` and one segment in memory.
+    pub fn open_with_limit(disk: Arc<dyn Disk>, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
         check_directory(&*disk)?;
-        recovery::recover_log(&Directory(disk), config)
+        recovery::recover_log(&Directory(disk), config, limit)
     }
 
     /// Discards any log on `disk`, and starts an empty one whose sync count is 0. Checkpoints stay.

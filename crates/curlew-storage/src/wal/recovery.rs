@@ -9,17 +9,20 @@ use super::maintenance::SharedLog;
 use super::marker::{Anchor, Marker};
 use super::segment::{self, FIRST_FRAME_OFFSET, Frame, SegmentHeader};
 use super::tail::{IndexRange, LogTail};
-use super::{ActiveSegment, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalRecovery};
+use super::{
+    ActiveSegment, LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalRecovery,
+};
 use crate::directory::{Directory, File};
 use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
 
-pub(super) fn recover_log(directory: &Directory, config: WalConfig) -> Result<WalRecovery> {
-    if directory.list_files()?.complete.is_empty() {
+pub(super) fn recover_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
+    // Range files without a manifest are uploads of a restore, which precede the first log.
+    if directory.list_files()?.complete.iter().all(|name| matches!(name, FileName::Range(_))) {
         return Ok(WalRecovery::Empty);
     }
-    match replay_log(directory, config) {
+    match replay_log(directory, config, limit) {
         Err(StorageError::Damaged(reason)) => {
             Ok(WalRecovery::Damaged { reason, state: salvage_state(directory)? })
         }
@@ -27,13 +30,14 @@ pub(super) fn recover_log(directory: &Directory, config: WalConfig) -> Result<Wa
     }
 }
 
-fn replay_log(directory: &Directory, config: WalConfig) -> Result<WalRecovery> {
+fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
     let (marker, anchor, noted_sync_count) = Marker::open(directory)?;
     let mut replay = Replay { is_copy: marker.file.get_identity()? != anchor.identity, ..Replay::default() };
     for number in anchor.first_segment..=anchor.last_segment {
         replay.replay_segment(directory, &anchor, number)?;
+        replay.free_covered_entries(limit);
     }
-    let Replay { tail, base, entries, is_copy, mut open_segments } = replay;
+    let Replay { tail, base, mut entries, freed_count, is_copy, mut open_segments, .. } = replay;
     if tail.sync_count < noted_sync_count || (tail.sync_count == 0 && anchor.first_segment > 1) {
         let name = open_segments.first().map_or(FileName::Marker, |segment| segment.file.name);
         let detail = format!("the log ends at sync {}, but later syncs had completed", tail.sync_count);
@@ -59,7 +63,13 @@ fn replay_log(directory: &Directory, config: WalConfig) -> Result<WalRecovery> {
 
     let OpenSegment { file, header, next_offset, .. } = open_segments.swap_remove(0);
     let active = ActiveSegment { file, header, next_offset, has_partial_frame: false };
-    let contents = WalContents { base, entries, state: tail.end.state.clone(), sync_count: tail.sync_count };
+    let last_freed = entries.drain(..freed_count).next_back();
+    let contents = WalContents {
+        base: last_freed.map_or(base, |entry| LogPosition { index: entry.index, term: entry.term }),
+        entries,
+        state: tail.end.state.clone(),
+        sync_count: tail.sync_count,
+    };
     let shared = SharedLog::new(directory.clone(), config, marker, anchor, header.number);
     let wal = Wal::new(shared, Some(active), tail, base.index);
     Ok(if is_copy { WalRecovery::Copied(wal, contents) } else { WalRecovery::Intact(wal, contents) })
@@ -84,6 +94,10 @@ struct Replay {
     tail: LogTail,
     base: LogPosition,
     entries: Vec<LogEntry>,
+    /// The number of leading `entries` whose data is freed. They stay, because a later batch may replace some.
+    freed_count: usize,
+    /// The size of the data of `entries`.
+    data_bytes: u64,
     is_copy: bool,
     /// The segment of the last valid frame, and those after it.
     open_segments: Vec<OpenSegment>,
@@ -168,14 +182,35 @@ impl Replay {
         self.tail.apply_batch(&batch);
         if let Some(base) = batch.reset {
             self.base = base;
-            self.entries.clear();
+            self.truncate_entries(0);
         }
         if let Some(first) = batch.entries.first() {
-            self.entries.truncate((first.index.0 - self.base.index.0 - 1) as usize);
+            self.truncate_entries((first.index.0 - self.base.index.0 - 1) as usize);
+            self.data_bytes += count_data_bytes(&batch.entries);
             self.entries.extend(batch.entries);
         }
         Some(())
     }
+
+    fn truncate_entries(&mut self, entry_count: usize) {
+        self.data_bytes -= count_data_bytes(&self.entries[entry_count..]);
+        self.entries.truncate(entry_count);
+        self.freed_count = self.freed_count.min(entry_count);
+    }
+
+    fn free_covered_entries(&mut self, limit: LoadLimit) {
+        while let Some(entry) = self.entries.get_mut(self.freed_count)
+            && entry.index <= limit.checkpoint_index
+            && self.data_bytes - entry.data.len() as u64 >= limit.memory_bytes
+        {
+            self.data_bytes -= std::mem::take(&mut entry.data).len() as u64;
+            self.freed_count += 1;
+        }
+    }
+}
+
+fn count_data_bytes(entries: &[LogEntry]) -> u64 {
+    entries.iter().map(|entry| entry.data.len() as u64).sum()
 }
 
 enum FrameOutcome {

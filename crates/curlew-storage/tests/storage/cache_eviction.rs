@@ -20,6 +20,8 @@ impl Disk for RecordingDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        // Reading a file puts it in the cache again.
+        self.evicted_names.lock().remove(name);
         self.disk.open_file(name)
     }
 
@@ -49,7 +51,7 @@ fn list_file_names(checkpoint: &Checkpoint) -> BTreeSet<String> {
 }
 
 #[test]
-fn superseded_files_are_evicted_as_they_are_replaced_and_shared_ones_never() {
+fn superseded_files_are_evicted_as_they_are_replaced_and_shared_ones_stay_cached() {
     for seed in 0..10 {
         let disk = Arc::new(RecordingDisk { disk: MemoryDisk::new(seed), evicted_names: Mutex::default() });
         let (store, mut random) = (CheckpointStore::new(disk.clone()), create_random(seed));

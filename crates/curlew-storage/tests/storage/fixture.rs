@@ -152,7 +152,7 @@ impl Trees {
         let (mut total_scanned_bytes, mut total_written_bytes) = (0, 0);
         loop {
             match writer.step()? {
-                WriterStep::Advanced { scanned_bytes, written_bytes } => {
+                WriterStep::Advanced { scanned_bytes, written_bytes, .. } => {
                     assert!(scanned_bytes < 2 * CHECKPOINT_CONFIG.target_range_bytes as u64 + 50);
                     total_scanned_bytes += scanned_bytes;
                     total_written_bytes += written_bytes;

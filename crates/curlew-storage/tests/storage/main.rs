@@ -3,6 +3,8 @@
 mod cache_eviction;
 mod checkpoint;
 mod fixture;
+mod inherited_files;
+mod load_limit;
 mod transfer;
 mod wal_crash;
 mod wal_damage;
