@@ -1,4 +1,5 @@
-//! How a history starts, at `init` and at a forced recovery.
+//! How a history starts, at `init` and at a forced recovery. Both need an operator's command: no copy of a
+//! data directory can prove that it is recent.
 //!
 //! One node, the founder, appends a configuration in which it is the sole voter. The others join it
 //! like any node with an empty disk. The history accepts no data until all that answered the founder
@@ -30,8 +31,6 @@ pub(crate) type Views = BTreeMap<NodeName, View>;
 pub(crate) struct Founding {
     /// A request from an admin operation, and when it arrived.
     request: Option<(FoundingReason, Duration)>,
-    /// The `run_time` since which this node has been the one to recover the cluster unaided.
-    eligible_since: Option<Duration>,
 }
 
 /// Returns whether the nodes whose condition satisfies `is_counted` are a quorum of `membership`.
@@ -88,7 +87,7 @@ impl Consensus {
 
     /// Returns whether every member answers, and the logs that are complete are a quorum. The newest
     /// of them then holds every committed entry, unless the copies are old.
-    pub(crate) fn can_recover_unaided(&self, views: &Views) -> bool {
+    pub(crate) fn has_complete_logs(&self, views: &Views) -> bool {
         let newest = &self.newest_membership;
         newest.get_ids().all(|(_, name)| views.contains_key(name))
             && has_quorum_in(newest, views, |condition| {
@@ -116,27 +115,10 @@ impl Consensus {
                     && self.list_silent_names(&views).len() <= silent_count
                     && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
                 {
-                    self.found_recovered_history(&views, true);
+                    self.found_recovered_history(&views);
                 }
             }
-            None => self.recover_unaided(),
-        }
-    }
-
-    fn recover_unaided(&mut self) {
-        let eligible_since = self.founding.eligible_since.take();
-        if self.has_majority() || self.get_log().get_last_index() == 0 {
-            return;
-        }
-        let views = self.collect_views(Duration::ZERO);
-        if self.can_recover_unaided(&views)
-            && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
-        {
-            // The wait lets every node finish its own checks, and outlasts every earlier report.
-            let since = *self.founding.eligible_since.insert(eligible_since.unwrap_or(self.run_time));
-            if self.run_time >= since + self.config.timeouts.quarantine {
-                self.found_recovered_history(&views, false);
-            }
+            None => {}
         }
     }
 
@@ -153,15 +135,15 @@ impl Consensus {
         Membership { history, members: members.collect(), ..Membership::default() }
     }
 
-    fn found_recovered_history(&mut self, views: &Views, is_forced: bool) {
+    fn found_recovered_history(&mut self, views: &Views) {
         // The recovery commits the whole log. Its last configuration may have been acknowledged, although
         // no node has recorded that it committed.
         let (newest, logged) = (&self.newest_membership, self.get_log_end_membership());
         let name = &self.config.name;
-        // A forced recovery may lose the founder's removal, because the founder may be the only node left.
+        // With logs missing, the founder's removal is dropped, because the founder may be the only node left.
         let is_log_ahead = logged.history == newest.history
             && logged.position > newest.position
-            && (logged.members.contains_key(name) || !is_forced);
+            && (logged.members.contains_key(name) || self.has_complete_logs(views));
         let mut membership = Membership::clone(if is_log_ahead { logged } else { newest });
         // A removed founder stays in `removed_names`, so a leader removes it again once the others vote.
         membership.members.entry(name.clone()).or_insert_with(|| newest.members[name].clone());

@@ -136,8 +136,10 @@ impl Consensus {
                 "no intact majority is reachable, with no answer from {silent_names}; \
                  if they are lost for good, run `curlew recover --accept-data-loss`"
             ),
-            Ok(_) if self.can_recover_unaided(&views) => {
-                "a majority runs on copied files, so the cluster is about to start a new epoch".to_owned()
+            Ok(_) if self.has_complete_logs(&views) => {
+                "a majority runs on copied files, which may be old; if \
+                 they are the latest files of every member, run `curlew recover --accept-data-loss`"
+                    .to_owned()
             }
             Ok(_) => "a majority has lost data; run `curlew recover --accept-data-loss`".to_owned(),
             Err(error) => error.to_string(),

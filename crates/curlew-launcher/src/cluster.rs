@@ -18,6 +18,9 @@ use crate::group::ProcessGroup;
 use crate::process::POLL_INTERVAL;
 use crate::{LaunchError, ReservedPort, ServerProcess, TlsFiles};
 
+/// The part of `NodeStatus::detail` that says that every member answers, and a majority has whole, copied logs.
+const COPIED_MAJORITY_DETAIL: &str = "a majority runs on copied files";
+
 /// The settings of a [`LocalCluster`].
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -100,19 +103,27 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Starts every stopped process, runs `curlew init` if all nodes are empty, and waits until all are ready.
+    /// Starts every stopped process, and waits until all are ready. It runs `curlew init` if all nodes are empty,
+    /// and `curlew recover` if the cluster's directory was copied: no member exists outside it.
     pub fn start_all(&mut self) -> Result<(), LaunchError> {
         self.nodes.iter_mut().chain(&mut self.gateways).try_for_each(ServerProcess::start)?;
         let node_count = self.nodes.len();
-        let is_new = self.wait_for_statuses("every node to start", |statuses| {
-            let is_uninitialized = |status: &Option<NodeStatus>| {
-                status.as_ref().is_some_and(|status| status.role == Role::Uninitialized)
+        let command = self.wait_for_statuses("every node to start", |statuses| -> Option<&[&str]> {
+            let matches_all_nodes = |predicate: fn(&NodeStatus) -> bool| {
+                statuses[..node_count].iter().all(|status| status.as_ref().is_some_and(predicate))
             };
-            let is_new = statuses[..node_count].iter().all(is_uninitialized);
-            (is_new || statuses.iter().flatten().any(|status| status.ready)).then_some(is_new)
+            if matches_all_nodes(|status| status.role == Role::Uninitialized) {
+                Some(&["init"])
+            } else if matches_all_nodes(|status| {
+                status.detail.as_ref().is_some_and(|detail| detail.contains(COPIED_MAJORITY_DETAIL))
+            }) {
+                Some(&["recover", "--accept-data-loss"])
+            } else {
+                statuses.iter().flatten().any(|status| status.ready).then_some(&[])
+            }
         })?;
-        if is_new {
-            self.run_admin_command(["init"])?;
+        if !command.is_empty() {
+            self.run_admin_command(command)?;
         }
         self.wait_until_ready()
     }

@@ -7,7 +7,7 @@ use super::node::Node;
 use crate::message::Condition;
 use crate::{AdminError, Consensus};
 
-fn add_member(cluster: &mut Cluster, via: usize, index: usize) -> Result<(), AdminError> {
+pub(super) fn add_member(cluster: &mut Cluster, via: usize, index: usize) -> Result<(), AdminError> {
     cluster.run_admin(via, |consensus, now, id| {
         consensus.add_member(now, id, get_name(index), format!("host{index}"))
     })

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Returns a cluster, with its leader first and then its followers.
-fn start_cluster<const N: usize>() -> (Cluster, [usize; N]) {
+pub(super) fn start_cluster<const N: usize>() -> (Cluster, [usize; N]) {
     let mut cluster = Cluster::start(N, 1);
     cluster.commit(3);
     cluster.run_for(seconds(1));
@@ -22,19 +22,19 @@ fn start_cluster<const N: usize>() -> (Cluster, [usize; N]) {
     (cluster, std::array::from_fn(|offset| (leader + offset) % N))
 }
 
-fn wipe(cluster: &mut Cluster, index: usize) {
+pub(super) fn wipe(cluster: &mut Cluster, index: usize) {
     cluster.nodes[index].wipe();
     cluster.restart(index);
 }
 
-fn move_to_new_disk(cluster: &mut Cluster, index: usize) {
+pub(super) fn move_to_new_disk(cluster: &mut Cluster, index: usize) {
     cluster.nodes[index].crash();
     let image = cluster.nodes[index].capture_image();
     cluster.nodes[index].restore_image(&image, false);
     cluster.restart(index);
 }
 
-fn compact_everywhere(cluster: &mut Cluster) {
+pub(super) fn compact_everywhere(cluster: &mut Cluster) {
     cluster.run_for(seconds(11));
     cluster.get_running().into_iter().for_each(|index| cluster.write_checkpoint(index, 0));
 }
@@ -46,7 +46,7 @@ fn get_checkpoint(cluster: &Cluster, index: usize) -> State {
     state.clone()
 }
 
-fn get_reason(cluster: &Cluster, index: usize) -> String {
+pub(super) fn get_reason(cluster: &Cluster, index: usize) -> String {
     cluster.get_status(index).not_ready_reason.expect("the node is not ready")
 }
 
@@ -378,7 +378,7 @@ fn checkpoint_is_judged_before_the_state_is_replaced_and_a_crash_then_is_no_dama
 }
 
 #[test]
-fn cluster_moved_to_new_disks_recovers_unaided_once_every_member_answers() {
+fn cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
     let (mut cluster, [leader, a, b, c, absent]) = start_cluster();
     let epoch = cluster.get_epoch(leader);
     compact_everywhere(&mut cluster);
@@ -391,6 +391,9 @@ fn cluster_moved_to_new_disks_recovers_unaided_once_every_member_answers() {
     cluster.run_for(seconds(20));
     assert!(get_reason(&cluster, a).contains(&format!("no answer from n{absent}")));
     move_to_new_disk(&mut cluster, absent);
+    cluster.run_for(seconds(20));
+    assert!((0..5).all(|index| get_reason(&cluster, index).contains("a majority runs on copied files")));
+    assert_eq!(cluster.run_admin(c, Consensus::recover), Ok(()));
     cluster.wait_until_converged();
     assert_ne!(cluster.get_epoch(leader), epoch);
     assert_eq!(cluster.get_count("state discarded"), 0);
@@ -414,13 +417,11 @@ fn moved_cluster_keeps_the_removal_of_its_founder() {
     let (leader, name) = (cluster.get_leader(), get_name(removed));
     assert_ne!(leader, removed);
     let epoch = cluster.get_epoch(leader);
-    // The removed node stores the entry, but does not learn that it commits.
+    cluster.start_admin(leader, |node, now, id| node.remove_member(now, id, get_name(removed)));
+    // After the leader's confirmation, every node stores the removal, but none learns that it commits.
+    cluster.run_for(milliseconds(10));
     cluster.blocked_links.extend(cluster.get_others(&[leader]).into_iter().map(|index| (index, leader)));
-    let id = cluster.start_admin(leader, |node, now, id| node.remove_member(now, id, get_name(removed)));
-    cluster.run_for(milliseconds(30));
-    cluster.heal();
-    cluster.isolate(&[removed]);
-    assert_eq!(cluster.wait_for_admin(id), Ok(()));
+    cluster.run_for(milliseconds(80));
     (0..3).for_each(|index| cluster.kill(index));
     cluster.heal();
     (0..3).for_each(|index| move_to_new_disk(&mut cluster, index));
@@ -430,6 +431,7 @@ fn moved_cluster_keeps_the_removal_of_its_founder() {
     cluster.run_for(seconds(1));
     assert!((0..3).all(|index| is_member(&cluster, index)), "no node knows that the removal has committed");
 
+    assert_eq!(cluster.run_admin(0, Consensus::recover), Ok(()));
     cluster.run_for(seconds(20));
     assert_ne!(cluster.get_epoch(leader), epoch);
     assert!((0..2).all(|index| cluster.is_ready(index) && !is_member(&cluster, index)));
@@ -460,7 +462,7 @@ fn lost_majority_needs_recover_and_a_returning_node_discards_its_state() {
 }
 
 #[test]
-fn damaged_majority_does_not_recover_unaided() {
+fn damaged_majority_is_reported_as_lost_data() {
     let (mut cluster, [a, b, _]) = start_cluster();
     cluster.nodes[a].damage_log(false);
     cluster.restart(a);
@@ -492,7 +494,7 @@ fn history_whose_founder_is_lost_does_not_block_the_next_recovery() {
 }
 
 #[test]
-fn majority_of_disks_known_to_be_old_does_not_recover_unaided() {
+fn majority_of_disks_known_to_be_old_is_reported_as_lost_data() {
     let (mut cluster, [leader, a, b]) = start_cluster();
     let images = [a, b].map(|index| (index, cluster.nodes[index].capture_image()));
     cluster.commit(3);

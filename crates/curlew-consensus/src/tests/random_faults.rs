@@ -56,7 +56,7 @@ impl Run {
                 node.crash();
                 node.checkpoint = Checkpoint::Damaged;
             }
-            // A majority of old copies may lose entries, and then starts a new epoch to say so.
+            // A recovery from a majority of old copies may lose entries.
             (_, Some(image)) if self.severity != Severity::Unlimited => {
                 node.restore_image(image, choice > 4 && self.severity == Severity::Minority)
             }

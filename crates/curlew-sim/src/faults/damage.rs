@@ -133,7 +133,7 @@ impl World {
         }
     }
 
-    /// Copies every member's directory to a new disk. The cluster must start a new epoch and lose nothing.
+    /// Copies every member's directory to a new disk. The operator's `curlew recover` must lose nothing.
     pub(super) fn move_directories(&mut self) -> bool {
         if !self.is_cluster_intact() {
             return false;
@@ -146,6 +146,8 @@ impl World {
             disk.restore_image(&disk.capture_image(), false);
             self.faults.damaged_since.insert(host, self.now);
         }
+        self.faults.is_exclusive = true;
+        self.recover_when_all_answer();
         true
     }
 
@@ -169,7 +171,7 @@ impl World {
     }
 
     /// A recovery on each side of a partition would split the cluster, so the operator waits for it to end.
-    fn recover_when_all_answer(&mut self) {
+    pub fn recover_when_all_answer(&mut self) {
         self.retry_later(|world| {
             if world.faults.active_count > 0 {
                 return world.recover_when_all_answer();

@@ -31,6 +31,7 @@ fn the_new_epoch_has_the_stored_member() {
         let member_counts = members.map(|host| world.get_node_status(host).membership.get_members().count());
         assert_eq!(member_counts, [3; 3], "no node knows that the change has committed");
 
+        world.recover_when_all_answer();
         world.start_process(added);
         world.faults.members.push(added);
     });

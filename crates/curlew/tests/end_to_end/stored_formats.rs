@@ -99,8 +99,7 @@ impl Fixture {
         for name in ["log", "checkpoint"] {
             let mut cluster = prepare_node();
             copy_files(&self.get_path(name), &cluster.data_directory(0));
-            cluster.nodes_mut()[0].start().unwrap();
-            cluster.wait_until_ready().unwrap();
+            cluster.start_all().unwrap();
             self.check_contents(&cluster, name);
         }
         let mut cluster = prepare_node();

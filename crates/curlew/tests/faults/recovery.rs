@@ -5,7 +5,7 @@ use std::fs;
 use crate::support::*;
 
 #[test]
-fn a_cluster_moved_to_new_disks_recovers_unaided_and_loses_nothing() {
+fn a_cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
     Setup::default().run_under_load(async |cluster, _| {
         cluster.write_past_retention(&ALL_NODES).await;
         let old_epoch = cluster.wait_for_status(0, "to answer", |_| true)?.epoch;
@@ -16,7 +16,10 @@ fn a_cluster_moved_to_new_disks_recovers_unaided_and_loses_nothing() {
             fs::rename(&directory, &old_directory)?;
             copy_directory(&old_directory, &directory)?;
         }
-        cluster.start_all()?;
+        cluster.start_nodes(&ALL_NODES)?;
+        cluster.check_stays_unavailable(&ALL_NODES).await?;
+        cluster.run_admin_command(["recover", "--accept-data-loss"])?;
+        cluster.wait_until_ready()?;
         assert_ne!(cluster.wait_for_status(0, "to answer", |_| true)?.epoch, old_epoch);
         Ok(())
     });
