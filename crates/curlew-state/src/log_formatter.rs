@@ -1,15 +1,18 @@
 //! Shows committed records as the JSON lines of `curlew log`.
 
-use curlew_types::{CallError, CallId, Catalog, Cursor, Seq, SystemCode};
-use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
+use bytes::Bytes;
+use curlew_types::inline::Inline;
+use curlew_types::msgpack::validate_value;
+use curlew_types::{CallError, CallId, Catalog, Cursor, ErrorSource, Seq, SystemCode};
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use crate::deploy::find_catalog;
 use crate::encoding::decode_value;
 use crate::{Effect, Origin, Record, Version};
 
-/// Rows, events and results are serialized directly. A tree of `Value`s would take most of the time.
+/// An application's values are serialized directly, and never parsed again: the parsers of `Value` and `RawValue`
+/// refuse some valid JSON, such as an object with one of their private keys.
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 struct LogLine<'a> {
@@ -22,9 +25,9 @@ struct LogLine<'a> {
     task: Option<Value>,
     outcome: Value,
     #[serde(skip_serializing_if = "Option::is_none")]
-    result: Option<Box<RawValue>>,
+    result: Option<LoggedValue<&'a [u8]>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<Value>,
+    error: Option<LoggedError<'a>>,
     mutations: Vec<LoggedMutation<'a>>,
     events: Vec<LoggedEvent<'a>>,
 }
@@ -32,15 +35,36 @@ struct LogLine<'a> {
 #[derive(Serialize)]
 struct LoggedMutation<'a> {
     table: &'a str,
-    key: Box<RawValue>,
-    row: Option<Box<RawValue>>,
+    key: LoggedValue<Bytes>,
+    row: Option<LoggedValue<Bytes>>,
 }
 
 #[derive(Serialize)]
 struct LoggedEvent<'a> {
     room: &'a str,
     name: &'a str,
-    data: Box<RawValue>,
+    data: LoggedValue<&'a [u8]>,
+}
+
+#[derive(Serialize)]
+struct LoggedError<'a> {
+    source: ErrorSource,
+    code: &'a str,
+    message: &'a str,
+    data: Option<LoggedValue<&'a [u8]>>,
+}
+
+/// The bytes of a MessagePack value. If it has no JSON form, it is shown as the reason instead of hiding the rest
+/// of the log.
+struct LoggedValue<T>(T);
+
+impl<T: AsRef<[u8]>> Serialize for LoggedValue<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match validate_value(self.0.as_ref()) {
+            Ok(()) => Inline(self.0.as_ref()).serialize(serializer),
+            Err(error) => serializer.collect_str(&error),
+        }
+    }
 }
 
 /// Formats records that a version has applied, with the table and field names of their own time.
@@ -72,12 +96,12 @@ impl<'a> LogFormatter<'a> {
                                 format!("the schema of record {} is no longer retained", record.seq);
                             CallError::system(SystemCode::LogCompacted, message)
                         })?;
-                    let key = convert_to_json(&schema.key_to_payload(key).0);
-                    let row = row.map(|row| convert_to_json(&schema.row_to_payload(row).0));
+                    let key = LoggedValue(schema.key_to_payload(key).0);
+                    let row = row.map(|row| LoggedValue(schema.row_to_payload(row).0));
                     mutations.push(LoggedMutation { table: &schema.name, key, row });
                 }
                 Effect::Emit { room, name, data } => {
-                    events.push(LoggedEvent { room, name, data: convert_to_json(data) });
+                    events.push(LoggedEvent { room, name, data: LoggedValue(data) });
                 }
                 Effect::AdvanceSerial { .. }
                 | Effect::Revoke { .. }
@@ -101,11 +125,11 @@ impl<'a> LogFormatter<'a> {
             Origin::Time | Origin::VerifyMarker { .. } | Origin::DeployStep => (None, None, None, None),
         };
         let (outcome, result, error) = match &record.result {
-            Ok(result) => (json!("committed"), Some(convert_to_json(&result.0)), None),
+            Ok(result) => (json!("committed"), Some(LoggedValue(&*result.0)), None),
             Err(error) => {
                 let message = error.admin_message.as_ref().unwrap_or(&error.message);
-                let data = error.data.as_ref().map(|data| convert_to_json(&data.0));
-                let detail = json!({ "source": error.source_kind, "code": error.code, "message": message, "data": data });
+                let data = error.data.as_ref().map(|data| LoggedValue(&*data.0));
+                let detail = LoggedError { source: error.source_kind, code: &error.code, message, data };
                 (json!(error.outcome), None, Some(detail))
             }
         };
@@ -124,7 +148,7 @@ impl<'a> LogFormatter<'a> {
             mutations,
             events,
         };
-        Ok(serde_json::to_string(&line).expect("a log line holds only valid JSON"))
+        Ok(serde_json::to_string(&line).expect("each value of a log line is validated"))
     }
 
     /// Returns the catalog under which record `seq` ran, if it is retained.
@@ -133,14 +157,6 @@ impl<'a> LogFormatter<'a> {
         self.catalog.take_if(|(cached_seq, _)| *cached_seq != deploy_seq);
         Some(&self.catalog.get_or_insert_with(|| (deploy_seq, decode_value(encoded_catalog))).1)
     }
-}
-
-/// A value that has no JSON form, such as a row nested past the depth limit by its own object, is
-/// shown as the reason instead of hiding the rest of the log.
-fn convert_to_json(value: &[u8]) -> Box<RawValue> {
-    to_raw_value(&curlew_types::inline::Inline(value))
-        .or_else(|error| to_raw_value(&error.to_string()))
-        .expect("a string is valid JSON")
 }
 
 fn format_call_id(call_id: &CallId) -> String {

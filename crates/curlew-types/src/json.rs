@@ -31,6 +31,10 @@ pub(crate) fn parse_number(literal: &str) -> Result<Token<'static>, ValueError> 
         }
         return Ok(Token::Float(value));
     }
+    // The integer 0 would lose the sign.
+    if literal == "-0" {
+        return Ok(Token::Float(-0.0));
+    }
     let token = literal.parse().ok().map(Token::Int).or_else(|| parse_exact_float(literal).map(Token::Float));
     token.ok_or_else(|| ValueError::InexactInteger(quote_literal()))
 }
@@ -64,5 +68,11 @@ mod tests {
         for literal in ["1.000", "-0.0", "0e-400", "1.5e1", "1500E-2", "1e+3", "0.1", "1e23", "5e-324"] {
             assert_eq!(parse_number(literal), Ok(Token::Float(literal.parse().unwrap())));
         }
+    }
+
+    #[test]
+    fn negative_zero_keeps_its_sign_without_a_fraction() {
+        let convert_json = |text| crate::Payload::from_json(text).unwrap().to_json().unwrap();
+        assert_eq!(convert_json("[-0,0,-0.0,-0e0]"), "[-0.0,0,-0.0,-0.0]");
     }
 }

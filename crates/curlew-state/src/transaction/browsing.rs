@@ -3,17 +3,23 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use curlew_types::inline::Inline;
 use curlew_types::limits::MAX_ROWS_PER_PAGE;
 use curlew_types::{
     CallError, CallResult, ColumnId, Dialect, Payload, ReadRowsArguments, RoomKey, ScanOrder, ScanRange,
-    TableSchema, check_payload, inline,
+    TableSchema, Type, check_payload, inline, msgpack,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::builtins::{TARGET_PAGE_BYTES, create_arguments_error, encode_result};
+use super::builtins::{TARGET_PAGE_BYTES, create_arguments_error, encode_nested_value, encode_result};
 use super::{ScanOptions, Source, Transaction};
 use crate::pauses::list_paused_names;
+
+/// What encloses a listed row's field: the page, its list and the row.
+const LISTED_FIELD_DEPTH: usize = 3;
+/// What encloses a described type at most: the description, its tables, the table, its fields and the field.
+const DESCRIBED_TYPE_DEPTH: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -26,18 +32,35 @@ struct RowPage {
     next: Option<Bytes>,
 }
 
-fn describe_table(table: &TableSchema, row_count: usize) -> Value {
+fn describe_type(value_type: &Type) -> Result<InlineValue, CallError> {
+    encode_nested_value(&json!(value_type), DESCRIBED_TYPE_DEPTH).map(InlineValue)
+}
+
+fn describe_table(table: &TableSchema, row_count: usize) -> Result<Value, CallError> {
     let list_names = |ids: &[ColumnId]| Vec::from_iter(ids.iter().map(|id| &table.get_column(*id).name));
-    let fields = table.columns().map(|column| json!({ "name": column.name, "type": column.value_type }));
+    let fields = table
+        .columns()
+        .map(|column| Ok(json!({ "name": column.name, "type": describe_type(&column.value_type)? })));
     let indexes = (table.indexes.iter().filter(|index| !index.is_staged))
         .map(|index| json!({ "name": index.name, "fields": list_names(&index.columns) }));
-    json!({
+    Ok(json!({
         "name": table.name,
         "rowCount": row_count,
-        "fields": Vec::from_iter(fields),
+        "fields": fields.collect::<Result<Vec<_>, CallError>>()?,
         "primaryKey": list_names(table.primary_key()),
         "indexes": Vec::from_iter(indexes),
-    })
+    }))
+}
+
+/// Returns the stored `row` as an object for a page.
+fn encode_listed_row(table: &TableSchema, row: &[u8]) -> CallResult {
+    let mut object = Vec::new();
+    msgpack::write_map_len(&mut object, table.columns().count() as u32);
+    for (column, value) in table.read_fields(row) {
+        msgpack::write_str(&mut object, &column.name);
+        object.extend_from_slice(&encode_nested_value(&Inline(&value), LISTED_FIELD_DEPTH)?.0);
+    }
+    Ok(Payload(object.into()))
 }
 
 /// Converts a prefix from JSON, in which a bigint and bytes are strings, to the types of `key_columns`.
@@ -75,13 +98,13 @@ impl Transaction<'_> {
         let catalog = version.catalog();
         let tables = catalog.tables().map(|table| describe_table(table, version.get_rows(table.id).len()));
         let procedures = (catalog.procedures()).map(
-            |procedure| json!({ "name": procedure.name, "kind": procedure.kind, "args": procedure.args }),
+            |procedure| Ok(json!({ "name": procedure.name, "kind": procedure.kind, "args": describe_type(&procedure.args)? })),
         );
         let rooms = (catalog.rooms())
             .map(|room| json!({ "addressName": room.address_name, "hasKey": room.key != RoomKey::None }));
         encode_result(&json!({
-            "tables": Vec::from_iter(tables),
-            "procedures": Vec::from_iter(procedures),
+            "tables": tables.collect::<Result<Vec<_>, _>>()?,
+            "procedures": procedures.collect::<Result<Vec<_>, CallError>>()?,
             "rooms": Vec::from_iter(rooms),
             "tasks": Vec::from_iter(catalog.tasks().map(|task| &task.name)),
             "paused": list_paused_names(&self.source),
@@ -112,10 +135,9 @@ impl Transaction<'_> {
             self.scan(table.id, &ScanOptions { index: index.as_deref(), range, limit: Some(limit + 1) })?;
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
         while rows.len() < limit.min(stored_rows.len()) && size_bytes < TARGET_PAGE_BYTES {
-            let mut object = Vec::new();
-            table.write_object(stored_rows[rows.len()], &mut object);
-            size_bytes += object.len();
-            rows.push(InlineValue(Payload(object.into())));
+            let object = encode_listed_row(table, stored_rows[rows.len()])?;
+            size_bytes += object.0.len();
+            rows.push(InlineValue(object));
         }
         let last_row = rows.last().filter(|_| rows.len() < stored_rows.len());
         let next =

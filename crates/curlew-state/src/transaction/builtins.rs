@@ -1,18 +1,19 @@
 //! Runs the built-in procedures, with which admins inspect and change tasks and the deploy in progress.
 
 use curlew_btree::{Direction, KeyRange};
+use curlew_types::inline::Inline;
 use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MAX_TASKS_PER_PAGE};
 use curlew_types::{
     ACKNOWLEDGE_PROCEDURE, CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult,
     DESCRIBE_PROCEDURE, Dialect, GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments,
     PAUSE_PROCEDURE, Payload, READ_ROWS_PROCEDURE, RESUME_PROCEDURE, RETRY_TASK_PROCEDURE,
     RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode, TaskArguments, TaskPage, TaskState, TaskSummary,
-    check_payload,
+    check_payload, msgpack,
 };
 use serde::{Deserialize, Serialize};
 
-use super::Transaction;
 use super::tasks::{ScheduleOptions, record_task_write};
+use super::{Transaction, create_invalid_value_error};
 use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
@@ -21,6 +22,8 @@ use crate::{Effect, Task, TaskKey};
 
 /// The size at which a page takes no further task or row.
 pub(super) const TARGET_PAGE_BYTES: usize = 1 << 20;
+/// What encloses the arguments of a listed task: the page, its list and the task.
+const LISTED_ARGUMENTS_DEPTH: usize = 3;
 
 pub(super) fn create_arguments_error(message: impl ToString) -> CallError {
     CallError::system(SystemCode::InvalidArguments, message.to_string())
@@ -31,8 +34,22 @@ fn decode_arguments<'a, T: Deserialize<'a>>(arguments: &'a Payload) -> Result<T,
 }
 
 pub(super) fn encode_result(result: &impl Serialize) -> CallResult {
-    Payload::from_value(result)
-        .map_err(|error| CallError::system(SystemCode::InvalidValue, error.to_string()))
+    Payload::from_value(result).map_err(create_encoding_error)
+}
+
+fn create_encoding_error(error: impl ToString) -> CallError {
+    create_invalid_value_error(error.to_string())
+}
+
+/// Encodes `value` for a result that nests it in `depth` arrays and objects. If that would pass the limit on
+/// nesting, the result gets a string with its JSON text instead.
+pub(super) fn encode_nested_value(value: &impl Serialize, depth: usize) -> CallResult {
+    let mut bytes = Vec::new();
+    msgpack::append_value(value, &mut bytes).map_err(create_encoding_error)?;
+    match msgpack::validate_value_at_depth(&bytes, depth) {
+        Ok(()) => Ok(Payload(bytes.into())),
+        Err(_) => encode_result(&serde_json::to_string(value).map_err(create_encoding_error)?),
+    }
 }
 
 /// Returns the key at which the page after the cursor `RUN_AT_MS/ID` starts, in the tree of `state`.
@@ -124,7 +141,7 @@ impl Transaction<'_> {
                 tree_key
             });
             let task = read_task(&self.source, &key).expect("each time index entry has its task");
-            let summary = self.summarize_task(&key, task);
+            let summary = self.summarize_task(&key, task)?;
             cursor.advance();
             read_count += 1;
             let has_prefix = |prefix: &String| key.as_str().is_some_and(|key| key.starts_with(prefix));
@@ -145,16 +162,16 @@ impl Transaction<'_> {
         Ok(TaskPage { tasks, next: None })
     }
 
-    fn summarize_task(&self, key: &TaskKey, task: Task) -> TaskSummary {
+    fn summarize_task(&self, key: &TaskKey, task: Task) -> Result<TaskSummary, CallError> {
         let schema = self.catalog().get_task_by_id(task.handler).expect("a stored task is declared");
         let cron = task.recurrence.get_cron();
-        TaskSummary {
+        Ok(TaskSummary {
             id: key.to_id(),
             key: key.as_str().map(String::from),
             name: schema.name.clone(),
             state: if task.run_at_ms.is_some() { TaskState::Pending } else { TaskState::Failed },
             args: if task.arguments.0.len() <= MAX_LISTED_ARGUMENT_BYTES {
-                task.arguments
+                encode_nested_value(&Inline(&task.arguments.0), LISTED_ARGUMENTS_DEPTH)?
             } else {
                 Payload::NULL
             },
@@ -166,6 +183,6 @@ impl Transaction<'_> {
             time_zone: cron.map(|cron| cron.time_zone.clone()),
             last_error: (task.last_error)
                 .map(|error| format!("{}: {}", error.code, error.admin_message.unwrap_or(error.message))),
-        }
+        })
     }
 }

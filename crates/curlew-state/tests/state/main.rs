@@ -9,6 +9,7 @@ mod history;
 mod model;
 mod outcome_budgets;
 mod outcomes;
+mod readers;
 mod renames;
 mod size_limit;
 mod speculation;

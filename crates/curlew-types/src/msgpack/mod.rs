@@ -7,7 +7,7 @@ mod serializer;
 mod writer;
 
 pub use deserializer::from_slice;
-pub use reader::{Reader, Token, validate_value};
+pub use reader::{Reader, Token, validate_value, validate_value_at_depth};
 pub use serializer::append_value;
 pub(crate) use writer::write_utf8;
 pub use writer::{

@@ -165,7 +165,7 @@ impl<'a> Reader<'a> {
             return Ok(());
         }
         match self.read_token()? {
-            Token::Array(_) | Token::Map(_) if depth == MAX_NESTING_DEPTH => Err(ValueError::TooDeep),
+            Token::Array(_) | Token::Map(_) if depth >= MAX_NESTING_DEPTH => Err(ValueError::TooDeep),
             Token::Array(length) => (0..length).try_for_each(|_| self.validate_nested(depth + 1)),
             Token::Map(length) => (0..length).try_for_each(|_| {
                 if self.read_ascii_string().is_none() {
@@ -282,7 +282,12 @@ impl<'a> Reader<'a> {
 
 /// Checks that `bytes` are exactly one valid value.
 pub fn validate_value(bytes: &[u8]) -> Result<(), ValueError> {
+    validate_value_at_depth(bytes, 0)
+}
+
+/// Like [`validate_value`], for a value that is to be nested in `depth` arrays and objects.
+pub fn validate_value_at_depth(bytes: &[u8], depth: usize) -> Result<(), ValueError> {
     let mut reader = Reader::new(bytes);
-    reader.read_valid_value()?;
+    reader.validate_nested(depth)?;
     reader.expect_end()
 }
