@@ -1,4 +1,4 @@
-//! Reports the call or task during which a thread crashed, so that it does not crash the next leader too.
+//! Reports the request or task during which a thread crashed, so that it does not crash the next node too.
 //!
 //! The crashed thread is in a signal handler, so it only writes the work's id to a pipe, and waits. Another thread sends
 //! the id to the peers, and appends it to a file that this node reads at its next start.
@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use curlew_replica::{BLAME_RETENTION, ExecutorInput, PeerMessage, WorkId};
+use curlew_replica::{BLAME_RETENTION, ExecutorInput, Output, PeerMessage, WorkId};
 use curlew_storage::NODE_FILE_PREFIX;
 
 use crate::dispatcher::Dispatcher;
@@ -21,7 +21,7 @@ const REPORT_DURATION: Duration = Duration::from_millis(250);
 
 static REPORT_PIPE: OnceLock<PipeWriter> = OnceLock::new();
 
-/// Passes the reports of this node's recent crashes to its executor, and prepares to report the next.
+/// Passes the reports of this node's recent crashes to its machines, and prepares to report the next.
 pub(crate) fn start_crash_reporter(data_directory: &Path, dispatcher: &Arc<Dispatcher>) -> io::Result<()> {
     let path = data_directory.join(format!("{NODE_FILE_PREFIX}crashes"));
     let is_expired = |metadata: fs::Metadata| {
@@ -31,7 +31,8 @@ pub(crate) fn start_crash_reporter(data_directory: &Path, dispatcher: &Arc<Dispa
         fs::remove_file(&path)?;
     }
     for &bytes in fs::read(&path).unwrap_or_default().as_chunks().0 {
-        dispatcher.mailboxes.executor.send(ExecutorInput::Blame(WorkId(u64::from_le_bytes(bytes))));
+        let input = ExecutorInput::Blame(WorkId(u64::from_le_bytes(bytes)));
+        dispatcher.wake_threads(dispatcher.deliver_input(Output::Executor(input)));
     }
 
     let (mut reader, writer) = io::pipe()?;
@@ -47,7 +48,7 @@ pub(crate) fn start_crash_reporter(data_directory: &Path, dispatcher: &Arc<Dispa
             // The file needs no sync: losing it costs one more crash.
             let file = OpenOptions::new().create(true).append(true).mode(0o600).open(&path);
             let save_error = file.and_then(|mut file| file.write_all(&bytes)).err();
-            tracing::error!(?save_error, "the node crashed in a mutation or task, which will not run again");
+            tracing::error!(?save_error, "the node crashed in a request or task, which will not run again");
         }
     });
     Ok(())

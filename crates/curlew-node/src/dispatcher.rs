@@ -236,6 +236,11 @@ impl Dispatcher {
                     // Only a busy node's links send in batches.
                     ExecutorInput::SetBatchInterval(_) => self.heap_reserve.request_memory(),
                     ExecutorInput::SetPermit(Some(_)) => self.heap_reserve.release_memory(),
+                    // The id does not say which kind of work it names.
+                    ExecutorInput::Blame(id) => {
+                        self.receiver.get_query_queue().add_blame(self.read_clocks().monotonic, *id);
+                        mailboxes.inspector.send(InspectorInput::Blame(*id));
+                    }
                     _ => {}
                 }
                 mailboxes.executor.send(input);

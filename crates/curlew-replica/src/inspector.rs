@@ -8,9 +8,10 @@ use curlew_state::{Batch, LogFormatter, Version};
 use curlew_types::parallel::RunParallel;
 use curlew_types::{CallError, Payload, Seq, SystemCode};
 
+use crate::executor::BlamedWork;
 use crate::export::Exports;
 use crate::import::check_import;
-use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, StateMachine};
+use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, StateMachine, WorkId};
 
 /// An input of the [`Inspector`].
 pub enum InspectorInput {
@@ -40,22 +41,30 @@ pub enum InspectorInput {
     },
     /// Unpins every version, because the node is about to load another state.
     ReleaseState,
+    /// A node has crashed in this work. If it is one of the reads above, that fails instead of running.
+    Blame(WorkId),
 }
 
 /// The state machine that does admins' slow reads.
 pub struct Inspector {
     run_parallel: RunParallel,
     exports: Exports,
+    blamed_work: BlamedWork,
 }
 
 impl Inspector {
     /// Creates an inspector that hashes on the threads of `run_parallel`.
     pub fn new(run_parallel: RunParallel) -> Self {
-        Self { run_parallel, exports: Exports::new() }
+        Self { run_parallel, exports: Exports::new(), blamed_work: BlamedWork::default() }
     }
 }
 
-fn format_log_page(from: Option<Seq>, version: &Version, batches: &[Bytes]) -> Result<LogPage, CallError> {
+fn format_log_page(
+    from: Option<Seq>,
+    version: &Version,
+    batches: &[Bytes],
+    blamed_work: &BlamedWork,
+) -> Result<LogPage, CallError> {
     let mut records = Vec::new();
     let mut last_id = None;
     for bytes in batches {
@@ -74,7 +83,22 @@ fn format_log_page(from: Option<Seq>, version: &Version, batches: &[Bytes]) -> R
     }
     let mut formatter = LogFormatter::new(version);
     let selected = records.iter().filter(|record| (from..=version.seq()).contains(&record.seq));
-    let lines = selected.map(|record| formatter.format_record(record)).collect::<Result<Vec<_>, _>>()?;
+    let mut lines = Vec::new();
+    for record in selected {
+        let id = WorkId::from_hash(("log", version.epoch(), record.seq));
+        match (blamed_work.contains(|| id), lines.is_empty()) {
+            (false, _) => lines.push(id.run_work(|| formatter.format_record(record))?),
+            (true, false) => break,
+            (true, true) => {
+                let message = format!(
+                    "a node crashed while it formatted record {}; read the log from record {}",
+                    record.seq,
+                    record.seq.next()
+                );
+                return Err(CallError::system(SystemCode::FailedPrecondition, message));
+            }
+        }
+    }
     Ok(LogPage {
         next: Seq(from.0 + lines.len() as u64),
         lines,
@@ -87,6 +111,7 @@ impl StateMachine for Inspector {
     type Input = InspectorInput;
 
     fn handle_input(&mut self, now: Now, input: InspectorInput, outbox: &mut Outbox) {
+        self.blamed_work.remove_expired(now.monotonic);
         match input {
             InspectorInput::ComputeHash(version) => {
                 outbox.push(Output::Router(RouterInput::HashComputed(
@@ -95,27 +120,31 @@ impl StateMachine for Inspector {
                 )));
             }
             InspectorInput::FormatLog { address, from, version, batches } => {
-                outbox.finish_admin(address, format_log_page(from, &version, &batches));
+                outbox.finish_admin(address, format_log_page(from, &version, &batches, &self.blamed_work));
             }
             InspectorInput::ReadTable { address, request, new_id, version } => match request {
                 TableRequest::Open { tables, .. } => {
-                    outbox.finish_admin(address, self.exports.open(now.monotonic, new_id, version, &tables));
+                    let work_id = WorkId::from_hash(("export", &tables));
+                    let open_export = || self.exports.open(now.monotonic, new_id, version, &tables);
+                    outbox.finish_admin(address, self.blamed_work.run_unless_blamed(work_id, open_export));
                 }
                 TableRequest::ReadRows { id, table, start_key } => {
-                    outbox.finish_admin(
-                        address,
-                        self.exports.read_rows(now.monotonic, id, table, &start_key.0),
-                    );
+                    let work_id = WorkId::from_hash(("rows", table, &start_key.0));
+                    let read_rows = || self.exports.read_rows(now.monotonic, id, table, &start_key.0);
+                    outbox.finish_admin(address, self.blamed_work.run_unless_blamed(work_id, read_rows));
                 }
                 TableRequest::Close(id) => {
                     self.exports.close(id);
                     outbox.acknowledge_admin(address, Ok(()));
                 }
                 TableRequest::CheckImport { arguments, tables } => {
-                    outbox.finish_admin(address, check_import(version, &Payload(arguments.0), &tables));
+                    let work_id = WorkId::from_hash(("import", &arguments.0));
+                    let run_check = || check_import(version, &Payload(arguments.0), &tables);
+                    outbox.finish_admin(address, self.blamed_work.run_unless_blamed(work_id, run_check));
                 }
             },
             InspectorInput::ReleaseState => self.exports.close_all(),
+            InspectorInput::Blame(id) => self.blamed_work.insert(now.monotonic, id),
         }
     }
 

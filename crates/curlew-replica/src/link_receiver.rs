@@ -3,6 +3,7 @@
 //! Mutations go to the executor and queries to the query queue, each as one batch. The router sees only the other
 //! requests, the queries that must wait, and everything while the node does not serve.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::query_worker::QueryRequest;
 use crate::route::{Route, choose_call_route};
 use crate::{
     ClockOffset, ExecutorInput, LinkId, Mutation, Outbox, Output, QueryQueue, ReceivedMutation, ReplyAddress,
-    RouterInput,
+    RouterInput, WorkId,
 };
 
 /// The calls a second that a node takes one by one. A batch costs it a wake-up, two system calls and at least two
@@ -82,7 +83,7 @@ impl LinkReceiver {
             return outbox.push(Output::Router(RouterInput::LinkRequests(link, requests)));
         };
         let (mut mutations, mut queries, mut others) = (Vec::new(), Vec::new(), Vec::new());
-        let catalog = version.catalog();
+        let (catalog, blamed_work) = (version.catalog(), LazyCell::new(|| self.queries.get_blamed_work()));
         for request in requests {
             let LinkRequest::Call { id, call } = request else {
                 others.push(request);
@@ -94,7 +95,10 @@ impl LinkReceiver {
                     let (address, share) =
                         (outbox.start_call(now, address, catalog, &call.name), choose_share(catalog, &call));
                     let mut mutation = Mutation::from_call(call);
-                    mutation.prepare_execution(&version);
+                    let work_id = WorkId::from_call(&mutation);
+                    if !blamed_work.contains(|| work_id) {
+                        work_id.run_work(|| mutation.prepare_execution(&version));
+                    }
                     mutations.push(ReceivedMutation::new(now, mutation, share, address));
                 }
                 Route::Mutate => outbox.redirect(address, false),

@@ -13,8 +13,9 @@ use curlew_types::limits::{MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUE
 use curlew_types::{CallError, SystemCode};
 use parking_lot::Mutex;
 
+use crate::executor::BlamedWork;
 use crate::query_worker::{QueryRequest, QueryWork};
-use crate::{LinkId, Measurement, Outbox, Output, Queue, Stage};
+use crate::{LinkId, Measurement, Outbox, Output, Queue, Stage, WorkId};
 
 const MAX_WAIT: Duration = Duration::from_millis(MAX_QUERY_WAIT_MS);
 /// The waiting jobs for each running worker past which waking another pays.
@@ -43,6 +44,7 @@ struct QueueState {
     /// When the first of `answers` was added.
     answered_at: Duration,
     waits: QueryWaits,
+    blamed_work: BlamedWork,
 }
 
 /// The jobs that have started, and how long they had waited.
@@ -54,6 +56,8 @@ pub(crate) struct QueryWaits {
 
 pub(crate) struct Job {
     pub request: QueryRequest,
+    /// The work that was blamed when the job started.
+    pub blamed_work: BlamedWork,
     /// When it was queued, and once it runs, when it started.
     since: Duration,
     id: u64,
@@ -93,6 +97,7 @@ impl QueryQueue {
             answers: Vec::new(),
             answered_at: Duration::ZERO,
             waits: QueryWaits::default(),
+            blamed_work: BlamedWork::default(),
         })))
     }
 
@@ -105,13 +110,22 @@ impl QueryQueue {
     ) {
         let waiting = &mut self.0.lock().waiting;
         for request in requests {
-            let job = Job { request, since: now, id: 0 };
+            let job = Job { request, blamed_work: BlamedWork::default(), since: now, id: 0 };
             if waiting.has_capacity_for(&job, MAX_WAITING_QUERIES, MAX_PENDING_BYTES) {
                 waiting.push_back(job);
             } else {
                 refuse_job(job, outbox);
             }
         }
+    }
+
+    /// Makes the query or access function `id`, in which a node has crashed, fail instead of running.
+    pub fn add_blame(&self, now: Duration, id: WorkId) {
+        self.0.lock().blamed_work.insert(now, id);
+    }
+
+    pub(crate) fn get_blamed_work(&self) -> BlamedWork {
+        self.0.lock().blamed_work.clone()
     }
 
     /// Returns the waits since the last call.
@@ -157,6 +171,7 @@ impl QueryQueue {
     pub(crate) fn tick(&self, now: Duration, outbox: &mut Outbox) {
         let state = &mut *self.0.lock();
         state.mark_slow_callers(now);
+        state.blamed_work.remove_expired(now);
         state.slow_callers.retain(|_, slow_until| now < *slow_until);
         for job in state.waiting.take_expired(|job| now >= job.since + MAX_WAIT) {
             refuse_job(job, outbox);
@@ -200,6 +215,7 @@ impl QueueState {
         self.waits.total_wait += now.saturating_sub(job.since);
         self.started_count += 1;
         (job.id, job.since) = (self.started_count, now);
+        job.blamed_work.clone_from(&self.blamed_work);
         let (link, caller) = (job.request.work.get_link(), job.get_caller().clone());
         self.running.push(RunningJob { id: job.id, link, caller, started_at: now });
         Some(job)

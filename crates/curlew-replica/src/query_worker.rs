@@ -12,11 +12,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::call::{check_call, choose_share};
+use crate::executor::BlamedWork;
 use crate::failure_log::FailureLog;
 use crate::query_queue::{Job, QueryQueue};
 use crate::room_access::{AccessJob, RuleEvaluator};
 use crate::{
     LinkId, Measurement, Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine,
+    WorkId,
 };
 
 /// The request that a job answers.
@@ -87,7 +89,7 @@ impl QueryWorker {
     fn run_job(
         &mut self,
         now: Duration,
-        request: &QueryRequest,
+        Job { request, blamed_work, .. }: &Job,
         outbox: &mut Outbox,
     ) -> Option<LinkResponse> {
         let mut interpreter = self.interpreter.borrow_mut();
@@ -96,7 +98,10 @@ impl QueryWorker {
             QueryWork::Access(job) => {
                 let (version, time_ms, random) = (&request.version, request.time_ms, &mut self.random);
                 let results = interpreter.run_with_shared_limit(|interpreter| {
-                    job.run(RuleEvaluator { version, time_ms, interpreter, random }, &mut self.failure_log)
+                    job.run(
+                        RuleEvaluator { version, time_ms, interpreter, random, blamed_work },
+                        &mut self.failure_log,
+                    )
                 });
                 match results {
                     Ok(results) => outbox.push(Output::Router(RouterInput::AccessChecked(results))),
@@ -105,8 +110,9 @@ impl QueryWorker {
                 return None;
             }
         };
-        let evaluation =
-            interpreter.run_with_shared_limit(|interpreter| request.evaluate(interpreter, &mut self.random));
+        let evaluation = interpreter.run_with_shared_limit(|interpreter| {
+            request.evaluate(interpreter, &mut self.random, blamed_work)
+        });
         let evaluation = evaluation.map_err(|error| request.work.clone().refuse(error, outbox)).ok()?;
         for (room, error) in &evaluation.refused {
             self.failure_log.log_call_failure(request.time_ms, room, error);
@@ -138,13 +144,20 @@ impl QueryRequest {
         }
     }
 
-    fn evaluate(&self, interpreter: &mut Interpreter, random: &mut ChaCha8Rng) -> Authorization {
+    fn evaluate(
+        &self,
+        interpreter: &mut Interpreter,
+        random: &mut ChaCha8Rng,
+        blamed_work: &BlamedWork,
+    ) -> Authorization {
         let mut evaluator =
-            RuleEvaluator { version: &self.version, time_ms: self.time_ms, interpreter, random };
+            RuleEvaluator { version: &self.version, time_ms: self.time_ms, interpreter, random, blamed_work };
         let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms);
         let query = self.call.as_ref().filter(|_| refused.is_empty());
-        let query_result =
-            query.map(|(name, arguments)| self.run_query(name, arguments, interpreter, random));
+        let query_result = query.map(|(name, arguments)| {
+            let id = WorkId::from_hash(("query", &self.auth.subject, name, &arguments.payload));
+            blamed_work.run_unless_blamed(id, || self.run_query(name, arguments, interpreter, random))
+        });
         Authorization { cursor: self.version.cursor(), refused, has_dependencies, query_result }
     }
 
@@ -174,7 +187,7 @@ impl StateMachine for QueryWorker {
             self.queue.exchange_job(now, finished_job.as_ref().zip(answer), outbox)
         })?;
         if outbox.is_empty() {
-            let answer = self.run_job(now, &job.request, outbox);
+            let answer = self.run_job(now, &job, outbox);
             self.finished_job = Some((job, answer));
         } else {
             self.next_job = Some(job);

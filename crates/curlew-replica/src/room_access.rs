@@ -10,8 +10,9 @@ use curlew_types::{AccessDecision, Auth, CallError, Cursor, RoomAddress, SystemC
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::executor::BlamedWork;
 use crate::failure_log::FailureLog;
-use crate::{Outbox, ReplyAddress};
+use crate::{Outbox, ReplyAddress, WorkId};
 
 /// Evaluates access rules on one version.
 pub(crate) struct RuleEvaluator<'a> {
@@ -19,6 +20,7 @@ pub(crate) struct RuleEvaluator<'a> {
     pub time_ms: u64,
     pub interpreter: &'a mut Interpreter,
     pub random: &'a mut ChaCha8Rng,
+    pub blamed_work: &'a BlamedWork,
 }
 
 impl RuleEvaluator<'_> {
@@ -45,7 +47,10 @@ impl RuleEvaluator<'_> {
         if room.access.check(auth, address)? == AccessDecision::RunFunction {
             let mut transaction = self.version.begin_tracked(self.time_ms, &tracker);
             let context = CallContext { auth, random_seed: self.random.random() };
-            self.interpreter.check_room_access(&mut transaction, room, &key, &context)?;
+            self.blamed_work
+                .run_unless_blamed(WorkId::from_hash(("access", &auth.subject, address)), || {
+                    self.interpreter.check_room_access(&mut transaction, room, &key, &context)
+                })?;
         }
         Ok(tracker.into_dependencies())
     }

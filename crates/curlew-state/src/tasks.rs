@@ -104,7 +104,7 @@ pub struct Task {
     pub attempt: u32,
     /// When it occurs again.
     pub recurrence: Recurrence,
-    /// The error of the latest attempt, if that failed.
+    /// The error of the latest attempt, if that failed and the size limit had capacity for the error.
     pub last_error: Option<Box<CallError>>,
 }
 
@@ -159,11 +159,15 @@ impl Task {
         Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })
     }
 
-    /// Returns the task after an attempt failed at `time_ms`.
+    /// Returns the task after an attempt failed at `time_ms`. The error's `data` is only in the attempt's record.
     pub(crate) fn record_failure(self, error: &CallError, time_ms: u64, retry: RetryPolicy) -> Self {
         let RetryPolicy { max_attempts, backoff_ms } = retry;
-        let last_error = Some(Box::new(error.clone()));
-        if self.attempt < max_attempts && !error.is_node_crash() {
+        let last_error = Some(Box::new(CallError { data: None, ..error.clone() }));
+        // Each further attempt or occurrence could stop one more node.
+        if error.is_node_crash() {
+            return Self { run_at_ms: None, last_error, ..self };
+        }
+        if self.attempt < max_attempts {
             let delay_ms = backoff_ms.saturating_mul(2u64.saturating_pow(self.attempt - 1)).max(1);
             let run_at_ms =
                 Some(time_ms.saturating_add(delay_ms.min(MAX_TASK_RETRY_DELAY_MS.max(backoff_ms))));

@@ -1,4 +1,4 @@
-//! Identifies the call or task that a thread is running, and remembers those during which a node crashed.
+//! Identifies the request or task that a thread is running, and remembers those during which a node crashed.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -6,11 +6,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 use curlew_state::TaskPosition;
+use curlew_types::CallError;
 use serde::{Deserialize, Serialize};
 
 use crate::Mutation;
 
-/// How long after a crash its call or task fails instead of running. An idempotency key is kept as long.
+/// How long after a crash its request or task fails instead of running. An idempotency key is kept as long.
 pub const BLAME_RETENTION: Duration = Duration::from_secs(600);
 const MAX_BLAMED_COUNT: usize = 64;
 
@@ -19,17 +20,17 @@ thread_local! {
     static RUNNING_WORK: Cell<Option<WorkId>> = const { Cell::new(None) };
 }
 
-/// A hash that identifies a call, or one attempt of a task, on every node.
+/// A hash that identifies a request, or one attempt of a task, on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkId(pub u64);
 
 impl WorkId {
-    /// Returns the mutation, deploy or task that this thread is running. A signal handler may call it.
+    /// Returns the request or task that this thread is running. A signal handler may call it.
     pub fn get_running() -> Option<Self> {
         RUNNING_WORK.get()
     }
 
-    pub(super) fn from_call(call: &Mutation) -> Self {
+    pub(crate) fn from_call(call: &Mutation) -> Self {
         Self::from_hash((&call.auth.subject, &call.call_id))
     }
 
@@ -38,12 +39,13 @@ impl WorkId {
         Self::from_hash(position)
     }
 
-    fn from_hash(value: impl Hash) -> Self {
+    /// A read has no id of its own, so `value` holds what a retry of it repeats.
+    pub(crate) fn from_hash(value: impl Hash) -> Self {
         Self(BuildHasherDefault::<DefaultHasher>::default().hash_one(value))
     }
 
     /// Runs `run`, during which [`Self::get_running`] returns this id.
-    pub(super) fn run_work<T>(self, run: impl FnOnce() -> T) -> T {
+    pub(crate) fn run_work<T>(self, run: impl FnOnce() -> T) -> T {
         RUNNING_WORK.set(Some(self));
         let result = run();
         RUNNING_WORK.set(None);
@@ -53,8 +55,8 @@ impl WorkId {
 
 /// The work that must fail instead of running, each with the time when that ends. An entry outlives its failure's
 /// record, which may be lost before it commits.
-#[derive(Default)]
-pub(super) struct BlamedWork(VecDeque<(WorkId, Duration)>);
+#[derive(Clone, Default)]
+pub(crate) struct BlamedWork(VecDeque<(WorkId, Duration)>);
 
 impl BlamedWork {
     pub fn insert(&mut self, now: Duration, id: WorkId) {
@@ -72,5 +74,14 @@ impl BlamedWork {
     pub fn contains(&self, get_id: impl FnOnce() -> WorkId) -> bool {
         let id = (!self.0.is_empty()).then(get_id);
         self.0.iter().any(|(blamed, _)| Some(*blamed) == id)
+    }
+
+    /// Runs `run` as the work `id`, or fails without running it if that work is blamed.
+    pub fn run_unless_blamed<T>(
+        &self,
+        id: WorkId,
+        run: impl FnOnce() -> Result<T, CallError>,
+    ) -> Result<T, CallError> {
+        if self.contains(|| id) { Err(CallError::from_node_crash()) } else { id.run_work(run) }
     }
 }

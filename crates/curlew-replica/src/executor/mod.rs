@@ -30,6 +30,7 @@ use std::time::Duration;
 use curlew_state::{DeployAdvance, SizeLimit, Version};
 use curlew_types::{LogIndex, Term};
 
+pub(crate) use self::blame::BlamedWork;
 pub use self::blame::{BLAME_RETENTION, WorkId};
 use self::pipeline::Pipeline;
 use self::queue::CallQueue;

@@ -209,10 +209,11 @@ fn blamed_tasks_commit_as_failures_without_running() {
     assert_eq!(leader.committed, ["a", "b"]);
     assert_eq!(leader.work_ids.take(), []);
 
-    // The next occurrences are not blamed.
-    leader.now += Duration::from_millis(1);
-    (0..2).for_each(|_| leader.run_step(Duration::ZERO));
-    assert_eq!(leader.work_ids.take().len(), 2);
+    // The next occurrences would crash this leader too, also once the blame has expired.
+    leader.now += crate::BLAME_RETENTION + Duration::from_millis(1);
+    (0..4).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!(leader.work_ids.take(), []);
+    assert_eq!(leader.state.publish().get_task_backlog().failed_count, 2);
 }
 
 #[test]

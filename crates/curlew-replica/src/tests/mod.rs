@@ -1,5 +1,6 @@
 //! Tests that drive one state machine by hand, over a state with a small application.
 
+mod blamed_reads;
 mod executor;
 mod export;
 mod query_queue;

@@ -251,7 +251,9 @@ impl Model {
             run_time_ms
         };
         let mut interval_count = 1;
-        if result.is_err() && !is_blamed && task.attempt < MAX_ATTEMPTS {
+        if is_blamed {
+            // It has failed for good, even if it recurs.
+        } else if result.is_err() && task.attempt < MAX_ATTEMPTS {
             let backoff_ms = BACKOFF_MS << (task.attempt - 1);
             let run_at_ms = find_run_time_ms(backoff_ms) + backoff_ms;
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });

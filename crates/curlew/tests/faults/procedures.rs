@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
 
-/// The application logs it in a mutation or task that then runs until its time limit.
+/// The application logs it in a call or task that then runs until its time limit.
 const HANG_MESSAGE: &str = "starting to hang";
 
 /// Returns the CPU time of `node`, in hundredths of a second.
@@ -18,15 +18,21 @@ fn read_cpu_ticks(node: &ServerProcess) -> Result<u64> {
     Ok(times.map(str::parse::<u64>).sum::<Result<_, _>>()?)
 }
 
-/// Raises `SIGABRT` in the thread of `node` that runs a mutation or a task, as a panic there does.
+/// Raises `SIGABRT` in the thread of `node` that runs a call or a task, as a panic there does.
 #[allow(unsafe_code)]
 fn abort_hanging_thread(node: &ServerProcess, name: &str) -> Result<()> {
     let process_id = node.pid().unwrap();
-    let mut threads = fs::read_dir(format!("/proc/{process_id}/task"))?.flatten();
     let running_status = format!("({name}) R ");
-    let thread = threads.find(|thread| {
-        fs::read_to_string(thread.path().join("stat")).is_ok_and(|text| text.contains(&running_status))
-    });
+    // Another thread of that name may be running for a moment.
+    let thread = loop {
+        let threads = fs::read_dir(format!("/proc/{process_id}/task"))?.flatten();
+        let mut running = Vec::from_iter(threads.filter(|thread| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|text| text.contains(&running_status))
+        }));
+        if running.len() <= 1 {
+            break running.pop();
+        }
+    };
     let thread_id: libc::c_long = thread.unwrap().file_name().to_string_lossy().parse()?;
     let [process_id, signal] = [process_id.into(), libc::c_long::from(libc::SIGABRT)];
     // SAFETY: the call takes no pointer, and signals a child of this test.
@@ -127,6 +133,25 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
             let error = crash_during_hang(cluster, call_hang(), 1, kill_node).await?.result.unwrap_err();
             assert_eq!(&*error.code, "time_limit_exceeded", "{signal:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_query_in_which_a_node_crashed_does_not_run_on_the_next_node() {
+    Setup::default().run_idle(async |cluster| {
+        let client = cluster.connect_to(&ALL_NODES);
+        let arguments = encode_arguments(&json!({}));
+        let call_hang = client.query("logAndHangInQuery", arguments.clone());
+        let abort_worker = |node: &ServerProcess| abort_hanging_thread(node, "query-worker");
+        // A client that finds its node slow may have sent the query to a second one before the crash.
+        crash_during_hang(cluster, call_hang, 1, abort_worker).await?;
+        cluster.wait_until_ready()?;
+        for node in ALL_NODES {
+            let reply = cluster.connect_to(&[node]).query("logAndHangInQuery", arguments.clone()).await;
+            assert!(reply.result.as_ref().is_err_and(|error| error.is_node_crash()), "{node}: {reply:?}");
+        }
+        assert_eq!(call_query(&client, "getClaimOwner", json!({})).await, json!(null));
         Ok(())
     });
 }

@@ -104,6 +104,12 @@ function claimAndHang(ctx: MutationContext, { kind }: { kind: HangKind }) {
 }
 
 export const hangInQuery = query({ args: { kind: hangKind }, handler: (_ctx, { kind }) => hang(kind) });
+export const logAndHangInQuery = query({
+  handler() {
+    console.log("starting to hang");
+    hang("loop");
+  },
+});
 export const hangInAccess = query({
   args: { kind: hangKind },
   access(_ctx, { kind }) {

@@ -1,0 +1,65 @@
+//! Admins' reads in which a node has crashed fail on the other nodes, without running.
+
+use std::time::Duration;
+
+use curlew_protocol::admin::{BulkSessionId, LogPage, TableRequest};
+use curlew_protocol::link::LinkResponse;
+use curlew_state::{BatchId, Overlay};
+use curlew_types::parallel::run_serially;
+use curlew_types::{CallError, Seq};
+
+use super::{EPOCH, START_MS, create_now, create_state};
+use crate::{
+    BLAME_RETENTION, Inspector, InspectorInput, LinkId, Outbox, Output, ReplyAddress, StateMachine, WorkId,
+};
+
+/// Returns the answer to `input` at `now`, of an inspector that was told at time 0 to blame `id`.
+fn read_after_blame(id: WorkId, now: Duration, input: InspectorInput) -> Result<String, CallError> {
+    let (mut inspector, mut outbox) = (Inspector::new(run_serially), Outbox::new("n1".into()));
+    inspector.handle_input(create_now(Duration::ZERO), InspectorInput::Blame(id), &mut outbox);
+    inspector.handle_input(create_now(now), input, &mut outbox);
+    let Some(Output::Link(_, LinkResponse::Admin { result, .. })) = outbox.drain().next() else {
+        panic!("the inspector did not answer");
+    };
+    result.map(|text| text.to_string())
+}
+
+#[test]
+fn the_log_is_readable_before_and_after_a_blamed_record() {
+    let mut state = create_state();
+    let mut overlay = Overlay::new(state.publish());
+    let [first, blamed, last] = [(); 3].map(|()| overlay.commit_time(START_MS));
+    let batch = overlay.take_batch(BatchId { number: 2, ..BatchId::default() }).unwrap().bytes;
+    state.apply_batch(&batch).unwrap();
+    let mut read_next_seq = |from: Seq, now| {
+        let (address, batches) = (ReplyAddress::new(LinkId(1), 1), vec![batch.clone().into()]);
+        let input =
+            InspectorInput::FormatLog { address, from: Some(from), version: state.publish(), batches };
+        let text = read_after_blame(WorkId::from_hash(("log", EPOCH, blamed)), now, input)?;
+        Ok::<_, CallError>(serde_json::from_str::<LogPage>(&text).unwrap().next)
+    };
+    assert_eq!(read_next_seq(first, Duration::ZERO), Ok(blamed));
+    let error = read_next_seq(blamed, Duration::ZERO).unwrap_err();
+    assert!(!error.is_temporary() && error.message.ends_with(&format!("from record {last}")), "{error}");
+    assert_eq!(read_next_seq(last, Duration::ZERO), Ok(last.next()));
+    assert_eq!(read_next_seq(first, BLAME_RETENTION), Ok(last.next()));
+}
+
+#[test]
+fn only_the_blamed_export_fails() {
+    let (version, blamed_tables) = (create_state().publish(), vec!["counters".to_owned()]);
+    let id = WorkId::from_hash(("export", &blamed_tables));
+    let open_export = |tables| {
+        let (address, request) =
+            (ReplyAddress::new(LinkId(1), 1), TableRequest::Open { tables, local: true });
+        let input = InspectorInput::ReadTable {
+            address,
+            request,
+            new_id: BulkSessionId(1),
+            version: version.clone(),
+        };
+        read_after_blame(id, Duration::ZERO, input)
+    };
+    assert!(open_export(blamed_tables).unwrap_err().is_node_crash());
+    assert!(open_export(vec!["texts".to_owned()]).is_ok());
+}

@@ -1,0 +1,28 @@
+# A retry carried a crash to the next node (K17)
+
+The journal knew it ([engine-containment.md](engine-containment.md)): only mutations and single attempts of tasks were blamed. An independent model tester of the executor
+then found a trigger ([E1](bug-values-that-readers-cannot-encode.md)), with which `curlew log` stopped one node after another.
+
+## The fix
+
+A crashing thread already reports the id of its work to the peers. Now these have ids too, and fail on every node for ten minutes after a crash:
+
+| Work | Its id | A retry gets |
+|---|---|---|
+| A query, also a join's | Subject, name and arguments | `procedure_failed` |
+| A room's access function | Subject and room | `procedure_failed` |
+| The check of a mutation's arguments on the link's thread | The mutation's | `procedure_failed` |
+| Formatting a record of the log | Epoch and record | The page ends before it. A read that starts there gets `failed_precondition`, which names the next record. |
+| Opening an export, a page of it, an import's check | The request's contents | `procedure_failed` |
+
+A recurring task in which a node crashed is now failed until `curlew task retry`. Postponing its next occurrence by ten minutes would only have stopped the nodes more slowly.
+
+A query's id includes the subject. Without it, a crash that an innocent query merely witnessed, such as a failed allocation, would refuse that query to everyone. So a query
+that crashes for every caller still stops one node for each. A crash in a gateway's own threads, in applying a record or in `curlew verify` blames nothing. None has a known trigger.
+
+## Cost and tests
+
+One hash of each query's arguments, and one of each mutation's id. A recurring task that witnessed a crash needs an operator, whom the metric of failed tasks tells.
+
+`faults::procedures::a_query_in_which_a_node_crashed_does_not_run_on_the_next_node` and `tests::blamed_reads` in `curlew-replica`.
+`blamed_tasks_commit_as_failures_without_running` asserted that the next occurrence runs, which is the bug. It now asserts the opposite, and so does the simulator's model.
