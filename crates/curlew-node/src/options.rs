@@ -37,7 +37,7 @@ pub struct NodeOptions {
     /// The memory that this node may use, which bounds the data, outcomes and history [default: the machine's, or its cgroup's if that is less].
     #[arg(long, env = "CURLEW_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
-    /// The size of the rows, indexes and tasks that this node can hold. The cluster refuses growth past the least of its voters' [default: derived from the memory].
+    /// The size of the rows, indexes, tasks and revocations that this node can hold. The cluster refuses growth past the least of its voters' [default: derived from the memory].
     #[arg(long, env = "CURLEW_MAX_DATA_SIZE", value_name = "SIZE")]
     pub max_data_size: Option<ByteSize>,
     /// The silence of the leader after which an election starts. Use the same value on every node.

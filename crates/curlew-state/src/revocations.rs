@@ -4,6 +4,7 @@ use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Auth, CallError, Revocation, Seq};
 
 use crate::encoding::{build_numbered_key, decode_value, encode_value, split_numbered_key};
+use crate::size_limit::count_entry_bytes;
 use crate::store::{REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, ReadStore, WriteStore};
 use crate::{Overlay, Version};
 
@@ -13,6 +14,16 @@ pub(crate) fn write_pending_revocation(store: &mut impl WriteStore, subject: &st
     let time_ms = time_ms.max(get_revocation_time_ms(store, subject).unwrap_or(0));
     store.put(REVOCATIONS_TREE, subject.as_bytes(), &encode_value(&time_ms));
     time_ms
+}
+
+/// Returns by how much revoking `subject` grows the data, at most. A later revocation only replaces numbers.
+pub(crate) fn count_revocation_bytes(store: &impl ReadStore, subject: &str) -> i64 {
+    /// The two values, each of a time and a record's number, and the number in one key.
+    const MAX_NUMBER_BYTES: usize = 48;
+    if get_revocation_time_ms(store, subject).is_some() {
+        return 0;
+    }
+    count_entry_bytes(Some(subject.len())) + count_entry_bytes(Some(subject.len() + MAX_NUMBER_BYTES))
 }
 
 /// Applies the revocation of `subject` by record `seq`.

@@ -1,13 +1,15 @@
 //! The replicated limit that keeps the state within the nodes' memory.
 //!
-//! The *data* is the rows, indexes and tasks. Its size follows from their entries alone, so it is the same on
+//! The *data* is the rows, indexes, tasks and revocations. Its size follows from their entries alone, so it is the same on
 //! every node. The leader checks it before it orders a record. Applying a record never does.
 
-use curlew_btree::Snapshot;
+use curlew_btree::{Snapshot, TreeView};
 use curlew_types::{CallError, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, SystemCode};
 use serde::{Deserialize, Serialize};
 
-use crate::store::{FIRST_APPLICATION_TREE, TASKS_BY_TIME_TREE, TASKS_TREE};
+use crate::store::{
+    FIRST_APPLICATION_TREE, REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, TASKS_BY_TIME_TREE, TASKS_TREE, TreeId,
+};
 use crate::{CallOrigin, Effect, Origin, Overlay, StateConfig};
 
 /// What an entry counts for beyond its key and value: its two offsets. Node headers take about as much as
@@ -20,11 +22,17 @@ const MIN_PINNED_BYTES: u64 = 512 << 20;
 /// What the history and the outcomes have to themselves. Any more shares the allowance for old versions,
 /// which is then larger still, and which only a checkpoint under heavy writes uses.
 const MAX_EXCLUSIVE_BUDGET_BYTES: u64 = 2 << 30;
+/// Only revocations may use a reserve above the limit, of the limit divided by this.
+const REVOCATION_RESERVE_DIVISOR: u64 = 16;
+const MIN_REVOCATION_RESERVE_BYTES: u64 = 1 << 20;
+
+const TASK_TREES: [TreeId; 2] = [TASKS_TREE, TASKS_BY_TIME_TREE];
+const REVOCATION_TREES: [TreeId; 2] = [REVOCATIONS_TREE, REVOCATIONS_BY_SEQ_TREE];
 
 /// How large the state may grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SizeLimit {
-    /// The size of the rows, indexes and tasks.
+    /// The size of the data.
     pub max_data_bytes: u64,
     /// A node's memory, of which the history and the outcomes together take at most a quarter.
     pub memory_bytes: u64,
@@ -70,7 +78,7 @@ impl SizeLimit {
 
     pub(crate) fn create_error(self) -> CallError {
         let message = format!(
-            "the rows, indexes and tasks would pass the cluster's size limit of {} bytes; delete data, or give the nodes more memory",
+            "the rows, indexes, tasks and revocations would pass the cluster's size limit of {} bytes; delete data, or give the nodes more memory",
             self.max_data_bytes
         );
         CallError::system(SystemCode::StorageFull, message)
@@ -82,10 +90,16 @@ pub(crate) fn count_entry_bytes(length: Option<usize>) -> i64 {
     length.map_or(0, |length| (length + ENTRY_OVERHEAD_BYTES) as i64)
 }
 
+fn count_tree_bytes(tree: TreeView<'_>) -> u64 {
+    (tree.entry_bytes() + tree.len() * ENTRY_OVERHEAD_BYTES) as u64
+}
+
 pub(crate) fn count_data_bytes(trees: &Snapshot) -> u64 {
     (trees.list_trees())
-        .filter(|(id, _)| *id >= FIRST_APPLICATION_TREE || [TASKS_TREE, TASKS_BY_TIME_TREE].contains(id))
-        .map(|(_, tree)| (tree.entry_bytes() + tree.len() * ENTRY_OVERHEAD_BYTES) as u64)
+        .filter(|(id, _)| {
+            *id >= FIRST_APPLICATION_TREE || TASK_TREES.contains(id) || REVOCATION_TREES.contains(id)
+        })
+        .map(|(_, tree)| count_tree_bytes(tree))
         .sum()
 }
 
@@ -101,6 +115,25 @@ impl Overlay {
         growth_bytes <= 0
             || self.base().data_bytes().saturating_add_signed(self.pending_growth_bytes + growth_bytes)
                 <= self.size_limit.max_data_bytes
+    }
+
+    /// Returns whether the open record, of whose growth revocations cause `revocation_bytes`, may be added.
+    #[inline]
+    pub(crate) fn has_capacity_for_record(&self, revocation_bytes: i64) -> bool {
+        self.has_capacity_for_growth(self.growth_bytes)
+            || (self.has_capacity_for_growth(self.growth_bytes - revocation_bytes)
+                && self.has_reserve_for_revocations())
+    }
+
+    /// Returns whether the open record fits the revocations' reserve. Data that is past the limit for another
+    /// reason, such as a lowered limit, does not use it up.
+    fn has_reserve_for_revocations(&self) -> bool {
+        let (base, max_data_bytes) = (self.base(), self.size_limit.max_data_bytes);
+        let stored_bytes: u64 =
+            REVOCATION_TREES.map(|id| count_tree_bytes(base.store().get_tree(id))).iter().sum();
+        let used_bytes = stored_bytes.min(base.data_bytes().saturating_sub(max_data_bytes));
+        used_bytes.saturating_add_signed(self.pending_growth_bytes.max(0) + self.growth_bytes)
+            <= (max_data_bytes / REVOCATION_RESERVE_DIVISOR).max(MIN_REVOCATION_RESERVE_BYTES)
     }
 
     /// Adds a record that sets the size limit to `limit`, unless it is that already.

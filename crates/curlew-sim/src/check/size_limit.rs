@@ -10,11 +10,17 @@ fn is_storage_full(record: &Record<'_>) -> bool {
     record.result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::StorageFull))
 }
 
-/// Deploys and the stored error of a failed task may pass the limit.
+/// Deploys may pass the limit, and so may revocations, whose reserve no run can fill.
 fn is_exempt(record: &Record<'_>) -> bool {
-    let is_deploy = |effect: &Effect<'_>| matches!(effect, Effect::Deploy { .. } | Effect::DeployStep(_));
-    record.effects.iter().any(is_deploy)
-        || (matches!(record.origin, Origin::Task(_)) && record.result.is_err())
+    record.effects.iter().any(|effect| {
+        matches!(
+            effect,
+            Effect::Deploy { .. }
+                | Effect::DeployStep(_)
+                | Effect::Revoke { .. }
+                | Effect::RevokeThrough { .. }
+        )
+    })
 }
 
 /// Checks the batch of `records`, which turned the state `before` into `after`.

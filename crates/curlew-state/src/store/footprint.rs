@@ -8,6 +8,8 @@ use super::write_log::{Write, hash_key};
 
 /// The length that stands for an absent second part.
 const ABSENT_LENGTH: u32 = u32::MAX;
+/// The size of the ranges that one speculation lists. Past it, a scan counts as a read of its whole tree.
+const MAX_RANGE_LIST_BYTES: usize = 1 << 20;
 
 /// A tree, a key, and a second part: a range's end or a write's value.
 pub(crate) type Access<'a> = (TreeId, &'a [u8], Option<&'a [u8]>);
@@ -39,8 +41,10 @@ pub(super) struct ReadSet {
     /// Two keys with one hash only cause a needless conflict.
     key_hashes: Vec<[u8; 8]>,
     ranges: Vec<u8>,
-    /// Where the last of `ranges` starts.
-    last_range_offset: usize,
+    /// Where the last scan's range starts in `ranges`, unless that scan counts as a read of its whole tree.
+    last_range_offset: Option<usize>,
+    /// The trees that `ranges` lists whole.
+    whole_trees: Vec<TreeId>,
     /// The keys whose predicted values were read, with those values.
     predictions: Vec<u8>,
     pub has_read_seq: bool,
@@ -56,13 +60,22 @@ impl ReadSet {
     }
 
     pub fn add_range(&mut self, tree: TreeId, range: KeyRange<'_>) {
-        self.last_range_offset = self.ranges.len();
-        append_access(&mut self.ranges, (tree, range.start, range.end));
+        let length = self.ranges.len();
+        let is_listed = length + range.start.len() + range.end.map_or(0, <[u8]>::len) <= MAX_RANGE_LIST_BYTES;
+        self.last_range_offset = is_listed.then_some(length);
+        if is_listed {
+            append_access(&mut self.ranges, (tree, range.start, range.end));
+        } else if !self.whole_trees.contains(&tree) {
+            self.whole_trees.push(tree);
+            append_access(&mut self.ranges, (tree, &[], None));
+        }
     }
 
     pub fn replace_last_range(&mut self, tree: TreeId, range: KeyRange<'_>) {
-        self.ranges.truncate(self.last_range_offset);
-        self.add_range(tree, range);
+        if let Some(offset) = self.last_range_offset {
+            self.ranges.truncate(offset);
+            self.add_range(tree, range);
+        }
     }
 
     pub fn add_prediction(&mut self, prediction: Access<'_>) {
@@ -72,8 +85,9 @@ impl ReadSet {
     pub fn clear(&mut self) {
         self.key_hashes.clear();
         self.ranges.clear();
+        self.whole_trees.clear();
         self.predictions.clear();
-        (self.last_range_offset, self.has_read_seq) = (0, false);
+        (self.last_range_offset, self.has_read_seq) = (None, false);
     }
 }
 
@@ -146,5 +160,24 @@ impl Footprint {
 
     pub(crate) fn get_bytes(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scans_past_the_size_of_the_list_count_as_reads_of_their_whole_trees() {
+        let (mut reads, bound) = (ReadSet::default(), vec![7; 100_000]);
+        for tree in [40, 41].repeat(50) {
+            reads.add_range(tree, KeyRange::between(&bound, &bound));
+            reads.replace_last_range(tree, KeyRange::between(&bound, &bound[1..]));
+        }
+        let footprint = Footprint::new(&reads, std::iter::empty(), &[]);
+        assert!(footprint.get_bytes().len() <= MAX_RANGE_LIST_BYTES, "{}", footprint.get_bytes().len());
+        let whole_ranges =
+            footprint.list_read_ranges().filter(|(_, range)| range.start.is_empty() && range.end.is_none());
+        assert_eq!(Vec::from_iter(whole_ranges.map(|(tree, _)| tree)), [41, 40]);
     }
 }

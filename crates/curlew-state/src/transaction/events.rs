@@ -7,7 +7,7 @@ use super::{
     Buffers, Resource, Transaction, convert_type_error, create_invalid_value_error, create_private_error,
 };
 use crate::Effect;
-use crate::revocations::write_pending_revocation;
+use crate::revocations::{count_revocation_bytes, write_pending_revocation};
 
 /// How far the issue time of a caller's token can move its revocation past cluster time. The bound keeps an
 /// issuer's wrong clock from locking the subject out for longer.
@@ -50,6 +50,9 @@ impl Transaction<'_> {
         let issue_time_ms =
             if caller.subject.as_deref() == Some(subject) { caller.get_issue_time_ms() } else { 0 };
         let time_ms = issue_time_ms.clamp(self.time_ms, self.time_ms + MAX_REVOCATION_LEAD_MS);
+        let growth_bytes = count_revocation_bytes(&overlay.store, subject);
+        overlay.growth_bytes += growth_bytes;
+        self.revocation_bytes += growth_bytes;
         let time_ms = write_pending_revocation(&mut overlay.store, subject, time_ms);
         overlay.effects.push(&if time_ms == self.time_ms {
             Effect::Revoke { subject }

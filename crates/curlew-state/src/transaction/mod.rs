@@ -42,6 +42,8 @@ pub struct Transaction<'a> {
     /// The attempt that the transaction runs, if it is a task's.
     occurrence: Option<TaskOccurrence>,
     is_admin: bool,
+    /// The part of the overlay's growth that revocations cause.
+    revocation_bytes: i64,
 }
 
 /// Holds a catalog without writing to its count, which every thread that runs calls would contend for.
@@ -142,7 +144,16 @@ impl<'a> Transaction<'a> {
     }
 
     fn new(catalog: CatalogReference<'a>, buffers: Buffers, source: Source<'a>, time_ms: u64) -> Self {
-        Self { source, catalog, time_ms, usage: Usage::default(), buffers, occurrence: None, is_admin: false }
+        Self {
+            source,
+            catalog,
+            time_ms,
+            usage: Usage::default(),
+            buffers,
+            occurrence: None,
+            is_admin: false,
+            revocation_bytes: 0,
+        }
     }
 
     /// Returns the schema that the transaction's rows are encoded with.
@@ -221,7 +232,7 @@ impl<'a> Transaction<'a> {
         let overlay = self.source.get_overlay().expect("only a writable transaction commits");
         // `Overlay::commit_speculation` makes these checks in order.
         if !overlay.store.is_speculative() {
-            if result.is_ok() && !overlay.has_capacity_for_growth(overlay.growth_bytes) {
+            if result.is_ok() && !overlay.has_capacity_for_record(self.revocation_bytes) {
                 match &origin {
                     Origin::Call(call) if self.is_admin && is_exempt_command(call) => {}
                     Origin::Task(occurrence) => {

@@ -90,8 +90,14 @@ pub(super) fn record_failure(
 ) {
     let task = read_occurring_task(overlay, occurrence, time_ms);
     let schema = overlay.base().catalog().get_task_by_id(task.handler).expect("a stored task is declared");
-    let task = task.record_failure(error, time_ms, schema.retry);
-    record_task_write(overlay, occurrence.key.clone(), Some(task));
+    let mut task = task.record_failure(error, time_ms, schema.retry);
+    record_task_write(overlay, occurrence.key.clone(), Some(task.clone()));
+    // A failure cannot be refused, so it takes no further space at the size limit. Its record still has the error.
+    if !overlay.has_capacity_for_growth(overlay.growth_bytes) {
+        overlay.roll_back();
+        task.last_error = None;
+        record_task_write(overlay, occurrence.key.clone(), Some(task));
+    }
 }
 
 impl Transaction<'_> {

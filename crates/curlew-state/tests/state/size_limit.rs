@@ -1,7 +1,7 @@
 //! The leader refuses growth past the size limit, and nothing else.
 
 use curlew_state::{ScheduleOptions, SerialCounts, SizeLimit, Speculator, StateConfig, Transaction};
-use curlew_types::{Payload, RUN_TASK_PROCEDURE, SystemCode};
+use curlew_types::{Auth, CallError, Payload, RUN_TASK_PROCEDURE, SystemCode};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -122,6 +122,67 @@ fn blocked_task_stays_due_and_lets_later_tasks_run() {
     assert_eq!(run_due_tasks(&mut fixture, 2_010), ["key"]);
     assert_eq!(fixture.get_committed_task(), None);
     assert_eq!(fixture.overlay.get_next_task_time_ms(), None);
+}
+
+#[test]
+fn failures_of_tasks_are_recorded_without_passing_the_limit() {
+    const TASK_COUNT: usize = 20;
+    let mut fixture = Fixture::new();
+    fixture.execute(|transaction| {
+        (0..TASK_COUNT).for_each(|_| schedule_task(transaction, ScheduleOptions::default()).unwrap());
+        schedule_task(transaction, KEYED).unwrap();
+    });
+    fixture.set_free_bytes(5_000);
+    let data = Payload::from_value(&"d".repeat(50_000)).unwrap();
+    let error = CallError::app("failed", "m".repeat(1_000), Some(data));
+    for offset_ms in [0, 1_000, 2_000] {
+        while let Some(task) = fixture.overlay.get_due_task(START_MS + offset_ms) {
+            fixture.overlay.begin_task(START_MS + offset_ms, &task).commit_task(Err(error.clone()));
+        }
+        let version = fixture.drain();
+        assert!(version.data_bytes() <= version.size_limit().max_data_bytes, "{}", version.data_bytes());
+    }
+    assert_eq!(fixture.drain().get_task_backlog().failed_count, TASK_COUNT + 1);
+    let last_error = fixture.get_committed_task().unwrap().last_error.unwrap();
+    assert_eq!(*last_error, CallError { data: None, ..error }, "the first task fitted with its message");
+}
+
+fn revoke_subjects(transaction: &mut Transaction<'_>, ids: std::ops::Range<u32>) {
+    ids.for_each(|id| transaction.revoke_subject(&format!("{id:256}"), &Auth::ANONYMOUS).unwrap());
+}
+
+#[test]
+fn revocations_count_as_data_and_have_a_reserve_above_the_limit() {
+    let (mut fixture, full) = (create_full_fixture(), Some(SystemCode::StorageFull));
+    let max_data_bytes = fixture.drain().data_bytes();
+    let revoke_and_insert = |transaction: &mut Transaction<'_>| {
+        revoke_subjects(transaction, 0..1);
+        put_job(transaction, 20, "ann");
+    };
+    assert_eq!(fixture.try_call(revoke_and_insert), full, "rows cannot use the reserve");
+
+    // All of them are pending together.
+    for first in (0..4_000).step_by(10) {
+        fixture.execute(|transaction| revoke_subjects(transaction, first..first + 10));
+    }
+    let excess_bytes = fixture.drain().data_bytes() - max_data_bytes;
+    assert!((900_000..=1 << 20).contains(&excess_bytes), "{excess_bytes}");
+    assert_eq!(fixture.try_call(|transaction| revoke_subjects(transaction, 5_000..6_000)), full);
+    assert_eq!(
+        fixture.try_call(|transaction| revoke_subjects(transaction, 0..1_000)),
+        None,
+        "known subjects"
+    );
+}
+
+#[test]
+fn data_past_a_lowered_limit_does_not_stop_a_revocation() {
+    let mut fixture = Fixture::new();
+    let note = json!({ "text": "x".repeat(900_000) });
+    fixture.execute(|transaction| [(); 3].map(|()| transaction.insert_json("notes", note.clone()).unwrap()));
+    fixture.overlay.commit_size_limit(START_MS, SizeLimit { max_data_bytes: 1, ..SizeLimit::NONE });
+    fixture.drain();
+    assert_eq!(fixture.try_call(|transaction| revoke_subjects(transaction, 0..10)), None);
 }
 
 #[test]
