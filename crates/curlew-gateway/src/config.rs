@@ -4,8 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::NodeName;
+use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
 
 use crate::{CertificateStore, OriginPattern, TokenVerifier};
+
+/// A result of the largest size fits, even as JSON with an escape for each byte.
+const MIN_POOL_BYTES: usize = 8 * MAX_OUTPUT_BYTES_PER_CALL;
+const MIN_SHARD_POOL_BYTES: usize = 2 * MAX_OUTPUT_BYTES_PER_CALL;
 
 /// The nodes that a gateway starts from. It learns the other members from them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,8 +76,8 @@ pub struct GatewayConfig {
     pub history_bytes_per_s: u64,
     /// The size of the shared room buffers.
     pub room_buffer_bytes: usize,
-    /// The size of each of these pools: unanswered requests, partly received requests, and output
-    /// that sockets have not accepted.
+    /// The size of each of these pools: unanswered requests, partly received or queued requests, and output
+    /// that sockets have not accepted. HTTP has its own pools for the last two.
     pub queue_bytes: usize,
     /// Each caller's calls and joins per second. The shards share it.
     pub rate_limits: crate::RateLimits,
@@ -115,5 +120,13 @@ impl GatewayConfig {
             connections: Arc::default(),
             metrics: crate::Metrics::default(),
         }
+    }
+
+    /// Lowers the five pools and the room buffers to about `budget_bytes` together. A shard's share of a pool
+    /// still holds the largest message, so set `shard_count` first.
+    pub fn limit_memory(&mut self, budget_bytes: usize) {
+        let min_pool_bytes = MIN_POOL_BYTES.max(self.shard_count * MIN_SHARD_POOL_BYTES);
+        self.queue_bytes = self.queue_bytes.min((budget_bytes / 6).max(min_pool_bytes));
+        self.room_buffer_bytes = self.room_buffer_bytes.min(budget_bytes / 6);
     }
 }

@@ -34,7 +34,7 @@ struct DelegatedClaims {
 pub fn delegate_token(tokens: &TokenVerifier, token: String, now_ms: u64) -> Result<Identity, CallError> {
     let Identity { auth, expires_ms } = verify_unprivileged(tokens, &token, now_ms)?;
     let claims = Payload::from_value(&DelegatedClaims { token, iat_ms: auth.get_issue_time_ms() });
-    let claims = claims.expect("a string and a time are values");
+    let claims = claims.map_err(|_| create_invalid_token_error("its issue time is out of range"))?;
     Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms })
 }
 
@@ -110,6 +110,8 @@ fn create_admin_error() -> CallError {
 
 fn verify_unprivileged(tokens: &TokenVerifier, token: &str, now_ms: u64) -> Result<Identity, CallError> {
     let identity = tokens.verify(token, now_ms)?;
+    // The gateway waits for the delay.
+    tokens.get_activation_delay(&identity, now_ms)?;
     if identity.auth.is_admin() { Err(create_admin_error()) } else { Ok(identity) }
 }
 

@@ -1,4 +1,5 @@
-//! Shares the memory for large requests that are still arriving, so that slow uploads cannot take all of it.
+//! Shares the memory for large requests that are still arriving or queued, or for large responses, so that one
+//! caller cannot take all of it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -41,45 +42,73 @@ impl InputPool {
     }
 
     /// Makes `reservation` cover `size_bytes`, and returns whether that is within its caller's share.
-    /// `identify_caller` returns `None` for an admin, who is exempt so that a deploy always gets through.
+    /// Otherwise `reservation` is unchanged. `identify_caller` returns `None` for an admin, who is exempt so that a deploy always gets through.
     pub fn resize(
         &self,
         reservation: &mut Reservation,
         size_bytes: usize,
         identify_caller: impl FnOnce() -> Option<Caller>,
     ) -> bool {
-        reservation.0 = None;
-        let Some(caller) = (size_bytes > UNPOOLED_INPUT_BYTES).then(identify_caller).flatten() else {
+        if size_bytes <= reservation.get_size_bytes().max(UNPOOLED_INPUT_BYTES) {
+            reservation.shrink_to(size_bytes);
             return true;
-        };
-        let usage = &mut *self.usage.lock();
-        let is_anonymous = matches!(caller, Caller::Anonymous(_));
-        let fits =
-            |own_bytes: usize| is_within_share(own_bytes, usage.total_bytes + size_bytes, self.limit_bytes);
-        let own_bytes = usage.bytes_by_caller.get(&caller).copied().unwrap_or(0);
+        }
+        let reserved_caller = reservation.0.as_ref().map(|reserved| reserved.caller.clone());
+        let Some(caller) = reserved_caller.or_else(identify_caller) else { return true };
+        let (usage, previous_bytes) = (&mut *self.usage.lock(), reservation.get_size_bytes());
+        let own_bytes = usage.bytes_by_caller.get(&caller).copied().unwrap_or(0) - previous_bytes;
         // One address gets half of a subject's share, which leaves a part of the common share to the others.
-        if !fits(if is_anonymous { usage.anonymous_bytes.max(2 * own_bytes) } else { own_bytes }) {
+        let charged_bytes = match caller {
+            Caller::Anonymous(_) => (usage.anonymous_bytes - previous_bytes).max(2 * own_bytes),
+            Caller::Subject(_) => own_bytes,
+        };
+        if !is_within_share(charged_bytes, usage.total_bytes - previous_bytes + size_bytes, self.limit_bytes)
+        {
             return false;
         }
-        usage.total_bytes += size_bytes;
-        usage.anonymous_bytes += if is_anonymous { size_bytes } else { 0 };
-        usage.bytes_by_caller.insert(caller.clone(), own_bytes + size_bytes);
-        reservation.0 = Some(Box::new(ReservedBytes { usage: Arc::clone(&self.usage), caller, size_bytes }));
+        let create_empty =
+            || Box::new(ReservedBytes { usage: Arc::clone(&self.usage), caller, size_bytes: 0 });
+        usage.resize_reservation(reservation.0.get_or_insert_with(create_empty), size_bytes);
         true
+    }
+}
+
+impl Usage {
+    fn resize_reservation(&mut self, reserved: &mut ReservedBytes, size_bytes: usize) {
+        let previous_bytes = std::mem::replace(&mut reserved.size_bytes, size_bytes);
+        let update_count = |count: &mut usize| *count = *count - previous_bytes + size_bytes;
+        update_count(&mut self.total_bytes);
+        if matches!(reserved.caller, Caller::Anonymous(_)) {
+            update_count(&mut self.anonymous_bytes);
+        }
+        let own_bytes = self.bytes_by_caller.entry(reserved.caller.clone()).or_default();
+        update_count(own_bytes);
+        if *own_bytes == 0 {
+            self.bytes_by_caller.remove(&reserved.caller);
+        }
+    }
+}
+
+impl Reservation {
+    fn get_size_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |reserved| reserved.size_bytes)
+    }
+
+    /// Releases the bytes in excess of `size_bytes`.
+    pub fn shrink_to(&mut self, size_bytes: usize) {
+        match &mut self.0 {
+            _ if size_bytes <= UNPOOLED_INPUT_BYTES => self.0 = None,
+            Some(reserved) if size_bytes < reserved.size_bytes => {
+                Arc::clone(&reserved.usage).lock().resize_reservation(reserved, size_bytes);
+            }
+            _ => {}
+        }
     }
 }
 
 impl Drop for ReservedBytes {
     fn drop(&mut self) {
-        let usage = &mut *self.usage.lock();
-        usage.total_bytes -= self.size_bytes;
-        usage.anonymous_bytes -=
-            if matches!(self.caller, Caller::Anonymous(_)) { self.size_bytes } else { 0 };
-        let own_bytes = usage.bytes_by_caller.get_mut(&self.caller).expect("a reservation is counted");
-        *own_bytes -= self.size_bytes;
-        if *own_bytes == 0 {
-            usage.bytes_by_caller.remove(&self.caller);
-        }
+        Arc::clone(&self.usage).lock().resize_reservation(self, 0);
     }
 }
 

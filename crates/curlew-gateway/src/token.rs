@@ -42,13 +42,13 @@ impl Identity {
     pub fn from_claims(claims: &serde_json::Value, now_ms: u64) -> Result<Self, CallError> {
         let known = KnownClaims::deserialize(claims).map_err(|_| {
             create_invalid_token_error(
-                "it needs a string `sub` and an integer `exp`, and `roles` must be strings",
+                "it needs a string `sub` and a numeric `exp`, and `roles` must be a string or a list of strings",
             )
         })?;
         check_subject(&known.sub)?;
-        match known.nbf.saturating_sub(now_ms / 1000) {
+        match convert_to_ms(known.nbf.unwrap_or(0.0)).saturating_sub(now_ms) {
             0 => {}
-            1..=MAX_CLOCK_SKEW_S => {
+            1..=MAX_CLOCK_SKEW_MS => {
                 return Err(CallError::system(
                     SystemCode::Unavailable,
                     "the token's `nbf` is not reached yet; retry",
@@ -58,9 +58,13 @@ impl Identity {
         }
         let claims = Payload::from_value(claims)
             .map_err(|_| create_invalid_token_error("its claims are not a value"))?;
-        let auth =
-            Arc::new(Auth { subject: Some(known.sub), roles: known.roles, claims, address_group: None });
-        Self { auth, expires_ms: Some(known.exp.min(MAX_EXPIRY_S) * 1000) }.check_expiry(now_ms)
+        let roles = match known.roles {
+            None => Vec::new(),
+            Some(RolesClaim::Single(role)) => vec![role],
+            Some(RolesClaim::List(roles)) => roles,
+        };
+        let auth = Arc::new(Auth { subject: Some(known.sub), roles, claims, address_group: None });
+        Self { auth, expires_ms: Some(convert_to_ms(known.exp)) }.check_expiry(now_ms)
     }
 
     pub(crate) fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
@@ -75,11 +79,21 @@ impl Identity {
 #[derive(Deserialize)]
 struct KnownClaims {
     sub: Arc<str>,
-    #[serde(default)]
-    roles: Vec<String>,
-    exp: u64,
-    #[serde(default)]
-    nbf: u64,
+    roles: Option<RolesClaim>,
+    exp: f64,
+    nbf: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum RolesClaim {
+    Single(String),
+    List(Vec<String>),
+}
+
+/// Converts a claim's Unix time, which may be fractional, to milliseconds up to [`MAX_EXPIRY_S`].
+pub(crate) fn convert_to_ms(time_s: f64) -> u64 {
+    ((time_s * 1000.0) as u64).min(MAX_EXPIRY_S * 1000)
 }
 
 /// Returns the system clock's Unix time, for the `now_ms` parameters of this module.
@@ -179,7 +193,7 @@ pub fn create_validation(algorithm: Algorithm) -> Validation {
 }
 
 /// A token whose `nbf` is at most this far ahead gets a retryable refusal.
-const MAX_CLOCK_SKEW_S: u64 = 300;
+const MAX_CLOCK_SKEW_MS: u64 = 300_000;
 /// The end of the year 9999. A later expiry is read as this one, which every client can represent.
 const MAX_EXPIRY_S: u64 = 253_402_300_799;
 
@@ -242,7 +256,7 @@ mod tests {
             sign(Algorithm::HS256, json!({"sub": "ann"})),
             sign(Algorithm::HS256, json!({"exp": exp})),
             sign(Algorithm::HS256, json!({"sub": "", "exp": exp})),
-            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "roles": "admin"})),
+            sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "roles": ["driver", 1]})),
             sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp + 3600, "nbf": exp + 3599})),
             sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "padding": "x".repeat(MAX_TOKEN_BYTES)})),
         ];
@@ -251,6 +265,40 @@ mod tests {
         }
         let early_token = sign(Algorithm::HS256, json!({"sub": "ann", "exp": exp, "nbf": exp - 1}));
         assert_eq!(get_error_code(key.verify(&early_token, NOW_MS)), Some(SystemCode::Unavailable));
+    }
+
+    #[test]
+    fn roles_may_be_a_string_or_null_and_times_may_be_fractional() {
+        for (roles, expected_roles) in [(json!("driver"), &["driver"][..]), (json!(null), &[])] {
+            let claims =
+                json!({"sub": "ann", "roles": roles, "exp": 1_700_000_000.5, "nbf": 1_699_999_999.5});
+            let identity = Identity::from_claims(&claims, NOW_MS).unwrap();
+            assert_eq!(identity.auth.roles, expected_roles);
+            assert_eq!(identity.expires_ms, Some(NOW_MS + 500));
+        }
+    }
+
+    #[test]
+    fn issue_time_in_the_future_delays_or_refuses_a_token() {
+        let (key, now_s) = (create_key(1), NOW_MS / 1000);
+        let verifier = crate::TokenVerifier::new(ClusterSecret::generate([1; 32]), None);
+        let get_delay = |name: &str, time: serde_json::Value| {
+            let claims = json!({"sub": "ann", "exp": now_s + 3600, name: time});
+            let token = jsonwebtoken::encode(&Header::default(), &claims, &key.encoding_key).unwrap();
+            let identity = crate::delegation::delegate_token(&verifier, token, NOW_MS);
+            let delay = identity.and_then(|identity| verifier.get_activation_delay(&identity, NOW_MS));
+            delay.map(|delay| delay.as_millis()).map_err(|error| error.system_code().unwrap())
+        };
+        assert_eq!(get_delay("iat", json!(now_s)), Ok(0));
+        assert_eq!(get_delay("iat", json!(-1)), Ok(0));
+        assert_eq!(get_delay("iat", json!(now_s + 2)), Ok(2_000));
+        assert_eq!(get_delay("iat_ms", json!(NOW_MS + 60_000)), Err(SystemCode::Unavailable));
+        for time in [json!(NOW_MS), json!(NOW_MS * 1_000_000), json!(u64::MAX), json!(1e300)] {
+            assert_eq!(get_delay("iat", time), Err(SystemCode::InvalidToken));
+        }
+        // A process whose clock is behind the cluster's accepts new tokens.
+        verifier.record_cluster_time(NOW_MS + 600_000, NOW_MS);
+        assert_eq!(get_delay("iat", json!(now_s + 600)), Ok(0));
     }
 
     #[test]

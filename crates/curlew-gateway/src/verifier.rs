@@ -2,15 +2,21 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use curlew_types::{CallError, ClusterSecret};
+use curlew_types::{CallError, ClusterSecret, SystemCode};
 use jsonwebtoken::{Algorithm, DecodingKey};
 use parking_lot::RwLock;
 
-use crate::token::{Identity, TokenKey, check_length, create_validation};
+use crate::token::{
+    Identity, TokenKey, check_length, convert_to_ms, create_invalid_token_error, create_validation,
+};
 
 /// The total length of the cached tokens. The cache is emptied when it is full.
 const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
+/// The longest that a request waits for its token's issue time. It is below every client's timeout.
+const MAX_ACTIVATION_DELAY_MS: u64 = 3_000;
 
 /// Verifies the tokens that a process's own secret cannot: an outside login service's, or all of them if it
 /// has only a gateway credential.
@@ -29,6 +35,8 @@ pub struct TokenVerifier {
     secret: ClusterSecret,
     authority: Option<Arc<dyn TokenAuthority>>,
     state: Arc<RwLock<VerifierState>>,
+    /// How far the cluster time is ahead of this process's clock.
+    cluster_lead_ms: Arc<AtomicU64>,
 }
 
 /// What was derived from one generation of the keys.
@@ -58,7 +66,39 @@ impl TokenVerifier {
             authority.is_some() || !secret.is_gateway_credential(),
             "a gateway credential needs an authority"
         );
-        Self { state: Arc::new(RwLock::new(VerifierState::new(&secret, 0))), secret, authority }
+        let state = Arc::new(RwLock::new(VerifierState::new(&secret, 0)));
+        Self { state, secret, authority, cluster_lead_ms: Arc::default() }
+    }
+
+    /// Records that the cluster time was `cluster_time_ms` at this process's Unix time `now_ms`.
+    pub(crate) fn record_cluster_time(&self, cluster_time_ms: u64, now_ms: u64) {
+        self.cluster_lead_ms.store(cluster_time_ms.saturating_sub(now_ms), Ordering::Relaxed);
+    }
+
+    /// Returns how long after the Unix time `now_ms` the verified `identity` may first be used, or its refusal
+    /// if that is too long to wait. A token that was used before its issue time would survive a revocation.
+    pub(crate) fn get_activation_delay(
+        &self,
+        identity: &Identity,
+        now_ms: u64,
+    ) -> Result<Duration, CallError> {
+        let issue_time_ms = identity.auth.get_issue_time_ms();
+        // Only this refusal is final, because the other may be due to this process's clock.
+        if identity.expires_ms.is_some_and(|expires_ms| issue_time_ms > expires_ms) {
+            return Err(create_invalid_token_error(
+                "its issue time is after its `exp`; `iat` is in Unix seconds, and `iat_ms` in milliseconds",
+            ));
+        }
+        let time_ms = now_ms.saturating_add(self.cluster_lead_ms.load(Ordering::Relaxed));
+        match issue_time_ms.saturating_sub(time_ms) {
+            delay_ms @ 0..=MAX_ACTIVATION_DELAY_MS => Ok(Duration::from_millis(delay_ms)),
+            delay_ms => Err(CallError::system(
+                SystemCode::Unavailable,
+                format!(
+                    "the token's issue time is {delay_ms} ms in the future; retry, or correct its issuer's clock"
+                ),
+            )),
+        }
     }
 
     /// Verifies `token` at the Unix time `now_ms`. It blocks if the authority does.
@@ -104,14 +144,14 @@ impl TokenVerifier {
     pub(crate) fn identify_expired(&self, token: &str) -> Option<Identity> {
         #[derive(serde::Deserialize)]
         struct Expiry {
-            exp: u64,
+            exp: f64,
         }
         let mut validation = create_validation(Algorithm::HS256);
         validation.insecure_disable_signature_validation();
         // Only the time comes from the unverified claims. The verification at that time checks the signature.
         let Expiry { exp } =
             jsonwebtoken::decode(token, &DecodingKey::from_secret(&[]), &validation).ok()?.claims;
-        self.verify(token, exp.saturating_mul(1000).checked_sub(1)?).ok()
+        self.verify(token, convert_to_ms(exp).checked_sub(1)?).ok()
     }
 
     /// Drops what earlier keys have verified, and returns the current generation.

@@ -193,11 +193,14 @@ impl KeySet {
         if !audiences.iter().any(|audience| self.audiences.iter().any(|expected| audience == expected)) {
             return Err(create_invalid_token_error("its `aud` does not include --jwt-audience"));
         }
-        if claims["nbf"].as_u64().is_some_and(|time_s| time_s <= (now_ms + NOT_BEFORE_LEEWAY_MS) / 1000) {
-            claims["nbf"] = claims["nbf"].as_u64().min(Some(now_ms / 1000)).into();
+        let leeway_range_ms = now_ms as f64..=(now_ms + NOT_BEFORE_LEEWAY_MS) as f64;
+        if claims["nbf"].as_f64().is_some_and(|time_s| leeway_range_ms.contains(&(time_s * 1000.0))) {
+            claims["nbf"] = (now_ms / 1000).into();
         }
-        if let Some(Value::Array(roles)) = claims.get_mut("roles") {
-            roles.retain(|role| role != ADMIN_ROLE);
+        match claims.get_mut("roles") {
+            Some(Value::Array(roles)) => roles.retain(|role| role != ADMIN_ROLE),
+            Some(role) if role == ADMIN_ROLE => *role = Value::Array(Vec::new()),
+            _ => {}
         }
         Ok(())
     }

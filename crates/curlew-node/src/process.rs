@@ -26,6 +26,7 @@ use crate::jwks::KeySet;
 use crate::link_poller::LinkPoller;
 use crate::logging::initialize_logging;
 use crate::machine_thread::{spawn_machine, spawn_thread};
+use crate::memory_limit::read_memory_limit_bytes;
 use crate::options::{ServerOptions, count_cores};
 use crate::peer_loop::PeerLoop;
 use crate::secret_file::{read_secret, watch_secret};
@@ -35,6 +36,10 @@ use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
 use crate::workers::spawn_workers;
 use crate::{GatewayOptions, NodeOptions};
+
+/// A gateway's pools get the process's memory divided by these. A node needs most of it for its data.
+const EMBEDDED_GATEWAY_MEMORY_DIVISOR: u64 = 8;
+const STANDALONE_GATEWAY_MEMORY_DIVISOR: u64 = 2;
 
 /// How long a killed predecessor may take to release the data directory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -131,7 +136,15 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         transport_config: transport_config.clone(),
         node_authority: None,
     };
-    let gateway = start_gateway(&options.server, Topology::Embedded, tokens.clone(), connector, metrics)?;
+    let gateway_bytes = options.read_memory_bytes().map(|bytes| bytes / EMBEDDED_GATEWAY_MEMORY_DIVISOR);
+    let gateway = start_gateway(
+        &options.server,
+        Topology::Embedded,
+        gateway_bytes,
+        tokens.clone(),
+        connector,
+        metrics,
+    )?;
     start_storage_machines(&config, disk, transport_config, peer_socket, tokens, &dispatcher)?;
 
     let (mut signals, signal_dispatcher) = (Signals::new([SIGTERM, SIGINT])?, Arc::clone(&dispatcher));
@@ -177,8 +190,15 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     };
     let connector = NodeConnector { local_node: None, transport_config, node_authority };
     let tokens = TokenVerifier::new(secret, authority);
-    let gateway =
-        start_gateway(&options.server, Topology::Standalone(addresses), tokens, connector, metrics)?;
+    let gateway_bytes = read_memory_limit_bytes().map(|bytes| bytes / STANDALONE_GATEWAY_MEMORY_DIVISOR);
+    let gateway = start_gateway(
+        &options.server,
+        Topology::Standalone(addresses),
+        gateway_bytes,
+        tokens,
+        connector,
+        metrics,
+    )?;
     signals.forever().next();
     gateway.drain();
     Ok(())
@@ -205,6 +225,7 @@ fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {
 fn start_gateway(
     options: &ServerOptions,
     topology: Topology,
+    memory_budget_bytes: Option<u64>,
     tokens: TokenVerifier,
     connector: NodeConnector,
     metrics: Metrics,
@@ -214,7 +235,7 @@ fn start_gateway(
     let rate_limits = RateLimits::new(options.max_calls_per_s, options.max_joins_per_s);
     let config = GatewayConfig { rate_limits, metrics, ..GatewayConfig::new(name, tokens, topology) };
     let listener = bind_socket(&options.listen)?;
-    let config = GatewayConfig {
+    let mut config = GatewayConfig {
         certificates: prepare_tls(&options.tls, listener.local_addr()?)?,
         max_pacing_delay: options.max_pacing_delay_ms.map_or(config.max_pacing_delay, Duration::from_millis),
         shard_count: options
@@ -224,6 +245,7 @@ fn start_gateway(
         allows_io_uring: !options.no_io_uring,
         ..config
     };
+    config.limit_memory(memory_budget_bytes.map_or(usize::MAX, |bytes| bytes as usize));
     let gateway = Gateway::start(config, listener, Arc::new(connector))?;
     tracing::info!(address = %gateway.get_local_address(), "listening for clients");
     Ok(gateway)

@@ -109,7 +109,7 @@ impl Core {
                 || (frontier.position >= through && !self.rooms.is_unread(membership))
             {
                 let (_, key) = self.rooms.get_membership(membership);
-                refusals.push((self.rooms.get_address(key), error));
+                refusals.push((self.rooms.get_address(key), error.clone()));
                 keys.push(key);
             } else if frontier.position < through {
                 self.waiting_joins.insert((through, id));

@@ -12,7 +12,7 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::batch::BATCH_BYTES;
 use super::byte_queue::ByteQueue;
 use super::history::HistoryState;
-use super::logins::DeferredMessages;
+use super::logins::{DeferredMessages, PendingToken};
 use super::operations::{Operation, OperationKind, OperationQueue};
 use super::output::{DisconnectReason, Output};
 use super::rooms::Listener;
@@ -56,7 +56,10 @@ pub(super) struct Connection {
     pub flush_state: FlushState,
     pub history_state: HistoryState,
     pub operations: Option<Box<OperationQueue>>,
-    pub messages_before_welcome: Option<Box<DeferredMessages>>,
+    pub pending_token: Option<Box<PendingToken>>,
+    pub deferred_messages: Option<Box<DeferredMessages>>,
+    /// The `behind` of the last heartbeat, while `outbox` may still hold it.
+    pub queued_heartbeat_is_behind: Option<bool>,
     pub call_count: u32,
     /// When a call of it was last answered.
     pub answered_at: Duration,
@@ -143,7 +146,9 @@ impl Core {
             flush_state: FlushState::Idle,
             history_state: HistoryState::Idle,
             operations: None,
-            messages_before_welcome: None,
+            pending_token: None,
+            deferred_messages: None,
+            queued_heartbeat_is_behind: None,
             call_count: 0,
             answered_at: Duration::ZERO,
             is_revoked: false,
@@ -207,9 +212,7 @@ impl Core {
             self.send_frame(id, &welcome);
         }
         self.advance_operations(id);
-        if let Some(deferred) = self.connections[id].messages_before_welcome.take() {
-            self.handle_deferred_messages(id, *deferred);
-        }
+        self.handle_deferred_messages(id);
     }
 
     /// Returns when a connection that gets a heartbeat now needs the next. That is slightly after the next
@@ -221,7 +224,18 @@ impl Core {
     }
 
     pub(super) fn send_heartbeat(&mut self, id: ConnectionId) {
-        let (limit, heartbeat_at) = (self.get_stream_limit(id), self.get_next_heartbeat_time());
+        let connection = &self.connections[id];
+        // The limit and the lag cost time in proportion to the rooms, and a client may ping without reading.
+        // A blocked socket's heartbeats therefore reuse those of the queued one.
+        let queued_is_behind =
+            connection.queued_heartbeat_is_behind.filter(|_| connection.flush_state == FlushState::Blocked);
+        let limit = match queued_is_behind {
+            Some(_) => {
+                self.frontier.map(|frontier| Cursor { position: connection.listener.position, ..frontier })
+            }
+            None => self.get_stream_limit(id),
+        };
+        let heartbeat_at = self.get_next_heartbeat_time();
         let connection = &mut self.connections[id];
         connection.heartbeat_at = heartbeat_at;
         let Some(limit) =
@@ -236,8 +250,10 @@ impl Core {
         let cursor = has_cursor.then_some(Cursor { position: listener.position, ..limit });
         connection.has_open_record &= !has_cursor;
         let time_ms = self.upstream.get_cluster_time_ms(self.now);
-        let behind = !self.upstream.is_serving(self.now) || self.rooms.needs_history(&connection.listener);
+        let behind = !self.upstream.is_serving(self.now)
+            || queued_is_behind.unwrap_or_else(|| self.rooms.needs_history(&connection.listener));
         let seq = cursor.map(|cursor| cursor.position.seq);
+        connection.queued_heartbeat_is_behind = Some(behind);
         self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, time_ms, behind });
     }
 
@@ -250,6 +266,7 @@ impl Core {
             self.get_stall_deadline(connection),
             self.get_silence_deadline(connection),
             self.get_token_deadline(connection),
+            connection.get_activation_time(),
             (is_live && connection.outbox.len() > MAX_UNREAD_REPLY_BYTES).then_some(self.now),
             is_live.then_some(connection.heartbeat_at),
             connection.drain_at.filter(|&drain_at| drain_at > self.now),
@@ -329,8 +346,12 @@ impl Core {
         } else if connection.outbox.len() > MAX_UNREAD_REPLY_BYTES {
             self.disconnect(id, DisconnectReason::SlowConsumer);
         } else {
+            let is_token_due = has_passed(connection.get_activation_time());
             if now >= connection.heartbeat_at {
                 self.send_heartbeat(id);
+            }
+            if is_token_due {
+                self.activate_token(id);
             }
             self.close_if_drained(id);
         }
@@ -394,7 +415,7 @@ impl Core {
         let connection = &mut self.connections[id];
         connection.phase = Phase::Closing;
         (connection.reader, connection.input_reservation) = Default::default();
-        connection.messages_before_welcome = None;
+        (connection.pending_token, connection.deferred_messages) = (None, None);
     }
 
     pub(super) fn finish_connection(&mut self, id: ConnectionId, is_graceful: bool) {

@@ -188,16 +188,25 @@ impl Core {
         written_bytes
     }
 
-    /// Makes one write with all that connection `id` is owed. Returns whether the socket took all of it.
-    pub(super) fn write_connection(
-        &mut self,
-        id: ConnectionId,
-        write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
-    ) -> bool {
-        self.write_through(id, self.get_stream_limit(id), write)
+    /// Appends one batch of the events that connection `id` is owed to its outbox.
+    pub(super) fn queue_buffered_events(&mut self, id: ConnectionId) {
+        let (mut output, stalled_since) = (Vec::new(), self.connections[id].stalled_since);
+        self.write_through(id, self.get_stream_limit(id), &mut |_, bytes| {
+            output.extend_from_slice(bytes);
+            bytes.len()
+        });
+        // The socket has accepted none of it, so its stall continues.
+        let connection = &mut self.connections[id];
+        connection.stalled_since = stalled_since;
+        self.statistics.stalled_count += usize::from(stalled_since.is_some());
+        self.statistics.counts.written_bytes -= output.len() as u64;
+        // `output` may start inside a frame, and its messages are split already.
+        self.outbox_bytes += connection.outbox.append(|bytes| bytes.extend_from_slice(&output));
+        self.flush_queue.push(self.now, id, &mut connection.flush_state, Priority::Urgent);
     }
 
-    /// As [`Self::write_connection`], with the events up to `limit` only.
+    /// Makes one write with the outbox of connection `id` and its events up to `limit`. Returns whether the
+    /// socket took all of it.
     fn write_through(
         &mut self,
         id: ConnectionId,
@@ -238,6 +247,7 @@ impl Core {
         let consumed_bytes = written_bytes.min(outbox.len());
         outbox.consume(consumed_bytes);
         self.outbox_bytes -= consumed_bytes;
+        connection.queued_heartbeat_is_behind.take_if(|_| outbox.is_empty());
         if let Some(limit) = event_limit {
             if let Some((position, end, rest)) = self.batch.find_last_started(written_bytes) {
                 listener.position = position;
@@ -273,6 +283,10 @@ impl Core {
             if connection.has_open_record {
                 self.end_open_record(id);
             }
+            return;
+        }
+        // The flush that ends the block continues the stream.
+        if connection.flush_state == FlushState::Blocked {
             return;
         }
         let limit = self.get_stream_limit(id);

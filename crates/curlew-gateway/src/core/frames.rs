@@ -27,6 +27,8 @@ use crate::wire::Format;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// An incomplete message gets `progress` frames from this size on, so that small ones cost nothing.
 const MIN_PROGRESS_BYTES: usize = 4 << 10;
+/// A longer message is deferred without being decoded.
+const MAX_PING_BYTES: usize = 64;
 
 impl Core {
     /// Handles bytes from the socket of connection `id`, and unmasks them in place.
@@ -71,16 +73,15 @@ impl Core {
     }
 
     /// Handles a frame that connection `id` sent in `encoding`, for callers that simulate no bytes.
-    /// They send none while [`Core::poll_token`] has left its token unverified.
     pub fn handle_frame(&mut self, now: Duration, id: ConnectionId, encoding: Encoding, frame: ClientFrame) {
         self.now = now;
         if !self.record_input(id) {
             return;
         }
-        if self.connections[id].phase == Phase::AwaitingStream {
+        if self.connections[id].is_deferring_messages() {
             let mut bytes = Vec::new();
             encoding.encode(&frame, &mut bytes).expect("a frame is encodable");
-            return self.defer_message(id, encoding, &bytes);
+            return self.handle_data(id, encoding, &bytes);
         }
         self.handle_decoded_frame(id, encoding, Ok(frame));
     }
@@ -109,10 +110,14 @@ impl Core {
     }
 
     pub(super) fn handle_data(&mut self, id: ConnectionId, encoding: Encoding, bytes: &[u8]) {
-        if self.connections[id].phase == Phase::Closing {
+        let connection = &self.connections[id];
+        if connection.phase == Phase::Closing {
             return;
         }
-        if self.logins.is_pending(id) || self.connections[id].phase == Phase::AwaitingStream {
+        // A client whose ping waited for a slow token refresh would abandon the connection.
+        let is_ping =
+            || bytes.len() <= MAX_PING_BYTES && matches!(encoding.decode(bytes), Ok(ClientFrame::Ping {}));
+        if connection.is_deferring_messages() && !(connection.phase == Phase::Open && is_ping()) {
             return self.defer_message(id, encoding, bytes);
         }
         let frame = encoding.decode(bytes).map_err(|error| create_malformed_error(error.to_string()));
@@ -159,7 +164,7 @@ impl Core {
                 self.connections[id].features = features.unwrap_or_default();
                 self.handle_hello(id, version, token, max_connections)?;
             }
-            ClientFrame::Authenticate { token } => self.authenticate_connection(id, token)?,
+            ClientFrame::Authenticate { token } => self.authenticate_connection(id, token),
             ClientFrame::Query { id: frame_id, name, args, after } => {
                 self.forward_call(id, frame_id, name, to_arguments(args), CallMode::Query { after });
             }
@@ -225,7 +230,7 @@ impl Core {
             return Ok(());
         }
         match token {
-            Some(token) => return self.authenticate_connection(id, token),
+            Some(token) => self.authenticate_connection(id, token),
             None => self.admit_connection(id),
         }
         Ok(())

@@ -44,6 +44,7 @@ enum Stage {
 }
 
 /// What a connection must do after a verdict.
+#[derive(PartialEq)]
 pub(super) enum Consequence {
     /// Its stream may have been released, or one of its memberships refused.
     Advance,
@@ -105,6 +106,11 @@ impl Grants {
         unread.iter().filter_map(|membership| Some(self.holds.get(membership)?.through)).min()
     }
 
+    /// Records that a verdict rests on the version that ends at `version`.
+    pub fn record_version(&mut self, version: Position) {
+        self.newest_position = self.newest_position.max(version);
+    }
+
     /// Records that a join, a resume or a token refresh was allowed on the version that ends at `version`.
     pub fn record_authorization(
         &mut self,
@@ -114,7 +120,6 @@ impl Grants {
         has_dependencies: bool,
     ) {
         self.remove_membership(connection, membership);
-        self.newest_position = self.newest_position.max(version);
         // An authorization starts no watch. The first check does, and so it must not wait.
         if has_dependencies || version < self.reset_position {
             self.queue_check(membership, version, true);
@@ -306,18 +311,19 @@ impl Grants {
             }
             consequences.push((connection, consequence));
         }
+        consequences.dedup();
         consequences
     }
 
     /// Returns the refused memberships of `connection`, each with its hold and the reason.
-    pub fn list_refusals(&self, connection: ConnectionId) -> Vec<(MembershipKey, Position, CallError)> {
+    pub fn list_refusals(&self, connection: ConnectionId) -> Vec<(MembershipKey, Position, &CallError)> {
         if self.refusals.is_empty() {
             return Vec::new();
         }
         let first_key = MembershipKey::from(slotmap::KeyData::from_ffi(0));
         let refusals = self.refusals.range((connection, first_key)..).take_while(|(id, _)| *id == connection);
         let describe_refusal = |&(_, membership): &(_, MembershipKey)| match &self.holds[&membership] {
-            Hold { through, stage: Stage::Refused(error) } => (membership, *through, CallError::clone(error)),
+            Hold { through, stage: Stage::Refused(error) } => (membership, *through, &**error),
             _ => unreachable!("a refused membership stays refused until it ends"),
         };
         refusals.map(describe_refusal).collect()

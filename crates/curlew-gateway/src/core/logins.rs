@@ -1,8 +1,8 @@
-//! Authenticates a WebSocket at `hello` and at each refresh. While the core's caller verifies a token, the
-//! connection's later messages wait, so that they run in order and under the new identity. Those that follow
-//! `hello` also wait for `welcome`, so that no reply precedes it.
+//! Authenticates a WebSocket at `hello` and at each refresh. A token takes effect only once it has passed every
+//! check. The connection's later messages wait until then, so that they run in order and under the new identity.
+//! Those that follow `hello` also wait for `welcome`, so that no reply precedes it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
@@ -10,7 +10,7 @@ use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{CallError, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::connection::Phase;
+use super::connection::{Connection, Phase};
 use super::operations::{Operation, OperationKind};
 use super::output::DisconnectReason;
 use super::{ConnectionId, Core};
@@ -22,23 +22,48 @@ use crate::token::Identity;
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 const MAX_WAITING_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
-/// The tokens that are being verified. A connection has at most one.
+/// The tokens that the core's caller has yet to poll.
 #[derive(Default)]
 pub(super) struct Logins {
-    pending: BTreeMap<ConnectionId, DeferredMessages>,
     unpolled_tokens: VecDeque<(ConnectionId, String)>,
+}
+
+/// A token that has not taken effect yet, by the check that it awaits. A connection has at most one.
+pub(super) enum PendingToken {
+    /// The core's caller verifies its signature.
+    Signature,
+    /// Its issue time is ahead of the clock until the given monotonic time.
+    IssueTime(Identity, Duration),
+    /// An [`OperationKind::Recheck`] asks a node whether it was revoked.
+    Revocation(Identity),
 }
 
 #[derive(Default)]
 pub(super) struct DeferredMessages {
-    messages: Vec<(Encoding, Vec<u8>)>,
+    messages: VecDeque<(Encoding, Vec<u8>)>,
     size_bytes: usize,
     reservation: Reservation,
 }
 
-impl Logins {
-    pub fn is_pending(&self, id: ConnectionId) -> bool {
-        self.pending.contains_key(&id)
+impl Connection {
+    pub fn is_deferring_messages(&self) -> bool {
+        self.pending_token.is_some() || self.phase == Phase::AwaitingStream
+    }
+
+    /// Returns the identity that replaces `identity` if a node finds no revocation of it.
+    pub fn get_next_identity(&self) -> Option<&Identity> {
+        match self.pending_token.as_deref()? {
+            PendingToken::Revocation(identity) => Some(identity),
+            _ => None,
+        }
+    }
+
+    /// Returns when the issue time of the pending token is reached, if the token awaits that.
+    pub fn get_activation_time(&self) -> Option<Duration> {
+        match self.pending_token.as_deref()? {
+            PendingToken::IssueTime(_, activation_time) => Some(*activation_time),
+            _ => None,
+        }
     }
 }
 
@@ -68,18 +93,44 @@ impl Core {
         result: Result<Identity, CallError>,
     ) {
         self.now = now;
-        let Some(deferred) = self.logins.pending.remove(&id) else { return };
-        if self.connections.get(id).is_none_or(|connection| connection.phase == Phase::Closing) {
+        // A connection that is closing or revoked has no pending token.
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        if connection.pending_token.take().is_none() {
             return;
         }
-        if let Err(error) = result.and_then(|identity| self.set_identity(id, identity)) {
+        if let Err(error) = result.and_then(|identity| self.accept_verified_identity(id, identity)) {
             self.refuse_token(id, error);
         }
-        self.handle_deferred_messages(id, deferred);
     }
 
-    pub(super) fn handle_deferred_messages(&mut self, id: ConnectionId, deferred: DeferredMessages) {
-        for (encoding, bytes) in deferred.messages {
+    /// Continues with the token of connection `id`, whose issue time is now reached.
+    pub(super) fn activate_token(&mut self, id: ConnectionId) {
+        if let Some(PendingToken::IssueTime(identity, _)) = self.connections[id].pending_token.as_deref() {
+            self.handle_token_result(self.now, id, Ok(identity.clone()));
+        }
+    }
+
+    /// Makes the next identity of connection `id` take effect, because a node has found no revocation of it.
+    pub(super) fn install_next_identity(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id];
+        if let Some(identity) = connection.get_next_identity().cloned() {
+            (connection.identity, connection.pending_token) = (identity, None);
+            self.update_timer(id);
+        }
+    }
+
+    /// Handles the deferred messages of connection `id`, until one of them starts another token check.
+    pub(super) fn handle_deferred_messages(&mut self, id: ConnectionId) {
+        while let connection = &mut self.connections[id]
+            && !connection.is_deferring_messages()
+            && let Some(deferred) = &mut connection.deferred_messages
+        {
+            let Some((encoding, bytes)) = deferred.messages.pop_front() else {
+                connection.deferred_messages = None;
+                return;
+            };
+            deferred.size_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+            deferred.reservation.shrink_to(deferred.size_bytes);
             self.handle_data(id, encoding, &bytes);
         }
     }
@@ -92,56 +143,52 @@ impl Core {
         }
     }
 
-    pub(super) fn authenticate_connection(
-        &mut self,
-        id: ConnectionId,
-        token: String,
-    ) -> Result<(), CallError> {
+    pub(super) fn authenticate_connection(&mut self, id: ConnectionId, token: String) {
         if let Some(result) = self.config.tokens.verify_locally(&token, self.get_unix_time_ms(), false) {
-            return self.set_identity(id, result?);
+            if let Err(error) = result.and_then(|identity| self.accept_verified_identity(id, identity)) {
+                self.refuse_token(id, error);
+            }
+        } else {
+            self.connections[id].pending_token = Some(Box::new(PendingToken::Signature));
+            self.logins.unpolled_tokens.push_back((id, token));
         }
-        self.logins.pending.insert(id, DeferredMessages::default());
-        self.logins.unpolled_tokens.push_back((id, token));
-        Ok(())
     }
 
-    /// Keeps a message of connection `id` until its token is verified, or else until its `welcome`.
+    /// Keeps a message of connection `id` until its pending token takes effect, and until its `welcome`.
     pub(super) fn defer_message(&mut self, id: ConnectionId, encoding: Encoding, bytes: &[u8]) {
         let connection = &mut self.connections[id];
-        let deferred = match self.logins.pending.get_mut(&id) {
-            Some(deferred) => deferred,
-            None => connection.messages_before_welcome.get_or_insert_default(),
-        };
+        let deferred = connection.deferred_messages.get_or_insert_default();
         let identify_caller = || Caller::identify(&connection.identity.auth, connection.address);
         deferred.size_bytes += bytes.len() + MESSAGE_OVERHEAD_BYTES;
         if deferred.size_bytes <= MAX_WAITING_BYTES
             && self.input_pool.resize(&mut deferred.reservation, deferred.size_bytes, identify_caller)
         {
-            deferred.messages.push((encoding, bytes.to_vec()));
+            deferred.messages.push_back((encoding, bytes.to_vec()));
         } else {
-            *deferred = DeferredMessages::default();
             self.disconnect(id, DisconnectReason::Overloaded);
         }
     }
 
-    fn set_identity(&mut self, id: ConnectionId, identity: Identity) -> Result<(), CallError> {
+    /// Starts the next check of `identity`, whose signature is valid.
+    fn accept_verified_identity(&mut self, id: ConnectionId, identity: Identity) -> Result<(), CallError> {
+        let delay = self.config.tokens.get_activation_delay(&identity, self.get_unix_time_ms())?;
         let connection = &mut self.connections[id];
-        if connection.phase == Phase::AwaitingHello {
-            connection.identity = identity;
-            self.admit_connection(id);
-            return Ok(());
-        }
-        if identity.auth.subject != connection.identity.auth.subject {
+        let is_hello = connection.phase == Phase::AwaitingHello;
+        if !is_hello && identity.auth.subject != connection.identity.auth.subject {
             let message = "the new token must have the connection's subject";
             return Err(CallError::system(SystemCode::InvalidToken, message));
         }
-        connection.identity = identity;
-        self.update_timer(id);
-        match self.count_request(id, RequestClass::Join) {
-            Ok(()) => {
-                self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() })
-            }
-            Err(_) => self.disconnect(id, DisconnectReason::Overloaded),
+        if !delay.is_zero() {
+            connection.heard_at = self.now;
+            connection.pending_token = Some(Box::new(PendingToken::IssueTime(identity, self.now + delay)));
+            self.update_timer(id);
+        } else if is_hello {
+            connection.identity = identity;
+            self.admit_connection(id);
+        } else {
+            self.count_request(id, RequestClass::Join)?;
+            self.connections[id].pending_token = Some(Box::new(PendingToken::Revocation(identity)));
+            self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() });
         }
         Ok(())
     }

@@ -203,6 +203,9 @@ impl Core {
         }
         if let LinkResponse::Status(status) = &response {
             self.calls.set_link_interval(link, Duration::from_micros(status.batch_interval_us.into()));
+            if self.stream_link == Some(link) {
+                self.config.tokens.record_cluster_time(status.time_ms, self.get_unix_time_ms());
+            }
         }
         match response {
             LinkResponse::Reply { id, result, cursor, queue_delay_us } => {
@@ -249,7 +252,7 @@ impl Core {
                 if !result.as_ref().is_err_and(|error| self.hold_for_next_node(id, error))
                     && let Some(Requester::Operation(connection)) = self.requests.complete(id)
                 {
-                    self.handle_authorization(connection, result);
+                    self.handle_authorization(connection, id, result);
                 }
             }
             LinkResponse::History { id, gaps, events, through } => {

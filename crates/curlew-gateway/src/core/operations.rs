@@ -3,15 +3,18 @@
 //! A connection runs one operation at a time. While a node authorizes it, the stream is *held* at a
 //! position that the authorized version cannot precede. A join then lets the stream run up to that
 //! version and sends `joined` exactly there, so that one cursor stays valid for all of the rooms.
+//!
+//! A resume or a token refresh has rooms of any number of joins, whose rules together may exceed the time limit
+//! of one request. It is therefore authorized in parts, and counts as authorized on the first part's version.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use curlew_protocol::frame::ServerFrame;
-use curlew_protocol::link::{Authorization, LinkRequest};
+use curlew_protocol::link::{Authorization, LinkRequest, RequestId};
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{
-    Arguments, CallError, Cursor, GapReason, Payload, Position, RoomAddress, Seq, SystemCode,
+    Arguments, Auth, CallError, Cursor, GapReason, Payload, Position, RoomAddress, Seq, SystemCode,
 };
 
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -23,12 +26,17 @@ use super::requests::{Requester, measure_rooms};
 use super::rooms::RoomKey;
 use super::schedule::Priority;
 use super::{ConnectionId, Core};
+use crate::input_pool::Reservation;
+use crate::rate_limits::Caller;
 use crate::sse;
 use crate::validation::{create_malformed_error, validate_room_count};
 use crate::wire::Format;
 
 /// The size of a connection's waiting operations past which it gets no more.
 const MAX_QUEUED_BYTES: usize = MAX_REQUEST_BYTES;
+/// The rooms in a part, until a part exceeds its time limit. Each such part divides the count by the divisor.
+const INITIAL_PART_ROOM_COUNT: usize = 256;
+const PART_ROOM_COUNT_DIVISOR: usize = 4;
 
 pub(super) enum OperationKind {
     Join {
@@ -41,7 +49,7 @@ pub(super) enum OperationKind {
         cursor: Cursor,
     },
     Leave,
-    /// Checks the connection's rooms under its new token.
+    /// Checks the connection's next identity for a revocation, and its rooms under that identity.
     Recheck,
 }
 
@@ -66,7 +74,45 @@ struct RunningOperation {
     rooms: Vec<RoomKey>,
     /// The stream does not pass this position.
     hold: Position,
+    auth: Arc<Auth>,
+    /// The cursor that the next part's version must include.
+    after: Option<Cursor>,
+    /// The only request whose answer applies to this operation, or `None` once every room has its verdict.
+    request_id: Option<RequestId>,
+    /// The length of the prefix of `rooms` that `authorization` covers.
+    checked_room_count: usize,
+    /// The rooms in the awaited part.
+    part_room_count: usize,
     authorization: Option<Authorization>,
+}
+
+impl RunningOperation {
+    /// Adds the authorization of the awaited part.
+    fn add_part(&mut self, part: Authorization) {
+        self.checked_room_count += self.part_room_count;
+        self.part_room_count = self.part_room_count.min(self.rooms.len() - self.checked_room_count);
+        self.after = Some(part.cursor);
+        if let Some(authorization) = &mut self.authorization {
+            authorization.refused.extend(part.refused);
+            authorization.has_dependencies |= part.has_dependencies;
+        } else {
+            self.authorization = Some(part);
+        }
+    }
+
+    /// Returns the error with which its complete authorization fails it, if there is one.
+    fn find_error(&self, is_event_stream: bool) -> Option<&CallError> {
+        let Authorization { refused, query_result, .. } = self.authorization.as_ref()?;
+        let is_join = matches!(self.kind, OperationKind::Join { .. });
+        // `EventSource` resumes with its first URL, which still names the rooms that it has left.
+        let is_all_refused = refused.len() == self.rooms.len();
+        let fails_operation = |error: &&CallError| {
+            let is_unknown = error.system_code() == Some(SystemCode::UnknownRoom);
+            is_join || (is_event_stream && (is_all_refused || is_unknown))
+        };
+        let room_error = refused.iter().map(|(_, error)| error).find(fails_operation);
+        room_error.or(query_result.as_ref().and_then(|result| result.as_ref().err()))
+    }
 }
 
 /// A connection's unfinished operations.
@@ -75,6 +121,8 @@ pub(super) struct OperationQueue {
     running: Option<RunningOperation>,
     waiting: VecDeque<Operation>,
     waiting_bytes: usize,
+    /// The share of the input pool that `waiting` holds.
+    reservation: Reservation,
 }
 
 impl Connection {
@@ -84,6 +132,10 @@ impl Connection {
 
     pub fn get_operation_count(&self) -> usize {
         self.operations.as_ref().map_or(0, |queue| queue.waiting.len() + usize::from(queue.running.is_some()))
+    }
+
+    fn get_running_operation(&mut self) -> Option<&mut RunningOperation> {
+        self.operations.as_mut()?.running.as_mut()
     }
 
     fn take_running_operation(&mut self) -> Option<RunningOperation> {
@@ -96,25 +148,39 @@ impl Core {
         // Clients do not count the operations that have no id against their limit of requests.
         let has_id = matches!(operation.kind, OperationKind::Join { .. } | OperationKind::Resume { .. });
         let admission = if has_id { self.admit_request(id) } else { Ok(()) };
-        let queue = self.connections[id].operations.get_or_insert_default();
-        let is_full = queue.waiting_bytes > MAX_QUEUED_BYTES;
-        let create_error =
-            || CallError::system(SystemCode::Overloaded, "too many joins are in progress; retry");
-        match admission.and_then(|()| if is_full { Err(create_error()) } else { Ok(()) }) {
+        operation.rooms.sort_unstable();
+        operation.rooms.dedup();
+        operation.rooms.shrink_to_fit();
+        let connection = &mut self.connections[id];
+        let queue = connection.operations.get_or_insert_default();
+        let (waiting_bytes, is_idle) = (queue.waiting_bytes + operation.measure(), queue.running.is_none());
+        let identify_caller = || Caller::identify(&connection.identity.auth, connection.address);
+        let admission = admission.and_then(|()| {
+            let has_capacity = queue.waiting_bytes <= MAX_QUEUED_BYTES
+                && self.input_pool.resize(&mut queue.reservation, waiting_bytes, identify_caller);
+            let message = "too many joins are in progress; retry";
+            has_capacity.then_some(()).ok_or_else(|| CallError::system(SystemCode::Overloaded, message))
+        });
+        match admission {
             Ok(()) => {
-                operation.rooms.sort_unstable();
-                operation.rooms.dedup();
-                queue.waiting_bytes += operation.measure();
+                queue.waiting_bytes = waiting_bytes;
                 queue.waiting.push_back(operation);
             }
             Err(error) => self.refuse_operation(id, &operation.kind, error),
         }
-        self.advance_operations(id);
+        // A frame advances neither a running operation nor a refused membership, and no rate limit counts `leave`.
+        if is_idle {
+            self.run_operations(id);
+        }
     }
 
     /// Finishes and starts the operations of connection `id` until one must wait.
     pub(super) fn advance_operations(&mut self, id: ConnectionId) {
         self.end_refused_memberships(id);
+        self.run_operations(id);
+    }
+
+    fn run_operations(&mut self, id: ConnectionId) {
         while let Some(connection) = self.connections.get_mut(id)
             && connection.phase == Phase::Open
             && let Some(queue) = &mut connection.operations
@@ -127,6 +193,7 @@ impl Core {
                 }
             } else if let Some(operation) = queue.waiting.pop_front() {
                 queue.waiting_bytes -= operation.measure();
+                queue.reservation.shrink_to(queue.waiting_bytes);
                 self.start_operation(id, operation);
             } else {
                 connection.operations = None;
@@ -149,7 +216,8 @@ impl Core {
                 return self.refuse_operation(id, &kind, create_malformed_error(message));
             }
             OperationKind::Leave => {
-                let keys: Vec<_> = rooms.iter().filter_map(|address| self.rooms.find(address)).collect();
+                let keys = rooms.iter().filter_map(|address| self.rooms.find(address));
+                let keys: Vec<_> = keys.filter(|&key| listener.is_in(key)).collect();
                 return self.leave_rooms(id, &keys);
             }
             // Without rooms, the node still checks that the new token was not revoked.
@@ -167,7 +235,8 @@ impl Core {
         let hold = listener.position.max(frontier.position);
         let after = after.filter(|after| after.epoch == frontier.epoch);
         let after = after.map(|after| Cursor { position: after.position.max(hold), ..after });
-        let auth = connection.identity.auth.clone();
+        let next_identity = connection.get_next_identity().filter(|_| matches!(kind, OperationKind::Recheck));
+        let auth = next_identity.unwrap_or(&connection.identity).auth.clone();
         let (mut keys, mut new_keys) = (Vec::with_capacity(rooms.len()), Vec::new());
         for address in &rooms {
             let (key, is_new) = self.rooms.retain(address);
@@ -177,54 +246,86 @@ impl Core {
         if !new_keys.is_empty() {
             self.subscribe(new_keys);
         }
-        let running = RunningOperation { kind, rooms: keys, hold, authorization: None };
-        self.connections[id].operations.get_or_insert_default().running = Some(running);
-        let request_id = self.requests.allocate_id();
+        let is_join = matches!(kind, OperationKind::Join { .. });
+        let part_room_count = if is_join { keys.len() } else { keys.len().min(INITIAL_PART_ROOM_COUNT) };
+        self.connections[id].operations.get_or_insert_default().running = Some(RunningOperation {
+            kind,
+            rooms: keys,
+            hold,
+            auth,
+            after,
+            request_id: None,
+            checked_room_count: 0,
+            part_room_count,
+            authorization: None,
+        });
+        self.request_authorization(id, query);
+    }
+
+    /// Asks the node to authorize the next part of the running operation.
+    fn request_authorization(&mut self, id: ConnectionId, query: Option<(Arc<str>, Arguments)>) {
+        let Some(running) = self.connections[id].get_running_operation() else { return };
+        let request_id = *running.request_id.insert(self.requests.allocate_id());
+        let keys = &running.rooms[running.checked_room_count..][..running.part_room_count];
+        let rooms = keys.iter().map(|&key| self.rooms.get_address(key)).collect();
+        let (auth, after) = (running.auth.clone(), running.after);
         let request = LinkRequest::Authorize { id: request_id, auth, rooms, query, after };
         if let Err(error) = self.submit_request(request_id, request, Requester::Operation(id)) {
             self.fail_running_operation(id, error);
         }
     }
 
+    /// Handles the answer to request `request_id` of connection `id`, unless its operation was cancelled.
     pub(super) fn handle_authorization(
         &mut self,
         id: ConnectionId,
+        request_id: RequestId,
         result: Result<Authorization, CallError>,
     ) {
-        let Some(connection) = self.connections.get_mut(id) else { return };
-        let is_event_stream = connection.format == Format::EventStream;
-        let Some(running) = connection.operations.as_mut().and_then(|queue| queue.running.as_mut()) else {
-            return;
-        };
-        let is_join = matches!(running.kind, OperationKind::Join { .. });
-        let result = result.and_then(|authorization| {
-            // `EventSource` resumes with its first URL, which still names the rooms that it has left.
-            let is_all_refused = authorization.refused.len() == running.rooms.len();
-            let fails_operation = |(_, error): &&(RoomAddress, CallError)| {
-                let is_unknown = error.system_code() == Some(SystemCode::UnknownRoom);
-                is_join || (is_event_stream && (is_all_refused || is_unknown))
-            };
-            match (authorization.refused.iter().find(fails_operation), &authorization.query_result) {
-                (Some((_, error)), _) => Err(error.clone()),
-                (_, Some(Err(error))) => Err(error.clone()),
-                _ => Ok(authorization),
-            }
-        });
+        let running = self.connections.get_mut(id).and_then(Connection::get_running_operation);
+        let Some(running) = running.filter(|running| running.request_id == Some(request_id)) else { return };
         match result {
-            Err(error) => self.fail_running_operation(id, error),
-            Ok(authorization) => {
-                let Cursor { epoch, position } = authorization.cursor;
-                if self.frontier.is_none_or(|frontier| frontier.epoch != epoch) || position < running.hold {
-                    // The node is in another history, and the restart of its stream has yet to arrive.
-                    return self.disconnect(id, DisconnectReason::EpochChanged);
-                }
-                if is_join {
-                    running.hold = position;
-                }
-                running.authorization = Some(authorization);
+            Ok(part) => self.handle_authorized_part(id, part),
+            Err(error)
+                if error.system_code() == Some(SystemCode::TimeLimitExceeded)
+                    && running.part_room_count > 1
+                    && !matches!(running.kind, OperationKind::Join { .. }) =>
+            {
+                running.part_room_count = running.part_room_count.div_ceil(PART_ROOM_COUNT_DIVISOR);
+                self.request_authorization(id, None);
             }
+            Err(error) => self.fail_running_operation(id, error),
         }
         self.advance_operations(id);
+        self.handle_deferred_messages(id);
+    }
+
+    fn handle_authorized_part(&mut self, id: ConnectionId, part: Authorization) {
+        let is_event_stream = self.connections[id].format == Format::EventStream;
+        let Some(running) = self.connections[id].get_running_operation() else { return };
+        let Cursor { epoch, position } = part.cursor;
+        let is_new_token = matches!(running.kind, OperationKind::Recheck) && running.authorization.is_none();
+        running.add_part(part);
+        let is_complete = running.part_room_count == 0;
+        if is_complete && let Some(error) = running.find_error(is_event_stream).cloned() {
+            return self.fail_running_operation(id, error);
+        }
+        if self.frontier.is_none_or(|frontier| frontier.epoch != epoch) || position < running.hold {
+            // The node is in another history, and the restart of its stream has yet to arrive.
+            return self.disconnect(id, DisconnectReason::EpochChanged);
+        }
+        self.grants.record_version(position);
+        running.request_id = None;
+        if matches!(running.kind, OperationKind::Join { .. }) {
+            running.hold = position;
+        }
+        // The stream stays held until every room has its verdict under the new identity.
+        if is_new_token {
+            self.install_next_identity(id);
+        }
+        if !is_complete {
+            self.request_authorization(id, None);
+        }
     }
 
     /// Finishes the running operation, unless it must wait for the node or for the stream.
@@ -232,7 +333,7 @@ impl Core {
         let Some(limit) = self.get_stream_limit(id) else { return false };
         let Connection { listener, operations, .. } = &mut self.connections[id];
         let running = operations.as_ref().and_then(|queue| queue.running.as_ref());
-        let Some(running) = running.filter(|running| running.authorization.is_some()) else { return false };
+        let Some(running) = running.filter(|running| running.request_id.is_none()) else { return false };
         if matches!(running.kind, OperationKind::Join { .. }) && listener.get_room_count() > 0 {
             listener.skip_to(limit.position);
             if listener.position < running.hold {

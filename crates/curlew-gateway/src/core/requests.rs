@@ -176,7 +176,9 @@ impl Core {
                 self.disconnect(connection, reason)
             }
             Requester::Hello(_) => {}
-            Requester::Operation(connection) => self.handle_authorization(connection, Err(reason.to_error())),
+            Requester::Operation(connection) => {
+                self.handle_authorization(connection, id, Err(reason.to_error()))
+            }
             Requester::HistoryReader(connection) => self.retry_history_page(connection, id),
         }
     }

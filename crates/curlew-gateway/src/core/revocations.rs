@@ -10,7 +10,6 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::connection::{Connection, Phase};
 use super::output::DisconnectReason;
 use super::requests::Requester;
-use super::schedule::Priority;
 use super::{ConnectionId, Core};
 
 impl Core {
@@ -38,7 +37,11 @@ impl Core {
         let times_ms: BTreeMap<&str, u64> =
             revocations.iter().map(|revocation| (&*revocation.subject, revocation.time_ms)).collect();
         let check = |connection: &Connection| {
-            connection.identity.auth.check_revocation(|subject| times_ms.get(subject).copied())
+            // A node may have checked the next identity on a version before the revocation.
+            let mut identities = [&connection.identity].into_iter().chain(connection.get_next_identity());
+            identities.try_for_each(|identity| {
+                identity.auth.check_revocation(|subject| times_ms.get(subject).copied())
+            })
         };
         let open_connections =
             self.connections.iter().filter(|(_, connection)| connection.phase != Phase::Closing);
@@ -46,16 +49,12 @@ impl Core {
             open_connections.filter_map(|(id, connection)| Some((id, check(connection).err()?))).collect();
         for (id, error) in revoked {
             // The buffered events come first, such as one that tells the user why.
-            let mut output = Vec::new();
-            self.write_connection(id, &mut |_, bytes| {
-                output.extend_from_slice(bytes);
-                bytes.len()
-            });
-            self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(&output));
+            self.queue_buffered_events(id);
             // The leader's answer to the call that caused the revocation may still be on its way.
             let connection = &mut self.connections[id];
             if connection.phase == Phase::Open && connection.call_count > 0 {
                 connection.is_revoked = true;
+                (connection.pending_token, connection.deferred_messages) = (None, None);
                 self.release_rooms(id);
             } else {
                 self.close_with_error(id, error, CloseCode::Policy);

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hyper::server::conn::http1;
@@ -17,7 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
-use super::log_stream::create_response_body;
+use super::http_stream::HttpStream;
+use super::log_stream::{create_response_body, is_followed_log};
 use super::mailbox::{NewConnection, ShardMessage};
 use super::routes::{Routed, Router};
 use super::socket::ClientSocket;
@@ -158,10 +160,13 @@ async fn serve_connection(
     // handed over gets no response from hyper: its handler stays pending while the socket is taken.
     let (handover_sender, mut handover_receiver) = mpsc::channel(1);
     let (router, handover_sender, stream_lifecycle) = (&*router, &handover_sender, &lifecycle.clone());
+    let is_response_endless = &AtomicBool::new(false);
+    let stream = HttpStream::new(stream, router.stall_timeout, is_response_endless);
     let service = service_fn(move |request| {
         Box::pin(async move {
             match router.route(request, client).await {
                 Routed::Response(response) => {
+                    is_response_endless.store(is_followed_log(&response), Ordering::Relaxed);
                     Ok::<_, Infallible>(create_response_body(response, stream_lifecycle))
                 }
                 Routed::Handover(handover) => {
@@ -175,6 +180,7 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(if client.is_spare { LINGER_TIMEOUT } else { router.read_timeout })
         .keep_alive(!client.is_spare)
+        .half_close(true)
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service);
     let mut is_stopping = false;
@@ -189,8 +195,11 @@ async fn serve_connection(
         }
     };
     let parts = connection.into_parts();
-    let stream = parts.io.into_inner();
-    if let Some(handover) = handover {
+    let (is_stalled, stream) = (parts.io.inner().is_stalled(), parts.io.into_inner().inner);
+    if is_stalled {
+        // A reset also frees the kernel's buffer.
+        drop(stream.into_socket().map(ClientSocket::reset));
+    } else if let Some(handover) = handover {
         if let Ok(socket) = stream.into_socket() {
             let connection = NewConnection { socket, permit, handover, early_input: parts.read_buf };
             router.get_mailbox(client).push(ShardMessage::Connection(connection));

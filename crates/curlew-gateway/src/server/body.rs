@@ -1,9 +1,11 @@
-//! Reads HTTP request bodies within their limits of size, time and memory.
+//! Reads HTTP request bodies within their limits of size, time and memory, and bounds the memory of responses.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_types::{CallError, SystemCode};
 use http_body_util::BodyExt;
+use hyper::Response;
 use hyper::body::{Body, Incoming};
 use tokio::time::{Instant, timeout_at};
 
@@ -23,6 +25,34 @@ pub(super) struct BodyReader {
 pub(super) struct RequestBody {
     pub bytes: Vec<u8>,
     reservation: Reservation,
+}
+
+/// A response's body, which counts against its pool until the socket has accepted it.
+struct ReservedBody {
+    bytes: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Counts the body of a call's `response` against `pool`. The error is `outcome_unknown`, because the call has run.
+pub(super) fn reserve_response(
+    pool: &InputPool,
+    response: Response<Bytes>,
+    caller: Option<Caller>,
+) -> Result<Response<Bytes>, CallError> {
+    let (mut reservation, size_bytes) = (Reservation::default(), response.body().len());
+    if !pool.resize(&mut reservation, size_bytes, || caller) {
+        let message = format!(
+            "the call has run, but its response of {size_bytes} bytes exceeds the caller's share of the memory for unread responses"
+        );
+        return Err(CallError::system(SystemCode::OutcomeUnknown, message));
+    }
+    Ok(response.map(|bytes| Bytes::from_owner(ReservedBody { bytes, _reservation: reservation })))
 }
 
 /// A request's body, and whether the connection has been read past it.

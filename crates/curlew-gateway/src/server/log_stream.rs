@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::Frame;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 use tokio::sync::watch;
 
@@ -28,6 +28,7 @@ struct LogStream {
     mailbox: Arc<Mailbox>,
     reader: LogReader,
     identity: Identity,
+    is_followed: bool,
 }
 
 /// Answers an admin's request with its first page, so that a refusal gets its own status.
@@ -36,11 +37,20 @@ pub(super) async fn open_log_stream(
     query: &str,
     identity: Identity,
 ) -> Result<Response<Bytes>, CallError> {
-    let mut log = LogStream { mailbox, reader: parse_query(query)?, identity };
+    let (from, is_followed) = parse_query(query)?;
+    let mut log = LogStream { mailbox, reader: LogReader::new(from, is_followed), identity, is_followed };
     let mut response = create_json_response(StatusCode::OK, log.read_page().await?);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
+    if is_followed {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     response.extensions_mut().insert(log);
     Ok(response)
+}
+
+/// Returns whether `response` follows the log until its client leaves.
+pub(super) fn is_followed_log(response: &Response<Bytes>) -> bool {
+    response.extensions().get::<LogStream>().is_some_and(|log| log.is_followed)
 }
 
 /// Returns `response` with its body, followed by the remaining pages if it is from [`open_log_stream`].
@@ -76,7 +86,7 @@ pub(super) fn create_response_body(
 }
 
 /// An unknown parameter is refused, because ignoring a misspelled `from` would repeat records.
-fn parse_query(query: &str) -> Result<LogReader, CallError> {
+fn parse_query(query: &str) -> Result<(Option<Seq>, bool), CallError> {
     let (mut from, mut follow) = (None, false);
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {
         let create_error = || create_malformed_error("the parameters are from=SEQ and follow=true or false");
@@ -87,7 +97,7 @@ fn parse_query(query: &str) -> Result<LogReader, CallError> {
             _ => return Err(create_error()),
         }
     }
-    Ok(LogReader::new(from, follow))
+    Ok((from, follow))
 }
 
 impl LogStream {

@@ -7,6 +7,7 @@ mod accept;
 mod body;
 mod console;
 mod cpu_budget;
+mod http_stream;
 mod links;
 mod log_stream;
 mod mailbox;

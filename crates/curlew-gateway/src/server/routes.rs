@@ -15,7 +15,7 @@ use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 use tokio::sync::Semaphore;
 
 use super::accept::Client;
-use super::body::{BodyReader, IncomingBody};
+use super::body::{BodyReader, IncomingBody, reserve_response};
 use super::console;
 use super::log_stream::open_log_stream;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
@@ -24,6 +24,7 @@ use super::token_workers::TokenWorkers;
 use crate::core::DisconnectReason;
 use crate::core::EventStreamRequest;
 use crate::fingerprint::compute_fingerprint;
+use crate::input_pool::InputPool;
 use crate::query_string::EventStreamQuery;
 use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
@@ -49,11 +50,14 @@ pub(super) enum Routed {
 
 pub(super) struct Router {
     pub read_timeout: Duration,
+    pub stall_timeout: Duration,
     mailboxes: Vec<Arc<Mailbox>>,
     tokens: TokenVerifier,
     token_workers: TokenWorkers,
     allowed_origins: Vec<OriginPattern>,
     bodies: BodyReader,
+    /// The calls' responses that sockets have not accepted.
+    response_pool: InputPool,
     rate_limits: RateLimits,
     exporter: Exporter,
     revocation_checks: Semaphore,
@@ -63,6 +67,8 @@ impl Router {
     pub fn new(config: &GatewayConfig, mailboxes: Vec<Arc<Mailbox>>, token_workers: TokenWorkers) -> Self {
         Self {
             read_timeout: config.request_read_timeout,
+            stall_timeout: config.stall_timeout,
+            response_pool: InputPool::new(config.queue_bytes),
             mailboxes,
             exporter: Exporter::register(&config.metrics),
             revocation_checks: Semaphore::new(MAX_REVOCATION_CHECKS),
@@ -162,10 +168,16 @@ impl Router {
     ) -> Result<Identity, CallError> {
         let token = read_bearer_token(headers)?.or(query_token);
         let Some(token) = token else { return Ok(Identity::create_anonymous(client.address)) };
-        match self.tokens.verify_locally(token, read_unix_time_ms(), true) {
-            Some(result) => result,
-            None => self.token_workers.verify_token(token).await,
+        let identity = match self.tokens.verify_locally(token, read_unix_time_ms(), true) {
+            Some(result) => result?,
+            None => self.token_workers.verify_token(token).await?,
+        };
+        let delay = self.tokens.get_activation_delay(&identity, read_unix_time_ms())?;
+        if delay.is_zero() {
+            return Ok(identity);
         }
+        tokio::time::sleep(delay).await;
+        identity.check_expiry(read_unix_time_ms())
     }
 
     /// Authenticates a call. One with a key and an expired token may be the retry of a call that committed,
@@ -265,7 +277,8 @@ impl Router {
 
         let limit_bytes =
             if is_admin && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
-        let body = self.bodies.read(incoming, limit_bytes, Caller::identify(&auth, client.address)).await?;
+        let caller = Caller::identify(&auth, client.address);
+        let body = self.bodies.read(incoming, limit_bytes, caller.clone()).await?;
         let payload = match body.bytes.trim_ascii() {
             [] => Payload::EMPTY_OBJECT,
             text => Payload::from_json(text)
@@ -278,7 +291,8 @@ impl Router {
         let call = Call { auth, name: name.into(), arguments, mode, refusal };
         let (result, cursor) =
             self.get_mailbox(client).request(|responder| ShardMessage::Call(call, responder)).await;
-        Ok(create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin))
+        let response = create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin);
+        reserve_response(&self.response_pool, response, caller)
     }
 
     async fn read_log(
@@ -382,8 +396,15 @@ fn read_bearer_token(headers: &HeaderMap) -> Result<Option<&str>, CallError> {
 }
 
 fn accept_websocket(request: &Request<&mut IncomingBody>, client: Client) -> Result<Routed, CallError> {
+    // The library reads only the first `Connection` header, and a proxy may add its own.
+    let mut handshake = Request::new(());
+    (*handshake.version_mut(), *handshake.headers_mut()) = (request.version(), request.headers().clone());
+    let options: Vec<_> = request.headers().get_all(CONNECTION).iter().map(HeaderValue::as_bytes).collect();
+    if let Ok(value) = HeaderValue::from_bytes(&options.join(&b", "[..])) {
+        handshake.headers_mut().insert(CONNECTION, value);
+    }
     let response =
-        tungstenite::handshake::server::create_response_with_body(request, || ()).map_err(|error| {
+        tungstenite::handshake::server::create_response_with_body(&handshake, || ()).map_err(|error| {
             create_malformed_error(format!("the request is not a WebSocket handshake: {error}"))
         })?;
     if client.is_spare {

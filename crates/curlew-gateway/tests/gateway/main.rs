@@ -3,12 +3,15 @@
 
 mod client;
 mod hot_rooms;
+mod http_responses;
 mod limits;
 mod loopback;
 mod model;
+mod operations;
 mod random_faults;
 mod record_ends;
 mod scenarios;
 mod server;
 mod simulation;
 mod tls;
+mod tokens;

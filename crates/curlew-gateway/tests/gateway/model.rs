@@ -2,19 +2,21 @@
 //!
 //! Its application has the mutation `emit` (arguments `{room, data}`), the mutation `reject`, and the
 //! query `readSeq`. Rooms named `private…` need the role `member`, and `missing` does not exist.
+//! The rule of rooms named `guarded…` reads [`Cluster::is_banned`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use curlew_gateway::token::TokenKey;
 use curlew_gateway::{GatewayConfig, LinkTarget, TokenVerifier, Topology};
+use curlew_protocol::access::{AccessRequest, AccessResponse, AccessVerdict};
 use curlew_protocol::link::{
     Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role,
     STREAM_WINDOW_BYTES, UnavailableReason,
 };
 use curlew_types::{
     Auth, CallError, CallId, CallResult, ClusterSecret, Cursor, Epoch, Event, Gap, GapReason, GapRooms,
-    Payload, Position, RoomAddress, Seq, SystemCode,
+    Payload, Position, Revocation, RoomAddress, Seq, SystemCode,
 };
 use serde_json::{Value, json};
 
@@ -22,7 +24,7 @@ const CLUSTER_SIZE: usize = 3;
 /// Small, so that streams and pages often end inside a record.
 pub const MAX_EVENTS_PER_MESSAGE: usize = 50;
 
-fn create_secret() -> ClusterSecret {
+pub fn create_secret() -> ClusterSecret {
     ClusterSecret::generate([7; 32])
 }
 
@@ -75,6 +77,10 @@ pub struct Cluster {
     records: Vec<Vec<Event>>,
     pub outcomes: BTreeMap<CallId, (CallResult, Cursor)>,
     pub history_page_count: usize,
+    pub is_banned: bool,
+    /// An authorization of more rooms exceeds its time limit.
+    pub max_authorized_room_count: usize,
+    revocations: Vec<Revocation>,
 }
 
 impl Cluster {
@@ -85,7 +91,22 @@ impl Cluster {
             records: Vec::new(),
             outcomes: BTreeMap::new(),
             history_page_count: 0,
+            is_banned: false,
+            max_authorized_room_count: usize::MAX,
+            revocations: Vec::new(),
         }
+    }
+
+    /// Commits a record that revokes the tokens of `subject` that were issued by `time_ms`.
+    pub fn revoke_subject(&mut self, subject: &str, time_ms: u64) {
+        let seq = self.commit(&[], &json!(null)).position.seq;
+        self.revocations.push(Revocation { subject: subject.into(), time_ms, seq });
+    }
+
+    fn check_revocation(&self, auth: &Auth) -> Result<(), CallError> {
+        auth.check_revocation(|subject| {
+            Some(self.revocations.iter().rfind(|revocation| *revocation.subject == *subject)?.time_ms)
+        })
     }
 
     pub fn get_last_seq(&self) -> Seq {
@@ -246,10 +267,24 @@ impl NodeLink {
                     .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });
             }
             LinkRequest::Echo => self.responses.push(LinkResponse::Echo),
-            LinkRequest::CheckRevocation { id, .. } => {
-                self.responses.push(LinkResponse::RevocationChecked { id, result: Ok(()) });
+            LinkRequest::CheckRevocation { id, auth } => {
+                let result = cluster.check_revocation(&auth);
+                self.responses.push(LinkResponse::RevocationChecked { id, result });
             }
-            LinkRequest::Access(request) => unreachable!("{request:?}: no rule of the model reads the state"),
+            LinkRequest::Access(AccessRequest::Check { id, checks, .. }) => {
+                let seq = cluster.get_applied_seq(self.node);
+                let verdict = if cluster.is_banned {
+                    AccessVerdict::Refused(seq, CallError::system(SystemCode::AccessDenied, "banned"))
+                } else {
+                    AccessVerdict::AllowedThrough(seq)
+                };
+                self.responses.push(LinkResponse::Access(AccessResponse::repeat_verdict(
+                    id,
+                    verdict,
+                    checks.len(),
+                )));
+            }
+            LinkRequest::Access(request) => unreachable!("{request:?}: the model starts no watch"),
             LinkRequest::Acknowledge { window_bytes } => {
                 assert!((1..=self.unacknowledged_bytes).contains(&window_bytes));
                 self.unacknowledged_bytes -= window_bytes;
@@ -326,6 +361,13 @@ impl NodeLink {
             {
                 let (gaps, events, through) =
                     cluster.read_page(self.node, &self.rooms, frontier.position, version.position);
+                let revocations = cluster.revocations.iter().filter(|revocation| {
+                    let position = Position::end_of(revocation.seq);
+                    frontier.position < position && position <= version.position
+                });
+                let revocations: Vec<_> = revocations.cloned().collect();
+                self.responses
+                    .extend((!revocations.is_empty()).then_some(LinkResponse::Revoked(revocations)));
                 frontier.position = through;
                 // Events count as large, so that a gateway that does not acknowledge exhausts the window.
                 let window_bytes = events.len() as u64 * (STREAM_WINDOW_BYTES / 1_000);
@@ -348,11 +390,20 @@ impl NodeLink {
                 self.start_stream(after.filter(|after| after.epoch == version.epoch).unwrap_or(version));
             }
             LinkRequest::Authorize { id, auth, rooms, query, .. } => {
+                let is_overdue = rooms.len() > cluster.max_authorized_room_count;
+                let has_dependencies = rooms.iter().any(|room| room.starts_with("guarded"));
                 let refuse = |room: RoomAddress| check_access(&auth, &room).err().map(|error| (room, error));
                 let refused: Vec<_> = rooms.into_iter().filter_map(refuse).collect();
                 let query_result = (query.is_some() && refused.is_empty()).then_some(query_result);
-                let result =
-                    Ok(Authorization { cursor: version, refused, has_dependencies: false, query_result });
+                let result = match cluster.check_revocation(&auth) {
+                    Ok(()) if is_overdue => Err(CallError::system(SystemCode::TimeLimitExceeded, "too slow")),
+                    result => result.map(|()| Authorization {
+                        cursor: version,
+                        refused,
+                        has_dependencies,
+                        query_result,
+                    }),
+                };
                 self.responses.push(LinkResponse::Authorized { id, result });
             }
             LinkRequest::Call { id, call } => {

@@ -12,6 +12,8 @@ use curlew_types::{Payload, RoomAddress, SessionId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
+use tungstenite::protocol::frame::Frame;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::client::Client;
 use crate::model::{Cluster, NodeLink, to_addresses, to_payload};
@@ -231,7 +233,25 @@ impl Simulation {
         }
     }
 
-    fn register_join(&mut self, index: usize, rooms: &[RoomAddress]) -> u64 {
+    /// Sends `frame` as the bytes of a WebSocket message.
+    pub fn send_bytes(&mut self, index: usize, frame: &ClientFrame) {
+        let Client { encoding, connection: Some(connection), .. } = self.clients[index] else { return };
+        let (mut payload, mut bytes) = (Vec::new(), Vec::new());
+        encoding.encode(frame, &mut payload).unwrap();
+        let data = if encoding == Encoding::Json { Data::Text } else { Data::Binary };
+        let mut message = Frame::message(payload, OpCode::Data(data), true);
+        message.header_mut().mask = Some([1, 2, 3, 4]);
+        message.format(&mut bytes).unwrap();
+        self.core.handle_bytes(self.now, connection, &mut bytes);
+    }
+
+    /// Runs for `duration_ms`, and returns the transcript of client `index`.
+    pub fn read_transcript(&mut self, index: usize, duration_ms: u64) -> Vec<String> {
+        self.run_for_ms(duration_ms);
+        self.clients[index].take_transcript()
+    }
+
+    pub fn register_join(&mut self, index: usize, rooms: &[RoomAddress]) -> u64 {
         let client = &mut self.clients[index];
         client.last_id += 1;
         client.joins.insert(client.last_id, rooms.to_vec());

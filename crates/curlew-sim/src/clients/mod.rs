@@ -4,6 +4,8 @@ mod guest;
 mod http;
 mod listener;
 mod operator;
+#[cfg(test)]
+mod scripted;
 mod session;
 
 use std::sync::Arc;
@@ -26,6 +28,8 @@ pub(crate) struct Clients {
     pub sessions: Vec<Session>,
     pub http: Vec<HttpClient>,
     pub listeners: Vec<Listener>,
+    #[cfg(test)]
+    pub scripted: Vec<scripted::ScriptedClient>,
     /// The HTTP calls and admin requests that have not ended.
     pub pending_request_count: usize,
     pub is_load_running: bool,
@@ -134,6 +138,8 @@ impl World {
             SocketOwner::Session(index) if self.clients.sessions[index].is_standby(socket) => return true,
             SocketOwner::Session(index) => self.clients.sessions[index].socket,
             SocketOwner::Listener(index) => self.clients.listeners[index].socket,
+            #[cfg(test)]
+            SocketOwner::Scripted(_) => return true,
         };
         current.is_some_and(|current| current.id == socket.id)
     }
@@ -143,6 +149,8 @@ impl World {
             _ if !self.is_socket_open(socket) => {}
             SocketOwner::Session(index) => self.receive_frames(index, socket, bytes),
             SocketOwner::Listener(index) => self.receive_event_stream(index, bytes),
+            #[cfg(test)]
+            SocketOwner::Scripted(index) => self.clients.scripted[index].receive_bytes(bytes),
         }
     }
 
@@ -154,6 +162,8 @@ impl World {
             }
             SocketOwner::Session(index) => self.disconnect_session(index),
             SocketOwner::Listener(index) => self.reconnect_listener(index),
+            #[cfg(test)]
+            SocketOwner::Scripted(_) => {}
         }
     }
 

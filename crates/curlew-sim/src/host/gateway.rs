@@ -36,6 +36,9 @@ pub(super) struct LinkAddress {
 pub(crate) enum SocketOwner {
     Session(usize),
     Listener(usize),
+    /// A scenario's own WebSocket.
+    #[cfg(test)]
+    Scripted(usize),
 }
 
 /// Both ends of a client's socket.

@@ -17,6 +17,7 @@ mod mutation_without_retry;
 mod power_loss_after_promotion;
 mod power_loss_after_removal;
 mod recovery_ahead_of_reports;
+mod refresh_during_revocation;
 mod retry_after_narrowing_deploy;
 mod retry_with_expired_token;
 mod revocation_behind_partition;

@@ -130,6 +130,8 @@ fn outside_tokens_are_checked_and_never_grant_admin() {
             let caller = Caller::new(&url).with_token(Some(&token));
             assert_eq!(caller.call("getContext", "{}")["roles"], json!(["driver"]));
             caller.send("scanJobs", "{}").expect_error(403, "access_denied", "not_executed");
+            let caller = Caller::new(&url).with_token(Some(&key.sign(json!({"roles": "admin"}))));
+            assert_eq!(caller.call("getContext", "{}")["roles"], json!([]));
 
             // Frames that follow a token wait for its verification, and run under it.
             let mut socket = Socket::open(&url, Some(&key.sign(json!({"roles": ["first"]}))));
@@ -144,6 +146,7 @@ fn outside_tokens_are_checked_and_never_grant_admin() {
         for token in [
             rsa_key.sign(json!({"iss": "other"})),
             rsa_key.sign(json!({"iss": null})),
+            rsa_key.sign(json!({"iat": 1_800_000_000_000_000_000_u64})),
             rsa_key.sign(json!({"aud": "other"})),
             rsa_key.sign(json!({"aud": null})),
             rsa_key.sign(json!({"exp": null})),

@@ -130,25 +130,38 @@ fn a_revocation_reaches_a_node_through_a_checkpoint() {
 }
 
 #[test]
-fn a_caller_revokes_its_own_token_even_if_the_issuers_clock_is_ahead() {
+fn a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead() {
     let cluster = start_cluster_with_flags(1, &[]);
-    let (key, now_ms) = (TokenKey::new(&read_secret(&cluster)), read_unix_time_ms());
-    let create_caller_ahead = |lead_ms: u64| {
-        let token = key.mint("ann", &["admin".into()], now_ms + lead_ms, Duration::from_secs(3600)).unwrap();
-        Caller::new(&cluster.urls()[0]).with_token(Some(&token))
+    let key = TokenKey::new(&read_secret(&cluster));
+    let create_caller_ahead = |subject: &str, lead_ms: u64| {
+        let token =
+            key.mint(subject, &["admin".into()], read_unix_time_ms() + lead_ms, Duration::from_secs(3600));
+        Caller::new(&cluster.urls()[0]).with_token(Some(&token.unwrap()))
     };
-    let (caller, later_caller) = (create_caller_ahead(50_000), create_caller_ahead(3_600_000));
-    let expect_refusal = || {
-        caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
-    };
+    let admin = create_caller(&cluster, "root", "admin");
+    let caller = create_caller_ahead("ann", 2_000);
     caller.call("revokeSubject", r#"{"subject": "ann"}"#);
-    expect_refusal();
-    // Another caller's revocation has an earlier time, and must not make the token valid again.
-    create_caller(&cluster, "root", "admin").call("revokeSubject", r#"{"subject": "ann"}"#);
-    expect_refusal();
-    // A clock that is an hour ahead does not lock the subject out for that hour.
-    later_caller.call("revokeSubject", r#"{"subject": "ann"}"#);
-    create_caller_ahead(1_800_000).call("getCount", "{}");
+    caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
+    // Another caller's revocation must not make the token valid again.
+    admin.call("revokeSubject", r#"{"subject": "ann"}"#);
+    caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
+
+    let (start_ms, caller) = (read_unix_time_ms(), create_caller_ahead("bob", 2_000));
+    caller.call("getCount", "{}");
+    assert!(read_unix_time_ms() >= start_ms + 2_000, "the token was used before its issue time");
+    // Cluster time may trail this clock by some milliseconds.
+    wait_until("a revocation covers the token", || {
+        admin.call("revokeSubject", r#"{"subject": "bob"}"#);
+        caller.send("getCount", "{}").status == 401
+    });
+
+    // A clock that is an hour ahead neither grants access nor locks the subject out for that hour.
+    let token =
+        key.mint("bob", &["admin".into()], read_unix_time_ms() + 3_600_000, Duration::from_secs(3600));
+    let request = create_http_client().post(format!("{}/v1/call/revokeSubject", cluster.urls()[0]));
+    let response = request.bearer_auth(token.unwrap()).body(r#"{"subject": "bob"}"#).send().unwrap();
+    assert_eq!(response.status(), 503);
+    create_caller_ahead("bob", 1_000).call("getCount", "{}");
 }
 
 #[test]

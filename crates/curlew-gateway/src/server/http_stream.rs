@@ -1,0 +1,91 @@
+//! The socket of an HTTP connection, with the checks that hyper lacks while it writes a response.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
+
+/// Fails a write once `inner` has accepted no bytes for `stall_timeout`.
+pub(super) struct HttpStream<'a, Stream> {
+    pub inner: Stream,
+    stall_timeout: Duration,
+    /// It runs while a write is blocked.
+    stall_timer: Option<Pin<Box<Sleep>>>,
+    /// Whether the response has no end, so that only the end of the input shows that its client has left.
+    /// Any other response is also written to a client that has closed its sending half.
+    is_response_endless: &'a AtomicBool,
+}
+
+impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
+    pub fn new(inner: Stream, stall_timeout: Duration, is_response_endless: &'a AtomicBool) -> Self {
+        Self { inner, stall_timeout, stall_timer: None, is_response_endless }
+    }
+
+    /// Returns whether the last write was blocked.
+    pub fn is_stalled(&self) -> bool {
+        self.stall_timer.is_some()
+    }
+
+    fn poll_with_timeout<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        poll_inner: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let result = poll_inner(Pin::new(&mut self.inner), context);
+        if result.is_ready() {
+            self.stall_timer = None;
+            return result;
+        }
+        let timer = self.stall_timer.get_or_insert_with(|| Box::pin(sleep(self.stall_timeout)));
+        ready!(timer.as_mut().poll(context));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl<Stream: AsyncRead + Unpin> AsyncRead for HttpStream<'_, Stream> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_read(context, buffer)
+    }
+}
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> AsyncWrite for HttpStream<'_, Stream> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_with_timeout(context, |inner, context| inner.poll_write_vectored(context, slices))
+    }
+
+    /// Otherwise hyper copies a body, which releases its reservation before it is written.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.is_response_endless.load(Ordering::Relaxed) {
+            let mut bytes = [0; 1024];
+            let mut buffer = ReadBuf::new(&mut bytes);
+            if self.as_mut().poll_read(context, &mut buffer)?.is_ready() && buffer.filled().is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+        }
+        self.poll_with_timeout(context, AsyncWrite::poll_flush)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_with_timeout(context, AsyncWrite::poll_shutdown)
+    }
+}

@@ -1,0 +1,85 @@
+//! The memory and the time that joins, resumes and leaves take.
+
+use std::time::{Duration, Instant};
+
+use curlew_gateway::{GatewayConfig, Topology};
+use curlew_protocol::frame::{ClientFrame, JoinQuery};
+use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
+use serde_json::json;
+
+use crate::model::{create_config, mint_token, to_payload};
+use crate::simulation::{START_UNIX_TIME_MS, Simulation};
+
+fn create_token(roles: &[&str]) -> String {
+    mint_token("ann", roles, START_UNIX_TIME_MS, Duration::from_secs(3600))
+}
+
+fn join_numbered_rooms(simulation: &mut Simulation, prefix: &str, room_count: usize) -> Vec<String> {
+    let rooms: Vec<_> = (0..room_count).map(|index| format!("{prefix}{index}")).collect();
+    simulation.join(0, &Vec::from_iter(rooms.iter().map(String::as_str)));
+    assert_eq!(simulation.read_transcript(0, 10), ["joined 0"]);
+    rooms
+}
+
+#[test]
+fn queued_joins_count_against_their_callers_share_of_the_input_pool() {
+    let config = GatewayConfig { queue_bytes: 1_000_000, ..create_config(Topology::Embedded) };
+    let mut simulation = Simulation::new(config, 1);
+    let queue_large_join = |simulation: &mut Simulation, token: Option<String>| {
+        let index = simulation.add_client(token);
+        simulation.run_for_ms(10);
+        simulation.cluster.nodes[0].is_busy = true;
+        simulation.join(index, &[]);
+        let query = Some(JoinQuery { name: "readSeq".into(), args: to_payload(json!("x".repeat(100_000))) });
+        let id = simulation.register_join(index, &[]);
+        simulation.send(index, ClientFrame::Join { id, rooms: Vec::new(), query, after: None });
+        simulation.read_transcript(index, 1) != ["error overloaded"]
+    };
+    for _ in 0..2 {
+        assert_eq!((0..20).filter(|_| queue_large_join(&mut simulation, None)).count(), 6);
+        assert!(queue_large_join(&mut simulation, Some(create_token(&[]))));
+        simulation.cluster.nodes[0].is_busy = false;
+    }
+}
+
+#[test]
+fn rooms_that_exceed_one_time_limit_together_are_refreshed_and_resumed() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    simulation.add_client(Some(create_token(&["member"])));
+    join_numbered_rooms(&mut simulation, "a", 300);
+    join_numbered_rooms(&mut simulation, "private", 1);
+    simulation.cluster.max_authorized_room_count = 10;
+    simulation.send(0, ClientFrame::Authenticate { token: create_token(&["member"]) });
+    assert_eq!(simulation.read_transcript(0, 200), ["authenticated"]);
+
+    simulation.cluster.commit(&["a0", "private0", "a99"], &json!(null));
+    simulation.reconnect(0, Some(create_token(&[])));
+    assert_eq!(
+        simulation.read_transcript(0, 200),
+        ["left private0 access_denied", "joined 0", "a0 1", "a99 1"]
+    );
+}
+
+#[test]
+fn frames_of_a_stalled_listener_cost_nothing_for_its_refused_rooms() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    simulation.add_client(None);
+    let rooms = join_numbered_rooms(&mut simulation, "guarded", MAX_ROOMS_PER_CONNECTION);
+    simulation.set_capacity(0, 0);
+    simulation.cluster.commit(&Vec::from_iter(rooms.iter().map(String::as_str)), &json!(null));
+    simulation.run_for_ms(200);
+    simulation.cluster.is_banned = true;
+    simulation.run_for_ms(200);
+
+    // These take under 0.1 s. With a pass over the rooms for each, they take about a minute.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    for _ in 0..50_000 {
+        simulation.send(0, ClientFrame::Leave { rooms: Vec::new() });
+        simulation.send(0, ClientFrame::Ping {});
+        assert!(Instant::now() < deadline, "each frame takes time in proportion to the rooms");
+    }
+    simulation.set_capacity(0, usize::MAX);
+    let transcript = simulation.read_transcript(0, 200);
+    let left_count = transcript.iter().filter(|line| line.starts_with("left")).count();
+    assert_eq!((left_count, transcript.len()), (rooms.len(), 2 * rooms.len()));
+}

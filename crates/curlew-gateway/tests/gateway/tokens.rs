@@ -1,0 +1,219 @@
+//! Token refreshes and revocations, in simulated time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use curlew_gateway::token::{Identity, read_unix_time_ms};
+use curlew_gateway::{GatewayConfig, TokenAuthority, TokenVerifier, Topology};
+use curlew_protocol::frame::{ClientFrame, ServerFrame};
+use curlew_types::{CallError, Payload};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde_json::json;
+
+use crate::loopback::TestGateway;
+use crate::model::{create_config, create_secret, mint_token, to_addresses};
+use crate::simulation::{START_UNIX_TIME_MS, Simulation};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const OLD_TIME_MS: u64 = START_UNIX_TIME_MS - 1_000;
+
+/// Accepts every token as one of `ann` without roles, issued at the start of the simulation.
+struct LoginService;
+
+impl TokenAuthority for LoginService {
+    fn verify_token(&self, _token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        Identity::from_claims(&json!({"sub": "ann", "iat_ms": START_UNIX_TIME_MS, "exp": u32::MAX}), now_ms)
+    }
+
+    fn get_generation(&self) -> u64 {
+        0
+    }
+}
+
+fn create_outside_token() -> String {
+    format!("{}.e30.AA", BASE64_URL_SAFE_NO_PAD.encode(r#"{"alg":"RS256"}"#))
+}
+
+fn verify_outside_tokens(simulation: &mut Simulation) {
+    while let Some((id, token)) = simulation.core.poll_token() {
+        let result = LoginService.verify_token(&token, START_UNIX_TIME_MS);
+        simulation.core.handle_token_result(simulation.now, id, result);
+    }
+}
+
+fn create_simulation(seed: u64) -> Simulation {
+    let tokens = TokenVerifier::new(create_secret(), Some(Arc::new(LoginService)));
+    Simulation::new(GatewayConfig { tokens, ..create_config(Topology::Embedded) }, seed)
+}
+
+/// Starts a gateway whose client 0 has the feature `progress`, and is in `room`.
+fn start_listener(token: String, room: &str) -> Simulation {
+    let mut simulation = create_simulation(1);
+    simulation.add_client(None);
+    simulation.clients[0].features.progress = true;
+    simulation.reconnect(0, Some(token));
+    simulation.join(0, &[room]);
+    assert_eq!(simulation.read_transcript(0, 10), ["joined 0"]);
+    simulation
+}
+
+fn create_query(id: u64) -> ClientFrame {
+    ClientFrame::Query { id, name: "readSeq".into(), args: Payload::EMPTY_OBJECT, after: None }
+}
+
+fn start_revoked_listener_with_backlog() -> Simulation {
+    let mut simulation = start_listener(mint_token("ann", &[], OLD_TIME_MS, HOUR), "a");
+    simulation.set_capacity(0, 1_001);
+    for _ in 0..100 {
+        simulation.cluster.commit(&["a"], &json!("x".repeat(300)));
+    }
+    simulation.run_for_ms(200);
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    simulation.run_for_ms(10);
+    simulation
+}
+
+#[test]
+fn revoked_listener_gets_its_backlog_from_inside_a_frame() {
+    let mut simulation = start_revoked_listener_with_backlog();
+    simulation.set_capacity(0, usize::MAX);
+    let mut expected: Vec<_> = (1..=100).map(|seq| format!("a {seq}")).collect();
+    expected.push("closed token_revoked".to_owned());
+    assert_eq!(simulation.read_transcript(0, 10), expected);
+}
+
+#[test]
+fn revoked_listener_that_never_reads_is_reset() {
+    let mut simulation = start_revoked_listener_with_backlog();
+    simulation.run_for_ms(31_000);
+    assert!(simulation.clients[0].connection.is_none());
+}
+
+#[test]
+fn frames_behind_a_refresh_do_not_run_on_a_revoked_connection() {
+    let mut simulation = start_listener(mint_token("ann", &[], OLD_TIME_MS, HOUR), "a");
+    simulation.cluster.nodes[0].is_busy = true;
+    simulation.send(0, create_query(100));
+    simulation.join(0, &["b"]);
+    simulation.send(0, ClientFrame::Authenticate { token: create_outside_token() });
+    for room in ["c", "private"] {
+        let rooms = to_addresses(&[room]);
+        let id = simulation.register_join(0, &rooms);
+        simulation.send_bytes(0, &ClientFrame::Join { id, rooms, query: None, after: None });
+    }
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    simulation.run_for_ms(10);
+    verify_outside_tokens(&mut simulation);
+    simulation.run_for_ms(10);
+    assert!(simulation.get_streaming_link().unwrap().rooms.is_empty(), "a join has started");
+    simulation.cluster.nodes[0].is_busy = false;
+    assert_eq!(simulation.read_transcript(0, 10), ["result 1", "closed token_revoked"]);
+}
+
+#[test]
+fn calls_wait_for_the_check_of_a_new_token_and_pings_do_not() {
+    for (is_revoked, expected) in
+        [(true, &["closed token_revoked"][..]), (false, &["authenticated", "result 1"])]
+    {
+        let mut simulation = start_listener(mint_token("ann", &[], START_UNIX_TIME_MS, HOUR), "a");
+        simulation.cluster.nodes[0].is_busy = true;
+        if is_revoked {
+            simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+            simulation.run_for_ms(10);
+        }
+        simulation
+            .send(0, ClientFrame::Authenticate { token: mint_token("ann", &["admin"], OLD_TIME_MS, HOUR) });
+        simulation.call_emit(0, "b");
+        simulation.send(0, ClientFrame::Ping {});
+        simulation.run_for_ms(100);
+        assert!(simulation.cluster.outcomes.is_empty(), "the call ran under an unchecked token");
+        assert!(matches!(simulation.clients[0].frames[..], [ServerFrame::Heartbeat { .. }]));
+        simulation.cluster.nodes[0].is_busy = false;
+        assert_eq!(simulation.read_transcript(0, 10), expected);
+    }
+}
+
+#[test]
+fn revocation_of_a_token_that_awaits_its_check_closes_the_connection() {
+    let mut simulation = start_listener(mint_token("ann", &[], START_UNIX_TIME_MS, HOUR), "a");
+    simulation.cluster.nodes[0].is_busy = true;
+    simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], OLD_TIME_MS, HOUR) });
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    assert_eq!(simulation.read_transcript(0, 10), ["closed token_revoked"]);
+}
+
+#[test]
+fn unchecked_token_does_not_extend_the_connection() {
+    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, Duration::from_secs(1));
+    let mut simulation = start_listener(token, "private");
+    simulation.cluster.nodes[0].is_busy = true;
+    simulation.join(0, &[]);
+    simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
+    assert_eq!(simulation.read_transcript(0, 1_000), ["closed token_expired"]);
+}
+
+#[test]
+fn websocket_token_takes_effect_at_its_issue_time() {
+    let mut simulation = create_simulation(1);
+    simulation.add_client(Some(mint_token("ann", &[], START_UNIX_TIME_MS + 2_000, HOUR)));
+    simulation.join(0, &["a"]);
+    assert!(simulation.read_transcript(0, 1_990).is_empty());
+    assert_eq!(simulation.read_transcript(0, 20), ["joined 0"]);
+    simulation.reconnect(0, Some(mint_token("ann", &[], START_UNIX_TIME_MS + 60_000, HOUR)));
+    assert_eq!(simulation.read_transcript(0, 10), ["unavailable unreachable"]);
+}
+
+#[test]
+fn http_token_takes_effect_at_its_issue_time() {
+    let gateway = TestGateway::start(|_| {});
+    let send_call = |issue_time_ms| {
+        let bearer = format!("Bearer {}", mint_token("ann", &[], issue_time_ms, HOUR));
+        gateway.send_request("POST /v1/call/emit", &[("Authorization", &bearer)], b"{}").status
+    };
+    let issue_time_ms = read_unix_time_ms() + 500;
+    assert_eq!(send_call(issue_time_ms), 200);
+    assert!(read_unix_time_ms() >= issue_time_ms);
+    assert_eq!([issue_time_ms + 200_000, issue_time_ms * 1_000].map(send_call), [503, 401]);
+}
+
+/// No token has the role `member`.
+#[test]
+fn random_refreshes_revocations_and_stalls_never_open_a_private_room() {
+    for seed in 0..200 {
+        let mut simulation = create_simulation(seed);
+        simulation.max_link_delay_ms = seed % 10;
+        simulation.add_client(None);
+        simulation.clients[0].features.progress = true;
+        for _ in 0..300 {
+            let time_ms = OLD_TIME_MS + simulation.now.as_millis() as u64 / 2;
+            let room = *["a", "b", "private"].choose(&mut simulation.rng).unwrap();
+            if simulation.clients[0].needs_connection() {
+                simulation.reconnect(0, Some(mint_token("ann", &[], time_ms, HOUR)));
+            }
+            match simulation.rng.random_range(0..40) {
+                0 => simulation.cluster.revoke_subject("ann", time_ms),
+                1..=3 => simulation.send(0, ClientFrame::Authenticate { token: create_outside_token() }),
+                4 => simulation
+                    .send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], time_ms, HOUR) }),
+                5..=8 => verify_outside_tokens(&mut simulation),
+                9..=14 => {
+                    let rooms = to_addresses(&[room]);
+                    let id = simulation.register_join(0, &rooms);
+                    simulation.send_bytes(0, &ClientFrame::Join { id, rooms, query: None, after: None });
+                }
+                15..=19 => simulation.send_bytes(0, &create_query(u64::MAX >> 12)),
+                20..=24 => {
+                    let capacity_bytes = *[777, 20_001, usize::MAX].choose(&mut simulation.rng).unwrap();
+                    simulation.set_capacity(0, capacity_bytes);
+                }
+                25..=27 => simulation.cluster.nodes[0].is_busy ^= true,
+                28..=33 => _ = simulation.cluster.commit(&[room], &json!("x".repeat(15_000))),
+                _ => simulation.run_for_ms(5),
+            }
+            assert!(!simulation.clients[0].rooms.contains("private"), "seed {seed}");
+        }
+    }
+}
