@@ -69,8 +69,10 @@ pub enum LocalCheckpoint {
     Absent,
     /// The caller has loaded it as its applied state.
     Intact(AppliedState),
-    /// It cannot be read. The applied state is empty.
+    /// It is corrupt or incomplete. The applied state is empty.
     Damaged,
+    /// The device failed to read it, so it may be intact. The applied state is empty.
+    Unreadable,
 }
 
 /// The node cannot start.
@@ -251,6 +253,12 @@ pub enum AdminError {
     /// `recover` found a majority that can elect a leader.
     #[error("a majority of the members is intact, so the cluster needs no forced recovery")]
     RecoveryNotNeeded,
+    /// `recover` found members whose data may be intact.
+    #[error(
+        "a read error keeps the data of {0} from loading; restart each once its device works, and nothing is lost; \
+         if the error is permanent, delete the unreadable files before the restart"
+    )]
+    ReadError(String),
     /// `recover` found nothing to start from.
     #[error("no reachable member holds a readable log or checkpoint")]
     NothingToRecover,

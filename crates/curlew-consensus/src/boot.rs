@@ -33,6 +33,13 @@ pub enum StoredLog {
         /// The last readable state bytes.
         state: Option<bytes::Bytes>,
     },
+    /// The device failed to read the log, so it may be intact.
+    Unreadable {
+        /// The error, for operators.
+        reason: String,
+        /// The last readable state bytes.
+        state: Option<bytes::Bytes>,
+    },
 }
 
 impl StoredLog {
@@ -43,6 +50,9 @@ impl StoredLog {
             WalRecovery::Empty => (None, Self::Empty),
             WalRecovery::Intact(wal, contents) => (Some(wal), Self::Intact(contents)),
             WalRecovery::Copied(wal, contents) => (Some(wal), Self::Copied(contents)),
+            WalRecovery::Damaged { reason, state } if reason.is_unreadable => {
+                (None, Self::Unreadable { reason: reason.to_string(), state })
+            }
             WalRecovery::Damaged { reason, state } => {
                 (None, Self::Damaged { reason: reason.to_string(), state })
             }
@@ -74,7 +84,10 @@ impl Consensus {
         );
         let mut node = Self::assemble(config, rng, raft, now);
 
-        let is_checkpoint_damaged = matches!(checkpoint, LocalCheckpoint::Damaged);
+        let is_checkpoint_unreadable = matches!(checkpoint, LocalCheckpoint::Unreadable);
+        let is_checkpoint_damaged =
+            is_checkpoint_unreadable || matches!(checkpoint, LocalCheckpoint::Damaged);
+        let has_read_error = is_checkpoint_unreadable || matches!(log, StoredLog::Unreadable { .. });
         let applied =
             if let LocalCheckpoint::Intact(applied) = checkpoint { applied } else { AppliedState::default() };
         let is_copied = matches!(log, StoredLog::Copied(_));
@@ -84,7 +97,7 @@ impl Consensus {
                 None
             }
             StoredLog::Empty => Some("its log is missing".to_owned()),
-            StoredLog::Damaged { reason, state } => {
+            StoredLog::Damaged { reason, state } | StoredLog::Unreadable { reason, state } => {
                 node.identity = StoredState::decode(&state.unwrap_or_default())?.map(|state| state.identity);
                 Some(format!("its log is damaged: {reason}"))
             }
@@ -95,12 +108,23 @@ impl Consensus {
                     return Err(StartError::UnknownEntryKind(entry.kind));
                 }
                 match StoredState::decode(contents.state.as_deref().unwrap_or_default())? {
+                    // The checkpoint may be ahead of this log, which must not continue beside it.
+                    Some(state) if is_checkpoint_unreadable && state.expects_checkpoint => {
+                        node.identity = Some(state.identity);
+                        Some("its checkpoint cannot be read".to_owned())
+                    }
                     Some(state) => node.resume(state, contents, &applied, is_copied).err().map(str::to_owned),
                     None => Some("its log has no readable state".to_owned()),
                 }
             }
         };
-        if let Some(reason) = damage {
+        if let Some(mut reason) = damage {
+            node.rejoin.has_read_error = has_read_error;
+            node.rejoin.is_restore_interrupted =
+                applied.index.0 == 1 && node.identity.is_none() && !has_read_error;
+            if node.rejoin.is_restore_interrupted {
+                reason += " (if a crash interrupted `curlew restore`, repeat it)";
+            }
             // Only the checkpoint is left. The stored id no longer vouches for it.
             node.identity.take_if(|_| applied.index.0 > 0);
             node.restart_log_after(&applied);
@@ -114,9 +138,10 @@ impl Consensus {
             return Err(StartError::WrongName(owner.clone()));
         }
         if is_checkpoint_damaged && node.writes.is_wal_abandoned() {
-            // A read error may be temporary, and may have hit every node. The files stay until a leader admits this one.
+            // The damage may have hit every node. The files stay until a leader admits this one.
             node.applier.has_damaged_checkpoint = true;
-        } else if is_checkpoint_damaged {
+        } else if is_checkpoint_damaged && !is_checkpoint_unreadable {
+            // An unreadable one stays until the next checkpoint replaces it.
             node.discard_applied_state();
         }
         node.observe_raft();

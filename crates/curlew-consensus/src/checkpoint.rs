@@ -18,6 +18,7 @@ use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::build_hard_state;
 use crate::log::Log;
 use crate::membership::AppliedState;
+use crate::message::Condition;
 
 const FETCH_REMINDER_INTERVAL: Duration = Duration::from_secs(1);
 /// How much log beyond the retention is kept for a peer that is catching up. It takes no memory.
@@ -123,6 +124,15 @@ impl Consensus {
         let leader_id = self.raft.leader_id;
         self.restart_log_after(state);
         self.raft.leader_id = leader_id;
+    }
+
+    /// Ends an install whose checkpoint has replaced the previous one, but is damaged. The applied state is empty.
+    pub fn handle_checkpoint_lost(&mut self, now: Duration) {
+        self.install_checkpoint(now, &AppliedState::default());
+        self.writes.abandon_wal();
+        self.applier.has_damaged_checkpoint = true;
+        self.distrust(Condition::Damaged, "the checkpoint that it received is damaged".to_owned());
+        self.needs_maintenance = true;
     }
 
     /// Replaces the log, which does not contain the checkpoint's last entry, with an empty one.

@@ -74,6 +74,12 @@ impl Consensus {
         if has_quorum_in(newest, views, Condition::has_valid_id) {
             return Err(AdminError::RecoveryNotNeeded);
         }
+        let unreadable = views.iter().filter(|(name, view)| {
+            view.report.has_read_error && (newest.is_empty() || newest.members.contains_key(*name))
+        });
+        if let names @ [_, ..] = unreadable.map(|(name, _)| &**name).collect::<Vec<_>>().as_slice() {
+            return Err(AdminError::ReadError(names.join(", ")));
+        }
         let is_in_lineage =
             |history| history == newest.history || newest.forks.iter().any(|fork| fork.history == history);
         (views.iter())

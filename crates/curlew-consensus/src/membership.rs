@@ -100,6 +100,11 @@ impl Membership {
         })
     }
 
+    /// Returns the cluster, if `name` is one of its members.
+    pub fn find_cluster_id(&self, name: &NodeName) -> Option<u64> {
+        self.members.contains_key(name).then_some(self.history.cluster_id)
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a membership is serializable").into()
     }

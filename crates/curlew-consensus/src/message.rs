@@ -12,7 +12,7 @@ use crate::log::build_entry;
 use crate::membership::{History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 2;
+pub const MESSAGE_VERSION: u32 = 3;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -246,6 +246,8 @@ pub(crate) struct Report {
     /// The sender knows the prober's boot, and ignores every message of its earlier boots.
     pub knows_boot: bool,
     pub is_leader: bool,
+    /// The sender is damaged only as far as it knows, because its device failed a read.
+    pub has_read_error: bool,
     pub term: u64,
     /// The history and position of the sender's last entry.
     pub log_end: (History, LogPosition),

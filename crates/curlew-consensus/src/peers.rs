@@ -157,6 +157,7 @@ impl Consensus {
             condition: self.condition,
             knows_boot: true,
             is_leader: self.leadership.is_some(),
+            has_read_error: self.rejoin.has_read_error,
             term: self.raft.term,
             log_end: (self.get_log_end_membership().history, self.get_log().get_last()),
             commit_index: self.get_commit_index(),
@@ -259,6 +260,18 @@ impl Consensus {
             && position.index > 0
             && !self.newest_membership.is_empty()
             && history.cluster_id != self.newest_membership.history.cluster_id
+    }
+
+    /// Returns a configured peer of another cluster, unless this node's cluster has had most of the names in
+    /// `--peers`. The data directory is then not the one that `--peers` is meant for. The peer's last report
+    /// counts however old it is.
+    pub(crate) fn find_intended_cluster_peer(&self) -> Option<&NodeName> {
+        let (peers, newest) = (&self.config.peers, &self.newest_membership);
+        let is_known =
+            |name: &NodeName| newest.members.contains_key(name) || newest.removed_names.contains(name);
+        let (name, _) = (self.peers.views.iter())
+            .find(|(name, view)| self.is_foreign(view) && peers.contains_key(*name) && !is_known(name))?;
+        (peers.keys().filter(|name| is_known(name)).count() * 2 <= peers.len()).then_some(name)
     }
 
     /// Returns the members that answer with another cluster's data.

@@ -45,6 +45,10 @@ pub(crate) struct Rejoin {
     pub next_id: RaftId,
     /// Why the stored id cannot be used, for operators.
     pub distrust_reason: String,
+    /// The device failed to read files that the stored id needs. They are unchanged, and a restart may load them.
+    pub has_read_error: bool,
+    /// The directory holds only the first checkpoint of a restore, so another restore may replace it.
+    pub is_restore_interrupted: bool,
     pub fence_index: u64,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
     waiting_since: Duration,
@@ -56,6 +60,8 @@ impl Rejoin {
         Self {
             next_id: draw_raft_id(rng),
             distrust_reason: String::new(),
+            has_read_error: false,
+            is_restore_interrupted: false,
             fence_index: 0,
             waiting_since: Duration::ZERO,
             next_join_at: Duration::ZERO,
@@ -237,6 +243,7 @@ impl Consensus {
         self.identity =
             Some(Identity { id, history: membership.history, admitted_version: membership.get_version() });
         self.condition = Condition::Trusted;
+        (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
         self.leader_commit_index = 0;
         self.majority_proof_at = None;
         self.catch_up.needed_index = None;

@@ -11,6 +11,7 @@ use curlew_types::{LogIndex, Term};
 use crate::api::AdminError;
 use crate::consensus::Consensus;
 use crate::membership::{AppliedState, LogPosition};
+use crate::message::Condition;
 
 impl Consensus {
     /// Returns the metadata for the checkpoint of a backup that ended in `backup_term`, if every node in
@@ -18,7 +19,11 @@ impl Consensus {
     /// [`Self::finish_restore`] or [`Self::cancel_checkpoint_install`].
     pub fn begin_restore(&mut self, now: Duration, backup_term: Term) -> Result<AppliedState, AdminError> {
         self.advance_time(now);
-        let views = self.collect_views(Duration::ZERO);
+        let mut views = self.collect_views(Duration::ZERO);
+        if let Some(view) = views.get_mut(&self.config.name).filter(|_| self.rejoin.is_restore_interrupted) {
+            view.report.condition = Condition::Empty;
+            view.report.configured_names = self.config.peers.keys().cloned().collect();
+        }
         let silent_names = self.check_initialization(&views)?;
         if !silent_names.is_empty() {
             return Err(AdminError::NotAnswering(silent_names.join(", ")));

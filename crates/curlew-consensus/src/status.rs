@@ -15,6 +15,7 @@ use crate::message::Condition;
 impl Consensus {
     /// Returns the state as of the latest input. It does not allocate while the node is ready.
     pub fn get_status(&self) -> Status {
+        let may_serve = self.find_intended_cluster_peer().is_none();
         Status {
             role: self.get_role(),
             leader: self.get_leader_name(),
@@ -23,11 +24,11 @@ impl Consensus {
             commit_index: LogIndex(self.get_commit_index()),
             leader_commit_index: LogIndex(self.leader_commit_index.max(self.get_commit_index())),
             durable_index: LogIndex(self.get_durable_index()),
-            has_majority: self.has_majority(),
+            has_majority: may_serve && self.has_majority(),
             is_settled_voter: self.is_settled_voter(),
             is_removed: self.is_removed(),
             not_ready_reason: self.explain_not_ready(),
-            writable: self.get_writable(),
+            writable: self.get_writable().filter(|_| may_serve),
         }
     }
 
@@ -87,6 +88,10 @@ impl Consensus {
         let newest = &self.newest_membership;
         let reason = match self.condition {
             _ if self.is_removed() => "this node was removed from the cluster".to_owned(),
+            _ if let Some(peer) = self.find_intended_cluster_peer() => format!(
+                "its data directory is of another cluster than {peer} in --peers; correct --peers, \
+                 or empty the data directory to make it join"
+            ),
             _ if self.writes.is_disk_full => "the disk is full".to_owned(),
             Condition::Empty if newest.is_empty() => {
                 match self.list_silent_names(&self.collect_views(Duration::ZERO)).join(", ").as_str() {
@@ -128,6 +133,7 @@ impl Consensus {
         let foreign_names = self.list_foreign_names().join(", ");
         match self.choose_recovery_founder(&views) {
             Err(AdminError::RecoveryNotNeeded) => "waiting for a leader".to_owned(),
+            Err(error @ AdminError::ReadError(_)) => error.to_string(),
             _ if !foreign_names.is_empty() => format!(
                 "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
                  give each node its own data directory, or empty those of the cluster that is not needed"

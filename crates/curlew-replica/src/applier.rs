@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
 use curlew_state::{Applied, AppliedRecord, Batch, BatchError, State, StateConfig, TreeSet, Version};
+use curlew_storage::StorageError;
 
-use crate::checkpointer::Replacement;
+use crate::checkpointer::{LoadCheckpointError, Replacement};
 use crate::{DriverInput, ExecutorInput, Measurement, Now, Outbox, Output, RouterInput, Stage, StateMachine};
 
 /// A version is published once it has this many records, so that the first of them is not
@@ -173,7 +174,14 @@ impl Applier {
         // The old state is freed first, so that the node never holds two.
         self.state = State::new();
         self.version = self.state.publish();
-        match self.replacement.take().unwrap_or(Replacement::Empty).load() {
+        let loaded = match self.replacement.take().unwrap_or(Replacement::Empty).load() {
+            Err(LoadCheckpointError::Storage(StorageError::Damaged(damage))) => {
+                tracing::warn!(%damage, "the received checkpoint is damaged, and will be fetched again");
+                Replacement::Empty.load()
+            }
+            loaded => loaded,
+        };
+        match loaded {
             Ok((state, applied)) => {
                 *self = Self::new(state, applied.clone(), self.state_config, outbox);
                 outbox.push(Output::Driver(DriverInput::StateReplaced(applied)));

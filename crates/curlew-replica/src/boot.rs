@@ -57,7 +57,9 @@ pub fn boot_from_disk(
             tracing::warn!(%damage, "the checkpoint is damaged");
             // The new store has no current checkpoint to offer to peers.
             store = CheckpointStore::new(Arc::clone(&disk));
-            (LocalCheckpoint::Damaged, Default::default())
+            let checkpoint =
+                if damage.is_unreadable { LocalCheckpoint::Unreadable } else { LocalCheckpoint::Damaged };
+            (checkpoint, Default::default())
         }
         Err(error) => return Err(error.into()),
     };

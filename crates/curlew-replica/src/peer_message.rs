@@ -12,7 +12,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, Output, RouterInput, 
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 8;
+const FORMAT_VERSION: u8 = 9;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,7 @@ pub enum PeerMessage {
 /// What a node tells the others about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MemberReport {
+    pub(crate) cluster_id: Option<u64>,
     pub(crate) wall_ms: u64,
     pub(crate) role: Role,
     pub(crate) applied_seq: Seq,
@@ -174,8 +175,8 @@ mod tests {
         assert!(matches!(PeerMessage::decode(&bytes), Ok(PeerMessage::CommitMarker { marker_id: 7 })));
         bytes[1] = 9;
         assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("consensus version 9"));
-        bytes[0] = 9;
-        assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("format version 9"));
+        bytes[0] = 99;
+        assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("format version 99"));
     }
 
     proptest! {

@@ -231,6 +231,10 @@ impl CheckpointScheduler {
         self.latest.index = applied.index;
         self.uncovered = UncoveredLog::default();
         match std::mem::replace(&mut self.phase, Phase::Idle) {
+            // The applier could not load the checkpoint.
+            Phase::Installing { must_discard: false } if applied.index == LogIndex(0) => {
+                consensus.handle_checkpoint_lost(now)
+            }
             Phase::Installing { must_discard: false } => consensus.install_checkpoint(now, applied),
             Phase::Installing { must_discard: true } => self.discard(outbox),
             Phase::Discarding => consensus.handle_applied_state_discarded(now),

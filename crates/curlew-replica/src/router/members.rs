@@ -122,6 +122,7 @@ mod tests {
     fn report_one_leader() -> (Members, MemberStatus) {
         let (mut members, name) = (Members::default(), NodeName::from("n1"));
         let report = MemberReport {
+            cluster_id: None,
             wall_ms: 0,
             role: Role::Leader,
             applied_seq: Seq(1),
@@ -155,6 +156,7 @@ mod tests {
         let (mut members, slow) = report_one_leader();
         let correct = MemberStatus { name: "n2".into(), ..slow.clone() };
         let report = MemberReport {
+            cluster_id: None,
             wall_ms: 9000,
             role: Role::Follower,
             applied_seq: Seq(1),

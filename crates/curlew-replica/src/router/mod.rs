@@ -97,6 +97,7 @@ pub enum RouterInput {
 /// What the router needs to know of consensus.
 pub struct ConsensusView {
     pub(crate) observed_at: Duration,
+    pub(crate) cluster_id: Option<u64>,
     pub(crate) role: Role,
     pub(crate) leader: Option<NodeName>,
     pub(crate) term: Term,
@@ -153,6 +154,7 @@ impl Router {
         };
         let consensus = Box::new(ConsensusView {
             observed_at: Duration::ZERO,
+            cluster_id: None,
             role: Role::Recovering,
             leader: None,
             term: Term(0),
@@ -329,6 +331,7 @@ impl Router {
     /// Reports to the other members and to the gateways.
     fn send_reports(&mut self, now: Now, outbox: &mut Outbox) {
         let report = MemberReport {
+            cluster_id: self.consensus.cluster_id,
             wall_ms: now.wall_ms,
             role: self.consensus.role,
             applied_seq: self.version.seq(),
@@ -444,6 +447,9 @@ impl StateMachine for Router {
                 }
             }
             RouterInput::ReleaseState => self.release_state(outbox),
+            // Another cluster's node has no say in the clock, the size limit or the streams, and is no ready member.
+            RouterInput::MemberReported(_, MemberReport { cluster_id: Some(id), .. })
+                if self.consensus.cluster_id.is_some_and(|own_id| own_id != id) => {}
             RouterInput::MemberReported(name, report) => self.members.insert(now.monotonic, name, report),
             RouterInput::HashRequested(from, cursor) => {
                 if let Some(hash) = self.verifications.get_hash(cursor, outbox) {

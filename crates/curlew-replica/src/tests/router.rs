@@ -38,6 +38,7 @@ fn start_router() -> Router {
     };
     let view = ConsensusView {
         observed_at: NOW,
+        cluster_id: Some(1),
         role: Role::Leader,
         leader: Some(name),
         term: Term(1),

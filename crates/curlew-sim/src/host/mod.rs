@@ -41,10 +41,15 @@ pub(crate) struct Server {
     pub crash_trigger: Option<Fault>,
     /// Whether an injected disk fault may stop the process with an error.
     pub expects_disk_error: bool,
-    /// Whether a checkpoint file was corrupted while the process ran, so that loading it may fail.
+    /// Whether a checkpoint file was corrupted while the process ran.
     pub expects_checkpoint_error: bool,
     /// The faults that keep the disk full.
     pub full_disk_count: u32,
+    /// Whether its `--peers` lists only itself.
+    pub is_sole_peer: bool,
+    /// Whether it runs a second cluster with the same secret. The checker does not see that cluster's log, so it
+    /// refuses any answer or event that comes from there.
+    pub is_foreign: bool,
     is_node: bool,
 }
 
@@ -79,6 +84,8 @@ impl Server {
             expects_disk_error: false,
             expects_checkpoint_error: false,
             full_disk_count: 0,
+            is_sole_peer: false,
+            is_foreign: false,
             is_node,
         }
     }
@@ -121,7 +128,11 @@ impl World {
                 .filter(|status| status.role == Role::Leader)
                 .map(|status| status.term)
         };
-        self.get_nodes().filter_map(|host| Some((get_term(host)?, host))).max().map(|(_, host)| host)
+        self.get_nodes()
+            .filter(|&host| !self.servers[host].is_foreign)
+            .filter_map(|host| Some((get_term(host)?, host)))
+            .max()
+            .map(|(_, host)| host)
     }
 
     pub fn read_clocks(&self, host: HostId) -> Now {

@@ -55,6 +55,7 @@ impl World {
     pub fn check_state(&mut self, host: HostId) {
         if let Some(applier) =
             self.servers[host].get_replica().and_then(|replica| replica.applier.machine.as_ref())
+            && !self.servers[host].is_foreign
         {
             let (version, applied) = applier.get_published();
             self.checker.check_state(host, EntryId::from(applied), version);
@@ -62,12 +63,12 @@ impl World {
     }
 
     pub(super) fn observe_output(&mut self, host: HostId, output: &Output) {
-        let time_ms = self.get_time_ms();
+        let (time_ms, is_foreign) = (self.get_time_ms(), self.servers[host].is_foreign);
         let observations =
             &mut self.servers[host].get_replica_mut().expect("the node is running").observations;
         let coverage = &mut self.checker.coverage;
         match output {
-            Output::Applier(ApplierInput::Entries(entries)) => {
+            Output::Applier(ApplierInput::Entries(entries)) if !is_foreign => {
                 for entry in entries {
                     let is_new =
                         self.checker.record_entry(host, &mut observations.last_committed, entry, time_ms);

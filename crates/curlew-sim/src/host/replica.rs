@@ -113,9 +113,13 @@ impl Replica {
 
 impl World {
     pub(super) fn create_replica(&mut self, host: HostId) -> Replica {
-        let peer_count = self.config.member_count.max(host + 1);
+        let peer_hosts = if self.servers[host].is_sole_peer {
+            host..host + 1
+        } else {
+            0..self.config.member_count.max(host + 1)
+        };
         let peers =
-            self.servers[..peer_count].iter().map(|server| (server.name.clone(), server.name.to_string()));
+            self.servers[peer_hosts].iter().map(|server| (server.name.clone(), server.name.to_string()));
         let config = ReplicaConfig {
             timeouts: self.config.timeouts,
             log_retention_bytes: self.config.log_retention_bytes,
@@ -322,9 +326,7 @@ impl World {
         if server.disk.has_failed() {
             return self.restart_soon(host, Exit::PowerLoss);
         }
-        let is_expected = server.expects_disk_error
-            || (server.expects_checkpoint_error && reason.starts_with("cannot load the received checkpoint"));
-        assert!(is_expected, "n{host} stopped without a disk error: {reason}");
+        assert!(server.expects_disk_error, "n{host} stopped without a disk error: {reason}");
         self.restart_soon(host, Exit::Kill);
     }
 }

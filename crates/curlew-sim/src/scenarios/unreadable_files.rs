@@ -1,8 +1,11 @@
 //! Reads of the log or the checkpoint fail at a start: on one node for good, or on all nodes for a while.
 
+use curlew_protocol::admin::{AdminRequest, BackupRequest};
+
 use super::{CLIENT, accept_job, ms, run_from_empty};
 use crate::application::USER_ROLE;
-use crate::host::Exit;
+use crate::coverage::Path;
+use crate::host::{Exit, ThreadKind};
 use crate::world::{HostId, World};
 
 const FILE_PREFIXES: [&str; 4] = ["wal-0", "checkpoint-", "checkpoint-manifest", ""];
@@ -22,8 +25,7 @@ fn run_with_short_logs(script: impl Fn(&mut World) + Send) {
 fn compact_logs(world: &mut World) {
     let is_compacted = |world: &World, host: HostId| {
         let files = world.servers[host].disk.get_file_sizes();
-        files.iter().any(|(name, _)| name == "checkpoint-manifest")
-            && !files.iter().any(|(name, _)| name == "wal-0000000000000001")
+        has_manifest(world, host) && !files.iter().any(|(name, _)| name == "wal-0000000000000001")
     };
     for driver in 0..5000 {
         if MEMBERS.iter().all(|host| is_compacted(world, *host)) {
@@ -65,7 +67,65 @@ fn a_transient_error_on_all_nodes_destroys_nothing() {
                     [!is_unreadable; 3],
                     "{prefix}"
                 );
+                if is_unreadable {
+                    check_restart_is_advised(world);
+                }
             }
         }
+    });
+}
+
+fn check_restart_is_advised(world: &mut World) {
+    let advice = "restart each once its device works";
+    for host in MEMBERS {
+        let reason = world.get_node_status(host).not_ready_reason.as_deref().unwrap();
+        assert!(reason.contains(advice) && !reason.contains("--accept-data-loss"), "{reason}");
+    }
+    world.send_admin_request(0, AdminRequest::Recover {}, move |_, result| {
+        let message = result.unwrap().unwrap_err().message;
+        assert!(message.contains(advice), "{message}");
+    });
+    world.wait_until("the recovery is refused", |world| world.clients.is_idle());
+}
+
+fn has_manifest(world: &World, host: HostId) -> bool {
+    world.servers[host].disk.get_file_sizes().iter().any(|(name, _)| name == "checkpoint-manifest")
+}
+
+#[test]
+fn an_unreadable_checkpoint_beside_a_whole_log_stays() {
+    run_from_empty(1, |world| {
+        world.config.log_retention_bytes = 1 << 20;
+        world.set_up_cluster();
+        let begin = AdminRequest::Backup(BackupRequest::Begin {});
+        world.send_admin_request(0, begin, |_, result| assert!(result.unwrap().is_ok()));
+        world.wait_until("a checkpoint is written", |world| has_manifest(world, 0));
+        world.run_for(ms(500));
+        world.stop_process(0, Exit::PowerLoss);
+        world.servers[0].disk.set_unreadable("checkpoint-", true);
+        world.start_process(0);
+        world.wait_until("the log is replayed", |world| world.servers[0].is_ready());
+        assert!(has_manifest(world, 0));
+    });
+}
+
+#[test]
+fn a_received_checkpoint_that_fails_to_load_is_fetched_again() {
+    run_with_short_logs(|world| {
+        compact_logs(world);
+        let host = MEMBERS[2];
+        world.stop_process(host, Exit::PowerLoss);
+        world.servers[host].disk.wipe();
+        world.start_process(host);
+        let process_id = world.servers[host].process.as_ref().unwrap().id;
+        world.stall_threads(host, &[ThreadKind::Applier], ms(5000));
+        world.wait_until("the received checkpoint is committed", |world| has_manifest(world, host));
+        let disk = &world.servers[host].disk;
+        let (name, _) =
+            disk.get_file_sizes().into_iter().find(|(name, _)| name.starts_with("checkpoint-")).unwrap();
+        disk.flip_bit(&name, 200);
+        world.wait_until("the node is repaired", |world| world.servers[host].is_ready());
+        assert!(world.find_process(host, process_id).is_some());
+        assert!(world.checker.coverage.get_count(Path::StateDiscarded) > 0);
     });
 }
