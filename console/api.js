@@ -1,4 +1,4 @@
-// The console's requests. The token travels only in the Authorization header.
+// The console's requests. The token travels only in the Authorization header, or in a WebSocket's `hello`.
 
 import { describeError } from "./dom.js";
 
@@ -13,21 +13,12 @@ import { describeError } from "./dom.js";
  * @typedef {{tables: Table[], procedures: Procedure[], rooms: Room[], tasks: string[], paused: string[]}} Description
  * @typedef {{status: number | null, result?: unknown, seq?: number,
  *   error?: {code: string, message: string, outcome: string}}} Answer `status` is null without a response.
- * @typedef {RequestInit & {headers?: Record<string, string>, timeoutMs?: number | null}} RequestOptions
+ * @typedef {RequestInit & {headers?: Record<string, string>, timeoutMs?: number}} RequestOptions
  */
 
 const TOKEN_KEY = "curlew-token";
 /** A node holds a call for 10 s at most. */
 const REQUEST_TIMEOUT_MS = 15_000;
-
-/** The server's refusal of a request. */
-export class RequestError extends Error {
-  /** @param {number} status @param {string} message */
-  constructor(status, message) {
-    super(message);
-    this.status = status;
-  }
-}
 
 /** The token lasts as long as the tab. */
 export function getToken() {
@@ -40,26 +31,39 @@ export function setToken(token) {
   else sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** Returns the subject that the token claims, without verifying it. @returns {string} */
-export function getSubject() {
+/** Returns the token's claims, without verifying them. @returns {{sub?: string, exp?: number}} */
+export function getClaims() {
   try {
     const claims = getToken()?.split(".")[1] ?? "";
-    return String(JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))).sub);
+    return Object(JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))));
   } catch {
-    return "";
+    return {};
   }
 }
 
-/** Signs the user out. @param {Error} error */
-function reportRefusedToken(error) {
-  dispatchEvent(new CustomEvent("tokenrefused", { detail: error }));
+/** Signs the user out, unless `token` has been replaced meanwhile. @param {string | null} token @param {Error} error */
+export function reportRefusedToken(token, error) {
+  if (token === getToken()) dispatchEvent(new CustomEvent("tokenrefused", { detail: error }));
 }
 
-/** `timeoutMs` covers the response's body too, and null disables it. @param {string} path @param {RequestOptions} options */
+/**
+ * Parses JSON, and keeps the text of `-0.0` and of integers past 2^53, which `JSON.stringify` would change.
+ * @param {string} text
+ */
+export function parseJson(text) {
+  /** @param {string} _name @param {unknown} value @param {{source?: string}} [context] */
+  const keepInexactText = (_name, value, { source = "" } = {}) =>
+    (Object.is(value, -0) && source) || (/^-?\d+$/.test(source) && !Number.isSafeInteger(value))
+      ? /** @type {JSON & {rawJSON(text: string): object}} */ (JSON).rawJSON(source)
+      : value;
+  return JSON.parse(text, keepInexactText);
+}
+
+/** `timeoutMs` covers the response's body too. @param {string} path @param {RequestOptions} options */
 async function sendRequest(path, { timeoutMs = REQUEST_TIMEOUT_MS, ...options } = {}) {
   // A character that a header cannot hold is replaced, so that the server refuses the token.
   const headers = { ...options.headers, Authorization: `Bearer ${getToken()?.replace(/[^!-~]/g, "?")}` };
-  const signals = [options.signal, timeoutMs === null ? null : AbortSignal.timeout(timeoutMs)];
+  const signals = [options.signal, AbortSignal.timeout(timeoutMs)];
   const signal = AbortSignal.any(signals.flatMap((candidate) => candidate ?? []));
   // The path is relative, so that the console works below a proxy's prefix.
   return fetch(`../${path}`, { ...options, headers, signal, cache: "no-store" });
@@ -67,11 +71,12 @@ async function sendRequest(path, { timeoutMs = REQUEST_TIMEOUT_MS, ...options } 
 
 /** Returns a successful response. A refused token signs the user out. @type {typeof sendRequest} */
 export async function fetchChecked(path, options) {
+  const token = getToken();
   const response = await sendRequest(path, options);
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
-  const error = new RequestError(response.status, body.error?.message ?? `status ${response.status}`);
-  if (response.status === 401 || response.status === 403) reportRefusedToken(error);
+  const error = new Error(body.error?.message ?? `status ${response.status}`);
+  if (response.status === 401 || response.status === 403) reportRefusedToken(token, error);
   throw error;
 }
 
@@ -80,14 +85,18 @@ export async function fetchChecked(path, options) {
  * @param {string} name @param {string} argsText @param {string} key @returns {Promise<Answer>}
  */
 export async function sendCall(name, argsText, key) {
+  const token = getToken();
   try {
     const options = { method: "POST", body: argsText, headers: { "Idempotency-Key": key } };
     const response = await sendRequest(`v1/call/${encodeURIComponent(name)}`, options);
-    const body = await response.json().catch(() => ({}));
+    const body = await response
+      .text()
+      .then(parseJson)
+      .catch(() => ({}));
     // A proxy's error page says nothing about the call.
     if (body.seq === undefined && body.error?.outcome === undefined)
       throw new Error(`a response with status ${response.status} and no outcome`);
-    if (response.status === 401) reportRefusedToken(new Error(body.error.message));
+    if (response.status === 401) reportRefusedToken(token, new Error(body.error.message));
     return { ...body, status: response.status };
   } catch (error) {
     const message = `no outcome arrived: ${describeError(error)}`;
@@ -106,7 +115,7 @@ export function createIdempotencyKey() {
  */
 export async function callBuiltin(name, args, signal) {
   const options = { method: "POST", body: JSON.stringify(args), signal: signal ?? null };
-  return (await (await fetchChecked(`v1/call/${name}`, options)).json()).result;
+  return parseJson(await (await fetchChecked(`v1/call/${name}`, options)).text()).result;
 }
 
 /** @param {AbortSignal} signal @returns {Promise<Description>} */

@@ -1,6 +1,6 @@
 // Polls the status of the process that serves the page, and says above every view since when it is not live.
 
-import { fetchChecked } from "./api.js";
+import { fetchChecked, getClaims, getToken, reportRefusedToken } from "./api.js";
 import { describeError, getElement, sleep } from "./dom.js";
 import { formatTime } from "./format.js";
 
@@ -40,6 +40,14 @@ function describeUnreadyStatus({ name, detail, members }) {
   return `${name} answers no calls.${advice} Its report: ${detail ?? "not ready"}.`;
 }
 
+/** Signs the user out once the node refuses the token. The browser's clock decides only if the node is silent. @param {AbortSignal} signal */
+async function checkToken(signal) {
+  const [token, { exp = Infinity }] = [getToken(), getClaims()];
+  await fetchChecked("console/session", { signal, timeoutMs: POLL_TIMEOUT_MS }).catch(() => {
+    if (Date.now() >= exp * 1000) reportRefusedToken(token, new Error("the token has expired"));
+  });
+}
+
 /** @param {AbortSignal} signal */
 export async function pollHealth(signal) {
   const banner = getElement("staleness");
@@ -59,6 +67,7 @@ export async function pollHealth(signal) {
     /** @type {Status | null} */
     let status = null;
     let reason = "";
+    checkToken(signal);
     try {
       const response = await fetchChecked("v1/status", { signal, timeoutMs: POLL_TIMEOUT_MS });
       status = /** @type {Status} */ (await response.json());

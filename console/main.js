@@ -15,7 +15,7 @@ import {
   sleep,
 } from "./dom.js";
 import { pollHealth } from "./health.js";
-import { showCalls } from "./mutations.js";
+import { hideCalls, revealCalls } from "./mutations.js";
 import { showOverview } from "./overview.js";
 import { showProcedures } from "./procedures.js";
 import { showRooms } from "./rooms.js";
@@ -57,7 +57,7 @@ function signOut(reason) {
   setToken(null);
   healthPoll?.abort();
   healthPoll = undefined;
-  getElement("calls").hidden = true;
+  hideCalls();
   showPage();
   showNotice(reason);
 }
@@ -71,6 +71,7 @@ async function loadView(name, view, signal) {
     try {
       // This needs no majority, so an admin can see the members during an outage.
       await fetchChecked("console/session", { signal });
+      revealCalls();
       await VIEWS[name]?.(view, AbortSignal.any([signal, attempt.signal]));
       return hint.remove();
     } catch (error) {
@@ -85,6 +86,7 @@ async function loadView(name, view, signal) {
 async function showPage() {
   // A browser never sends a fragment. It is removed so that a copied URL holds no token.
   if (location.hash.startsWith(TOKEN_FRAGMENT)) {
+    hideCalls();
     setToken(location.hash.slice(TOKEN_FRAGMENT.length));
     history.replaceState(null, "", location.pathname);
   }
@@ -101,7 +103,6 @@ async function showPage() {
     healthPoll = new AbortController();
     pollHealth(healthPoll.signal);
   }
-  showCalls();
   const toFragment = (/** @type {string} */ name) => `#${name.toLowerCase()}`;
   const current = Object.keys(VIEWS).find((name) => toFragment(name) === location.hash) ?? "Overview";
   const createLink = (/** @type {string} */ name) =>

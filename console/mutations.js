@@ -1,15 +1,16 @@
-// Sends every mutation of the console, and shows the outcomes below every view.
+// Sends every call that may be a mutation, and shows the outcomes below every view.
 //
 // A call keeps its idempotency key until its outcome is known, across other calls, views and reloads. Sending the same
 // call again meanwhile is therefore a retry, which cannot commit it twice.
 
-import { createIdempotencyKey, getSubject, sendCall } from "./api.js";
+import { createIdempotencyKey, getClaims, parseJson, sendCall } from "./api.js";
 import { createBadge, createButton, createElement, createValue, getElement, sleep } from "./dom.js";
 import { formatTime } from "./format.js";
 
 /**
  * @typedef {import("./api.js").Answer} Answer
- * @typedef {{name: string, argsText: string, key: string, subject: string, firstSentMs: number}} Call
+ * @typedef {{name: string, argsText: string, key: string, subject: string | undefined, firstSentMs: number,
+ *   isQuery?: boolean}} Call `isQuery` is what the page last read, and a deploy may have changed.
  */
 
 const STORAGE_KEY = "curlew-unresolved-calls";
@@ -17,11 +18,17 @@ const STORAGE_KEY = "curlew-unresolved-calls";
 const RETRY_WINDOW_MS = 9 * 60_000;
 /** The usual longest time between the clicks of a double click. */
 const DOUBLE_CLICK_MS = 500;
+/** The statuses of refusals that are made without a look for the key's stored outcome. */
+const UNCHECKED_REFUSAL_STATUSES = [401, 429, 503];
 
 /** The answers that are awaited, by idempotency key. @type {Map<string, Promise<Answer>>} */
 const pendingAnswers = new Map();
+/** Why the last attempt brought no outcome, by idempotency key. @type {Map<string, string>} */
+const attemptErrors = new Map();
 /** @type {{call: Call, answer: Answer} | undefined} */
 let lastResolved;
+/** Whether a node has accepted the current token. */
+let isTokenAccepted = false;
 
 /** @returns {Call[]} */
 function readUnresolvedCalls() {
@@ -30,6 +37,7 @@ function readUnresolvedCalls() {
 
 /** @param {Call} call */
 function removeUnresolvedCall(call) {
+  attemptErrors.delete(call.key);
   const others = readUnresolvedCalls().filter(({ key }) => key !== call.key);
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(others));
 }
@@ -42,15 +50,20 @@ function normalizeArguments(argsText) {
       ? Object.fromEntries(Object.entries(value).sort(([first], [second]) => (first < second ? -1 : 1)))
       : value;
   try {
-    return JSON.stringify(JSON.parse(argsText.trim() || "{}"), sortFields);
+    return JSON.stringify(parseJson(argsText.trim() || "{}"), sortFields);
   } catch {
     return argsText;
   }
 }
 
+/** @param {Call} call */
+function isOwnCall(call) {
+  return call.subject === getClaims().sub;
+}
+
 /** Returns why the cluster would not recognize `call`'s key, or null if it would. @param {Call} call */
 function findRetryObstacle(call) {
-  if (call.subject !== getSubject()) return `it was sent as ${call.subject}`;
+  if (!isOwnCall(call)) return "another admin sent it";
   return Date.now() - call.firstSentMs > RETRY_WINDOW_MS ? "its stored outcome may have expired" : null;
 }
 
@@ -58,19 +71,21 @@ function findRetryObstacle(call) {
 async function sendAttempt(call, isRetry) {
   const answer = await sendCall(call.name, call.argsText, call.key);
   pendingAnswers.delete(call.key);
-  // A refusal without `seq` describes this attempt alone, so it does not resolve an earlier one.
-  const isResolved = answer.seq !== undefined || (!isRetry && answer.error?.outcome !== "unknown");
+  // A refusal without `seq` describes one attempt, and a browser repeats a request by itself if its connection closes.
+  const isFinalRefusal =
+    answer.error?.outcome !== "unknown" && !UNCHECKED_REFUSAL_STATUSES.includes(answer.status ?? 0);
+  const isResolved = answer.seq !== undefined || (!isRetry && isFinalRefusal);
   if (isResolved) {
     removeUnresolvedCall(call);
-    lastResolved = { call, answer };
-  }
+    if (!call.isQuery || isRetry) lastResolved = { call, answer };
+  } else attemptErrors.set(call.key, answer.error?.message ?? "");
   showCalls();
   if (isResolved) dispatchEvent(new Event("mutationresolved"));
   return isResolved || !answer.error ? answer : { ...answer, error: { ...answer.error, outcome: "unknown" } };
 }
 
-/** Runs a mutation, or retries the same call if its outcome is unknown. @param {string} name @param {string} argsText */
-export function runMutation(name, argsText) {
+/** Runs a call, or retries the same call if its outcome is unknown. @param {string} name @param {string} argsText */
+export function runMutation(name, argsText, isQuery = false) {
   const calls = readUnresolvedCalls();
   const normalized = normalizeArguments(argsText);
   const earlier = calls.find(
@@ -86,8 +101,9 @@ export function runMutation(name, argsText) {
     name,
     argsText,
     key: createIdempotencyKey(),
-    subject: getSubject(),
+    subject: getClaims().sub,
     firstSentMs: Date.now(),
+    isQuery,
   };
   if (!earlier) sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...calls, call]));
   const answer = pendingAnswers.get(call.key) ?? sendAttempt(call, earlier !== undefined);
@@ -117,7 +133,9 @@ export function createOutcomeBadge({ error }) {
 
 /** @param {Call} call @param {HTMLElement} badge @param {string} text @param {HTMLElement[]} buttons */
 function createCallItem(call, badge, text, ...buttons) {
-  const description = createValue(`${call.name} ${normalizeArguments(call.argsText)}`);
+  const description = createValue(
+    isOwnCall(call) ? `${call.name} ${normalizeArguments(call.argsText)}` : "Another admin's call",
+  );
   const detail = createElement("span", {}, `Sent at ${formatTime(call.firstSentMs)}. ${text}`);
   return createElement("li", {}, badge, description, detail, ...buttons);
 }
@@ -131,22 +149,36 @@ function createUnresolvedItem(call, fieldset) {
       removeUnresolvedCall(call);
       showCalls();
     });
-  return createCallItem(
-    call,
-    createBadge("unknown", "warning"),
-    "It may have committed. Resending it cannot commit it twice.",
-    createButton("Resend", resendCall),
-    createButton("Dismiss", dismissCall),
-  );
+  const [badge, dismissButton] = [createBadge("unknown", "warning"), createButton("Dismiss", dismissCall)];
+  const risk = `It may have committed${call.isQuery ? ", if a deploy made it a mutation" : ""}.`;
+  if (!isOwnCall(call)) return createCallItem(call, badge, risk, dismissButton);
+  const error = attemptErrors.get(call.key);
+  const text = `${risk} Resending it cannot commit it twice.${error ? ` The last attempt: ${error}` : ""}`;
+  return createCallItem(call, badge, text, createButton("Resend", resendCall), dismissButton);
+}
+
+/** Shows the calls, now that a node has accepted the token. */
+export function revealCalls() {
+  isTokenAccepted = true;
+  showCalls();
+}
+
+/** Removes the calls from the page until a node accepts the next token. */
+export function hideCalls() {
+  isTokenAccepted = false;
+  showCalls();
 }
 
 /** Lists the calls without a known outcome, and the last outcome. */
-export function showCalls() {
+function showCalls() {
   const fieldset = /** @type {HTMLFieldSetElement} */ (getElement("calls"));
-  const items = readUnresolvedCalls().map((call) => createUnresolvedItem(call, fieldset));
-  if (lastResolved) {
+  const calls = isTokenAccepted ? readUnresolvedCalls() : [];
+  const items = calls
+    .filter((call) => !call.isQuery || !pendingAnswers.has(call.key))
+    .map((call) => createUnresolvedItem(call, fieldset));
+  if (isTokenAccepted && lastResolved && isOwnCall(lastResolved.call)) {
     const { call, answer } = lastResolved;
-    const text = answer.error?.message ?? `It committed at seq ${answer.seq}.`;
+    const text = answer.error?.message ?? `It ${call.isQuery ? "ran" : "committed"} at seq ${answer.seq}.`;
     items.push(createCallItem(call, createOutcomeBadge(answer), text));
   }
   fieldset.replaceChildren(createElement("ul", {}, ...items));

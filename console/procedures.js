@@ -1,6 +1,6 @@
 // The procedure runner.
 
-import { createIdempotencyKey, fetchDescription, sendCall } from "./api.js";
+import { fetchDescription } from "./api.js";
 import {
   createElement,
   createField,
@@ -42,9 +42,7 @@ export async function showProcedures(view, signal) {
     const name = select.value;
     const isQuery = procedures.some((procedure) => procedure.name === name && procedure.kind === "query");
     const startedMs = performance.now();
-    const pendingAnswer = isQuery
-      ? sendCall(name, input.value, createIdempotencyKey())
-      : runMutation(name, input.value);
+    const pendingAnswer = runMutation(name, input.value, isQuery);
     output.replaceChildren(createHint(`Running ${name}…`));
     const answer = await pendingAnswer;
     const { status, result, error, seq } = answer;

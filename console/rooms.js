@@ -1,6 +1,6 @@
-// The room tail. It reads the event stream with `fetch`, because `EventSource` needs the token in the URL.
+// The room tail. It uses a WebSocket, because six event streams would take all of a browser's connections to the node.
 
-import { fetchChecked, fetchDescription, RequestError } from "./api.js";
+import { fetchDescription, getToken, parseJson } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -21,85 +21,118 @@ import { addHealthListener } from "./health.js";
 const MAX_ROW_COUNT = 200;
 const RENDER_INTERVAL_MS = 100;
 const RETRY_DELAY_MS = 1_000;
-/** Two heartbeat intervals of an event stream. */
-const SILENCE_TIMEOUT_MS = 20_000;
+const HEARTBEAT_INTERVAL_MS = 10_000;
+/** The refusals of a join that a later attempt can pass. */
+const TRANSIENT_CODES = ["overloaded", "unavailable"];
 
-/** Yields the fields of each Server-Sent Event. @param {Response} response */
-async function* readEvents(response) {
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
-  for (let chunk = await reader?.read(); chunk && !chunk.done; chunk = await reader?.read()) {
-    const blocks = (rest + chunk.value).split("\n\n");
-    rest = blocks.pop() ?? "";
-    for (const block of blocks) {
-      // Without the flag `s`, a line separator in the data would end the match.
-      const pairs = block.split("\n").map((line) => /^(\w+): ?(.*)$/s.exec(line)?.slice(1) ?? []);
-      yield/** @type {{event?: string, id?: string, data?: string}} */ (Object.fromEntries(pairs));
-    }
-  }
+/**
+ * @typedef {{code: string, message: string}} Refusal
+ * @typedef {{welcome?: {epoch: string}, joined?: {cursor: string}, heartbeat?: {cursor?: string, behind?: boolean},
+ *   events?: {room: string, items: [number, number, string, unknown][]}, gap?: {rooms: string[], reason: string, seq: number},
+ *   left?: {room: string, error: Refusal}, reply?: {error: Refusal}}} Frame
+ */
+
+/**
+ * Sends `request` on a new connection, and passes on its frames until it closes, falls silent or `signal` aborts.
+ * It rejects if `handleFrame` throws.
+ * @param {object} request @param {AbortSignal} signal @param {(frame: Frame) => void} handleFrame
+ */
+function readFrames(request, signal, handleFrame) {
+  const socket = new WebSocket(new URL("../v1/ws", location.href).href.replace(/^http/, "ws"));
+  const attempt = new AbortController();
+  let [lastSentMs, lastReceivedMs] = [performance.now(), performance.now()];
+  /** @param {object} frame */
+  const sendFrame = (frame) => {
+    lastSentMs = performance.now();
+    if (socket.readyState === WebSocket.OPEN) socket.send(JSON.stringify(frame));
+  };
+  const sendPingIfDue = () =>
+    performance.now() - lastSentMs > HEARTBEAT_INTERVAL_MS / 2 && sendFrame({ ping: {} });
+  return new Promise((resolve, reject) => {
+    signal.addEventListener("abort", resolve, { signal: attempt.signal });
+    addHealthListener(({ isLive }) => {
+      if (!isLive || performance.now() - lastReceivedMs > 2 * HEARTBEAT_INTERVAL_MS) resolve(undefined);
+      else sendPingIfDue();
+    }, attempt.signal);
+    socket.onclose = resolve;
+    socket.onopen = () => [{ hello: { version: 2, token: getToken() } }, request].forEach(sendFrame);
+    socket.onmessage = ({ data }) => {
+      lastReceivedMs = performance.now();
+      // A hidden tab's timers may run only once a minute.
+      sendPingIfDue();
+      try {
+        const frame = parseJson(data);
+        if (TRANSIENT_CODES.includes(frame.reply?.error.code)) resolve(undefined);
+        else handleFrame(frame);
+      } catch (error) {
+        reject(error);
+      }
+    };
+  }).finally(() => {
+    attempt.abort();
+    socket.close();
+  });
 }
 
 /**
- * Follows `rooms` until `signal` aborts, and resumes after a lost connection.
- * @param {string[]} rooms @param {AbortSignal} signal @param {(kind: string, data: string) => void} handleEvent
+ * Follows `rooms` until `signal` aborts or no room is left, and resumes after a lost connection.
+ * `handleFrame` gets null when a connection has ended.
+ * @param {string[]} rooms @param {AbortSignal} signal @param {(frame: Frame | null) => void} handleFrame
  */
-async function followRooms(rooms, signal, handleEvent) {
-  const query = new URLSearchParams(rooms.map((room) => ["room", room]));
-  let cursor = "";
+async function followRooms(rooms, signal, handleFrame) {
+  const joinedRooms = new Set(rooms);
+  let epoch = "";
+  /** @type {string | undefined} */
+  let cursor;
   while (!signal.aborted) {
-    const attempt = new AbortController();
-    const attemptSignal = AbortSignal.any([signal, attempt.signal]);
-    let lastReceivedMs = performance.now();
-    addHealthListener(({ isLive }) => {
-      if (!isLive || performance.now() - lastReceivedMs > SILENCE_TIMEOUT_MS) attempt.abort();
-    }, attemptSignal);
-    try {
-      const response = await fetchChecked(`v1/events?${query}`, {
-        signal: attemptSignal,
-        timeoutMs: null,
-        headers: { "Last-Event-ID": cursor },
-      });
-      for await (const { event = "message", id, data } of readEvents(response)) {
-        lastReceivedMs = performance.now();
-        cursor = id ?? cursor;
-        if (data !== undefined) handleEvent(event, data);
-      }
-    } catch (error) {
-      if (signal.aborted || (error instanceof RequestError && error.status < 429)) throw error;
-    } finally {
-      attempt.abort();
-    }
-    handleEvent("unavailable", "{}");
+    const fields = { id: 1, rooms: [...joinedRooms] };
+    await readFrames(cursor ? { resume: { ...fields, cursor } } : { join: fields }, signal, (frame) => {
+      if (frame.reply) throw new Error(frame.reply.error.message);
+      epoch = frame.welcome?.epoch ?? epoch;
+      const [seq, index] = frame.events?.items.at(-1) ?? [];
+      cursor = frame.events
+        ? `${epoch}-${seq}-${index}`
+        : (frame.heartbeat?.cursor ?? cursor ?? frame.joined?.cursor);
+      handleFrame(frame);
+      if (frame.left && joinedRooms.delete(frame.left.room) && joinedRooms.size === 0)
+        throw new Error(frame.left.error.message);
+    });
+    handleFrame(null);
     await sleep(RETRY_DELAY_MS, signal);
   }
 }
 
-/** @param {{kind: string, text: string}} event */
-function createEventRow({ kind, text }) {
-  const { seq, room, rooms, name, data, reason } = JSON.parse(text);
-  if (kind === "gap")
-    return createRow([
-      String(seq),
-      rooms.join(" "),
-      createBadge("gap", "warning"),
-      `Events are missing: ${reason}`,
-    ]);
-  return createRow([String(seq), createValue(room), name, createValue(data ?? null)]);
+/** Returns a function for each table row of `frame`, since most rows of a busy room are never shown. @param {Frame} frame */
+function listRowBuilders({ events, gap, left }) {
+  if (gap) {
+    const text = `Events are missing: ${gap.reason}`;
+    return [() => createRow([String(gap.seq), gap.rooms.join(" "), createBadge("gap", "warning"), text])];
+  }
+  if (left)
+    return [() => createRow(["", createValue(left.room), createBadge("left", "bad"), left.error.message])];
+  if (!events) return [];
+  return events.items.map(
+    ([seq, , name, data]) =>
+      () =>
+        createRow([String(seq), createValue(events.room), name, createValue(data ?? null)]),
+  );
 }
 
 /** @param {HTMLElement} view @param {AbortSignal} signal */
 export async function showRooms(view, signal) {
   const { rooms } = await fetchDescription(signal);
   const addresses = rooms.map((room) => room.addressName + (room.hasKey ? ":KEY" : ""));
-  const input = createElement("input", {
+  const input = createElement("textarea", {
     required: true,
-    size: 48,
-    placeholder: "Addresses, separated by commas",
+    rows: 2,
+    cols: 48,
+    spellcheck: false,
+    placeholder: "One address on each line",
   });
   const state = createElement("span", { id: "tail-state" });
   const body = createElement("tbody", { id: "events" });
   let tail = new AbortController();
-  /** @type {{kind: string, text: string}[]} */
+  /** @type {(() => HTMLElement)[]} */
   let unrendered = [];
 
   const startTail = async () => {
@@ -107,18 +140,30 @@ export async function showRooms(view, signal) {
     const current = new AbortController();
     [tail, unrendered] = [current, []];
     body.replaceChildren();
-    const joined = input.value.split(",").map((address) => address.trim());
+    const joined = input.value.split("\n").filter(Boolean);
+    /** @type {string[]} */
+    const leftRooms = [];
     let lastLiveMs = Date.now();
     /** @param {string} text */
     const showNotLive = (text) =>
       state.replaceChildren(createBadge(text, "warning"), ` Not live since ${formatTime(lastLiveMs)}`);
     state.replaceChildren(createBadge("connecting", "warning"));
-    await followRooms(joined.filter(Boolean), AbortSignal.any([signal, current.signal]), (kind, text) => {
-      if (kind === "unavailable" || kind === "closed") return showNotLive("reconnecting");
+    let isJoined = false;
+    await followRooms(joined, AbortSignal.any([signal, current.signal]), (frame) => {
+      isJoined = frame !== null && (isJoined || frame.joined !== undefined);
+      if (frame === null) return tail === current && showNotLive("reconnecting");
+      unrendered.push(...listRowBuilders(frame));
+      unrendered.splice(0, unrendered.length - MAX_ROW_COUNT);
+      if (frame.left) leftRooms.push(frame.left.room);
+      if (frame.heartbeat?.behind) return showNotLive("catching up");
+      if (!isJoined) return;
       lastLiveMs = Date.now();
-      if (kind === "joined") state.replaceChildren(createBadge("live", "good"));
-      if (kind === "message" || kind === "gap") unrendered.push({ kind, text });
-      if (unrendered.length > MAX_ROW_COUNT) unrendered.shift();
+      if (frame.events) return;
+      state.replaceChildren(
+        leftRooms.length === 0
+          ? createBadge("live", "good")
+          : createBadge(`not live in ${leftRooms.join(", ")}`, "warning"),
+      );
     }).finally(() => tail === current && showNotLive("stopped"));
   };
   const form = createForm(
@@ -133,7 +178,12 @@ export async function showRooms(view, signal) {
   );
   view.append(createPanel("Room tail", form, hint, wrapTableBody(["Seq", "Room", "Event", "Data"], body)));
   const renderTimer = setInterval(() => {
-    body.prepend(...unrendered.splice(0).reverse().map(createEventRow));
+    body.prepend(
+      ...unrendered
+        .splice(0)
+        .reverse()
+        .map((buildRow) => buildRow()),
+    );
     while (body.rows.length > MAX_ROW_COUNT) body.deleteRow(-1);
   }, RENDER_INTERVAL_MS);
   signal.addEventListener("abort", () => clearInterval(renderTimer));

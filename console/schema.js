@@ -1,5 +1,7 @@
 // What the console derives from an application's types.
 
+import { parseJson } from "./api.js";
+
 /** @typedef {import("./api.js").Type} Type */
 
 /** @param {Type} type @returns {string} */
@@ -25,14 +27,18 @@ export function createExample(type) {
   return Object.fromEntries(type.object.map((field) => [field.name, createExample(field.type)]));
 }
 
+/** @param {Type} type @returns {boolean} */
+export function isNullable(type) {
+  return typeof type === "object" && ("default" in type ? isNullable(type.default.type) : "nullable" in type);
+}
+
 /** Reads a key's field from an input. The server refuses a value of the wrong type. @param {Type} type @param {string} text @returns {unknown} */
 export function parseKeyField(type, text) {
-  if (typeof type === "object" && "nullable" in type)
-    return text === "null" ? null : parseKeyField(type.nullable, text);
+  if (typeof type === "object" && "nullable" in type) return parseKeyField(type.nullable, text);
   if (typeof type === "object" && "default" in type) return parseKeyField(type.default.type, text);
   if (typeof createExample(type) === "string") return text;
   try {
-    return JSON.parse(text);
+    return parseJson(text);
   } catch {
     return text;
   }

@@ -13,44 +13,61 @@ import {
   createTable,
   createValue,
   runAction,
+  showNotice,
 } from "./dom.js";
 import { formatCount } from "./format.js";
 import { Pager } from "./pager.js";
-import { formatType, parseKeyField } from "./schema.js";
+import { formatType, isNullable, parseKeyField } from "./schema.js";
 
 const PAGE_ROW_COUNT = 50;
 const PRIMARY_KEY = "primary key";
 
+/** @param {import("./api.js").Table} table */
+function describeDeclaration({ fields, primaryKey, indexes }) {
+  return JSON.stringify([fields, primaryKey, indexes]);
+}
+
 /**
  * @param {HTMLElement} container @param {import("./api.js").Table} table @param {AbortSignal} signal
  * @param {() => Promise<import("./api.js").Table[]>} reloadTables
+ * @param {(table: import("./api.js").Table) => void} onRedeclared
  */
-function showTable(container, table, signal, reloadTables) {
+function showTable(container, table, signal, reloadTables, onRedeclared) {
   const indexSelect = createSelect([PRIMARY_KEY, ...table.indexes.map((index) => index.name)]);
   const orderSelect = createSelect(["ascending", "descending"]);
   const keyFields = createElement("div", { className: "contents" });
   const pager = new Pager(signal);
-  /** @type {{name: string, type: import("./api.js").Type, input: HTMLInputElement}[]} */
+  /** @type {{name: string, type: import("./api.js").Type, input: HTMLInputElement, nullBox: HTMLInputElement}[]} */
   let keyInputs = [];
   const findIndex = () => table.indexes.find((index) => index.name === indexSelect.value);
 
   const loadRows = () => {
-    const filled = keyInputs.filter(({ input }) => input.value !== "");
-    const skipped = keyInputs.slice(0, filled.length).find(({ input }) => input.value === "");
+    const isFilled = (/** @type {(typeof keyInputs)[number]} */ { input, nullBox }) =>
+      input.value !== "" || nullBox.checked;
+    const filled = keyInputs.filter(isFilled);
+    const skipped = keyInputs.slice(0, filled.length).find((keyInput) => !isFilled(keyInput));
     if (skipped) throw new Error(`fill in ${skipped.name} too: a key is matched from its first field`);
     const args = {
       table: table.name,
       index: findIndex()?.name ?? null,
-      prefix: filled.map(({ type, input }) => parseKeyField(type, input.value)),
+      prefix: filled.map(({ type, input, nullBox }) =>
+        nullBox.checked ? null : parseKeyField(type, input.value),
+      ),
       descending: orderSelect.value === "descending",
       limit: PAGE_ROW_COUNT,
     };
     return pager.showFirstPage(async (after) => {
       /** @type {Promise<{rows: Record<string, unknown>[], next: string | null}>} */
       const pendingPage = callBuiltin("$readRows", { ...args, after }, signal);
-      const [{ rows, next }, tables] = await Promise.all([pendingPage, reloadTables()]);
-      const { fields } = tables.find(({ name }) => name === table.name) ?? table;
-      const names = fields.map((field) => field.name);
+      // The description follows the page, so that it shows any deploy that changed the page's meaning.
+      await pendingPage.catch(() => {});
+      const current = (await reloadTables()).find(({ name }) => name === table.name);
+      if (current && describeDeclaration(current) !== describeDeclaration(table)) {
+        onRedeclared(current);
+        return { content: createHint("The table has changed."), next: null };
+      }
+      const { rows, next } = await pendingPage;
+      const names = table.fields.map((field) => field.name);
       const cells = rows.map((row) => names.map((name) => createValue(row[name] ?? null)));
       return { content: createTable(names, cells, "No rows."), next };
     });
@@ -58,8 +75,20 @@ function showTable(container, table, signal, reloadTables) {
   const selectIndex = () => {
     keyInputs = (findIndex()?.fields ?? table.primaryKey)
       .flatMap((name) => table.fields.filter((field) => field.name === name))
-      .map((field) => ({ ...field, input: createElement("input", { placeholder: formatType(field.type) }) }));
-    keyFields.replaceChildren(...keyInputs.map(({ name, input }) => createField(`${name} =`, input)));
+      .map((field) => {
+        const input = createElement("input", { placeholder: formatType(field.type) });
+        const nullBox = createElement("input", { type: "checkbox" });
+        nullBox.onchange = () => {
+          input.disabled = nullBox.checked;
+        };
+        return { ...field, input, nullBox };
+      });
+    keyFields.replaceChildren(
+      ...keyInputs.flatMap(({ name, type, input, nullBox }) => [
+        createField(`${name} =`, input),
+        ...(isNullable(type) ? [createField(`${name} is null`, nullBox)] : []),
+      ]),
+    );
     return loadRows();
   };
   indexSelect.onchange = () => runAction(selectIndex);
@@ -105,7 +134,10 @@ export async function showTables(view, signal) {
     const tableSignal = AbortSignal.any([signal, selection.signal]);
     showList(currentTables);
     const reloadTables = async () => showList((await fetchDescription(tableSignal)).tables);
-    return showTable(container, table, tableSignal, reloadTables);
+    return showTable(container, table, tableSignal, reloadTables, (redeclared) => {
+      runAction(() => selectTable(redeclared, currentTables));
+      showNotice(`A deploy has changed ${table.name}, so its index and filter were reset.`);
+    });
   };
   view.append(createElement("div", { className: "split" }, createPanel("Tables", list), container));
   runAction(() => tables[0] && selectTable(tables[0], tables));

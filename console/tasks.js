@@ -19,7 +19,7 @@ import { runExclusively, runMutation } from "./mutations.js";
 import { Pager } from "./pager.js";
 
 /**
- * @typedef {{id: string, name: string, args: unknown, runAtMs: number | null, attempt: number,
+ * @typedef {{id: string, fingerprint: string, name: string, args: unknown, runAtMs: number | null, attempt: number,
  *   everyMs: number | null, cron: string | null, timeZone: string | null, lastError: string | null}} Task
  */
 
@@ -27,9 +27,9 @@ const PAGE_TASK_COUNT = 50;
 const ANY_NAME = "any task";
 const HEADINGS = ["ID", "Name", "Next attempt", "Attempt", "Recurs", "Arguments", "Last error", ""];
 
-/** @param {Task} task @param {boolean} isPaused @param {(procedure: string, id: string) => unknown} runTaskMutation */
+/** @param {Task} task @param {boolean} isPaused @param {(procedure: string, task: Task) => unknown} runTaskMutation */
 function createCells(task, isPaused, runTaskMutation) {
-  const changeTask = (/** @type {string} */ procedure) => runTaskMutation(procedure, task.id);
+  const changeTask = (/** @type {string} */ procedure) => runTaskMutation(procedure, task);
   const actions = createElement("div", { className: "actions" });
   if (task.runAtMs === null || task.attempt > 1)
     actions.append(createButton("Retry", () => changeTask("$retryTask")));
@@ -43,7 +43,7 @@ function createCells(task, isPaused, runTaskMutation) {
     task.runAtMs === null ? "none" : formatTime(task.runAtMs),
     String(task.attempt),
     task.cron === null ? interval : `${task.cron} ${task.timeZone}`,
-    createValue(task.args),
+    task.args === null ? "over 64 KiB, and not listed" : createValue(task.args),
     createValue(task.lastError ?? ""),
     actions,
   ];
@@ -56,10 +56,10 @@ export async function showTasks(view, signal) {
   const prefixInput = createElement("input");
   const pager = new Pager(signal);
   const fieldset = createElement("fieldset", {}, pager.element);
-  /** The rows move when the page reloads, so all buttons are disabled until then. @param {string} procedure @param {string} id */
-  const runTaskMutation = (procedure, id) =>
+  /** The rows move when the page reloads, so all buttons are disabled until then. @param {string} procedure @param {Task} task */
+  const runTaskMutation = (procedure, { id, fingerprint }) =>
     runExclusively(fieldset, async () => {
-      const { error } = await runMutation(procedure, JSON.stringify({ id }));
+      const { error } = await runMutation(procedure, JSON.stringify({ id, fingerprint }));
       if (error?.outcome !== "unknown") await pager.reloadPage();
     });
   const loadTasks = () => {

@@ -11,6 +11,7 @@ use curlew_types::{
     check_payload, msgpack,
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::tasks::{ScheduleOptions, record_task_write};
 use super::{Transaction, create_invalid_value_error};
@@ -18,7 +19,7 @@ use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::tasks::read_task;
-use crate::{Effect, Task, TaskKey};
+use crate::{Effect, Recurrence, Task, TaskKey};
 
 /// The size at which a page takes no further task or row.
 pub(super) const TARGET_PAGE_BYTES: usize = 1 << 20;
@@ -62,6 +63,12 @@ fn parse_page_cursor(state: TaskState, cursor: &str) -> Option<Key> {
     };
     key.push(0);
     Some(key)
+}
+
+/// Hashes what was scheduled. Attempts and the occurrences of a recurring task leave it unchanged.
+fn compute_fingerprint(task: &Task) -> String {
+    let due_ms = (task.recurrence == Recurrence::Once).then_some(task.due_ms);
+    format!("{:016x}", xxh3_64(&encode_value(&(task.handler, &task.arguments, &task.recurrence, due_ms))))
 }
 
 impl Transaction<'_> {
@@ -115,15 +122,17 @@ impl Transaction<'_> {
     }
 
     fn find_task(&self, arguments: &Payload) -> Result<(TaskKey, Task), CallError> {
-        let TaskArguments { id } = decode_arguments(arguments)?;
+        let TaskArguments { id, fingerprint } = decode_arguments(arguments)?;
         let found =
             TaskKey::from_id(&id).and_then(|key| read_task(&self.source, &key).map(|task| (key, task)));
-        found.ok_or_else(|| {
-            CallError::system(
-                SystemCode::FailedPrecondition,
-                format!("there is no task with the id {id:.300}"),
-            )
-        })
+        let message = match found {
+            Some(found) if fingerprint.is_none_or(|expected| expected == compute_fingerprint(&found.1)) => {
+                return Ok(found);
+            }
+            Some(_) => format!("the task with the id {id:.300} has changed since it was listed"),
+            None => format!("there is no task with the id {id:.300}"),
+        };
+        Err(CallError::system(SystemCode::FailedPrecondition, message))
     }
 
     fn list_tasks(&self, arguments: &ListTasksArguments) -> Result<TaskPage, CallError> {
@@ -167,6 +176,7 @@ impl Transaction<'_> {
         let cron = task.recurrence.get_cron();
         Ok(TaskSummary {
             id: key.to_id(),
+            fingerprint: compute_fingerprint(&task),
             key: key.as_str().map(String::from),
             name: schema.name.clone(),
             state: if task.run_at_ms.is_some() { TaskState::Pending } else { TaskState::Failed },

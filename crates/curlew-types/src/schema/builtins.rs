@@ -97,6 +97,8 @@ pub struct TaskPage {
 pub struct TaskSummary {
     /// `key:KEY`, or for a task without a key `seq:SEQ.INDEX` or `cron:NUMBER`.
     pub id: String,
+    /// Differs for another task that is scheduled under the same key.
+    pub fingerprint: String,
     /// The application's key.
     pub key: Option<String>,
     /// The exported name.
@@ -127,6 +129,8 @@ pub struct TaskSummary {
 pub struct TaskArguments {
     /// The task's [`TaskSummary::id`].
     pub id: String,
+    /// The call fails unless this is the task's [`TaskSummary::fingerprint`].
+    pub fingerprint: Option<String>,
 }
 
 /// The arguments of [`RUN_TASK_PROCEDURE`].
@@ -182,6 +186,7 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         create_optional("after", Type::Bytes),
         create_optional("limit", Type::Int),
     ];
+    let task_fields = vec![Field::new("id", Type::String), create_optional("fingerprint", Type::String)];
     let run_fields = vec![Field::new("name", Type::String), create_optional("args", Type::Json)];
     vec![
         Procedure {
@@ -192,8 +197,8 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         declare(READ_ROWS_PROCEDURE, ProcedureKind::Query, read_fields),
         declare(LIST_TASKS_PROCEDURE, ProcedureKind::Query, list_fields),
         declare(RUN_TASK_PROCEDURE, ProcedureKind::Mutation, run_fields),
-        declare(RETRY_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
-        declare(CANCEL_TASK_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("id", Type::String)]),
+        declare(RETRY_TASK_PROCEDURE, ProcedureKind::Mutation, task_fields.clone()),
+        declare(CANCEL_TASK_PROCEDURE, ProcedureKind::Mutation, task_fields),
         declare(PAUSE_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("name", Type::String)]),
         declare(RESUME_PROCEDURE, ProcedureKind::Mutation, vec![Field::new("name", Type::String)]),
         declare(GET_DEPLOY_PROGRESS_PROCEDURE, ProcedureKind::Query, Vec::new()),

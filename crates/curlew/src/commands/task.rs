@@ -89,7 +89,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         Action::Cancel(selector) => (CANCEL_TASK_PROCEDURE, "cancelled", selector),
     };
     let id = id.or(key.map(|key| format!("key:{key}"))).expect("clap requires one of them");
-    call_builtin::<()>(&client, procedure, &TaskArguments { id: id.clone() }).await?;
+    call_builtin::<()>(&client, procedure, &TaskArguments { id: id.clone(), fingerprint: None }).await?;
     print_result(format_args!("{verb} {}", id.escape_debug()))
 }
 

@@ -45,3 +45,12 @@ export async function saveScreenshot(page: Page, name: string): Promise<void> {
   const directory = process.env.SCREENSHOT_DIRECTORY;
   if (directory) await page.screenshot({ path: join(directory, `${name}.png`) });
 }
+
+/** Lets the next call of `name` reach the node, and drops its response. */
+export function dropNextResponse(page: Page, name: string) {
+  return page.route(
+    (url) => url.pathname === `/v1/call/${encodeURIComponent(name)}`,
+    (route) => route.fetch().then(() => route.abort()),
+    { times: 1 },
+  );
+}

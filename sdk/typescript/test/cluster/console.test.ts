@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Page, Request } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { doubleClick, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
+import { doubleClick, dropNextResponse, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import {
   LocalCluster,
   REPOSITORY_DIRECTORY,
@@ -47,15 +47,6 @@ async function openConsole(nodeCount: number) {
   const callProcedure = (name: string, args: object) =>
     runCurlew("call", name, JSON.stringify(args), `--url=${new URL(url).origin}`, `--token=${token}`);
   return { cluster, directory, page, problems, url, callProcedure };
-}
-
-/** Lets the next call of `name` reach the node, and drops its response. */
-function dropNextResponse(page: Page, name: string) {
-  return page.route(
-    (url) => url.pathname === `/v1/call/${encodeURIComponent(name)}`,
-    (route) => route.fetch().then(() => route.abort()),
-    { times: 1 },
-  );
 }
 
 test("the overview follows members and calls, and only an admin gets in", async () => {

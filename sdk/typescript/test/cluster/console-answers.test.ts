@@ -1,0 +1,219 @@
+// The console shows only what is true, acts on the item that it shows, and shows nothing without a valid token.
+
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { Page } from "playwright-core";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { dropNextResponse, launchBrowser, pollTexts } from "./browser.ts";
+import { createRange, runCurlew, startDevCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
+
+vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
+
+/** The second version redefines an index, turns a query into a mutation, and removes a room. */
+function createSource(version: 1 | 2): string {
+  return `
+    import { mutation, query, room, t, table, task } from "@curlew/server";
+    export const notes = table(
+      { id: t.serial(), text: t.nullable(t.string()), author: t.string().default("ann") },
+      { primaryKey: "id", indexes: { byValue: { fields: ["${version === 1 ? "text" : "author"}"] } } },
+    );
+    export const chat = room({ key: t.string(), events: { said: t.float() }, access: "public" });
+    ${version === 1 ? `export const lobby = room({ key: null, events: {}, access: "public" });` : ""}
+    export const addNote = mutation({
+      args: { text: t.nullable(t.string()) },
+      handler: (ctx, args) => ctx.db.insert(notes, args).id,
+    });
+    export const countNotes = query({ handler: (ctx) => ctx.db.count(notes) });
+    export const visit = ${version === 1 ? "query({ handler: () => 0 })" : "mutation({ handler: (ctx) => ctx.db.insert(notes, {}).id })"};
+    export const say = mutation({
+      args: { key: t.string(), value: t.float() },
+      handler: (ctx, { key, value }) => ctx.emit(chat, key, "said", value),
+    });
+    export const remind = task({ args: { text: t.string() }, handler() {} });
+    export const scheduleReminder = mutation({
+      args: { text: t.string(), repeatCount: t.int().default(1) },
+      handler: (ctx, { text, repeatCount }) =>
+        ctx.tasks.schedule(remind, { text: text.repeat(repeatCount) }, { key: "reminder", atMs: 4e12 }),
+    });
+    export const getReminder = query({ handler: (ctx) => ctx.tasks.get("reminder") !== null });`;
+}
+
+async function writeApplication(version: 1 | 2): Promise<string> {
+  const directory = await mkdtemp(join(tmpdir(), "curlew-console-app-"));
+  onTestFinished(() => rm(directory, { recursive: true }));
+  await writeFile(join(directory, "app.ts"), createSource(version));
+  return directory;
+}
+
+async function openView(name: string) {
+  const dev = await startDevCluster(await writeApplication(1), 1);
+  onTestFinished(() => dev.stop());
+  const token = await dev.mintToken("1h", "admin");
+  const context = await (await launchBrowser()).newContext();
+  context.setDefaultTimeout(WAIT_OPTIONS.timeout);
+  const openTab = async () => {
+    const page = await context.newPage();
+    await page.goto(`${dev.urls[0]}/console/#token=${token}`);
+    await page.getByRole("link", { name }).click();
+    return page;
+  };
+  return {
+    ...dev,
+    page: await openTab(),
+    openTab,
+    deploySecondVersion: async () => dev.deployApp(await writeApplication(2)),
+    callProcedure: (procedure: string, args: object | string = {}) => {
+      const argsText = typeof args === "string" ? args : JSON.stringify(args);
+      return runCurlew("call", procedure, argsText, `--url=${dev.urls[0]}`, `--token=${token}`);
+    },
+  };
+}
+
+async function runProcedure(page: Page, name: string, argsText: string) {
+  await page.getByLabel("Procedure").selectOption(name);
+  await page.getByLabel("Arguments").fill(argsText);
+  await page.getByRole("button", { name: /^Run / }).click();
+}
+
+async function signIn(page: Page, token: string) {
+  await page.getByLabel("Admin token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+async function tailRooms(page: Page, addresses: string[]) {
+  await page.getByLabel("Rooms").fill(addresses.join("\n"));
+  await page.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(page, "#tail-state").toEqual(["live"]);
+}
+
+test("no call is shown after Sign out, to an unchecked token, or to another admin", async () => {
+  const { page, mintToken } = await openView("Procedures");
+  await runProcedure(page, "addNote", '{"text": "resolved secret"}');
+  await pollTexts(page, "#calls .badge").toEqual(["ok"]);
+  const heldRequest = new Promise<() => Promise<void>>((resolve) =>
+    page.route("**/v1/call/addNote", (route) => resolve(() => route.abort()), { times: 1 }),
+  );
+  await runProcedure(page, "addNote", '{"text": "pending secret"}');
+  const failRequest = await heldRequest;
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await Promise.all([page.waitForEvent("requestfailed"), failRequest()]);
+
+  await page.route("**/console/session", (route) => route.abort());
+  await signIn(page, `x.${btoa('{"sub":"ann"}')}.x`);
+  await page.getByText("This view has not loaded yet").waitFor();
+  expect(await page.content()).not.toContain("secret");
+  await page.unroute("**/console/session");
+
+  await signIn(page, await mintToken("1h", "admin", "bob"));
+  await pollTexts(page, "#calls li").toEqual([expect.stringContaining("Another admin's call")]);
+  expect(await page.content()).not.toContain("secret");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await signIn(page, await mintToken("1h", "admin"));
+  await page.getByText("pending secret").waitFor();
+});
+
+test.for(["answers", "is silent"])("an expired token clears the page while the node %s", async (state) => {
+  const { page, callProcedure } = await openView("Tables");
+  await callProcedure("addNote", { text: "secret" });
+  await page.getByRole("button", { name: "Load" }).click();
+  await page.getByText("secret").waitFor();
+  const error = { code: "token_expired", message: "the token has expired", outcome: "not_executed" };
+  await page.route("**/console/session", (route) =>
+    state === "answers" ? route.fulfill({ status: 401, json: { error } }) : route.abort(),
+  );
+  if (state !== "answers") await page.clock.setFixedTime(Date.now() + 3_600_000);
+  await page.getByLabel("Admin token").waitFor();
+  expect(await page.content()).not.toContain("secret");
+});
+
+test("a refusal that follows the browser's own resend is unknown, and says why", async () => {
+  const { page, callProcedure } = await openView("Procedures");
+  const error = { code: "unavailable", message: "no majority", outcome: "not_executed" };
+  await page.route(
+    "**/v1/call/addNote",
+    (route) => route.fetch().then(() => route.fulfill({ status: 503, json: { error } })),
+    { times: 1 },
+  );
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#calls li").toEqual([expect.stringMatching(/^unknown.*no majority/s)]);
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#calls .badge").toEqual(["ok"]);
+  expect(await callProcedure("countNotes")).toBe("1");
+});
+
+test("a query that a deploy has made a mutation commits once after a lost response", async () => {
+  const { page, callProcedure, deploySecondVersion } = await openView("Procedures");
+  await page.getByLabel("Procedure").waitFor();
+  await deploySecondVersion();
+  await dropNextResponse(page, "visit");
+  await runProcedure(page, "visit", "{}");
+  await pollTexts(page, "#result .badge").toEqual(["unknown"]);
+  await runProcedure(page, "visit", "{}");
+  await pollTexts(page, "#result .badge").toEqual(["ok"]);
+  expect(await callProcedure("countNotes")).toBe("1");
+});
+
+test("Cancel spares a task that has replaced the one shown", async () => {
+  const { page, callProcedure } = await openView("Tasks");
+  await callProcedure("scheduleReminder", { text: "first" });
+  await page.getByRole("button", { name: "Load" }).click();
+  await page.getByText("first").waitFor();
+  await callProcedure("scheduleReminder", { text: "second", repeatCount: 20_000 });
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await pollTexts(page, "#calls li").toEqual([expect.stringContaining("has changed")]);
+  expect(await callProcedure("getReminder")).toBe("true");
+  await page.getByText("over 64 KiB").waitFor();
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await page.getByText("No pending tasks.").waitFor();
+});
+
+test("a filter tells null from the text null, and is reset when a deploy redefines its index", async () => {
+  const { page, callProcedure, deploySecondVersion } = await openView("Tables");
+  for (const text of [null, "null"]) await callProcedure("addNote", { text });
+  await page.getByLabel("Index").selectOption("byValue");
+  const loadButton = page.getByRole("button", { name: "Load" });
+  await page.getByLabel("text =").fill("null");
+  await loadButton.click();
+  await pollTexts(page, "tbody td:first-child").toEqual(["2"]);
+  await page.getByLabel("text is null").check();
+  await loadButton.click();
+  await pollTexts(page, "tbody td:first-child").toEqual(["1"]);
+
+  await deploySecondVersion();
+  await loadButton.click();
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("A deploy has changed notes")]);
+  await page.getByLabel("Index").selectOption("byValue");
+  await page.getByLabel("author =").waitFor();
+});
+
+test("numbers are shown exactly", async () => {
+  const { page } = await openView("Procedures");
+  await runProcedure(page, "say", '{"key": 9007199254740993, "value": -0.0}');
+  await pollTexts(page, "#calls .value").toEqual(['say {"key":9007199254740993,"value":-0.0}']);
+});
+
+test("a tail takes any key, and says which rooms it has lost", async () => {
+  const { page, callProcedure, deploySecondVersion } = await openView("Rooms");
+  await tailRooms(page, ["chat:a,b", "chat:c ", "lobby"]);
+  for (const key of ["a,b", "c", "c "]) await callProcedure("say", `{"key": "${key}", "value": -0.0}`);
+  await expect
+    .poll(() => page.locator("#events .value").allTextContents(), WAIT_OPTIONS)
+    .toEqual(["chat:c ", "-0.0", "chat:a,b", "-0.0"]);
+  await deploySecondVersion();
+  await pollTexts(page, "#tail-state").toEqual(["not live in lobby"]);
+});
+
+test("seven tabs tail one node, and their other requests are still answered", async () => {
+  const { page, openTab, callProcedure } = await openView("Rooms");
+  // A status poll that timed out would end its tab's tail, and so free a connection.
+  await page
+    .context()
+    .route("**/v1/status", (route) => route.fulfill({ json: { ready: true, members: [] } }));
+  const pages = [page, ...(await Promise.all(createRange(0, 6).map(openTab)))];
+  for (const tab of pages) await tailRooms(tab, ["chat:a"]);
+  expect(await page.evaluate("fetch('../healthz').then((response) => response.status)")).toBe(200);
+  await callProcedure("say", { key: "a", value: 1 });
+  for (const tab of pages) await pollTexts(tab, "#events tr").toHaveLength(1);
+});
