@@ -15,6 +15,7 @@ import {
 const MINUTE_MS = 60 * 1000;
 const DAY_MS = 24 * 60 * MINUTE_MS;
 const MAX_DURATION_MS = 8 * 60 * MINUTE_MS;
+const MAX_END_MS = Date.UTC(10_000, 0, 1);
 const CHECK_IN_WINDOW_MS = 10 * MINUTE_MS;
 const RETENTION_MS = 30 * DAY_MS;
 const MAX_TITLE_LENGTH = 200;
@@ -104,10 +105,10 @@ export const bookRoom = mutation({
     if (title.trim() === "" || title.length > MAX_TITLE_LENGTH) {
       throw new AppError("invalid_title", `title must have 1 to ${MAX_TITLE_LENGTH} characters`);
     }
-    if (endMs <= Math.max(startMs, ctx.now) || endMs - startMs > MAX_DURATION_MS) {
+    if (endMs <= Math.max(startMs, ctx.now) || endMs - startMs > MAX_DURATION_MS || endMs > MAX_END_MS) {
       throw new AppError(
         "invalid_interval",
-        "a booking must end in the future, at most 8 hours after its start",
+        "a booking must end in the future, at most 8 hours after its start, and before the year 10000",
       );
     }
     // A room's bookings are disjoint, so only the first one that ends after `startMs` needs a check. Mutations take

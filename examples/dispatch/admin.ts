@@ -2,7 +2,7 @@
 
 import { mutation, query, t, task } from "@curlew/server";
 import { isLive, scheduleTimeout } from "./jobs";
-import { archive } from "./rooms";
+import { archive, seeds } from "./rooms";
 import { driverFields, drivers, jobFields, jobs, zoneFields, zones } from "./tables";
 
 const DEFAULT_DELETION_INTERVAL_MS = 100;
@@ -18,6 +18,7 @@ export const seedDrivers = mutation({
   args: { rows: t.array(t.object(driverFields)) },
   handler(ctx, { rows }) {
     for (const row of rows) ctx.db.insert(drivers, row);
+    ctx.emit(seeds, null, "seeded", rows.length);
   },
 });
 
@@ -29,6 +30,7 @@ export const seedJobs = mutation({
       ctx.db.insert(jobs, row);
       if (isLive(row)) scheduleTimeout(ctx, row);
     }
+    ctx.emit(seeds, null, "seeded", rows.length);
   },
 });
 

@@ -16,5 +16,5 @@ export { announce, channel } from "./announcements";
 export { listLiveJobs, listZoneDrivers, listZones } from "./board";
 export { getDriver, updateLocation } from "./drivers";
 export { acceptJob, completeJob, createJob, expireJob, getJob, listDriverJobs, listOpenJobs } from "./jobs";
-export { archive, driver, zone, zoneList } from "./rooms";
+export { archive, driver, seeds, zone, zoneList } from "./rooms";
 export { drivers, jobs, zones } from "./tables";

@@ -36,6 +36,9 @@ export const zone = room({
 /** `zoneList` gets the changes of the table `zones`. */
 export const zoneList = room({ key: null, access: ["dispatcher"] });
 
+/** `seeds` is told of each bulk load, whose rows have no events of their own. */
+export const seeds = room({ key: null, events: { seeded: t.int() }, access: ["dispatcher"] });
+
 /** `driver:ID` gets every change to the driver's jobs. */
 export const driver = room({
   key: t.string(),

@@ -22,6 +22,7 @@ const roomSelect = document.querySelector("select") as HTMLSelectElement;
 const fieldset = document.querySelector("fieldset") as HTMLFieldSetElement;
 const bookingList = document.querySelector("ul") as HTMLElement;
 const notice = document.querySelector("#notice") as HTMLElement;
+const warnings = document.querySelector("#warnings") as HTMLElement;
 const stalenessMessage = document.querySelector("#staleness") as HTMLElement;
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -46,6 +47,21 @@ const pendingIds = new Set<number>();
 /** The timer of each booking that has just moved, so that a click may have been meant for another. */
 const moveTimers = new Map<number, number>();
 
+/** Shows `text` until the user dismisses it, so that no later message replaces it. */
+function showWarning(text: string): void {
+  const [warning, button] = [document.createElement("p"), document.createElement("button")];
+  button.textContent = "Dismiss";
+  button.onclick = () => warning.remove();
+  warning.append(`${text} `, button);
+  warnings.append(warning);
+}
+
+/** An import can store a time that no `Date` holds. */
+function formatInterval(startMs: number, endMs: number): string {
+  const isValid = [startMs, endMs].every((timeMs) => !Number.isNaN(new Date(timeMs).getTime()));
+  return isValid ? timeFormat.formatRange(startMs, endMs) : "An invalid time";
+}
+
 /** Shows the outcome of `mutation`, and returns whether it committed. */
 async function reportOutcome(mutation: Promise<unknown>, confirmation: string): Promise<boolean> {
   notice.textContent = "";
@@ -58,7 +74,7 @@ async function reportOutcome(mutation: Promise<unknown>, confirmation: string): 
     const summary = isUnknown
       ? "The outcome is unknown, so check the schedule before you repeat it"
       : "Not saved";
-    notice.textContent = `${summary}: ${(error as Error).message}`;
+    showWarning(`${summary}: ${(error as Error).message}`);
     return false;
   }
 }
@@ -80,7 +96,7 @@ function createButton(id: number, label: string, mutate: () => Promise<unknown>)
 
 function renderBooking({ id, title, organizer, startMs, endMs, isCheckedIn }: BookingsRow): HTMLElement {
   const item = document.createElement("li");
-  const interval = timeFormat.formatRange(startMs, endMs);
+  const interval = formatInterval(startMs, endMs);
   item.append(`${interval}: ${title} (${organizer})`);
   if (organizer !== subject) return item;
   // This button stays after the check-in, so that Cancel does not take its position.
@@ -91,7 +107,10 @@ function renderBooking({ id, title, organizer, startMs, endMs, isCheckedIn }: Bo
   const cancelButton = createButton(id, "Cancel", () =>
     reportOutcome(client.mutate(cancelBooking({ id })), `You cancelled ${interval}.`),
   );
-  item.append(checkInButton, cancelButton, pendingIds.has(id) ? " Saving, not confirmed yet…" : "");
+  const progress = document.createElement("span");
+  progress.className = pendingIds.has(id) ? "pending" : "pending done";
+  progress.textContent = " Saving, not confirmed yet…";
+  item.append(checkInButton, cancelButton, progress);
   return item;
 }
 
@@ -151,6 +170,11 @@ monitor.watchList(meetingRooms, () => {
     const label = `${code}: ${name} (${seats} seats${hasScreen ? ", screen" : ""})`;
     return new Option(label, code, false, code === selection.roomCode);
   });
+  // Only the first load may choose a meeting room for the user.
+  if (roomSelect.options.length > 0 && !options.some((option) => option.selected)) {
+    if (selection.roomCode !== "") showWarning(`The meeting room ${selection.roomCode} was removed.`);
+    options.unshift(new Option("Choose a meeting room", "", false, true));
+  }
   roomSelect.replaceChildren(...options);
   selectMeetingRoom();
   if (rows.length === 0) bookingList.textContent = "Run `curlew import meetingRooms meeting-rooms.csv`.";
@@ -168,7 +192,7 @@ form.onsubmit = async (event) => {
     startMs,
     endMs: startMs + Number(fields.get("minutes")) * 60_000,
   };
-  const confirmation = `You booked ${request.roomCode} for ${timeFormat.formatRange(startMs, request.endMs)}.`;
+  const confirmation = `You booked ${request.roomCode} for ${formatInterval(startMs, request.endMs)}.`;
   fieldset.disabled = true;
   // The title is required, so the form cannot be sent again by accident once it is empty.
   if (await reportOutcome(client.mutate(bookRoom(request)), confirmation))
@@ -178,7 +202,6 @@ form.onsubmit = async (event) => {
 
 await client.join(inbox(subject), {
   onEvent(event) {
-    if (event.name === "released")
-      notice.textContent = `"${event.data.title}" was released: nobody checked in.`;
+    if (event.name === "released") showWarning(`"${event.data.title}" was released: nobody checked in.`);
   },
 });

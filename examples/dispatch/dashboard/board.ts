@@ -79,10 +79,12 @@ export class Board {
     const zoneIds = this.zones.map((zone) => zone.id);
     const rooms = zoneIds.map((id) => `zone:${id}`);
     const createQuery = <Row>(name: string): QueryCall<Row[]> => ({ name, args: { zones: zoneIds } });
-    const drivers = new LiveList<Driver, ZoneEvents>(client, {
-      rooms,
+    const drivers = new LiveList<Driver, ZoneEvents & { seeded: number }>(client, {
+      rooms: [...rooms, "seeds"],
       query: createQuery("listZoneDrivers"),
-      mapEvent({ name, data }, getRow) {
+      mapEvent: ({ name, data }, getRow) => {
+        // This list joins first, so it hears of every bulk load that either list lacks.
+        if (name === "seeded") queueMicrotask(() => this.followDriversAndJobs(client, listener));
         if (name !== "moved") return undefined;
         const { driverId: id, lat, lng, headingDegrees } = data;
         return { key: id, row: { id, name: getRow(id)?.name ?? id, lat, lng, headingDegrees } };

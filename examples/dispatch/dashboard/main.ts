@@ -17,7 +17,14 @@ async function connectClient(): Promise<CurlewClient> {
   for (;;) {
     try {
       const { urls } = await fetchConfig();
-      return new CurlewClient({ urls, token: async () => (await fetchConfig()).token });
+      const client = new CurlewClient({ urls, token: async () => (await fetchConfig()).token });
+      // A restarted demo is a new cluster, at other addresses.
+      setInterval(async () => {
+        if (client.state.status === "connected") return;
+        const config = await fetchConfig().catch(() => undefined);
+        if (config && config.urls.join() !== urls.join()) location.reload();
+      }, RETRY_DELAY_MS);
+      return client;
     } catch (error) {
       showConnection({ sinceMs: undefined, reason: String(error) }, { status: "connecting" });
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));

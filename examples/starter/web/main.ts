@@ -59,7 +59,10 @@ function renderTodo({ id, title, author, done }: TodosRow): HTMLElement {
     renderTodos();
   };
   const item = document.createElement("li");
-  item.append(checkbox, ` ${title} (${author})`, isPending ? " Saving, not confirmed yet…" : "");
+  const progress = document.createElement("span");
+  progress.className = isPending ? "pending" : "pending done";
+  progress.textContent = " Saving, not confirmed yet…";
+  item.append(checkbox, ` ${title} (${author})`, progress);
   return item;
 }
 

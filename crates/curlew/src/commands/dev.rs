@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use curlew_bundler::{APPLICATION_ENTRY, Bundle, BundleError, bundle_application};
 use curlew_gateway::token::TokenKey;
 use curlew_launcher::ClusterConfig;
 use curlew_types::ErrorOutcome;
+use tokio::net::TcpListener;
 
 use super::codegen::{is_generated_file, write_client_code};
 use super::deploy::{create_arguments, send_deploy};
@@ -19,6 +20,8 @@ use crate::local::{ApplicationLog, Supervisor, announce_console};
 use crate::output::{print_notice, print_result};
 
 const DEFAULT_DATA_DIRECTORY: &str = ".curlew";
+/// The file in the data directory that holds the page's last port.
+const WEB_PORT_FILE: &str = "web-port";
 /// Polling a bundle's few inputs works on every file system, and with editors that save by renaming.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -37,7 +40,7 @@ pub struct Options {
     /// The first node's port, which the other nodes' ports follow [default: the last run's, or a free one]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
-    /// The port of the page in APP_DIR/web [default: a free one]
+    /// The port of the page in APP_DIR/web [default: the last run's, or a free one]
     #[arg(long, value_name = "P")]
     web_port: Option<u16>,
 }
@@ -49,15 +52,21 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let directory =
         options.data_directory.map_or_else(|| create_default_data_directory(&app_directory), Ok)?;
     let config = ClusterConfig {
-        directory: Some(directory),
+        directory: Some(directory.clone()),
         first_client_port: options.port,
         node_arguments: vec!["--log-format=json".into()],
         ..ClusterConfig::new(std::env::current_exe()?, options.nodes.into())
     };
     let has_page = app_directory.join(PAGE_FILE).is_file();
-    let listener = if has_page { Some(bind_listener(options.web_port.unwrap_or(0)).await?) } else { None };
+    let listener =
+        if has_page { Some(bind_page_listener(options.web_port, &directory).await?) } else { None };
     let page_address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
     let supervisor = Supervisor::start(config, Some(&app_directory))?;
+    if let Some(address) = page_address {
+        let path = directory.join(WEB_PORT_FILE);
+        std::fs::write(&path, address.port().to_string())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     announce_console(&supervisor.cluster)?;
     let logs = supervisor.cluster.nodes().iter().map(|node| ApplicationLog::open(node.log_file()));
     let mut logs: Vec<_> = logs.collect::<Result<_, _>>().context("cannot open a node's log")?;
@@ -65,7 +74,13 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let connection = Connection::create_local(&supervisor.cluster)?;
     let key = TokenKey::new(&read_secret(supervisor.cluster.secret_file())?);
     let page = AppPage { app_directory: app_directory.clone(), urls: supervisor.cluster.urls(), key };
-    let mut watcher = Watcher { app_directory, connection, versions: BTreeMap::new(), last_build: None };
+    let mut watcher = Watcher {
+        app_directory,
+        connection,
+        versions: BTreeMap::new(),
+        last_build: None,
+        built_at: Instant::now(),
+    };
     let watch = async move {
         watcher.deploy_application().await;
         if let Some(address) = page_address {
@@ -77,7 +92,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             logs.iter_mut()
                 .try_for_each(ApplicationLog::print_new_entries)
                 .context("cannot read a node's log")?;
-            if watcher.has_changed_file() {
+            if watcher.needs_build() {
                 watcher.deploy_application().await;
             }
         }
@@ -90,6 +105,18 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         }
     };
     supervisor.run_until_stopped(RETRY_DELAY, work).await
+}
+
+/// Prefers the last run's port, at which the tabs that are still open ask for their tokens.
+async fn bind_page_listener(port: Option<u16>, data_directory: &Path) -> anyhow::Result<TcpListener> {
+    let last_port = std::fs::read_to_string(data_directory.join(WEB_PORT_FILE)).ok();
+    if port.is_none()
+        && let Some(last_port) = last_port.and_then(|text| text.parse().ok())
+        && let Ok(listener) = bind_listener(last_port).await
+    {
+        return Ok(listener);
+    }
+    bind_listener(port.unwrap_or(0)).await
 }
 
 /// The directory ignores itself, so that its secret is not committed with the application.
@@ -116,15 +143,19 @@ struct Watcher {
     versions: BTreeMap<PathBuf, FileVersion>,
     /// The last bundle or error message. An equal one is neither deployed nor reported again.
     last_build: Option<Result<Bundle, String>>,
+    built_at: Instant,
 }
 
 impl Watcher {
-    fn has_changed_file(&self) -> bool {
-        self.versions.iter().any(|(path, version)| read_version(path) != *version)
+    /// A failed build is repeated, because the file that it lacks may be created in any directory.
+    fn needs_build(&self) -> bool {
+        (matches!(self.last_build, Some(Err(_))) && self.built_at.elapsed() >= RETRY_DELAY)
+            || self.versions.iter().any(|(path, version)| read_version(path) != *version)
     }
 
     async fn deploy_application(&mut self) {
         let build = self.build_bundle();
+        self.built_at = Instant::now();
         if self.last_build.as_ref() == Some(&build) {
             return;
         }

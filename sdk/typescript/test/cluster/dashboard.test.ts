@@ -4,7 +4,7 @@
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
-import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
+import { LocalCluster, runCurlew, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
 
@@ -37,7 +37,7 @@ async function openDashboard(preparePage?: (page: Page) => Promise<unknown>) {
   await preparePage?.(page);
   await page.goto(url);
   await waitForAssignments(page, 1);
-  return { demo, page, pageErrors };
+  return { demo, page, pageErrors, url };
 }
 
 test("assignments keep appearing after the leader and the page's node are killed", async () => {
@@ -104,4 +104,21 @@ test("a gap notice reloads the board, and stored markup is shown as text", async
   await waitForAssignments(page, 2);
   expect(await page.locator("img").count()).toBe(0);
   expect(pageErrors).toEqual([]);
+});
+
+test("the board shows a bulk load, and follows a restarted demo", async () => {
+  const { demo, page, url } = await openDashboard();
+  const courierCount = Number(await page.locator("#courier-count").innerText());
+  const [, nodeUrl, token] = /console: (\S+)\/console\/#token=(\S+)/.exec(demo.notices.join("\n")) ?? [];
+  const callProcedure = (name: string, args: object) =>
+    runCurlew("call", name, JSON.stringify(args), `--url=${nodeUrl}`, `--token=${token}`);
+  const [driver] = JSON.parse(await callProcedure("exportDrivers", { fromId: "", toId: "~" }));
+  await callProcedure("seedDrivers", { rows: [{ ...driver, id: "seeded" }] });
+  await pollTexts(page, "#courier-count").toEqual([String(courierCount + 1)]);
+
+  await demo.stop();
+  const restarted = new LocalCluster(["demo", `--port=${new URL(url).port}`]);
+  onTestFinished(() => restarted.stop());
+  await pollTexts(page, "#courier-count").toEqual([String(courierCount)]);
+  await getConnectedNode(page);
 });

@@ -21,7 +21,7 @@ async function startPage(shell: Shell) {
     await page.goto(`${pageUrl}?user=${user}`);
     return page;
   };
-  return { dev, openPage };
+  return { dev, openPage, pageUrl };
 }
 
 async function startBookingExample() {
@@ -153,4 +153,77 @@ test("a tick that has not committed is not shown, even before the page notices t
     await page.getByRole("checkbox").click();
     expect(await page.getByRole("checkbox").isChecked()).toBe(false);
   });
+});
+
+test("no message moves a to-do", async () => {
+  const shell = new Shell();
+  await shell.runSuccessful("curlew new .");
+  const { dev, openPage } = await startPage(shell);
+  const page = await openPage("ann");
+  await page.setViewportSize({ width: 240, height: 800 });
+  const addTodo = async (title: string) => {
+    await page.getByLabel("Title").fill(title);
+    await page.getByRole("button", { name: "Add" }).click();
+  };
+  for (const title of ["Cook dinner", "Wash up"]) await addTodo(title);
+  await pollTexts(page, "li").toHaveLength(2);
+  await page.locator("fieldset:enabled").waitFor();
+  const getLastBox = () => page.getByRole("checkbox").last().boundingBox();
+  const expectedBox = await getLastBox();
+  await addTodo(" ");
+  await page.getByText("Not saved").waitFor();
+  expect(await getLastBox()).toEqual(expectedBox);
+  await dev.runWithFrozenNodes(["n1"], async () => {
+    await page.getByRole("checkbox").first().click();
+    await page.getByText("Not live since").waitFor();
+    expect(await getLastBox()).toEqual(expectedBox);
+  });
+});
+
+test("a restart keeps the page's address, and a missing import deploys once it exists", async () => {
+  const shell = new Shell();
+  await shell.runSuccessful("curlew new . && mkdir lib");
+  const first = await startPage(shell);
+  await first.dev.stop();
+  await shell.runSuccessful(`echo 'import "./lib/pricing";' >> app.ts`);
+  const { dev, pageUrl } = await startPage(shell);
+  expect(pageUrl).toBe(first.pageUrl);
+  await shell.runSuccessful(`echo 'import "./tax";' > lib/pricing.ts && mkdir lib/tax`);
+  await expect.poll(() => dev.notices.join("\n"), WAIT_OPTIONS).toContain("./tax");
+  await shell.runSuccessful("touch lib/tax/index.ts");
+  await expect.poll(() => dev.notices.at(-1), WAIT_OPTIONS).toMatch(/deployed$/);
+});
+
+test("the booking page keeps a failure in view, and books no room that the user did not choose", async () => {
+  const { shell, openPage } = await startBookingExample();
+  const page = await openPage("ann");
+  await page.getByLabel("Meeting room").selectOption("B1");
+  for (const [title, day] of [
+    [" ", 1],
+    ["Planning", 2],
+  ]) {
+    await page.getByLabel("Title").fill(String(title));
+    await page.getByLabel("Start").fill(`2099-01-0${day}T09:00`);
+    await page.getByRole("button", { name: "Book", exact: true }).click();
+  }
+  await page.getByText("You booked B1").waitFor();
+  expect(await page.getByText("Not saved").count()).toBe(1);
+
+  await shell.runSuccessful(`curlew call removeMeetingRoom '{"code": "B1"}'`);
+  await page.getByText("The meeting room B1 was removed.").waitFor();
+  expect(await page.locator("select:invalid").count()).toBe(1);
+});
+
+test("a time that no date holds is refused, and a stored one leaves the schedule live", async () => {
+  const { shell, openPage } = await startBookingExample();
+  const booking = { roomCode: "B1", title: "Far", startMs: 8.7e15, endMs: 8.7e15 + 1 };
+  const output = await shell.runSuccessful(`curlew call bookRoom '${JSON.stringify(booking)}' 2>&1 || true`);
+  expect(output).toContain("invalid_interval");
+  await shell.runSuccessful(`echo '${JSON.stringify({ ...booking, id: 1, organizer: "bob" })}' > far.jsonl`);
+  await shell.runSuccessful("curlew import bookings far.jsonl");
+  const page = await openPage("ann");
+  await page.getByLabel("Meeting room").selectOption("B1");
+  await pollTexts(page, "li").toEqual(["An invalid time: Far (bob)"]);
+  await page.getByLabel("Start").fill("12099-01-01T09:00");
+  expect(await page.locator("[name=start]:invalid").count()).toBe(1);
 });
