@@ -142,6 +142,8 @@ pub(super) struct AccessWatches {
     links: BTreeSet<LinkId>,
     table: WatchTable,
     log: WriteLog,
+    /// No deploy has followed this record. The state cannot tell, because it omits deploys that change only code.
+    reset_seq: Seq,
     /// The trees whose written keys the applier was asked to list.
     listed_trees: TreeSet,
     next_tree_release_at: Duration,
@@ -150,7 +152,7 @@ pub(super) struct AccessWatches {
 impl AccessWatches {
     /// Adds `link`, whose stream continues from `after`, and tells it of a deploy that it may have missed.
     pub fn open_link(&mut self, link: LinkId, after: Option<Cursor>, version: &Version, outbox: &mut Outbox) {
-        let has_missed_deploy = after.is_some_and(|after| version.get_deploy_seq() > after.position.seq);
+        let has_missed_deploy = after.is_some_and(|after| self.reset_seq > after.position.seq);
         if self.links.insert(link) && has_missed_deploy {
             outbox.respond(link, create_reset(Seq(0), version));
         }
@@ -267,6 +269,7 @@ impl AccessWatches {
 
     fn reset(&mut self, through: Seq, version: &Version, outbox: &mut Outbox) {
         self.table = WatchTable::default();
+        self.reset_seq = version.seq();
         self.log = WriteLog { start_seq: version.seq(), ..WriteLog::default() };
         for &link in &self.links {
             outbox.respond(link, create_reset(through, version));

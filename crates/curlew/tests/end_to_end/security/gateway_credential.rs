@@ -11,8 +11,12 @@ use curlew_types::{Arguments, Auth, CallId, CallResult, Dialect, Epoch, Payload}
 
 use super::*;
 
-/// Sends `request` on `link`, and returns the result of a call or the error of any request.
-fn send_request(link: &mut Connection, request: &LinkRequest) -> CallResult {
+/// Sends `request` on `link`, and returns the first value that `select` finds in a response.
+pub(super) fn send_link_request<T>(
+    link: &mut Connection,
+    request: &LinkRequest,
+    select: impl Fn(LinkResponse) -> Option<T>,
+) -> T {
     // A status arrives regularly, and starts with the link's version.
     let mut bytes = vec![link.receive_message().unwrap()[0]];
     encode_link_message(&WireRequest::Plain(request.clone()), &mut bytes);
@@ -21,22 +25,34 @@ fn send_request(link: &mut Connection, request: &LinkRequest) -> CallResult {
         let message = link.receive_message().unwrap();
         let mut rest = &message[1..];
         while !rest.is_empty() {
-            match take_link_message(&mut rest).unwrap() {
-                LinkResponse::Reply { result, .. } => return result,
-                LinkResponse::Authorized { result, .. } => return Err(result.unwrap_err()),
-                LinkResponse::Admin { result, .. } => return Err(result.unwrap_err()),
-                _ => {}
+            if let Some(value) = select(take_link_message(&mut rest).unwrap()) {
+                return value;
             }
         }
     }
+}
+
+/// Sends `request` on `link`, and returns the result of a call or the error of any request.
+fn send_request(link: &mut Connection, request: &LinkRequest) -> CallResult {
+    send_link_request(link, request, |response| match response {
+        LinkResponse::Reply { result, .. } => Some(result),
+        LinkResponse::Authorized { result, .. } => Some(Err(result.unwrap_err())),
+        LinkResponse::Admin { result, .. } => Some(Err(result.unwrap_err())),
+        _ => None,
+    })
+}
+
+/// Opens a link to the first node with the gateway credential.
+pub(super) fn dial_with_credential(cluster: &LocalCluster) -> Connection {
+    let config = TransportConfig::new("gateway".into(), read_secret(cluster).to_gateway_credential());
+    dial_gateway_link(&config, &cluster.peer_address(0).to_string()).unwrap()
 }
 
 #[test]
 fn a_stolen_gateway_credential_claims_no_identity_whose_token_it_lacks() {
     let cluster = start_cluster_with_flags(1, &[]);
     let (secret, credential) = (read_secret(&cluster), read_secret(&cluster).to_gateway_credential());
-    let config = TransportConfig::new("thief".into(), credential.clone());
-    let link = &mut dial_gateway_link(&config, &cluster.peer_address(0).to_string()).unwrap();
+    let link = &mut dial_with_credential(&cluster);
     let claim_admin = |subject: Option<&str>, token: &str| {
         let claims = Payload::from_value(&json!({"token": token, "iat_ms": 0})).unwrap();
         Arc::new(Auth {

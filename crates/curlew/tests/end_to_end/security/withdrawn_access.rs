@@ -1,5 +1,10 @@
 //! A listener whose access to a room is withdrawn while it listens.
 
+use curlew_protocol::access::AccessResponse;
+use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_types::Cursor;
+
+use super::gateway_credential::{dial_with_credential, send_link_request};
 use super::*;
 
 const SOURCE: &str = r#"
@@ -210,4 +215,64 @@ fn an_event_stream_and_the_listen_command_are_told_and_keep_their_other_rooms() 
     events.read_event("joined");
     assert_eq!(events.read_event("message").data["room"], "lobby");
     ann.open_events("room=team", &headers).unwrap_err().expect_error(403, "access_denied", "not_executed");
+}
+
+/// Posts a message to `room`, and returns the end of its record.
+fn post_for_cursor(admin: &Caller, room: &str) -> Cursor {
+    let response = admin.send("post", json!({"addresses": [room], "text": "text"}));
+    response.body["cursor"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_stream_that_continues_across_a_deploy_of_code_only_is_told_to_check_again() {
+    let (cluster, admin) = start_application(1);
+    let cursor_before = post_for_cursor(&admin, "lobby");
+    let source = SOURCE.replace("ctx.auth.subject === subject", "ctx.auth.subject === subject + '!'");
+    cluster.deploy(create_application(&source).path()).unwrap();
+    // The deploy may be applied together with the next record.
+    post_message(&admin, &["lobby"], "after");
+    let resets = [cursor_before, post_for_cursor(&admin, "lobby")].map(|cursor| {
+        let request = LinkRequest::StartStream { after: Some(cursor), is_movable: false };
+        send_link_request(&mut dial_with_credential(&cluster), &request, |response| match response {
+            LinkResponse::Access(AccessResponse::Reset { .. }) => Some(true),
+            LinkResponse::StreamStarted { .. } => Some(false),
+            _ => None,
+        })
+    });
+    assert_eq!(resets, [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a gateway credential reads a room without a token")]
+fn a_gateway_credential_reads_no_room_whose_token_it_lacks() {
+    let (cluster, admin) = start_application(1);
+    let after = post_for_cursor(&admin, "lobby").position;
+    post_message(&admin, &["drivers"], "for drivers");
+    let link = &mut dial_with_credential(&cluster);
+    send_link_request(link, &LinkRequest::StartStream { after: None, is_movable: false }, |response| {
+        matches!(response, LinkResponse::StreamStarted { .. }).then_some(())
+    });
+    let request =
+        LinkRequest::ReadHistory { id: 1, rooms: vec!["drivers".into()], after, max_bytes: 1 << 16 };
+    let events = send_link_request(link, &request, |response| match response {
+        LinkResponse::History { events, .. } => Some(events),
+        _ => None,
+    });
+    assert!(events.is_empty(), "known issue: a gateway credential reads a room without a token");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resume reads events from before the access was granted")]
+fn a_resume_reads_no_event_from_before_its_access() {
+    let (cluster, admin) = start_application(1);
+    let cursor = post_for_cursor(&admin, "lobby");
+    post_message(&admin, &["desk"], "before");
+    admin.call("putSeat", json!({"id": 1, "subject": "ann", "isActive": true}));
+    post_message(&admin, &["desk"], "after");
+    let mut socket = Socket::open(&cluster.urls()[0], Some(&cluster.mint_token("ann", &[]).unwrap()));
+    socket.read_frame("welcome");
+    socket.send(json!({"resume": {"id": 1, "rooms": ["desk"], "cursor": cursor.to_string()}}));
+    socket.read_frame("joined");
+    let first_text = socket.read_frame("events")["items"][0][3].take();
+    assert!(first_text == "after", "known issue: a resume reads events from before the access was granted");
 }
