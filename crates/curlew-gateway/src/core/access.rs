@@ -8,6 +8,7 @@ use curlew_protocol::link::LinkRequest;
 use curlew_types::{Access, AccessDecision, Cursor, Event, Position, get_room_name};
 use tungstenite::protocol::frame::coding::CloseCode;
 
+use super::connection::Connection;
 use super::grants::Consequence;
 use super::output::DisconnectReason;
 use super::rooms::MembershipKey;
@@ -105,8 +106,10 @@ impl Core {
         let Some(frontier) = self.frontier else { return };
         let (mut refusals, mut keys) = (Vec::new(), Vec::new());
         for (membership, through, error) in self.grants.list_refusals(id) {
-            if self.connections[id].listener.position >= through
-                || (frontier.position >= through && !self.rooms.is_unread(membership))
+            // A client holds the events of an open record until its end, and discards those of a room that it has left.
+            let Connection { listener, has_open_record, .. } = &self.connections[id];
+            if listener.position >= through
+                || (frontier.position >= through && !self.rooms.is_unread(membership) && !has_open_record)
             {
                 let (_, key) = self.rooms.get_membership(membership);
                 refusals.push((self.rooms.get_address(key), error.clone()));
@@ -116,6 +119,9 @@ impl Core {
             }
         }
         let Some((_, last_error)) = refusals.last().cloned() else { return };
+        if self.connections[id].has_open_record {
+            self.send_heartbeat(id);
+        }
         self.leave_rooms(id, &keys);
         self.send_left_frames(id, refusals);
         let connection = &self.connections[id];

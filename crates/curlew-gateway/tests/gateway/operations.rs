@@ -61,6 +61,24 @@ fn rooms_that_exceed_one_time_limit_together_are_refreshed_and_resumed() {
 }
 
 #[test]
+fn left_follows_the_end_of_the_record_that_withdraws_access() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    simulation.add_client(None);
+    simulation.join(0, &["guarded", "guardedFeed"]);
+    assert_eq!(simulation.read_transcript(0, 10), ["joined 0"]);
+    simulation.set_capacity(0, 0);
+    let rooms = [&["guarded"][..], &["guardedFeed"; 200]].concat();
+    simulation.cluster.commit(&rooms, &json!("x".repeat(1_000)));
+    simulation.run_for_ms(100);
+    simulation.cluster.is_banned = true;
+    simulation.run_for_ms(100);
+    simulation.set_capacity(0, usize::MAX);
+    let transcript = simulation.read_transcript(0, 100);
+    let first_left_index = transcript.iter().position(|line| line.starts_with("left"));
+    assert_eq!((first_left_index, transcript.len()), (Some(rooms.len()), rooms.len() + 2));
+}
+
+#[test]
 fn frames_of_a_stalled_listener_cost_nothing_for_its_refused_rooms() {
     let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
     simulation.add_client(None);
