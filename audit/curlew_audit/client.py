@@ -86,6 +86,7 @@ class Client:
         headers = {"Authorization": f"Bearer {self.token}"}
         if key is not None:
             headers["Idempotency-Key"] = key
+            attempt.has_idempotency_key = True
         if after is not None:
             headers["Curlew-After"] = after["cursor"]
             attempt.after_seq = after["seq"]

@@ -29,6 +29,7 @@ class Attempt:
     session_call_id: int | None = None
     # A mutation that is never resent, and that no later one names as `previous`.
     is_sent_once: bool = False
+    has_idempotency_key: bool = False
 
     @property
     def operation_id(self) -> str | None:

@@ -225,6 +225,10 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("deploy", lambda history: history.deploy_times_s.update({2: 1.9})),
     ("deploy", lambda history: history.journal[3].update(version=2)),
     ("error_codes", lambda history: update_attempt(history, REJECTION, http_status=500)),
+    (
+        "error_codes",
+        lambda history: update_attempt(history, READ, response=OVERLOADED, http_status=429, has_idempotency_key=True),
+    ),
     ("parallel", lambda history: history.market_attempts[MOVE].response.update(result=[50, 102])),
     ("parallel", lambda history: history.market_frames[-1].body["data"].update(price=51)),
     ("parallel", lambda history: history.market_attempts.pop(MOVE)),

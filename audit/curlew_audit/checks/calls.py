@@ -44,7 +44,10 @@ def check_operations(history: History) -> Iterator[Finding]:
         committed = entries[operation_id]
         if len(committed) > 1:
             yield Finding("at_most_once", f"{operation_id} committed {len(committed)} times: {committed}")
-        outcomes = [attempt.error.get("outcome") for attempt in attempts]
+        # Whatever its outcome says of the call, an attempt with one of these statuses has not run.
+        outcomes = [
+            "not_executed" if each.http_status in (429, 503) else each.error.get("outcome") for each in attempts
+        ]
         if committed and ("rejected" in outcomes or set(outcomes) == {"not_executed"}):
             yield Finding("no_effect", f"{operation_id} has effects after the outcomes {outcomes}: {committed}")
         if committed and any(attempt.error.get("code") in ("call_expired", "call_skipped") for attempt in attempts):
@@ -79,6 +82,9 @@ def check_error_shape(attempt: Attempt, attempts: list[Attempt]) -> Iterator[Fin
         expected = ("not_executed", 409)
     elif error["code"] == "call_skipped" and attempt.is_sent_once:
         expected = ("not_executed", 409)
+    elif attempt.has_idempotency_key and error["source"] == "system" and error["code"] in TRANSIENT_ERRORS:
+        # The gateway cannot know whether another attempt with the key has run.
+        expected = ("unknown", TRANSIENT_ERRORS[error["code"]][1])
     else:
         expected = ("rejected", 422) if error["source"] == "app" else TRANSIENT_ERRORS.get(error["code"])
     if expected is None or error["outcome"] != expected[0] or attempt.http_status not in (None, expected[1]):

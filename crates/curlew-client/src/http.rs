@@ -185,6 +185,12 @@ impl HttpClient {
                 let CallResponse { result, cursor, .. } = decode_body(self.get_current_url(), &body)?;
                 Ok(Reply { result: Ok(result.unwrap_or(Payload::NULL)), cursor })
             }
+            // The caller may have sent its own key before.
+            Response::Failure(error, None)
+                if options.idempotency_key.is_some() && error.is_admission_refusal() =>
+            {
+                Ok(error.into_unknown().into())
+            }
             Response::Failure(error, cursor) => Ok(Reply { result: Err(error), cursor }),
         });
         response.or_else(|error| match error {
@@ -260,7 +266,13 @@ impl HttpClient {
         let mut budget = RetryBudget::default();
         loop {
             let timeout = request.attempt_timeout.min(deadline.saturating_duration_since(Instant::now()));
-            let result = self.send_attempt(index, request, timeout).await;
+            let mut result = self.send_attempt(index, request, timeout).await;
+            // A gateway says `unknown` for the call's other attempts, which `may_have_run` covers.
+            if let Ok(Response::Failure(error, None)) = &mut result
+                && error.is_admission_refusal()
+            {
+                error.outcome = ErrorOutcome::NotExecuted;
+            }
             let is_unreachable = matches!(result, Err(HttpError::Unreachable { .. }));
             let is_transient = match &result {
                 Ok(Response::Success(_) | Response::Failure(_, Some(_))) => return result,

@@ -208,6 +208,15 @@ impl CallError {
         self.outcome != ErrorOutcome::Unknown && self.system_code() != Some(SystemCode::CallSkipped)
     }
 
+    /// Returns whether this error, without a cursor, refuses an attempt before the leader has looked for the call's
+    /// other attempts. That attempt never runs, whatever `outcome` says of the call.
+    pub fn is_admission_refusal(&self) -> bool {
+        matches!(
+            self.system_code(),
+            Some(SystemCode::Overloaded | SystemCode::Unavailable | SystemCode::InvalidToken)
+        )
+    }
+
     /// Returns whether the same request may succeed later without any change.
     pub fn is_temporary(&self) -> bool {
         matches!(self.http_status(), 429 | 500..)

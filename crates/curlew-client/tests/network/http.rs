@@ -19,7 +19,7 @@ enum Behaviour {
     Refuse(SystemCode),
     /// Answers with the code as the stored outcome.
     Store(SystemCode),
-    /// Refuses with `overloaded` and this `retryAfterMs`.
+    /// Refuses with `overloaded` and this `retryAfterMs`, and with the outcome `unknown` of a call with a key.
     Shed(u64),
     /// Answers with status 401 and the outcome `unknown`.
     RefuseRetry,
@@ -34,7 +34,8 @@ fn format_response(behaviour: Behaviour) -> Vec<u8> {
         Behaviour::Store(code) => (Err(CallError::system(code, "scripted")), cursor),
         Behaviour::Shed(retry_after_ms) => {
             let data = Payload::from_value(&serde_json::json!({ "retryAfterMs": retry_after_ms })).ok();
-            (Err(CallError { data, ..CallError::system(SystemCode::Overloaded, "scripted") }), None)
+            let outcome = ErrorOutcome::Unknown;
+            (Err(CallError { data, outcome, ..CallError::system(SystemCode::Overloaded, "scripted") }), None)
         }
         Behaviour::RefuseRetry => {
             (Err(CallError::system(SystemCode::TokenExpired, "scripted").into_unknown()), None)
@@ -105,6 +106,18 @@ async fn retry_hint_is_honoured_within_the_budget() {
         call_procedure(&[Behaviour::Shed(300), Behaviour::Shed(4_800), Behaviour::Succeed]).await;
     assert!(start.elapsed() >= Duration::from_millis(300));
     assert_eq!((reply.result.unwrap_err().system_code(), requests.len()), (Some(SystemCode::Overloaded), 2));
+}
+
+#[tokio::test]
+async fn overload_is_not_executed_only_if_the_client_made_the_key() {
+    let (client, _) = start_servers(&[Behaviour::Shed(6_000)]).await;
+    for (key, expected) in
+        [(None, ErrorOutcome::NotExecuted), (Some("key".to_owned()), ErrorOutcome::Unknown)]
+    {
+        let options = CallOptions { idempotency_key: key, after: None };
+        let reply = client.call("add", &Payload::EMPTY_OBJECT, &options).await.unwrap();
+        assert_eq!(reply.result.unwrap_err().outcome, expected);
+    }
 }
 
 #[tokio::test]

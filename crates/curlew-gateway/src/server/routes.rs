@@ -8,7 +8,9 @@ use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
-use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Epoch, Payload, SystemCode};
+use curlew_types::{
+    Arguments, Auth, CallError, CallId, Cursor, Dialect, Epoch, ErrorOutcome, Payload, SystemCode,
+};
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode};
@@ -259,8 +261,16 @@ impl Router {
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
-        let (auth, refusal) = self.authenticate_caller(client, &head.headers).await?;
-        self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call)?;
+        // Only the leader can tell whether an earlier attempt with the same key has run. The other refusals that
+        // say `not_executed` are those that every attempt of the request gets.
+        let has_key = head.headers.contains_key("Idempotency-Key");
+        let refuse_attempt =
+            |error| if has_key { CallError { outcome: ErrorOutcome::Unknown, ..error } } else { error };
+        let (auth, refusal) =
+            self.authenticate_caller(client, &head.headers).await.map_err(refuse_attempt)?;
+        let admission =
+            self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call);
+        admission.map_err(refuse_attempt)?;
         let is_admin = auth.is_admin();
         let name =
             percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
@@ -273,12 +283,18 @@ impl Router {
             }
             None => CallId::Generated(rand::random()),
         };
-        let after = parse_cursor("Curlew-After", get_header(&head.headers, "Curlew-After")?)?;
+        let after =
+            get_header(&head.headers, "Curlew-After").and_then(|text| parse_cursor("Curlew-After", text));
+        let after = after.map_err(refuse_attempt)?;
 
         let limit_bytes =
             if is_admin && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
         let caller = Caller::identify(&auth, client.address);
-        let body = self.bodies.read(incoming, limit_bytes, caller.clone()).await?;
+        let body = self.bodies.read(incoming, limit_bytes, caller.clone()).await.map_err(|error| {
+            // An expired token has lost the larger limit of a deploy.
+            let is_final = error.system_code() == Some(SystemCode::RequestTooLarge) && refusal.is_none();
+            if is_final { error } else { refuse_attempt(error) }
+        })?;
         let payload = match body.bytes.trim_ascii() {
             [] => Payload::EMPTY_OBJECT,
             text => Payload::from_json(text)
@@ -291,6 +307,9 @@ impl Router {
         let call = Call { auth, name: name.into(), arguments, mode, refusal };
         let (result, cursor) =
             self.get_mailbox(client).request(|responder| ShardMessage::Call(call, responder)).await;
+        let result = result.map_err(|error| {
+            if cursor.is_none() && error.is_admission_refusal() { refuse_attempt(error) } else { error }
+        });
         let response = create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin);
         reserve_response(&self.response_pool, response, caller)
     }

@@ -73,6 +73,31 @@ fn invalid_requests_get_clear_errors_and_change_nothing() {
 }
 
 #[test]
+fn refused_attempt_of_a_call_with_a_key_is_unknown_unless_every_attempt_is_refused() {
+    let gateway = TestGateway::start(|config| config.queue_bytes = 100_000);
+    let expect_refusal = |header: (&str, &str), body: &str, code: &str, keyed_outcome: &str| {
+        for (key_header, outcome) in [("Idempotency-Key", keyed_outcome), ("Other", "not_executed")] {
+            let response =
+                gateway.send_request("POST /v1/call/emit", &[header, (key_header, "key")], body.as_bytes());
+            let error = &response.into_json().1["error"];
+            assert_eq!((error["code"].as_str(), error["outcome"].as_str()), (Some(code), Some(outcome)));
+        }
+    };
+    let no_header = ("Accept", "*/*");
+    expect_refusal(no_header, "{", "malformed_request", "not_executed");
+    expect_refusal(("Authorization", "Bearer x"), "{}", "invalid_token", "unknown");
+    expect_refusal(no_header, &json!("x".repeat(200_000)).to_string(), "overloaded", "unknown");
+    gateway
+        .cluster
+        .lock()
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.unavailable = Some(UnavailableReason::NoMajority));
+    wait_until(|| gateway.send_request("POST /v1/call/readSeq", &[], b"").status == 503);
+    expect_refusal(no_header, "{}", "unavailable", "unknown");
+}
+
+#[test]
 fn only_an_admin_deploy_has_the_larger_body_limit() {
     let gateway = TestGateway::start(|_| {});
     let body = json!({ "code": "x".repeat(MAX_REQUEST_BYTES) }).to_string();
