@@ -72,6 +72,8 @@ fn gateway_survives_a_lack_of_descriptors_and_leaves_a_reserve() {
     drop(files);
     read_response(&clients[0], RESPONSE_TIMEOUT).unwrap();
 
+    // The process itself holds more than the reserve, as a leader with many links does.
+    let _own_files = [(); 30].map(|()| File::open("/dev/null").unwrap());
     // All of these clients stay connected, and would together take every descriptor.
     for client in &clients[1..] {
         send_request(client, address);

@@ -3,14 +3,13 @@
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -24,13 +23,12 @@ use super::mailbox::{NewConnection, ShardMessage};
 use super::routes::{Routed, Router};
 use super::socket::ClientSocket;
 use super::tls::Handshaker;
+use crate::DescriptorRange;
 
 /// How long a closing connection's input is read and discarded.
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay after a failed accept. The cause, such as a lack of descriptors, would fail the next one too.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The descriptors that clients never get, so that the node can still open its files and links.
-const RESERVED_DESCRIPTOR_COUNT: usize = 512;
 /// The size of a request's line and headers.
 const MAX_HEAD_BYTES: usize = 128 << 10;
 
@@ -50,12 +48,6 @@ async fn wait_for_stop(lifecycle: &mut watch::Receiver<Lifecycle>) -> Instant {
     }
 }
 
-/// Returns how many connections the process's limit on descriptors allows.
-pub(super) fn get_descriptor_budget() -> usize {
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 4)
-}
-
 pub(super) async fn serve(
     listener: TcpListener,
     handshaker: Option<Arc<Handshaker>>,
@@ -66,11 +58,13 @@ pub(super) async fn serve(
     let permits = Arc::new(Semaphore::new(max_connection_count.min(Semaphore::MAX_PERMITS)));
     // The last permits serve one request each, so that a full gateway still answers and says that it is full.
     let spare_permit_count = (max_connection_count / 4).min(128);
+    let descriptors = DescriptorRange::for_clients();
+    let lasting_descriptors = DescriptorRange { end: descriptors.end.saturating_sub(spare_permit_count) };
     let mut tasks = JoinSet::new();
     let mut accepted_count = 0usize;
     let deadline = loop {
         let (stream, address, permit) = tokio::select! {
-            accepted = accept_connection(&listener, &permits) => accepted,
+            accepted = accept_connection(&listener, &permits, descriptors) => accepted,
             Some(_) = tasks.join_next() => continue,
             deadline = wait_for_stop(&mut lifecycle) => break deadline,
         };
@@ -78,7 +72,8 @@ pub(super) async fn serve(
         let client = Client {
             shard_index: accepted_count,
             address,
-            is_spare: permits.available_permits() < spare_permit_count,
+            is_spare: permits.available_permits() < spare_permit_count
+                || !lasting_descriptors.contains(&stream),
         };
         let (router, mut lifecycle) = (router.clone(), lifecycle.clone());
         match handshaker.clone() {
@@ -103,10 +98,20 @@ pub(super) async fn serve(
 async fn accept_connection(
     listener: &TcpListener,
     permits: &Arc<Semaphore>,
+    descriptors: DescriptorRange,
 ) -> (TcpStream, IpAddr, OwnedSemaphorePermit) {
     let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
     loop {
+        while !descriptors.has_free_descriptor(listener) {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!("new clients wait for descriptors; raise the limit on open files")
+            });
+            sleep(ACCEPT_RETRY_DELAY).await;
+        }
         match listener.accept().await {
+            // The free descriptor was taken during the wait for a client.
+            Ok((stream, _)) if !descriptors.contains(&stream) => {}
             Ok((stream, address)) if stream.set_nodelay(true).is_ok() => {
                 return (stream, address.ip(), permit);
             }

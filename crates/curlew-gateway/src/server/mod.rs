@@ -39,6 +39,7 @@ use self::shard::Shard;
 use self::tls::Handshaker;
 use self::token_workers::TokenWorkers;
 use self::write_threads::WriteThreads;
+use crate::DescriptorRange;
 use crate::{Connector, GatewayConfig, Topology};
 
 /// How long a drain waits after its spread: until every call has timed out and been answered.
@@ -62,7 +63,7 @@ impl Gateway {
         match topology {
             Topology::Embedded => (core_count / 2).clamp(1, 4),
             Topology::Standalone(_) => {
-                accept::get_descriptor_budget().div_ceil(CONNECTIONS_PER_SHARD).min(core_count).clamp(1, 8)
+                DescriptorRange::for_clients().end.div_ceil(CONNECTIONS_PER_SHARD).min(core_count).clamp(1, 8)
             }
         }
     }
@@ -109,7 +110,7 @@ impl Gateway {
             let _context = runtime.enter();
             tokio::net::TcpListener::from_std(listener)?
         };
-        let max_connection_count = config.max_connection_count.min(accept::get_descriptor_budget());
+        let max_connection_count = config.max_connection_count.min(DescriptorRange::for_clients().end);
         let handshaker =
             config.certificates.map(|store| Arc::new(Handshaker::new(store, config.tls_handshake_timeout)));
         let server =

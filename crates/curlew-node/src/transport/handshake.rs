@@ -158,7 +158,7 @@ fn connect_socket(config: &TransportConfig, address: &str) -> io::Result<TcpStre
     let mut last_error = io::Error::other(format!("{address} resolves to no IP address"));
     for socket_address in address.to_socket_addrs()? {
         match TcpStream::connect_timeout(&socket_address, config.handshake_timeout) {
-            Ok(socket) => return Ok(socket),
+            Ok(socket) => return super::check_descriptor(socket),
             Err(error) => last_error = error,
         }
     }

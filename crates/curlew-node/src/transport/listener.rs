@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::handshake::{self, Session};
-use super::{TransportConfig, TransportError, spawn_thread};
+use super::{TransportConfig, TransportError, check_descriptor, spawn_thread};
 
 /// The pause after a failed accept, which is usually a lack of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -55,7 +55,8 @@ impl Listener {
                 if poll(&mut events, None).is_ok() && !events[1].revents().is_empty() {
                     return;
                 }
-                match socket.accept().and_then(|(stream, _)| acceptor.begin_handshake(Arc::new(stream))) {
+                let stream = socket.accept().and_then(|(stream, _)| check_descriptor(stream));
+                match stream.and_then(|stream| acceptor.begin_handshake(Arc::new(stream))) {
                     Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
                         acceptor.log_refusal(None, &error.into());
                         std::thread::sleep(ACCEPT_RETRY_INTERVAL);

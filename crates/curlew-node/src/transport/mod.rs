@@ -18,8 +18,11 @@ mod record;
 mod sender;
 mod sessions;
 
+use std::io;
+use std::net::TcpStream;
 use std::time::Duration;
 
+use curlew_gateway::DescriptorRange;
 use curlew_types::{ClusterSecret, NodeName};
 
 pub use self::connection::Connection;
@@ -34,6 +37,9 @@ pub use self::sessions::OpenSessions;
 
 /// The size of one message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// Anyone can open a pending handshake, so they get at most one of this many descriptors. That is less than what
+/// clients leave to the peer port.
+const DESCRIPTORS_PER_HANDSHAKE: usize = 16;
 
 /// The identity and limits of one end of a connection.
 #[derive(Clone)]
@@ -70,7 +76,8 @@ impl TransportConfig {
             handshake_timeout: Duration::from_secs(2),
             keepalive_interval: Duration::from_millis(500),
             idle_timeout: Duration::from_secs(3),
-            max_pending_handshakes: 256,
+            max_pending_handshakes: (DescriptorRange::for_peers().end / DESCRIPTORS_PER_HANDSHAKE)
+                .clamp(1, 256),
         }
     }
 }
@@ -92,9 +99,15 @@ pub fn dial_relayed_link(config: &TransportConfig, address: &str) -> Result<Conn
     Connection::start(config, handshake::dial(config, address, Purpose::RelayedLink, None)?)
 }
 
-fn spawn_thread(
-    name: &str,
-    run: impl FnOnce() + Send + 'static,
-) -> std::io::Result<std::thread::JoinHandle<()>> {
+/// Fails if `socket` has taken a descriptor that is reserved for files.
+fn check_descriptor(socket: TcpStream) -> io::Result<TcpStream> {
+    if DescriptorRange::for_peers().contains(&socket) {
+        Ok(socket)
+    } else {
+        Err(io::Error::other("only the descriptors for files are left; raise the limit on open files"))
+    }
+}
+
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<std::thread::JoinHandle<()>> {
     std::thread::Builder::new().name(name.to_owned()).spawn(run)
 }
