@@ -28,3 +28,14 @@ Stored revocations now count towards the limit, with about twice the subject's l
 
 `size_limit::failures_of_tasks_are_recorded_without_passing_the_limit`, `revocations_count_as_data_and_have_a_reserve_above_the_limit`, `data_past_a_lowered_limit_does_not_stop_a_revocation`
 and `footprint::tests::scans_past_the_size_of_the_list_count_as_reads_of_their_whole_trees`. The simulator's check of the limit no longer exempts failed tasks. It exempts revocations, which it did not count before.
+
+## The leads of the same kind
+
+The reviewer also listed memory that nothing seemed to count.
+
+| Lead | Result |
+|---|---|
+| Index entries of one call | Real: 4,000 rows with 256 indexes could add 4 GB before the size limit refused them. |
+| Defaults that `publish` expands | Real: deleting rows that were stored before a field with a large default was added expanded each. Both now count against a limit of 64 MiB for each call. The tests are `transactions::index_entries_of_one_call_are_limited` and `defaults_of_one_calls_published_rows_are_limited`. |
+| Defaults that an argument expands | Not a bug. A waiting call keeps its checked arguments only up to 2 KiB, and a running one has at most 32 MiB. |
+| 1,024 retained catalogs | Not changed. They reach 4 GiB only after 1,024 deploys with 4 MiB of declarations each. Applying a record evicts them, so a bound on their bytes needs a new format of batches. I did not reproduce it. |

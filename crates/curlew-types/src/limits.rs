@@ -53,6 +53,8 @@ pub const MAX_TASK_CHANGES_PER_CALL: usize = 4_000;
 pub const MAX_EVENTS_PER_CALL: usize = 4_000;
 /// The bytes of rows, events, tasks and result that one call produces.
 pub const MAX_OUTPUT_BYTES_PER_CALL: usize = 8 * MIB;
+/// The index entries that one call adds and removes, and its published rows as objects with their defaults.
+pub const MAX_DERIVED_BYTES_PER_CALL: usize = 64 * MIB;
 /// The time for which one call runs.
 pub const MAX_CALL_DURATION_MS: u64 = 1_000;
 /// The interpreter memory that one call allocates.

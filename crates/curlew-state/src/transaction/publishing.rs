@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use curlew_types::msgpack::{self, NULL_BYTE, Reader, Token};
 use curlew_types::{CHANGE_EVENT, CallError, Catalog, Payload, TableSchema, TypeError};
 
-use super::{Transaction, convert_type_error};
+use super::{Resource, Transaction, convert_type_error};
 use crate::references::get_linked_table;
 use crate::rows::read_row;
 
@@ -69,18 +69,22 @@ impl Transaction<'_> {
     fn take_row_changes<'c>(&mut self, catalog: &'c Catalog) -> Result<Vec<RowChange<'c>>, CallError> {
         let mut rows: Vec<_> = self.take_checked_rows()?.into_iter().collect();
         rows.sort_unstable_by_key(|(_, write)| write.order);
-        let changes = rows.into_iter().filter_map(|((table, key), write)| {
-            let table = Some(get_linked_table(catalog, table)).filter(|table| table.is_published)?;
+        let mut changes = Vec::new();
+        for ((table, key), write) in rows {
+            let table = get_linked_table(catalog, table);
+            if !table.is_published {
+                continue;
+            }
             let [old_value, new_value] = [write.old_row.as_deref(), read_row(&self.source, table.id, &key)]
                 .map(|row| row.map(|row| table.row_to_payload(row)));
-            (old_value != new_value).then(|| RowChange {
-                table,
-                key: table.key_to_payload(&key),
-                old_value,
-                new_value,
-            })
-        });
-        Ok(changes.collect())
+            if old_value != new_value {
+                // Names and defaults can make an object far larger than its stored row.
+                let size_bytes = old_value.iter().chain(&new_value).map(|value| value.0.len()).sum();
+                self.usage.charge(Resource::DerivedBytes, size_bytes)?;
+                changes.push(RowChange { table, key: table.key_to_payload(&key), old_value, new_value });
+            }
+        }
+        Ok(changes)
     }
 
     fn emit_change(&mut self, change: &RowChange<'_>, address: &str, view: &[u8]) -> Result<(), CallError> {

@@ -62,6 +62,10 @@ impl Buffers {
         }
         let row = (!is_deletion).then_some(self.value.as_slice());
         usage.charge_output(Resource::RowsWritten, self.key.len() + row.map_or(0, <[u8]>::len))?;
+        usage.charge(
+            Resource::DerivedBytes,
+            self.index_changes.list_writes().map(|(_, key, _)| key.len()).sum(),
+        )?;
         if schema.is_tracked() {
             self.tracked_rows.track_write(&overlay.store, schema, &self.key, usage)?;
         }

@@ -8,6 +8,7 @@ pub(super) enum Resource {
     RowsWritten,
     TaskChanges,
     Events,
+    DerivedBytes,
     OutputBytes,
 }
 
@@ -20,6 +21,9 @@ impl Resource {
             Self::RowsWritten => (limits::MAX_ROWS_WRITTEN_PER_CALL, "rows written"),
             Self::TaskChanges => (limits::MAX_TASK_CHANGES_PER_CALL, "task changes"),
             Self::Events => (limits::MAX_EVENTS_PER_CALL, "events"),
+            Self::DerivedBytes => {
+                (limits::MAX_DERIVED_BYTES_PER_CALL, "bytes of index entries and published rows")
+            }
             Self::OutputBytes => (limits::MAX_OUTPUT_BYTES_PER_CALL, "bytes of output"),
         }
     }

@@ -3,7 +3,7 @@
 use curlew_state::{ScanOptions, Transaction};
 use curlew_types::limits::*;
 use curlew_types::{CallError, Payload, SystemCode};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::fixture::*;
 use crate::tasks::{KEYED, schedule_task};
@@ -108,4 +108,47 @@ fn version_refuses_writes() {
     ] {
         assert_eq!(get_error_code(result), SystemCode::ProcedureFailed);
     }
+}
+
+/// Deploys the table `wide`, which has `fields` after its key.
+fn deploy_wide_table(fixture: &mut Fixture, fields: &[Value], indexes: &[Value]) {
+    let fields = [&[json!({ "name": "id", "type": "int" })], fields].concat();
+    let table = json!({
+        "name": "wide", "fields": fields, "primaryKey": { "field": "id" }, "indexes": indexes, "isPublished": true,
+    });
+    fixture.deploy(json!({ "tables": [table] }), &["jobs", "notes"]).unwrap();
+}
+
+#[test]
+fn index_entries_of_one_call_are_limited() {
+    let mut fixture = Fixture::new();
+    let indexes =
+        Vec::from_iter((0..200).map(|number| json!({ "name": format!("by{number}"), "fields": ["text"] })));
+    deploy_wide_table(&mut fixture, &[json!({ "name": "text", "type": "string" })], &indexes);
+    let mut transaction = fixture.overlay.begin(START_MS);
+    let mut insert_row = |id| transaction.insert_json("wide", json!({ "id": id, "text": "x".repeat(2_000) }));
+    (0..150).for_each(|id| _ = insert_row(id).unwrap());
+    assert_eq!(
+        get_error_code((150..200).try_for_each(|id| insert_row(id).map(drop))),
+        SystemCode::LimitExceeded
+    );
+}
+
+#[test]
+fn defaults_of_one_calls_published_rows_are_limited() {
+    let mut fixture = Fixture::new();
+    deploy_wide_table(&mut fixture, &[], &[]);
+    fixture.execute(|transaction| {
+        (0..200).for_each(|id| _ = transaction.insert_json("wide", json!({ "id": id })).unwrap())
+    });
+    let added_type = json!({ "default": { "type": "string", "value": "x".repeat(500_000) } });
+    deploy_wide_table(&mut fixture, &[json!({ "name": "text", "type": added_type })], &[]);
+    let mut delete_rows = |row_count: usize| {
+        let mut transaction = fixture.overlay.begin(START_MS);
+        let table = transaction.get_table_id("wide");
+        (0..row_count).for_each(|id| assert!(transaction.delete(table, &encode(json!(id))).unwrap()));
+        transaction.publish_changes(|_, _| Ok(Payload::from_value(&vec![[(); 0]; row_count]).unwrap()))
+    };
+    delete_rows(10).unwrap();
+    assert_eq!(get_error_code(delete_rows(200)), SystemCode::LimitExceeded);
 }
