@@ -164,7 +164,7 @@ impl NodeOptions {
     }
 
     /// Returns the memory that the node may use, if that is known.
-    pub(crate) fn read_memory_bytes(&self) -> Option<u64> {
+    pub fn read_memory_bytes(&self) -> Option<u64> {
         self.memory_limit.map(|size| size.as_u64()).or_else(read_memory_limit_bytes)
     }
 

@@ -90,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Secret(options) => secret::run(options),
         Command::Node(options) => {
             allocator::retain_freed_memory();
+            options.read_memory_bytes().map(allocator::release_memory_near_limit).transpose()?;
             Ok(curlew_node::run_node(options)?)
         }
         Command::Gateway(options) => Ok(curlew_node::run_gateway(options)?),

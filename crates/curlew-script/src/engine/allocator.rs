@@ -54,6 +54,11 @@ impl Allocator {
         }
     }
 
+    /// Returns the offset from which it allocates.
+    pub(super) fn get_start(&self) -> usize {
+        self.start.get()
+    }
+
     /// Returns the bytes claimed since the last reset, free blocks included.
     pub(super) fn get_used_bytes(&self) -> usize {
         self.top.get() - self.start.get()

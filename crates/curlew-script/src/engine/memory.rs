@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::io;
 use std::ptr;
+use std::rc::Rc;
 
 /// The writable pages at which the whole snapshot becomes writable. Each page may split the mapping, and the
 /// kernel limits a process's mappings.
@@ -18,10 +19,40 @@ const COPIES_PER_PROTECTION: usize = 500_000;
 /// A copy counts this many times less if the previous period ended with as many writable pages. A steady workload
 /// would only fault the same pages in again, and each fault also interrupts the process's other threads.
 const STEADY_COPY_DISCOUNT: usize = 16;
+/// The step in which the accessible part of a mapping grows.
+const EXTENT_STEP_BYTES: usize = 4 << 20;
+const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 
 thread_local! {
     /// The memory that this thread may be writing. It has no destructor, so a signal handler can read it.
     static ACTIVE_MEMORY: Cell<*const Memory> = const { Cell::new(ptr::null()) };
+}
+
+/// The start of a [`Memory`] that may be accessed. The rest is only address space, which counts neither against
+/// `RLIMIT_DATA` nor as committed memory.
+pub(super) struct Extent {
+    base: *mut u8,
+    capacity: usize,
+    length: Cell<usize>,
+}
+
+impl Extent {
+    /// Makes the first `length` bytes accessible.
+    ///
+    /// # Safety
+    /// The [`Memory`] must not have been dropped.
+    #[inline]
+    pub(super) unsafe fn extend_to(&self, length: usize) -> io::Result<()> {
+        let old_length = self.length.get();
+        if length > old_length {
+            assert!(length <= self.capacity);
+            let new_length = length.next_multiple_of(EXTENT_STEP_BYTES).min(self.capacity);
+            // SAFETY: the range is inside the mapping, and holds nothing.
+            unsafe { protect_range(self.base.add(old_length), new_length - old_length, READ_WRITE) }?;
+            self.length.set(new_length);
+        }
+        Ok(())
+    }
 }
 
 /// `capacity` usable bytes, followed by as many that hold the saved pages in the order of `writable_pages`, so that a
@@ -29,6 +60,7 @@ thread_local! {
 pub(super) struct Memory {
     base: *mut u8,
     capacity: usize,
+    extent: Rc<Extent>,
     page_bytes: usize,
     /// Whether each page of the snapshot is writable. Its length is the snapshot's page count.
     is_writable: Vec<Cell<bool>>,
@@ -41,13 +73,14 @@ pub(super) struct Memory {
 }
 
 impl Memory {
-    /// Reserves `capacity` bytes, a multiple of the page size. Pages use physical memory once written.
+    /// Reserves `capacity` bytes, a multiple of the page size. Its [`Extent`] makes them accessible.
     pub(super) fn new(capacity: usize) -> io::Result<Self> {
         // SAFETY: a new anonymous mapping aliases nothing.
         let base = unsafe { map_anonymous(ptr::null_mut(), 2 * capacity, 0) }?;
         Ok(Self {
             base,
             capacity,
+            extent: Rc::new(Extent { base, capacity, length: Cell::new(0) }),
             // SAFETY: `sysconf` has no preconditions.
             page_bytes: unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize,
             is_writable: Vec::new(),
@@ -60,6 +93,10 @@ impl Memory {
 
     pub(super) fn get_base(&self) -> *mut u8 {
         self.base
+    }
+
+    pub(super) fn share_extent(&self) -> Rc<Extent> {
+        Rc::clone(&self.extent)
     }
 
     pub(super) fn get_page_bytes(&self) -> usize {
@@ -79,8 +116,10 @@ impl Memory {
     /// Snapshots the pages that hold the first `length` bytes. They may then be written only in
     /// [`Self::track_writes`].
     pub(super) fn take_snapshot(&mut self, length: usize) -> io::Result<()> {
-        assert!(self.is_writable.is_empty() && length <= self.capacity);
+        assert!(self.is_writable.is_empty() && length <= self.extent.length.get());
         let page_count = length.div_ceil(self.page_bytes);
+        // SAFETY: the range is inside the second half of the mapping, and holds nothing.
+        unsafe { protect_range(self.base.add(self.capacity), page_count * self.page_bytes, READ_WRITE) }?;
         self.is_writable = vec![Cell::new(false); page_count];
         self.writable_pages = vec![Cell::new(0); page_count];
         self.protect_pages(0, page_count, libc::PROT_READ).then_some(()).ok_or_else(io::Error::last_os_error)
@@ -121,7 +160,7 @@ impl Memory {
         }
     }
 
-    /// Returns the physical memory of the pages from `offset`, which lies past the snapshot, to the system.
+    /// Returns the pages from `offset`, which lies past the snapshot, to the system, and removes them from the extent.
     ///
     /// # Safety
     /// Nothing may rely on their contents.
@@ -131,13 +170,14 @@ impl Memory {
         // SAFETY: the range is inside this mapping, and the caller gives up its contents.
         let result = unsafe { map_anonymous(self.base.add(start), self.capacity - start, libc::MAP_FIXED) };
         result.expect("replacing part of a mapping needs no new resources");
+        self.extent.length.set(self.extent.length.get().min(start));
     }
 
     fn protect_pages(&self, first_page: usize, page_count: usize, protection: c_int) -> bool {
         // SAFETY: callers pass pages of the snapshot, to which no Rust reference points.
         unsafe {
             let start = self.base.add(first_page * self.page_bytes);
-            libc::mprotect(start.cast(), page_count * self.page_bytes, protection) == 0
+            protect_range(start, page_count * self.page_bytes, protection).is_ok()
         }
     }
 
@@ -148,7 +188,7 @@ impl Memory {
         let slot = self.writable_count.replace(self.writable_count.get() + 1);
         self.writable_pages[slot].set(page);
         let (live, saved) = self.locate_copies(page, slot);
-        // SAFETY: the page is readable, and the other half of the mapping is always writable.
+        // SAFETY: the page is readable, and `take_snapshot` has made a slot writable for each page.
         unsafe { live.copy_to_nonoverlapping(saved, self.page_bytes) };
     }
 
@@ -162,7 +202,6 @@ impl Memory {
 
     /// Makes `address` writable if it is in a read-only page of the snapshot. It neither allocates nor locks.
     fn handle_fault(&self, address: usize) -> bool {
-        const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
         let page = address.wrapping_sub(self.base.addr()) / self.page_bytes;
         if self.is_writable.get(page).is_none_or(Cell::get) {
             return false;
@@ -184,12 +223,21 @@ impl Drop for Memory {
 }
 
 /// # Safety
+/// The caller must own the range, and no Rust reference may point into it.
+unsafe fn protect_range(start: *mut u8, length: usize, protection: c_int) -> io::Result<()> {
+    // SAFETY: guaranteed by the caller.
+    let result = unsafe { libc::mprotect(start.cast(), length, protection) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Maps inaccessible pages.
+///
+/// # Safety
 /// With `MAP_FIXED` in `flags`, the caller must own the range and give up its contents.
 unsafe fn map_anonymous(address: *mut u8, length: usize, flags: c_int) -> io::Result<*mut u8> {
     let flags = flags | libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_NORESERVE;
     // SAFETY: guaranteed by the caller.
-    let start =
-        unsafe { libc::mmap(address.cast(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
+    let start = unsafe { libc::mmap(address.cast(), length, libc::PROT_NONE, flags, -1, 0) };
     if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(start.cast()) }
 }
 
@@ -215,7 +263,10 @@ mod tests {
         crate::engine::signals::install_handlers();
         let mut memory = Memory::new(2 * SNAPSHOT_BYTES).unwrap();
         // SAFETY: the range is inside the mapping.
-        unsafe { memory.base.write_bytes(7, SNAPSHOT_BYTES) };
+        unsafe {
+            memory.extent.extend_to(SNAPSHOT_BYTES).unwrap();
+            memory.base.write_bytes(7, SNAPSHOT_BYTES);
+        }
         memory.take_snapshot(SNAPSHOT_BYTES).unwrap();
         memory
     }

@@ -16,7 +16,7 @@ use super::allocator::Allocator;
 use super::arenas::CallArena;
 use super::budget::{Budget, MAX_USED_BYTES};
 use super::containment::Containment;
-use super::memory::Memory;
+use super::memory::{Extent, Memory};
 use super::signals::SignalMask;
 use super::timer::Timer;
 use super::{Limit, Natives, Thrown, Value, callbacks, signals};
@@ -28,6 +28,8 @@ const STACK_MARGIN_BYTES: usize = 128 << 10;
 const COLLECTION_THRESHOLD_BYTES: usize = 16 << 20;
 /// The memory past the snapshot that stays resident between calls.
 const RESIDENT_BYTES: usize = 16 << 20;
+/// More than a new runtime allocates, or the arenas of its calls. Neither can handle a failed allocation.
+const SETUP_BYTES: usize = 2 << 20;
 /// What one promise callback counts as against the time limit.
 const WORK_PER_PROMISE_CALLBACK: usize = 1024;
 
@@ -36,6 +38,7 @@ pub(super) struct Engine {
     runtime: Cell<*mut qjs::JSRuntime>,
     context: Cell<*mut qjs::JSContext>,
     pub(super) allocator: Allocator,
+    extent: Rc<Extent>,
     pub(super) budget: Budget,
     pub(super) natives: Cell<Option<NonNull<dyn Natives>>>,
     pub(super) containment: Containment,
@@ -88,7 +91,15 @@ impl Engine {
         if used_bytes > self.budget.get_allowed_bytes() {
             self.stop(Limit::Memory);
         }
-        used_bytes <= self.budget.get_allowed_bytes()
+        if used_bytes > self.budget.get_allowed_bytes() {
+            return false;
+        }
+        // SAFETY: only a live runtime allocates, and it owns the memory.
+        let is_accessible = unsafe { self.extent.extend_to(self.allocator.get_start() + used_bytes) }.is_ok();
+        if !is_accessible {
+            self.stop(Limit::Memory);
+        }
+        is_accessible
     }
 }
 
@@ -109,7 +120,11 @@ impl Runtime {
         let (containment, stack) = Containment::new()?;
         // One half is for loading, and the other for a call.
         let memory = Memory::new(2 * MAX_USED_BYTES)?;
+        let extent = memory.share_extent();
+        // SAFETY: `memory` is live.
+        unsafe { extent.extend_to(SETUP_BYTES) }?;
         let engine = Rc::new(Engine {
+            extent,
             runtime: Cell::new(ptr::null_mut()),
             context: Cell::new(ptr::null_mut()),
             allocator: Allocator::new(memory.get_base()),
@@ -231,6 +246,8 @@ impl Runtime {
         }
         let snapshot_bytes = engine.allocator.get_used_bytes().next_multiple_of(self.memory.get_page_bytes());
         engine.allocator.reset(snapshot_bytes);
+        // SAFETY: the memory is live.
+        unsafe { engine.extent.extend_to(snapshot_bytes + SETUP_BYTES) }?;
         // SAFETY: the allocator has only returned blocks below `snapshot_bytes`, and now returns only others.
         self.call_arenas =
             unsafe { CallArena::create_all(runtime, self.memory.get_base().addr() + snapshot_bytes) };

@@ -227,3 +227,18 @@ fn derived_limit_leaves_memory_for_everything_else() {
         assert!(data_bytes * 3 / 2 + budget_bytes.min(2 << 30) + (512 << 20) < memory_bytes);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the default data limit does not cover every budget at once")]
+fn derived_limit_covers_full_budgets_during_a_checkpoint() {
+    let (memory_bytes, log_bytes, config) = (16 << 30, 512 << 20, StateConfig::default());
+    let data_bytes = SizeLimit::from_memory(memory_bytes, log_bytes, config).max_data_bytes;
+    let budget_bytes =
+        config.max_history_bytes + config.max_outcome_table_bytes + config.max_large_outcome_bytes;
+    // A checkpoint's old version may add half.
+    let peak_bytes = data_bytes * 3 / 2 + budget_bytes + log_bytes;
+    assert!(
+        peak_bytes <= memory_bytes,
+        "known issue: the default data limit does not cover every budget at once"
+    );
+}

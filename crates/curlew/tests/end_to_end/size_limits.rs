@@ -1,5 +1,8 @@
 //! The size limit, and the budgets of stored outcomes.
 
+use std::net::TcpStream;
+use std::time::Duration;
+
 use curlew_launcher::{ClusterConfig, LocalCluster};
 use serde_json::json;
 
@@ -72,17 +75,15 @@ fn a_full_cluster_refuses_only_growth_also_after_a_restart() {
 }
 
 #[cfg(target_os = "linux")]
-#[test]
-fn a_node_without_size_flags_refuses_growth_before_it_runs_out_of_memory() {
+fn start_node_under_ulimit(option: &str) -> (LocalCluster, tempfile::TempDir) {
     use std::os::unix::fs::PermissionsExt;
 
-    const ROW_BYTES: u32 = 500_000;
     let directory = tempfile::TempDir::new().unwrap();
     let binary = directory.path().join("curlew");
-    std::fs::write(&binary, format!("#!/bin/sh\nulimit -d 3145728 && exec '{BINARY}' \"$@\"\n")).unwrap();
+    std::fs::write(&binary, format!("#!/bin/sh\nulimit {option} && exec '{BINARY}' \"$@\"\n")).unwrap();
     std::fs::set_permissions(&binary, std::fs::Permissions::from_mode(0o755)).unwrap();
-    // Each interpreter reserves address space, and their default number grows with the machine's cores.
-    let node_arguments = ["--query-threads=1", "--speculation-threads=0"].map(Into::into).into();
+    // Their default number depends on the machine's cores.
+    let node_arguments = ["--query-threads=4", "--speculation-threads=4"].map(Into::into).into();
     let config = ClusterConfig { timeout: TIMEOUT, node_arguments, ..ClusterConfig::new(binary, 1) };
     let cluster = LocalCluster::start(config).unwrap();
     run_successful(
@@ -92,7 +93,33 @@ fn a_node_without_size_flags_refuses_growth_before_it_runs_out_of_memory() {
             .args(["--url", &cluster.urls()[0], "--secret-file"])
             .arg(cluster.secret_file()),
     );
+    (cluster, directory)
+}
 
+#[cfg(target_os = "linux")]
+#[test]
+fn idle_connections_leave_a_node_descriptors_for_its_files() {
+    const DESCRIPTOR_LIMIT: usize = 256;
+    let (cluster, _directory) = start_node_under_ulimit(&format!("-n {DESCRIPTOR_LIMIT}"));
+    let (node, user) = (&cluster.nodes()[0], create_caller(&cluster, "ann", "user"));
+    user.call("put", json!({ "id": 0, "length": 1 }));
+
+    // A connection that finds the port's backlog full is not established.
+    let connect = |address| TcpStream::connect_timeout(&address, Duration::from_millis(500)).ok();
+    let _sockets = [node.address(), cluster.peer_address(0)]
+        .map(|address| Vec::from_iter((0..DESCRIPTOR_LIMIT).map_while(|_| connect(address))));
+    for id in 0..50 {
+        let open_count = std::fs::read_dir(format!("/proc/{}/fd", node.pid().unwrap())).unwrap().count();
+        assert!(open_count <= DESCRIPTOR_LIMIT - 16, "the node holds {open_count} descriptors");
+        user.call("put", json!({ "id": id, "length": 1 }));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_without_size_flags_refuses_growth_before_it_runs_out_of_memory() {
+    const ROW_BYTES: u32 = 500_000;
+    let (cluster, _directory) = start_node_under_ulimit("-d 1048576");
     let user = create_caller(&cluster, "ann", "user");
     let mut responses = (0..10_000).map(|id| user.send("put", json!({ "id": id, "length": ROW_BYTES })));
     responses.find(|response| response.status != 200).unwrap().expect_error(507, "storage_full", "rejected");
@@ -121,4 +148,33 @@ fn large_results_use_up_only_their_subjects_share_of_a_small_node() {
     }
     assert_eq!(ann.call("repeat", json!({ "length": 3 })), "xxx");
     deploy_source(&cluster, SOURCE, &[]).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: callers without a token have one share of the stored outcomes")]
+fn a_caller_without_a_token_leaves_outcome_storage_to_other_addresses() {
+    let (cluster, _) = start_cluster_with_arguments(1, &["--memory-limit=64MB"]);
+    wait_until("the limit follows the memory", || read_state_bytes(&cluster, "data_limit") == 8e6);
+    let send_call = |last_byte: u8, key: u32| {
+        let address = std::net::IpAddr::from([127, 0, 0, last_byte]);
+        let client = reqwest::blocking::Client::builder().no_proxy().local_address(address).build().unwrap();
+        let mut status = 0;
+        wait_until("the call has a final response", || {
+            let request = client.post(format!("{}/v1/call/repeat", cluster.urls()[0]));
+            status = request
+                .header("Idempotency-Key", key)
+                .body(r#"{"length":500000}"#)
+                .send()
+                .unwrap()
+                .status()
+                .as_u16();
+            ![503, 504].contains(&status)
+        });
+        status
+    };
+    assert_eq!((0..100).map(|key| send_call(1, key)).find(|status| *status != 200), Some(507));
+    let status = send_call(2, 100);
+    assert!([200, 507].contains(&status), "{status}");
+    assert_eq!(status, 200, "known issue: callers without a token have one share of the stored outcomes");
 }
