@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use curlew_types::limits::{MAX_FAILED_UNKEYED_TASKS, MAX_IDENTIFIER_BYTES, MAX_TASK_RETRY_DELAY_MS};
+use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TASK_RETRY_DELAY_MS};
 use curlew_types::{CallError, Catalog, CronSchedule, Payload, RetryPolicy, Seq, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskOccurrence;
+use crate::batch::ApplyRules;
 use crate::encoding::{build_numbered_key, decode_value, encode_value};
+use crate::failed_tasks::{insert_failed_task, remove_failed_task};
 use crate::size_limit::count_entry_bytes;
-use crate::store::{FAILED_TASKS_TREE, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
+use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
 
 /// Names a scheduled task.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -197,13 +199,18 @@ pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_k
 
 /// Replaces or removes a task and its time index entry. Returns by how much that grows the data, at most.
 pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) -> i64 {
-    write_encoded_task(store, &encode_value(key), task.map(encode_value).as_deref())
+    write_encoded_task(store, &encode_value(key), task.map(encode_value).as_deref(), ApplyRules::Current)
 }
 
 /// Like [`write_task`], with the encodings of the key and the task.
-pub(crate) fn write_encoded_task(store: &mut impl WriteStore, key: &[u8], task: Option<&[u8]>) -> i64 {
+pub(crate) fn write_encoded_task(
+    store: &mut impl WriteStore,
+    key: &[u8],
+    task: Option<&[u8]>,
+    rules: ApplyRules,
+) -> i64 {
     let run_at_ms: Option<u64> = task.and_then(decode_value);
-    let mut old_run_at_ms: Option<u64> = None;
+    let (mut old_run_at_ms, mut was_failed) = (None::<u64>, false);
     let count_bytes = |value: Option<&[u8]>, run_at_ms: Option<u64>| {
         count_entry_bytes(value.map(|value| key.len() + value.len()))
             + count_entry_bytes(run_at_ms.map(|_| size_of::<u64>() + key.len()))
@@ -211,6 +218,7 @@ pub(crate) fn write_encoded_task(store: &mut impl WriteStore, key: &[u8], task: 
     let mut growth_bytes = count_bytes(task, run_at_ms);
     store.update(TASKS_TREE, key, |old_task| {
         old_run_at_ms = old_task.and_then(decode_value);
+        was_failed = old_task.is_some() && old_run_at_ms.is_none();
         growth_bytes -= count_bytes(old_task, old_run_at_ms);
         task.into()
     });
@@ -219,21 +227,12 @@ pub(crate) fn write_encoded_task(store: &mut impl WriteStore, key: &[u8], task: 
     }
     if let Some(run_at_ms) = run_at_ms {
         store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, key), true);
-    } else if task.is_some() && old_run_at_ms.is_some() && decode_value::<TaskKey>(key).as_str().is_none() {
-        replace_oldest_failure(store, key);
+    }
+    let is_failed = task.is_some() && run_at_ms.is_none();
+    if was_failed && !is_failed {
+        remove_failed_task(store, key);
+    } else if is_failed && old_run_at_ms.is_some() && decode_value::<TaskKey>(key).as_str().is_none() {
+        insert_failed_task(store, key, rules);
     }
     growth_bytes
-}
-
-/// Gives the unkeyed task that has just failed the ring's next slot, and removes the task that had it.
-/// No application code can name such a task, so nothing else would bound their number.
-fn replace_oldest_failure(store: &mut impl WriteStore, encoded_key: &[u8]) {
-    let slot: u32 = store.get(FAILED_TASKS_TREE, &[]).map_or(0, decode_value);
-    let oldest_key = store.get(FAILED_TASKS_TREE, &slot.to_be_bytes()).filter(|key| *key != encoded_key);
-    let has_failed = |key: &&[u8]| store.get(TASKS_TREE, key).map(decode_value::<Option<u64>>) == Some(None);
-    if let Some(oldest_key) = oldest_key.filter(has_failed).map(<[u8]>::to_vec) {
-        store.delete(TASKS_TREE, &oldest_key);
-    }
-    store.put(FAILED_TASKS_TREE, &slot.to_be_bytes(), encoded_key);
-    store.put(FAILED_TASKS_TREE, &[], &encode_value(&((slot + 1) % MAX_FAILED_UNKEYED_TASKS)));
 }

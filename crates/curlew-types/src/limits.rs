@@ -55,6 +55,9 @@ pub const MAX_EVENTS_PER_CALL: usize = 4_000;
 pub const MAX_OUTPUT_BYTES_PER_CALL: usize = 8 * MIB;
 /// The index entries that one call adds and removes, and its published rows as objects with their defaults.
 pub const MAX_DERIVED_BYTES_PER_CALL: usize = 64 * MIB;
+/// The encoded effects and result of one call or deploy. It is half of what a link carries, because the record of a
+/// task's failure holds the task again, with its error.
+pub const MAX_RECORD_BYTES: usize = 32 * MIB;
 /// The time for which one call runs.
 pub const MAX_CALL_DURATION_MS: u64 = 1_000;
 /// The interpreter memory that one call allocates.

@@ -76,7 +76,11 @@ impl History {
             EntryPayload::Empty => {
                 coverage.record_if(self.model.has_staged_deploy(), Path::LeaderChangeInBackfill)
             }
-            EntryPayload::Epoch(epoch) => self.state.set_epoch(*epoch, config),
+            EntryPayload::Epoch(epoch) => {
+                self.model.is_deploy_interrupted |=
+                    self.entries.last().is_some_and(|(_, version)| version.epoch() != *epoch);
+                self.state.set_epoch(*epoch, config)
+            }
             EntryPayload::Data(bytes) => {
                 let applied = self.state.apply_batch(bytes).expect("a committed batch can be decoded");
                 assert!(!applied.is_skipped, "F3: entry {} holds a batch of another state", entry.index);

@@ -99,6 +99,8 @@ pub(super) struct Model {
     tasks: BTreeMap<String, Task>,
     /// The rows after each record since the deploy in progress began, or none without one.
     staged_rows: Vec<Rows>,
+    /// Whether a new epoch has begun since the deploy in progress did.
+    pub is_deploy_interrupted: bool,
     /// The zone and count of each event of the last record.
     pub events: Vec<(usize, u64)>,
 }
@@ -115,13 +117,14 @@ impl Model {
     pub fn stage_deploy(&mut self) {
         assert!(!self.has_staged_deploy(), "a deploy began while another was in progress");
         self.staged_rows.push(self.rows);
+        self.is_deploy_interrupted = false;
     }
 
     /// Runs the last record of the deploy in progress. It must fail if the rows break a constraint of
-    /// `version` now, and may fail only if they have done so since it began.
+    /// `version` now, and may fail only if they have done so since it began. It must also fail in a later epoch.
     pub fn finish_deploy(&mut self, version: usize, time_ms: u64, has_failed: bool) -> Expected {
         let may_fail = self.staged_rows.drain(..).any(|rows| !rows.fit_version(version));
-        if has_failed && may_fail {
+        if self.is_deploy_interrupted || (has_failed && may_fail) {
             Err(SystemCode::InvalidDeploy.as_str())
         } else {
             self.deploy(version, time_ms)

@@ -127,9 +127,14 @@ fn write_tasks(trees: &mut Forest, batch: &BatchView<'_>) {
         return;
     }
     let mut index_writes = KeyList::default();
-    let writes = batch.task_writes.iter().map(|write| (TASKS_TREE, write.key, write.task));
-    write_prefetched(trees, writes, |trees, _, key, task| {
-        write_encoded_task(&mut DeferringStore { trees, index_writes: &mut index_writes }, key, task);
+    let writes = batch.task_writes.iter().map(|write| (TASKS_TREE, write.key, write));
+    write_prefetched(trees, writes, |trees, _, key, write| {
+        write_encoded_task(
+            &mut DeferringStore { trees, index_writes: &mut index_writes },
+            key,
+            write.task,
+            write.rules,
+        );
     });
     DeferringStore { trees, index_writes: &mut index_writes }.flush_index_writes();
     trees.reclaim_memory();

@@ -13,7 +13,9 @@ pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, decode
 use crate::encoding::append_encoded;
 use crate::record::{Effect, Origin, Record};
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
+/// Earlier versions have the same encoding. Their batches were applied by the rules of [`ApplyRules::Version3`].
+const MIN_CURRENT_RULES_VERSION: u8 = 4;
 /// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.
 const MIN_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 1 + 4 * 8;
@@ -25,6 +27,22 @@ pub struct BatchId {
     pub term: Term,
     /// A number that the leader never uses twice in its term, even if it drops the overlay.
     pub number: u64,
+}
+
+/// The rules by which a batch is applied. Its format version selects them, so that a stored log replays to the state
+/// that it first produced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ApplyRules {
+    /// A backfill reads no extra rows for written ones, and failed tasks are evicted by the number of failures.
+    Version3,
+    Current,
+}
+
+impl ApplyRules {
+    /// Returns the rules of the encoded `batch`, whose header has been checked.
+    pub(crate) fn from_batch(batch: &[u8]) -> Self {
+        if batch[0] < MIN_CURRENT_RULES_VERSION { Self::Version3 } else { Self::Current }
+    }
 }
 
 /// Why bytes are not a batch.
@@ -91,6 +109,10 @@ impl EffectBuffer {
     pub(crate) fn push(&mut self, effect: &Effect<'_>) {
         self.effect_count += 1;
         append_encoded(&mut self.bytes, effect);
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub(crate) fn clear(&mut self) {

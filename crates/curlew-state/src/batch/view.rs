@@ -9,7 +9,7 @@ use curlew_types::{CallId, ErrorOutcome, ErrorSource, Position, Seq, SessionCall
 use serde::Deserialize;
 use serde_bytes::Bytes;
 
-use super::{BatchError, HEADER_BYTES};
+use super::{ApplyRules, BatchError, HEADER_BYTES};
 use crate::{DeployStep, Effect, Recurrence};
 
 /// The first byte of an encoded [`Effect::WriteTask`].
@@ -83,6 +83,8 @@ pub(crate) struct TaskWrite<'a> {
     pub(crate) record_index: usize,
     pub(crate) key: &'a [u8],
     pub(crate) task: Option<&'a [u8]>,
+    /// Those of its own batch, which may be applied together with batches of another version.
+    pub(crate) rules: ApplyRules,
 }
 
 /// An [`Effect::Emit`].
@@ -154,18 +156,22 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns the encoded key and task of the next effect, if that is a task's.
-    fn take_task_write(&mut self, record_index: usize) -> Result<Option<TaskWrite<'a>>, BatchError> {
+    fn take_task_write(
+        &mut self,
+        record_index: usize,
+        rules: ApplyRules,
+    ) -> Result<Option<TaskWrite<'a>>, BatchError> {
         let Some(rest) = self.0.strip_prefix(&[WRITE_TASK_TAG]) else { return Ok(None) };
         self.0 = rest;
         let (_, key) = self.take_encoded::<TaskKeyView<'_>>()?;
         let (task, encoded) = self.take_encoded::<Option<TaskView<'_>>>()?;
-        Ok(Some(TaskWrite { record_index, key, task: task.map(|_| &encoded[1..]) }))
+        Ok(Some(TaskWrite { record_index, key, task: task.map(|_| &encoded[1..]), rules }))
     }
 }
 
 /// Decodes the records of `bytes`, whose header has been checked.
 pub(crate) fn decode_view(bytes: &[u8]) -> Result<BatchView<'_>, BatchError> {
-    let mut reader = Reader(&bytes[HEADER_BYTES..]);
+    let (mut reader, rules) = (Reader(&bytes[HEADER_BYTES..]), ApplyRules::from_batch(bytes));
     let capacity = bytes.len().min(1 << 20) / TYPICAL_RECORD_BYTES;
     let mut batch = BatchView {
         records: Vec::with_capacity(capacity),
@@ -179,7 +185,7 @@ pub(crate) fn decode_view(bytes: &[u8]) -> Result<BatchView<'_>, BatchError> {
         let mut event_count = 0;
         for effect_index in 0..reader.take_value::<usize>()? {
             let record_index = batch.records.len();
-            if let Some(write) = reader.take_task_write(record_index)? {
+            if let Some(write) = reader.take_task_write(record_index, rules)? {
                 batch.task_writes.push(write);
                 continue;
             }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::staged::{DeployStep, StagedDeploy};
 use super::{STAGED_PROGRESS_KEY, list_indexes_missing_from};
+use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value};
 use crate::references::{DanglingReference, get_linked_table};
 use crate::rows::{get_index_tree, get_table_tree, read_row};
@@ -25,6 +26,10 @@ const BYTES_PER_COUNTED_ROW: usize = 1024;
 pub(super) enum BackfillJob {
     BuildIndex(TableId, IndexId),
     CheckReference(Reference),
+}
+
+fn count_row(row: &[u8]) -> usize {
+    1 + row.len() / BYTES_PER_COUNTED_ROW
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,9 +137,12 @@ impl StagedDeploy {
     }
 
     /// Does the deploy's work for `records`, which are a batch that `trees` holds in full.
-    pub(super) fn finish_batch(&self, trees: &mut Trees, records: &[Record<'_>]) {
+    pub(super) fn finish_batch(&self, trees: &mut Trees, records: &[Record<'_>], rules: ApplyRules) {
         let mut progress = read_progress(trees).expect("a staged deploy has its progress");
-        let mut is_changed = false;
+        // Reading as many rows as the batch wrote ahead of the job keeps writes from prolonging it.
+        let added_row_count =
+            if rules == ApplyRules::Current { self.count_rows_ahead(&progress.state, records) } else { 0 };
+        let mut is_changed = added_row_count > 0;
         for effect in records.iter().flat_map(|record| &record.effects) {
             let result = match *effect {
                 _ if matches!(progress.state, BackfillState::Failed { .. }) => break,
@@ -150,9 +158,27 @@ impl StagedDeploy {
                 (progress.state, is_changed) = (BackfillState::Failed { reason }, true);
             }
         }
+        if added_row_count > 0
+            && let Err(reason) = self.read_rows(trees, &mut progress, added_row_count)
+        {
+            progress.state = BackfillState::Failed { reason };
+        }
         if is_changed {
             trees.put(BUNDLE_TREE, STAGED_PROGRESS_KEY, &encode_value(&progress));
         }
+    }
+
+    /// Counts the rows that `records` write to the part of its table that the running job has yet to read.
+    fn count_rows_ahead(&self, state: &BackfillState, records: &[Record<'_>]) -> usize {
+        let BackfillState::Running { job_index, next_key } = state else { return 0 };
+        let job_table = self.jobs[*job_index].get_table_id();
+        let count_effect = |effect: &Effect<'_>| match *effect {
+            Effect::WriteRow { table, key, row: Some(row) } if table == job_table && key >= &next_key[..] => {
+                count_row(row)
+            }
+            _ => 0,
+        };
+        records.iter().flat_map(|record| &record.effects).map(count_effect).sum()
     }
 
     fn check_written_row(&self, trees: &Trees, table: TableId, key: &[u8]) -> Result<(), String> {
@@ -202,7 +228,7 @@ impl StagedDeploy {
                 }
             };
             result.map_err(|reason| job.describe_failure(catalog, &reason))?;
-            counted_rows += 1 + row.len() / BYTES_PER_COUNTED_ROW;
+            counted_rows += count_row(row);
             progress.summary.read_row_count += 1;
             cursor.advance();
         }

@@ -17,7 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 pub(crate) use self::backfill::read_progress;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};
-use self::tasks::{check_tasks, list_cron_effects, migrate_tasks};
+use self::tasks::{list_cron_effects, migrate_tasks};
+use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::rename_paused_tasks;
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
@@ -94,7 +95,7 @@ impl Overlay {
                 "the declarations have {size_bytes} bytes with their defaults, expected at most {MAX_CATALOG_BYTES}"
             )));
         }
-        check_tasks(store, &plan)?;
+        self.check_tasks(&plan)?;
         let jobs = backfill::list_jobs(current, &plan.catalog);
         let backfill_row_count =
             jobs.iter().map(|job| self.base().get_rows(job.get_table_id()).len() as u64).sum();
@@ -103,6 +104,7 @@ impl Overlay {
 
     /// Adds the record of an admitted deploy call, whose return value is `result`. If the deploy must
     /// read stored rows, this only stages it, and [`Overlay::advance_deploy`] adds the call's record.
+    /// If the record would be too large, it adds the call's rejection instead.
     ///
     /// # Panics
     /// If a record was added after [`Overlay::prepare_deploy`] checked `deploy`.
@@ -120,18 +122,23 @@ impl Overlay {
             self.last_seq(),
             "a deploy must follow the state that it was checked on"
         );
-        if deploy.backfill_row_count > 0 {
+        let (origin, result) = if deploy.backfill_row_count > 0 {
             let (plan, jobs, total_row_count) =
                 (deploy.plan.clone(), deploy.jobs.clone(), deploy.backfill_row_count);
-            return self.stage_deploy(
-                time_ms,
-                &StagedDeploy { call, result, plan, jobs, total_row_count },
-                code,
-                source_map,
-            );
+            let epoch = Some(self.base().epoch());
+            let deploy =
+                &StagedDeploy { call: call.clone(), result, plan, jobs, total_row_count, epoch }.encode();
+            self.effects.push(&Effect::DeployStep(DeployStep::Stage { deploy, code, source_map }));
+            (Origin::DeployStep, Ok(Payload::NULL))
+        } else {
+            self.push_deploy_effects(time_ms, &deploy.plan.catalog, code, source_map);
+            (Origin::Call(call.clone()), Ok(result))
+        };
+        if let Err(error) = self.check_record_size(&result) {
+            self.roll_back();
+            return self.append_record(time_ms, &Origin::Call(call), &Err(error));
         }
-        self.push_deploy_effects(time_ms, &deploy.plan.catalog, code, source_map);
-        self.append_deploy_record(time_ms, &Origin::Call(call), &Ok(result))
+        self.append_deploy_record(time_ms, &origin, &result)
     }
 
     fn push_deploy_effects(&mut self, time_ms: u64, catalog: &Catalog, code: &str, source_map: &str) {
@@ -201,8 +208,8 @@ impl Deployment {
         let catalog = postcard::from_bytes(catalog).map_err(|_| LoadError::Malformed("catalog"))?;
         let bundle =
             Bundle::new(read_bundle_text(trees, CODE_KEY)?, read_bundle_text(trees, SOURCE_MAP_KEY)?);
-        let staged = trees.get(BUNDLE_TREE, STAGED_DEPLOY_KEY).map(postcard::from_bytes).transpose();
-        let staged = staged.map_err(|_| LoadError::Malformed("deploy in progress"))?;
+        let staged = trees.get(BUNDLE_TREE, STAGED_DEPLOY_KEY).map(StagedDeploy::decode).transpose();
+        let staged = staged.map_err(|_| LoadError::Malformed("deploy in progress"))?.map(Arc::new);
         Ok(Self { catalog, bundle: Some(Arc::new(bundle)), staged })
     }
 
@@ -229,7 +236,7 @@ impl Deployment {
         trees.put(BUNDLE_TREE, STAGED_DEPLOY_KEY, deploy);
         trees.put(BUNDLE_TREE, STAGED_CODE_KEY, code.as_bytes());
         trees.put(BUNDLE_TREE, STAGED_SOURCE_MAP_KEY, source_map.as_bytes());
-        let deploy: StagedDeploy = postcard::from_bytes(deploy).expect("the executor encoded the deploy");
+        let deploy = StagedDeploy::decode(deploy).expect("the executor encoded the deploy");
         deploy.start_backfill(trees);
         let catalog = self.catalog.add_staged_indexes(&deploy.plan.catalog);
         self.replace_catalog(trees, seq, &encode_value(&catalog));
@@ -240,7 +247,8 @@ impl Deployment {
     #[inline]
     pub(crate) fn finish_batch(&self, trees: &mut Trees, batch: &[u8]) {
         if let Some(staged) = &self.staged {
-            staged.finish_batch(trees, &Batch::decode(batch).expect("the batch has been applied").records);
+            let records = Batch::decode(batch).expect("the batch has been applied").records;
+            staged.finish_batch(trees, &records, ApplyRules::from_batch(batch));
         }
     }
 

@@ -5,11 +5,10 @@
 //! switches to the new application or removes the hidden indexes, and holds the outcome of the deploy's
 //! call. All of the progress is replicated state, so a new leader continues where the old one stopped.
 
-use curlew_types::{CallError, DeployPlan, Payload, Seq};
+use curlew_types::{CallError, DeployPlan, Epoch, Payload, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{BackfillJob, BackfillState, read_progress};
-use super::tasks::check_tasks;
 use super::{STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, read_bundle_text, refuse_deploy};
 use crate::encoding::encode_value;
 use crate::{Admission, CallOrigin, Effect, Origin, Overlay};
@@ -51,6 +50,21 @@ pub(crate) struct StagedDeploy {
     pub(super) plan: DeployPlan,
     pub(super) jobs: Vec<BackfillJob>,
     pub(super) total_row_count: u64,
+    /// The epoch in which it was staged, the only one in which it may finish. It follows the other fields in the
+    /// encoding, except in that of a batch of format version 3 or earlier.
+    #[serde(skip)]
+    pub(super) epoch: Option<Epoch>,
+}
+
+impl StagedDeploy {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode_value(&(self, self.epoch)).to_vec()
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (deploy, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(Self { epoch: if rest.is_empty() { None } else { postcard::from_bytes(rest)? }, ..deploy })
+    }
 }
 
 /// What [`Overlay::advance_deploy`] did.
@@ -90,7 +104,14 @@ impl Overlay {
         if !self.base().has_staged_deploy() || is_waiting() {
             return DeployAdvance::Idle;
         }
-        match read_progress(self.base().store()).expect("a staged deploy has its progress").state {
+        let mut state = read_progress(self.base().store()).expect("a staged deploy has its progress").state;
+        // The history that a restore or a recovery gave up may have cancelled the deploy.
+        if self.base().get_staged_deploy().is_some_and(|staged| staged.epoch != Some(self.base().epoch())) {
+            let reason =
+                "a restore, a forced recovery or an upgrade interrupted the deploy; deploy again".into();
+            state = BackfillState::Failed { reason };
+        }
+        match state {
             BackfillState::Running { job_index, .. } if self.has_capacity_for_job(job_index) => {
                 self.commit_backfill(time_ms)
             }
@@ -100,18 +121,6 @@ impl Overlay {
             BackfillState::Failed { reason } => self.finish_deploy(time_ms, Err(refuse_deploy(reason))),
         }
         DeployAdvance::Recorded
-    }
-
-    pub(super) fn stage_deploy(
-        &mut self,
-        time_ms: u64,
-        deploy: &StagedDeploy,
-        code: &str,
-        source_map: &str,
-    ) -> Seq {
-        let deploy = &encode_value(deploy);
-        self.effects.push(&Effect::DeployStep(DeployStep::Stage { deploy, code, source_map }));
-        self.append_deploy_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL))
     }
 
     /// Returns whether the staged deploy's job at `job_index` may continue within the size limit.
@@ -135,15 +144,19 @@ impl Overlay {
         let base = self.base().clone();
         let StagedDeploy { call, result, plan, .. } = base.get_staged_deploy().expect("a deploy is staged");
         // The call was young enough when it was staged, but its session may have given up on it since.
+        // The deploy then ends all the same, but stores no outcome.
         let call = CallOrigin { first_sent_ms: time_ms.max(self.time_ms()), ..call.clone() };
         let is_awaited = self.admit_call(&call, time_ms) == Admission::Run;
         // The old application may have scheduled tasks that the deploy strands.
-        let result = backfill_result.and_then(|()| check_tasks(base.store(), plan)).map(|()| result.clone());
-        if is_awaited && result.is_ok() {
+        let result = backfill_result.and_then(|()| self.check_tasks(plan)).and_then(|()| {
             let [code, source_map] = [STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY]
                 .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));
             self.push_deploy_effects(time_ms, &plan.catalog, code, source_map);
-        } else {
+            let result = Ok(result.clone());
+            self.check_record_size(&result).and(result)
+        });
+        if result.is_err() {
+            self.roll_back();
             let bundle = base.bundle().expect("only a deployed application has rows");
             let catalog = &encode_value(&base.catalog().remove_staged_indexes());
             self.effects.push(&Effect::Deploy {

@@ -48,7 +48,12 @@ pub(crate) const ROOMS_TREE: TreeId = 12;
 /// The size class of a hot room, followed by the room.
 pub(crate) const HOT_ROOMS_TREE: TreeId = 13;
 /// A ring of the unkeyed tasks that failed last: a slot to a task's key, and the empty key to the next slot.
+/// Only batches of format versions 2 and 3 use it.
 pub(crate) const FAILED_TASKS_TREE: TreeId = 20;
+/// The number of a failed unkeyed task's last failure to its key.
+pub(crate) const FAILURE_ORDER_TREE: TreeId = 21;
+/// The key of such a task to that number, and the empty key to the next number and the count of those tasks.
+pub(crate) const FAILURE_NUMBERS_TREE: TreeId = 22;
 /// A subject to the time and the record of its last revocation.
 pub(crate) const REVOCATIONS_TREE: TreeId = 24;
 /// The record of a subject's last revocation, followed by the subject, to its time and the previous one's record.

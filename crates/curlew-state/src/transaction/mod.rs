@@ -230,6 +230,7 @@ impl<'a> Transaction<'a> {
             result = result.and_then(|value| self.take_checked_rows().map(|_| value));
         }
         let overlay = self.source.get_overlay().expect("only a writable transaction commits");
+        result = overlay.check_record_size(&result).and(result);
         // `Overlay::commit_speculation` makes these checks in order.
         if !overlay.store.is_speculative() {
             if result.is_ok() && !overlay.has_capacity_for_record(self.revocation_bytes) {

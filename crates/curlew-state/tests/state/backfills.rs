@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_state::{DeployAdvance, Overlay, ScanOptions, StateConfig, Transaction};
+use curlew_state::{CallOrigin, DeployAdvance, Overlay, ScanOptions, StateConfig, Transaction};
 use curlew_types::{
-    CANCEL_DEPLOY_PROCEDURE, CallResult, DeployProgress, GET_DEPLOY_PROGRESS_PROCEDURE, Payload,
+    CANCEL_DEPLOY_PROCEDURE, CallId, CallResult, DeployProgress, Epoch, GET_DEPLOY_PROGRESS_PROCEDURE,
+    Payload, SessionCall, SessionId,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -164,4 +165,107 @@ fn a_new_reference_must_fit_the_stored_rows() {
         &*fixture.deploy(create_target(), &[]).unwrap_err().message,
         "cannot add the reference jobs.zone to notes: the row with key 99 refers to -1, which does not exist"
     );
+}
+
+#[test]
+fn a_deploy_in_progress_fails_in_a_new_epoch() {
+    // The copy is taken before the first backfill record, and after the last.
+    for record_count in [0, 100] {
+        let (mut fixture, mut target) = (create_fixture(), create_target());
+        target["tables"][0]["fields"].as_array_mut().unwrap().remove(2);
+        let call = fixture.start_deploy(target, &["jobs.driver"]).unwrap();
+        let is_complete =
+            |fixture: &mut Fixture| read_progress(fixture).read_row_count == 3 * JOB_COUNT as u64;
+        for _ in 0..record_count {
+            if !is_complete(&mut fixture) {
+                assert_eq!(fixture.overlay.advance_deploy(fixture.time_ms), DeployAdvance::Recorded);
+            }
+        }
+        let before = fixture.drain();
+        fixture.state = load_copy(&before);
+        fixture.state.set_epoch(Epoch(2), *before.config());
+        fixture.overlay = Overlay::new(fixture.state.publish());
+
+        assert!(fixture.finish_deploy(&call).unwrap_err().message.contains("a restore"));
+        assert_eq!(**fixture.drain().catalog(), before.catalog().remove_staged_indexes());
+        assert_eq!(fixture.drain().bundle(), before.bundle());
+    }
+}
+
+fn read_progress(fixture: &mut Fixture) -> DeployProgress {
+    let progress =
+        fixture.drain().begin(0).run_builtin(GET_DEPLOY_PROGRESS_PROCEDURE, &Payload::EMPTY_OBJECT);
+    progress.unwrap().to_value().unwrap()
+}
+
+#[test]
+fn a_deploy_finishes_after_its_session_has_given_up_on_it() {
+    let mut fixture = create_fixture();
+    let create_session_call = |number| CallOrigin {
+        order: Some(SessionCall { previous: number - 1, lowest: number }),
+        ..create_call(CallId::Session { session: SessionId(1), number }, START_MS)
+    };
+    fixture.apply_all();
+    let deploy =
+        fixture.overlay.prepare_deploy(serde_json::from_value(create_target()).unwrap(), &[]).unwrap();
+    fixture.overlay.commit_deploy(START_MS, create_session_call(1), &deploy, "new code", "", Payload::NULL);
+    fixture.apply_all();
+    fixture.overlay.begin(START_MS).commit_call(create_session_call(2), Ok(Payload::NULL));
+    while fixture.drain().has_staged_deploy() {
+        assert_eq!(fixture.overlay.advance_deploy(START_MS), DeployAdvance::Recorded);
+    }
+    assert_eq!(&*fixture.drain().bundle().unwrap().code, "new code");
+    assert_eq!(list_jobs(&mut fixture, "byRank").len(), JOB_COUNT as usize);
+}
+
+/// Starts a deploy that adds one index to `jobs`.
+fn start_index_deploy(fixture: &mut Fixture) -> CallOrigin {
+    let mut manifest = create_manifest();
+    manifest["tables"][0]["indexes"][0] = json!({ "name": "byZoneAndId", "fields": ["zone", "id"] });
+    fixture.start_deploy(manifest, &[]).unwrap()
+}
+
+/// Inserts 10 jobs after the job `last_id`, which is more than a backfill record reads.
+fn append_jobs(fixture: &mut Fixture, last_id: &mut i64) {
+    fixture.execute(|transaction| {
+        for _ in 0..10 {
+            *last_id += 1;
+            transaction.insert_json("jobs", json!({ "id": *last_id, "zone": *last_id })).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_backfill_ends_although_rows_are_inserted_ahead_of_it_faster_than_its_records_read() {
+    // With a last row far ahead, the inserts are not at the table's end.
+    for has_distant_row in [false, true] {
+        let (mut fixture, mut last_id) = (create_fixture(), JOB_COUNT);
+        if has_distant_row {
+            fixture
+                .execute(|transaction| transaction.insert_json("jobs", json!({ "id": 1 << 30, "zone": 0 })))
+                .unwrap();
+        }
+        let call = start_index_deploy(&mut fixture);
+        for _ in 0..JOB_COUNT {
+            append_jobs(&mut fixture, &mut last_id);
+            fixture.apply_all();
+            let _ = fixture.overlay.advance_deploy(fixture.time_ms);
+            fixture.apply_all();
+        }
+        assert!(!fixture.drain().has_staged_deploy());
+        fixture.finish_deploy(&call).unwrap();
+        assert_eq!(list_jobs(&mut fixture, "byZoneAndId").len() as i64, last_id + i64::from(has_distant_row));
+    }
+}
+
+#[test]
+fn writes_in_a_batch_of_format_version_3_do_not_advance_a_backfill() {
+    for (format_version, expected_row_count) in [(3, 0), (4, 10)] {
+        let mut fixture = create_fixture();
+        start_index_deploy(&mut fixture);
+        append_jobs(&mut fixture, &mut JOB_COUNT.clone());
+        fixture.take_batches();
+        fixture.batches.last_mut().unwrap()[0] = format_version;
+        assert_eq!(read_progress(&mut fixture).read_row_count, expected_row_count);
+    }
 }

@@ -63,12 +63,14 @@ fn new_index_must_fit_the_stored_rows() {
     check_refusal(&mut fixture, manifest, "expected at most 2048");
 }
 
+/// Returns a manifest without the task `expire`, and one that its stored arguments do not fit.
+fn list_stranding_manifests() -> [Value; 2] {
+    [change_manifest("/tasks", json!([])), change_manifest("/tasks/0/args/object/0/type", json!("string"))]
+}
+
 #[test]
 fn pending_task_is_stranded_only_with_permission() {
-    for manifest in [
-        change_manifest("/tasks", json!([])),
-        change_manifest("/tasks/0/args/object/0/type", json!("string")),
-    ] {
+    for manifest in list_stranding_manifests() {
         let mut fixture = Fixture::new();
         fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
         check_refusal(&mut fixture, manifest.clone(), "--allow-drop expire");
@@ -79,10 +81,7 @@ fn pending_task_is_stranded_only_with_permission() {
 
 #[test]
 fn failed_task_is_removed_only_with_permission() {
-    for manifest in [
-        change_manifest("/tasks", json!([])),
-        change_manifest("/tasks/0/args/object/0/type", json!("string")),
-    ] {
+    for manifest in list_stranding_manifests() {
         let mut fixture = Fixture::new();
         fixture.execute(|transaction| schedule_task(transaction, KEYED)).unwrap();
         while let Some(time_ms) = fixture.overlay.get_next_task_time_ms() {

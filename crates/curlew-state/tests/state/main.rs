@@ -3,7 +3,9 @@
 mod backfills;
 mod batches;
 mod churn;
+mod deploy_limits;
 mod deploys;
+mod failed_tasks;
 mod fixture;
 mod history;
 mod model;

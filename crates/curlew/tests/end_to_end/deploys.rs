@@ -87,3 +87,18 @@ fn a_deploy_cannot_strand_a_pending_task() {
     deploy_source(&cluster, &declare_task("other", ""), &["--allow-drop", "notify"]).unwrap();
     assert_eq!(admin.call("getName", "{}"), json!(null));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a stored row for which publish throws cannot be deleted")]
+fn a_stored_row_for_which_a_new_publish_throws_can_be_deleted() {
+    let (cluster, admin) = start_cluster_with_notes();
+    let publish =
+        "publish: (row) => { if (row.text === 'b') throw new AppError('bad_text', ''); return null; }";
+    let source = declare_notes("text: t.string()", publish)
+        + "export const remove = mutation({ args: { id: t.int() }, handler: (ctx, { id }) => ctx.db.delete(notes, id) });";
+    deploy_source(&cluster, &source, &[]).unwrap();
+    assert_eq!(admin.call("remove", json!({ "id": 2 })), true);
+    let _ = admin.send("remove", json!({ "id": 1 }));
+    let rows = admin.call("scan", "{}");
+    assert_eq!(rows[0]["id"], 3, "known issue: a stored row for which publish throws cannot be deleted");
+}

@@ -1,0 +1,172 @@
+//! A deploy stays within the size limit, and every record within what a link carries.
+
+use curlew_state::{ScheduleOptions, SizeLimit, StateConfig};
+use curlew_types::limits::{MAX_OUTPUT_BYTES_PER_CALL, MAX_RECORD_BYTES, MAX_ROW_BYTES};
+use curlew_types::{CallError, Payload, SystemCode};
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::tasks::schedule_task;
+
+fn declare_text_argument(size_bytes: usize) -> Value {
+    json!({ "name": "text", "type": { "default": { "type": "string", "value": "x".repeat(size_bytes) } } })
+}
+
+fn add_task_argument(size_bytes: usize) -> Value {
+    let mut manifest = create_manifest();
+    manifest["tasks"][0]["args"]["object"].as_array_mut().unwrap().push(declare_text_argument(size_bytes));
+    manifest
+}
+
+fn schedule_tasks(fixture: &mut Fixture, task_count: usize) {
+    for _ in 0..task_count {
+        fixture.execute(|transaction| schedule_task(transaction, ScheduleOptions::default())).unwrap();
+    }
+}
+
+fn add_index(fixture: &mut Fixture, manifest: &mut Value) {
+    fixture.execute(|transaction| transaction.insert_json("notes", json!({ "text": "" }))).unwrap();
+    manifest["tables"][1]["indexes"] = json!([{ "name": "byText", "fields": ["text"] }]);
+}
+
+fn create_limited_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.overlay.commit_size_limit(START_MS, SizeLimit { max_data_bytes: 50_000, ..SizeLimit::NONE });
+    fixture
+}
+
+#[test]
+fn the_default_of_a_new_task_argument_counts_against_the_size_limit() {
+    let mut fixture = create_limited_fixture();
+    schedule_tasks(&mut fixture, 100);
+    for allow_drop in [&[][..], &["expire"]] {
+        assert_eq!(
+            get_error_code(fixture.deploy(add_task_argument(1_000), allow_drop)),
+            SystemCode::StorageFull
+        );
+    }
+    fixture.deploy(add_task_argument(300), &[]).unwrap();
+    assert!((30_000..50_000).contains(&fixture.drain().data_bytes()));
+}
+
+#[test]
+fn tasks_that_are_scheduled_during_a_backfill_count_against_the_size_limit() {
+    let (mut fixture, mut manifest) = (create_limited_fixture(), add_task_argument(1_000));
+    add_index(&mut fixture, &mut manifest);
+    let call = fixture.start_deploy(manifest, &[]).unwrap();
+    schedule_tasks(&mut fixture, 100);
+    assert_eq!(get_error_code(fixture.finish_deploy(&call)), SystemCode::StorageFull);
+}
+
+#[test]
+fn defaults_must_not_grow_one_task_past_the_output_of_a_call() {
+    let declare_items = |fields: Value| {
+        let mut manifest = create_manifest();
+        manifest["tasks"][0]["args"]["object"] =
+            json!([{ "name": "items", "type": { "array": { "object": fields } } }]);
+        manifest
+    };
+    let mut fixture = Fixture::new();
+    fixture.deploy(declare_items(json!([])), &[]).unwrap();
+    let arguments = encode(json!({ "items": vec![json!({}); 100] }));
+    fixture
+        .execute(|transaction| {
+            transaction.schedule_task(
+                transaction.get_task_id("expire"),
+                &arguments,
+                &ScheduleOptions::default(),
+            )
+        })
+        .unwrap();
+    let manifest = declare_items(json!([declare_text_argument(MAX_OUTPUT_BYTES_PER_CALL / 100)]));
+    assert!(fixture.deploy(manifest, &[]).unwrap_err().message.contains("with the new defaults"));
+}
+
+#[test]
+fn a_deploy_does_not_copy_the_error_data_of_cron_tasks() {
+    let declare_cron_task = |default_bytes| {
+        let (mut manifest, cron) =
+            (create_manifest(), json!({ "expression": "* * * * *", "timeZone": "UTC" }));
+        manifest["tasks"] = json!([{ "name": "report", "args": { "object": [declare_text_argument(default_bytes)] }, "cron": cron }]);
+        manifest
+    };
+    let mut fixture = Fixture::new();
+    fixture.deploy(declare_cron_task(1), &[]).unwrap();
+    fixture.time_ms = fixture.overlay.get_next_task_time_ms().unwrap();
+    let task = fixture.overlay.get_due_task(fixture.time_ms).unwrap();
+    let error = CallError::app("failed", "", Some(Payload::from_value(&"x".repeat(100_000)).unwrap()));
+    fixture.overlay.begin_task(fixture.time_ms, &task).commit_task(Err(error));
+    let retry_time_ms = fixture.overlay.get_next_task_time_ms().unwrap();
+    for default_bytes in [1, 2] {
+        fixture.deploy(declare_cron_task(default_bytes), &[]).unwrap();
+        assert!(fixture.batches.last().unwrap().len() < 10_000);
+        let task = fixture.overlay.get_due_task(retry_time_ms).unwrap();
+        assert_eq!(task.occurrence.attempt, 2);
+        assert_eq!(task.arguments.to_value(), Ok(json!({ "text": "x".repeat(default_bytes) })));
+    }
+}
+
+#[test]
+fn a_deploy_whose_record_is_too_large_is_rejected() {
+    let report = Payload::from_value(&"x".repeat(MAX_RECORD_BYTES)).unwrap();
+    for has_backfill in [false, true] {
+        let (mut fixture, mut manifest) = (Fixture::new(), add_task_argument(1));
+        if has_backfill {
+            add_index(&mut fixture, &mut manifest);
+        }
+        let (before, call) = (fixture.drain(), fixture.create_next_call());
+        let deploy = fixture.overlay.prepare_deploy(serde_json::from_value(manifest).unwrap(), &[]).unwrap();
+        fixture.overlay.commit_deploy(START_MS, call.clone(), &deploy, "code", "", report.clone());
+        assert_eq!(get_error_code(fixture.finish_deploy(&call)), SystemCode::LimitExceeded);
+        assert_eq!(fixture.drain().catalog(), before.catalog());
+        assert!(fixture.batches.iter().all(|batch| batch.len() < 10_000));
+    }
+}
+
+#[test]
+fn a_call_whose_record_is_too_large_is_rejected() {
+    let mut fixture = Fixture::new();
+    let (call, error) =
+        (fixture.create_next_call(), CallError::app("failed", "x".repeat(MAX_RECORD_BYTES), None));
+    fixture.overlay.begin(START_MS).commit_call(call, Err(error));
+    let result = fixture.apply_all().pop().unwrap().call.unwrap().outcome.result;
+    assert!(result.is_err_and(|error| error.system_code() == Some(SystemCode::LimitExceeded)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: one record of a deploy rewrites every task")]
+fn a_deploy_that_changes_task_arguments_rewrites_the_tasks_in_steps() {
+    const TASK_COUNT: usize = 200;
+    const DEFAULT_BYTES: usize = 1_000;
+    let mut fixture =
+        Fixture::with_config(StateConfig { backfill_rows_per_record: 3, ..StateConfig::default() });
+    schedule_tasks(&mut fixture, TASK_COUNT);
+    let old_bytes = fixture.drain().data_bytes();
+    fixture.start_deploy(add_task_argument(DEFAULT_BYTES), &[]).unwrap();
+    let rewritten_count = (fixture.drain().data_bytes() - old_bytes) as usize / DEFAULT_BYTES;
+    assert!(rewritten_count < TASK_COUNT, "known issue: one record of a deploy rewrites every task");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an added nested field takes a stored row past the row limit")]
+fn a_stored_row_can_be_written_as_it_reads_after_a_deploy() {
+    let declare_points = |fields: Value| {
+        let mut manifest = create_manifest();
+        manifest["tables"][1]["fields"][1] =
+            json!({ "name": "points", "type": { "array": { "object": fields } } });
+        manifest
+    };
+    let mut fixture = Fixture::new();
+    fixture.deploy(declare_points(json!([])), &["notes"]).unwrap();
+    fixture
+        .execute(|transaction| transaction.insert_json("notes", json!({ "points": vec![json!({}); 100] })))
+        .unwrap();
+    // Refusing this deploy would be correct too.
+    let _ = fixture.deploy(declare_points(json!([declare_text_argument(MAX_ROW_BYTES / 100)])), &[]);
+    let result = fixture.execute(|transaction| {
+        let row = transaction.scan_json("notes", &Default::default()).remove(0);
+        transaction.upsert(transaction.get_table_id("notes"), &encode(row)).map(drop)
+    });
+    assert!(result.as_ref().err().is_none_or(|error| error.system_code() == Some(SystemCode::LimitExceeded)));
+    assert!(result.is_ok(), "known issue: an added nested field takes a stored row past the row limit");
+}
