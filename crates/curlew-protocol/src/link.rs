@@ -314,6 +314,8 @@ pub struct Authorization {
 pub struct LinkStatus {
     /// Why the node refuses calls and pauses its event stream, or `None` if it serves.
     pub unavailable: Option<UnavailableReason>,
+    /// The cluster of which the node knows itself to be a member. `init` and `restore` draw it, and a recovery keeps it.
+    pub cluster_id: Option<u64>,
     /// The node's estimate of cluster time, which is not before its last record's.
     pub time_ms: u64,
     /// The least time between two batches of calls on a link, which bounds the messages that the node reads.

@@ -10,6 +10,7 @@ use curlew_types::{Auth, CallError, SystemCode};
 
 use super::Core;
 use super::output::{DisconnectReason, LinkId, Output};
+use crate::LinkTarget;
 
 const MAX_ADMIN_LINKS: usize = 64;
 /// A request may take any time, but its node must keep sending statuses.
@@ -18,6 +19,8 @@ const ADMIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
 pub(super) struct AdminLink {
     request: RequestId,
     heard_at: Duration,
+    /// The request, until the node's first status shows its cluster.
+    unsent: Option<LinkRequest>,
 }
 
 impl Core {
@@ -46,10 +49,12 @@ impl Core {
         let request = self.requests.allocate_id();
         let error = match self.upstream.get_admin_target(now) {
             Some(target) if self.admin_links.len() < MAX_ADMIN_LINKS => {
+                let (is_local, mut unsent) = (target == LinkTarget::Local, Some(create_request(request)));
                 let link = self.outputs.open_link(target);
-                let requests = vec![create_request(request)];
-                self.outputs.push(Output::Send { link, requests });
-                self.admin_links.insert(link, AdminLink { request, heard_at: now });
+                if let Some(request) = unsent.take_if(|_| is_local) {
+                    self.outputs.push(Output::Send { link, requests: vec![request] });
+                }
+                self.admin_links.insert(link, AdminLink { request, heard_at: now, unsent });
                 return request;
             }
             Some(_) => CallError::system(SystemCode::Overloaded, "too many admin requests are in progress"),
@@ -65,7 +70,14 @@ impl Core {
         } else if let LinkResponse::RevocationChecked { result, .. } = response {
             self.finish_admin_request(link, result.map(|()| String::new()));
         } else if let Some(admin_link) = self.admin_links.get_mut(&link) {
-            admin_link.heard_at = self.now;
+            let is_accepted =
+                matches!(&response, LinkResponse::Status(status) if self.upstream.accepts_node(status));
+            if let Some(request) = admin_link.unsent.take_if(|_| is_accepted) {
+                self.outputs.push(Output::Send { link, requests: vec![request] });
+            }
+            if admin_link.unsent.is_none() {
+                admin_link.heard_at = self.now;
+            }
         }
     }
 
@@ -83,8 +95,14 @@ impl Core {
     }
 
     pub(super) fn fail_admin_request(&mut self, link: LinkId) {
-        let message = "the link to the node was lost before it answered";
-        self.finish_admin_request(link, Err(CallError::system(SystemCode::OutcomeUnknown, message)));
+        let error = match self.admin_links.get(&link).is_some_and(|admin_link| admin_link.unsent.is_some()) {
+            true => DisconnectReason::Unreachable.to_error(),
+            false => CallError::system(
+                SystemCode::OutcomeUnknown,
+                "the link to the node was lost before it answered",
+            ),
+        };
+        self.finish_admin_request(link, Err(error));
     }
 
     fn finish_admin_request(&mut self, link: LinkId, result: Result<String, CallError>) {

@@ -362,7 +362,7 @@ impl Core {
         if !self.upstream.is_embedded() {
             (status.name, status.role) = (self.config.name.clone(), Role::Gateway);
             status.ready = self.is_forwarding;
-            status.detail = (!status.ready).then(|| "waiting for a node that serves".to_owned());
+            status.detail = (!status.ready).then(|| self.upstream.explain_outage().to_owned());
         } else if reported_status.is_none_or(|(_, is_recent)| !is_recent) {
             (status.ready, status.detail) = (false, Some("waiting for the node to report".to_owned()));
         }

@@ -203,6 +203,7 @@ impl Cluster {
         };
         LinkStatus {
             unavailable: self.nodes[node].unavailable,
+            cluster_id: Some(1),
             time_ms: 1_000,
             batch_interval_us: 0,
             node: status,

@@ -2,7 +2,7 @@
 
 use curlew_protocol::admin::{BackupRequest, BulkSessionId, RestoreRequest, TableRequest};
 use curlew_protocol::link::Role;
-use curlew_types::{CallError, Epoch, SystemCode};
+use curlew_types::{CallError, Epoch, LogIndex, SystemCode};
 use rand::Rng;
 
 use super::Router;
@@ -34,12 +34,14 @@ impl Router {
     ) {
         let (new_id, role) = (BulkSessionId(self.random.random()), self.consensus.role);
         let has_state = self.version.epoch() != Epoch::default();
+        // Consensus decides at the last step whether this state is that of an interrupted restore.
+        let may_repeat_restore = role == Role::Recovering && self.applied_index == LogIndex(1);
         let output = match request {
             BulkRequest::Backup(request) => {
                 let min_seq = self.version.seq();
                 Output::Checkpointer(CheckpointerInput::Backup { address, request, new_id, min_seq })
             }
-            BulkRequest::Restore(request) if role == Role::Uninitialized => {
+            BulkRequest::Restore(request) if role == Role::Uninitialized || may_repeat_restore => {
                 Output::Checkpointer(CheckpointerInput::Restore(address, request))
             }
             BulkRequest::Restore(_) if has_state || role != Role::Recovering => {

@@ -322,6 +322,7 @@ impl Router {
         let time_ms = self.members.get_time_ms(now).max(self.version.time_ms());
         Box::new(LinkStatus {
             unavailable: self.unavailable,
+            cluster_id: self.consensus.cluster_id,
             time_ms,
             batch_interval_us: self.batch_interval.as_micros() as u32,
             node,

@@ -23,7 +23,12 @@ pub(super) struct Link {
     pub opened_at: Duration,
     /// When the link last delivered a message, or else when it was opened.
     pub heard_at: Duration,
+    /// The last status, unless the node is foreign.
     pub status: Option<Box<LinkStatus>>,
+    /// The cluster in the last status.
+    pub cluster_id: Option<u64>,
+    /// Whether that cluster is not known to be the shard's. The link then carries nothing but statuses.
+    pub is_foreign: bool,
     /// Since when the node has been ready without lagging.
     pub ready_since: Option<Duration>,
     /// A record that most other members have applied and this node has not, and when that was reported.
@@ -39,6 +44,8 @@ impl Link {
             opened_at: now,
             heard_at: now,
             status: None,
+            cluster_id: None,
+            is_foreign: false,
             ready_since: None,
             unapplied: None,
             is_lagging: false,
@@ -79,6 +86,10 @@ impl Link {
         self.status.as_ref().is_some_and(|status| status.node.role == Role::Leader)
     }
 
+    pub fn mark_foreign(&mut self) {
+        (self.status, self.ready_since, self.is_foreign) = (None, None, true);
+    }
+
     pub fn record_status(&mut self, now: Duration, status: Box<LinkStatus>) {
         let node = &status.node;
         let other_members = node.members.iter().filter(|member| member.ready && member.name != node.name);
@@ -91,6 +102,6 @@ impl Link {
         self.is_lagging = self.unapplied.is_some_and(|(_, reported_at)| now >= reported_at + LAG_TIMEOUT);
         let is_ready = node.ready && status.unavailable.is_none() && !self.is_lagging;
         self.ready_since = is_ready.then(|| self.ready_since.unwrap_or(now));
-        self.status = Some(status);
+        (self.status, self.is_foreign) = (Some(status), false);
     }
 }

@@ -5,6 +5,7 @@
 //! is ready. A standalone one prefers followers, and moves when its node advises it to.
 
 mod availability;
+mod binding;
 mod leader;
 mod link;
 mod standby;
@@ -12,12 +13,13 @@ mod watchdog;
 
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, RequestId};
+use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{Cursor, NodeName, Seq};
 use rand_chacha::ChaCha8Rng;
 
 use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
+use self::binding::ClusterBinding;
 use self::leader::LeaderRoute;
 use self::link::Link;
 use self::standby::StandbyLinks;
@@ -51,6 +53,7 @@ struct Survey {
 /// A shard's links to nodes.
 pub(super) struct Upstream {
     is_embedded: bool,
+    binding: ClusterBinding,
     active: Option<Link>,
     /// Requests for the active link, sent as one batch.
     outgoing: Vec<LinkRequest>,
@@ -77,6 +80,7 @@ impl Upstream {
     pub fn new(now: Duration, topology: &Topology, rng: &mut ChaCha8Rng) -> Self {
         Self {
             is_embedded: *topology == Topology::Embedded,
+            binding: ClusterBinding::default(),
             active: None,
             outgoing: Vec::new(),
             standbys: StandbyLinks::new(now, topology, rng),
@@ -188,6 +192,22 @@ impl Upstream {
         link.map(|link| &link.target).or(self.standbys.iterate_targets().next()).cloned()
     }
 
+    /// Returns whether the node of `status` is of the shard's cluster, or of none.
+    pub fn accepts_node(&self, status: &LinkStatus) -> bool {
+        self.binding.accepts(status, self.standbys.iterate_answers(self.active.as_ref()))
+    }
+
+    /// Returns why no node serves a standalone gateway.
+    pub fn explain_outage(&self) -> &'static str {
+        match (self.standbys.has_foreign_link(), self.binding.get_cluster_id()) {
+            (false, _) => "waiting for a node that serves",
+            (true, None) => {
+                "waiting until most addresses in --nodes are known to be of one cluster; remove the outdated ones"
+            }
+            (true, Some(_)) => "waiting for a node that serves; the nodes of another cluster are ignored",
+        }
+    }
+
     /// Returns why clients are refused instead of held for a switch.
     pub fn get_refusals(&self, now: Duration) -> Refusals {
         let stated_reason = self.iterate_links().find_map(|link| link.get_fresh_status(now)?.unavailable);
@@ -251,9 +271,17 @@ impl Upstream {
         outputs: &mut OutputQueue,
     ) {
         if let Some(relay) = self.leader_route.relay.as_mut().filter(|relay| relay.id == id) {
-            return relay.record_status(now, status);
+            return match status.cluster_id == self.binding.get_cluster_id() {
+                true => relay.record_status(now, status),
+                false => relay.mark_foreign(),
+            };
         }
-        let Some(is_local) = self.find_link(id).map(|link| link.target == LinkTarget::Local) else { return };
+        let Some(link) = self.find_link(id) else { return };
+        link.cluster_id = status.cluster_id;
+        let is_local = link.target == LinkTarget::Local;
+        if !is_local && !self.accepts_node(&status) {
+            return self.ignore_node(now, id, &status.node.name, outputs);
+        }
         let is_active = self.get_active_id() == Some(id);
         let is_authoritative = is_active || !self.is_serving(now);
         self.availability.record_status(now, status.unavailable);
@@ -264,15 +292,59 @@ impl Upstream {
         if is_local || (!self.is_embedded && is_authoritative) {
             self.reported_status = Some((status.clone(), now));
         }
-        if is_active || (is_local && self.active.is_none()) {
-            let local_status = self.reported_status.as_ref().filter(|_| self.is_embedded);
-            let local_name = local_status.map(|(status, _)| &status.node.name);
-            let members = status.node.members.iter().filter(|member| Some(&member.name) != local_name);
-            self.standbys.update_members(now, members, rng, outputs);
+        let local_status = self.reported_status.as_ref().filter(|_| self.is_embedded);
+        let local_name = local_status.map(|(status, _)| status.node.name.clone());
+        let members = &status.node.members;
+        let is_remote = |member: &MemberStatus| Some(&member.name) != local_name.as_ref();
+        let is_new_cluster = status.cluster_id != self.binding.get_cluster_id();
+        if let Some(cluster_id) = status.cluster_id
+            && (is_active || (is_new_cluster && (is_local || status.unavailable.is_none())))
+        {
+            let get_target = |member: &MemberStatus| match is_remote(member) {
+                true => LinkTarget::Remote(member.peer_address.as_str().into()),
+                false => LinkTarget::Local,
+            };
+            self.leave_other_cluster(now, cluster_id, outputs);
+            self.binding.bind(cluster_id, members.iter().map(get_target));
+        }
+        // A node that is no member lists those of whichever cluster it has heard of.
+        let is_member = members.iter().any(|member| member.name == status.node.name);
+        if is_member && (is_active || (is_local && self.active.is_none())) {
+            self.standbys.update_members(
+                now,
+                members.iter().filter(|member| is_remote(member)),
+                rng,
+                outputs,
+            );
         }
         self.standbys.record_name(id, &status.node.name);
         if let Some(link) = self.find_link(id) {
             link.record_status(now, status);
+        }
+    }
+
+    /// Closes the links to the shard's cluster, unless that is `cluster_id`.
+    fn leave_other_cluster(&mut self, now: Duration, cluster_id: u64, outputs: &mut OutputQueue) {
+        let Some(previous_id) = self.binding.get_cluster_id().filter(|id| *id != cluster_id) else { return };
+        tracing::warn!(
+            "following another cluster, which has the gateway's own node or every member's address"
+        );
+        let links = self.iterate_links().filter(|link| link.cluster_id == Some(previous_id));
+        for id in Vec::from_iter(links.chain(&self.leader_route.relay).map(|link| link.id)) {
+            self.close_link(now, id, outputs);
+        }
+    }
+
+    /// Stops using link `id`, whose node `name` is not known to be of the shard's cluster.
+    fn ignore_node(&mut self, now: Duration, id: LinkId, name: &str, outputs: &mut OutputQueue) {
+        let is_bound = self.binding.get_cluster_id().is_some();
+        let Some(link) = self.find_link(id) else { return };
+        if is_bound && !link.is_foreign {
+            tracing::warn!(node = name, address = ?link.target, "ignoring a node of another cluster");
+        }
+        link.mark_foreign();
+        if self.get_active_id() == Some(id) {
+            self.close_link(now, id, outputs);
         }
     }
 

@@ -10,6 +10,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::binding::Answer;
 use super::link::{Link, RECONNECT_DELAY};
 use crate::core::output::{LinkId, OutputQueue};
 use crate::{LinkTarget, Topology};
@@ -45,8 +46,24 @@ impl StandbyLinks {
         self.candidates.iter().map(|candidate| &candidate.target)
     }
 
+    /// Returns the links that are not foreign.
     pub fn iterate_links(&self) -> impl Iterator<Item = &Link> + Clone {
-        self.candidates.iter().filter_map(|candidate| candidate.link.as_ref())
+        self.candidates.iter().filter_map(|candidate| candidate.link.as_ref()).filter(|link| !link.is_foreign)
+    }
+
+    pub fn has_foreign_link(&self) -> bool {
+        self.candidates.iter().any(|candidate| candidate.link.as_ref().is_some_and(|link| link.is_foreign))
+    }
+
+    /// Returns each target, and the cluster that its standby link or the `active` link has reported.
+    pub fn iterate_answers<'a>(
+        &'a self,
+        active: Option<&'a Link>,
+    ) -> impl Iterator<Item = Answer<'a>> + Clone {
+        self.candidates.iter().map(move |Candidate { target, link, .. }| {
+            let mut links = link.iter().chain(active.filter(|link| link.target == *target));
+            (target, links.find_map(|link| link.cluster_id))
+        })
     }
 
     pub fn find_link(&mut self, id: LinkId) -> Option<&mut Link> {
