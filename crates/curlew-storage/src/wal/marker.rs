@@ -40,13 +40,33 @@ pub(super) struct Marker {
 impl Marker {
     /// Creates the marker of a log without segments.
     pub fn create(directory: &Directory) -> Result<()> {
-        directory.create_file(FileName::Marker, |file| {
-            let identity = file.get_identity()?;
+        Self::create_file(directory, 0, |identity| {
             let log_id = xxh3_64_with_seed(&identity.inode.to_le_bytes(), identity.birth_time_ns);
-            let anchor = Anchor { log_id, identity, first_segment: 1, last_segment: 0 }.encode();
+            Anchor { log_id, identity, first_segment: 1, last_segment: 0 }
+        })
+    }
+
+    /// Moves the marker to a file with a new identity. A copy of the earlier marker that is later written over
+    /// that file names the earlier identity, and so opens as a copy.
+    pub fn renew(directory: &Directory, anchor: Anchor, sync_count: u64) -> Result<(Self, Anchor)> {
+        Self::create_file(directory, sync_count, |identity| Anchor { identity, ..anchor })?;
+        Self::open(directory).map(|(marker, anchor, _)| (marker, anchor))
+    }
+
+    fn create_file(
+        directory: &Directory,
+        sync_count: u64,
+        build_anchor: impl FnOnce(FileIdentity) -> Anchor,
+    ) -> Result<()> {
+        directory.create_file(FileName::Marker, |file| {
+            let anchor = build_anchor(file.get_identity()?);
+            let (encoded_anchor, count) = (anchor.encode(), encode_sync_count(anchor.log_id, sync_count));
             let mut bytes = [0; MARKER_BYTES];
-            for slot in ANCHOR_SLOTS {
-                bytes[slot * SLOT_BYTES..][..anchor.len()].copy_from_slice(&anchor);
+            let mut fill_slot =
+                |slot: usize, data: &[u8]| bytes[slot * SLOT_BYTES..][..data.len()].copy_from_slice(data);
+            ANCHOR_SLOTS.into_iter().for_each(|slot| fill_slot(slot, &encoded_anchor));
+            if sync_count > 0 {
+                fill_slot(get_sync_count_slot(sync_count), count.as_flattened());
             }
             file.write_at(0, &bytes)
         })?;
@@ -68,7 +88,9 @@ impl Marker {
         let marker = Self { file, log_id: anchor.log_id };
         let noted_counts = SYNC_COUNT_SLOTS.into_iter().filter_map(|slot| {
             let count = u64::from_le_bytes(*get_slot(slot).first_chunk()?);
-            get_slot(slot).starts_with(marker.encode_sync_count(count).as_flattened()).then_some(count)
+            get_slot(slot)
+                .starts_with(encode_sync_count(anchor.log_id, count).as_flattened())
+                .then_some(count)
         });
         let sync_count = noted_counts.max().unwrap_or(0);
         Ok((marker, anchor, sync_count))
@@ -85,12 +107,16 @@ impl Marker {
 
     /// Notes that the log is durable up to the end of frame `sync_count`, without a sync.
     pub fn note_sync_count(&self, sync_count: u64) -> Result<()> {
-        let slot = SYNC_COUNT_SLOTS[(sync_count % 2) as usize];
-        self.file.write_at((slot * SLOT_BYTES) as u64, self.encode_sync_count(sync_count).as_flattened())
+        let offset = get_sync_count_slot(sync_count) * SLOT_BYTES;
+        self.file.write_at(offset as u64, encode_sync_count(self.log_id, sync_count).as_flattened())
     }
+}
 
-    fn encode_sync_count(&self, sync_count: u64) -> [[u8; 8]; 2] {
-        let count = sync_count.to_le_bytes();
-        [count, xxh3_64_with_seed(&count, self.log_id).to_le_bytes()]
-    }
+fn get_sync_count_slot(sync_count: u64) -> usize {
+    SYNC_COUNT_SLOTS[(sync_count % 2) as usize]
+}
+
+fn encode_sync_count(log_id: u64, sync_count: u64) -> [[u8; 8]; 2] {
+    let count = sync_count.to_le_bytes();
+    [count, xxh3_64_with_seed(&count, log_id).to_le_bytes()]
 }

@@ -56,8 +56,15 @@ fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Res
         segment.file.write_at(segment.rewrite_offset as u64, &segment.rewrite_bytes)?;
         segment.file.sync()?;
     }
-    marker.note_sync_count(tail.sync_count)?;
-    marker.write_anchor(&anchor)?;
+    let (marker, anchor) = match (!is_copy).then(|| Marker::renew(directory, anchor, tail.sync_count)) {
+        // A copy must stay one until it is adopted, and a full disk must not prevent the start.
+        None | Some(Err(StorageError::DiskFull { .. })) => {
+            marker.note_sync_count(tail.sync_count)?;
+            marker.write_anchor(&anchor)?;
+            (marker, anchor)
+        }
+        Some(renewed) => renewed?,
+    };
     let segments = anchor.first_segment..=anchor.last_segment;
     remove_log_files(directory, |number| !segments.contains(&number))?;
 

@@ -160,6 +160,20 @@ fn a_copy_is_reported_until_it_is_adopted() {
 }
 
 #[test]
+fn files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place() {
+    let (disk, wal, model) = write_log(1);
+    drop(wal);
+    let mut old_files =
+        disk.get_file_sizes().into_iter().map(|(name, _)| (name, Vec::new())).collect::<Vec<_>>();
+    old_files
+        .iter_mut()
+        .for_each(|(name, old_bytes)| disk.edit_file(name, |bytes| old_bytes.clone_from(bytes)));
+    assert!(matches!(open_wal(&disk), WalRecovery::Intact(..)));
+    old_files.into_iter().for_each(|(name, old_bytes)| disk.edit_file(&name, |bytes| *bytes = old_bytes));
+    assert!(matches!(open_wal(&disk), WalRecovery::Copied(_, contents) if model.matches(&contents)));
+}
+
+#[test]
 fn a_rollback_that_keeps_identities_has_a_lower_sync_count() {
     let (disk, mut wal, mut model) = write_log(1);
     let image = disk.capture_image();

@@ -1,0 +1,58 @@
+# A rollback in place loses writes (H4, K1, K2, K3)
+
+**Found by** an independent model tester of the record (H4). K1 to K3 were documented exceptions, which that tester reproduced.
+
+## How it showed
+
+- H4: one disk of five was rolled back by one write, and all five restarted. A node without the write won with the old disk's vote,
+  although both other copies answered.
+- K1: the first node of a grown cluster was rolled back to when it was alone, and served while it was cut off.
+- K2: an old disk and two nodes that never had a write formed a majority, while both other copies were down.
+- K3: old files were copied over all nodes. Sequence numbers were used again in the same epoch, without a gap notice.
+
+## Cause and fix
+
+The nodes had evidence that they did not use.
+
+| Evidence | Use |
+|---|---|
+| The logs of the voters that answer | A node that leaves quarantine without a leader's confirmation votes and campaigns only for a log as new as all of them. That ends once it follows a leader, or after two quarantines (6 s), because the newest log's node may be unable to win. |
+| Names in `--peers` that the membership has never had | The node stays in quarantine until the answering nodes are a majority of its voters and those names. |
+| Members without an id | They must answer too before quarantine ends at once. Otherwise it takes its 3 s. |
+| Files that were overwritten in place | Each start moves the log's marker to a new file. A marker from before that start names another identity, so the log opens as a copy. |
+
+Change times were considered for the last row, and rejected without building them. `chown -R`, `chmod` and a relabelling of a volume
+change them exactly as `cp -a` does, and container platforms do those at every mount. Each would have stopped a whole cluster until an
+operator accepted data loss. The new marker has no false positives and needs no clock. It misses a copy that was taken from a running node
+and restored before that node's next start, and a start on a full disk keeps the old marker.
+
+## What has no fix
+
+A rollback of a block device restores every byte and every identity. Take two runs of five nodes:
+
+1. A, B and C commit a write while D and E are down. A and B fail, C is rolled back, and C, D and E start.
+2. The write is never sent. A and B fail, and C, D and E start.
+
+C, D and E have the same disks and get the same messages in both. In run 2 they must serve, because the brief demands work with two of
+five nodes down. So they serve in run 1, without the write. Committing on four of five would survive it, and would stop with two nodes down.
+Only state outside the disk, such as a hardware counter, separates the runs.
+
+The same holds for a former sole voter that is restored with its old `--peers` and hears nobody: it equals a cluster that never grew.
+And a rollback of all disks equals a power loss at the time of the snapshot. A gap notice there needs a new epoch at every restart of the whole
+cluster, which would start epochs without a command and end every pending call as `unknown`. A cursor that also names its record's contents
+would do it, but cursors are a released format; that was not attempted.
+
+What changed for these is the aftermath: a node whose log has forked stops, and keeps its data ([bug-forked-logs.md](bug-forked-logs.md)).
+
+## Cost
+
+Two more syncs at each start. After a restart of all nodes, up to 6 s more if the node with the newest log answers but cannot win, and 3 s if a
+member without an id is down. A node whose `--peers` lists as many absent strangers as it has answering voters waits until they answer or the flag is corrected.
+
+## Tests
+
+- `consensus::old_disk_elects_no_older_log_than_those_that_answer`, `newest_log_that_cannot_win_only_delays_the_election` and
+  `old_disk_waits_for_peers_that_its_membership_lacks`
+- `storage::files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place`
+- Expected to fail, in `consensus`: `old_disk_forms_no_majority_while_the_other_copies_are_unreachable`,
+  `former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone` and `rollback_of_all_disks_does_not_continue_the_epoch`
