@@ -26,7 +26,7 @@ entry with data up to it. A follower has forked if
   a skipped batch cannot stop every node.
 
 It then gives up its id, stores that it has forked, and does not rejoin. It keeps its data, which may be the only copy of acknowledged
-writes, and its status tells the operator to copy and empty the directory. A leader that hears another leader of its term steps down,
+writes, and its status tells the operator to copy and empty the directory. A forced recovery starts from a forked log only if there is no other. A leader that hears another leader of its term steps down,
 where it used to panic.
 
 A hash chain over the whole log would be stronger, but a checkpoint would have to store it. The hash of the last entry with data is
@@ -37,9 +37,10 @@ Repairing the node automatically was rejected, because that deletes the writes w
 ## Cost
 
 One XXH3 of each entry on each node, 16 bytes for each entry in memory, and about 10 bytes in each append. The stored state of a forked
-node has version 2, and every other keeps version 1. The cluster runs without a forked node until an operator acts.
+node has version 2, and every other keeps version 1. The cluster runs without a forked node until an operator acts. If the forked nodes also expose the old disk, too few
+voters may be left, and the cluster stops until `curlew recover`.
 
 ## Tests
 
 In `consensus`: `intact_nodes_whose_logs_have_forked_take_no_part_until_they_are_emptied`,
-`old_disk_that_committed_entries_of_its_own_does_not_rejoin_with_them` and `skipped_batch_stops_a_node_unless_it_replays_an_old_entry`.
+`old_disk_that_committed_entries_of_its_own_does_not_rejoin_with_them`, `recovery_does_not_start_from_a_forked_log` and `skipped_batch_stops_a_node_unless_it_replays_an_old_entry`.

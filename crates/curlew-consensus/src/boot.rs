@@ -12,7 +12,7 @@ use crate::api::{Config, LocalCheckpoint, Output, StartError, Timeouts, WriteId}
 use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::{build_hard_state, build_raft};
 use crate::log::{Log, is_valid_entry};
-use crate::membership::{AppliedState, LogPosition, Membership};
+use crate::membership::{AppliedState, History, LogPosition, Membership};
 use crate::message::{Condition, WireEntry};
 use crate::rejoin::draw_raft_id;
 use crate::writes::{DATA_KIND, MEMBERSHIP_KIND, StoredState};
@@ -167,12 +167,13 @@ impl Consensus {
         if state.commit_index > last.index || state.term < last.term {
             return Err("its log contradicts its state");
         }
-        let is_connected = log.contains(checkpoint);
+        let is_connected = log.contains(checkpoint) && is_same_history(&log, state.identity.history, applied);
         let is_install_interrupted = state.expects_checkpoint && checkpoint.index > state.commit_index;
         if !is_connected && !is_install_interrupted {
             return Err("its log does not connect to an intact checkpoint");
         }
 
+        (self.rejoin.is_forked, self.rejoin.boot_last_index) = (state.is_forked, last.index);
         self.peers.sync_records = state.sync_records;
         self.writes.resume(state.term, state.vote, sync_count);
         self.writes.are_files_copied = is_copied;
@@ -204,6 +205,16 @@ impl Consensus {
             (Condition::Quarantined, String::new())
         };
         Ok(())
+    }
+}
+
+/// Returns whether `log`, which an id of `history` wrote, can be the log of the checkpoint of `applied`. A
+/// checkpoint that has replaced superseded data may end at an index and term that the old log has too.
+fn is_same_history(log: &Log, history: History, applied: &AppliedState) -> bool {
+    let actual = applied.membership.history;
+    match log.get_memberships().iter().rfind(|membership| membership.position.index <= applied.index.0) {
+        Some(membership) => membership.history == actual,
+        None => applied.index.0 == 0 || actual == history || actual.recovery_count < history.recovery_count,
     }
 }
 

@@ -7,17 +7,21 @@
 //! 4. `install_checkpoint` restarts the WAL after the checkpoint, and clears the record.
 //!
 //! A log that does not reach its checkpoint is damage, unless the record of step 1 is present.
+//!
+//! A node whose data a forced recovery has superseded installs a checkpoint of the new history in its place,
+//! before it joins. So it keeps its own data until it holds all that the recovery kept.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::LogIndex;
+use serde::{Deserialize, Serialize};
 
 use crate::api::{CheckpointRefused, Output, WriteId};
 use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::build_hard_state;
 use crate::log::Log;
-use crate::membership::AppliedState;
+use crate::membership::{AppliedState, History};
 use crate::message::Condition;
 
 const FETCH_REMINDER_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,8 +30,16 @@ const MAX_CATCH_UP_RETENTION_BYTES: u64 = 3 << 30;
 /// How long the log is kept for a peer that has stopped answering.
 const CATCH_UP_RETENTION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The checkpoint that a node needs because its log is no prefix of `history`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Replacement {
+    pub history: History,
+    pub min_index: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct CatchUp {
+    pub replacement: Option<Replacement>,
     /// The index of this node's latest durable checkpoint.
     pub checkpoint_index: u64,
     /// The lowest checkpoint index from which the leader's log continues, while one is needed.
@@ -82,20 +94,34 @@ impl Consensus {
         self.raft.mut_store().evict(through_index);
     }
 
-    /// Returns whether a follower needs an entry that is unreadable in the WAL, and no checkpoint covers it.
+    /// Returns whether a peer needs a later checkpoint than this node has: in place of an entry that is unreadable
+    /// in the WAL, or in place of its own data.
     pub fn needs_checkpoint(&self) -> bool {
+        let uncovered_indexes = self.catch_up.checkpoint_index + 1..=self.applier.applied_index;
+        let is_uncovered = |replacement: Replacement| {
+            replacement.history == self.membership.history
+                && uncovered_indexes.contains(&replacement.min_index)
+        };
         self.catch_up.unreadable_index > self.catch_up.checkpoint_index
+            || (self.leadership.is_some()
+                && self.get_recent_views().any(|(_, view)| view.report.replacement.is_some_and(is_uncovered)))
     }
 
     /// Returns whether the checkpoint of `state` could be installed now. Ask before transferring it.
     pub fn check_checkpoint(&self, state: &AppliedState) -> Result<(), CheckpointRefused> {
         let position = state.get_position();
         let min_index = self.get_fetchable_index().ok_or(CheckpointRefused::NotNeeded)?;
-        if !self.newest_membership.extends(state.membership.history, position) {
+        let is_in_history = match self.catch_up.replacement {
+            Some(replacement) => state.membership.history == replacement.history,
+            None => self.newest_membership.extends(state.membership.history, position),
+        };
+        if !is_in_history {
             Err(CheckpointRefused::WrongHistory)
         } else if position.index < min_index {
             Err(CheckpointRefused::TooOld { min_index: LogIndex(min_index) })
-        } else if position.index <= self.get_commit_index() || self.get_log().contains(position) {
+        } else if self.catch_up.replacement.is_none()
+            && (position.index <= self.get_commit_index() || self.get_log().contains(position))
+        {
             Err(CheckpointRefused::NotNeeded)
         } else {
             Ok(())
@@ -121,6 +147,11 @@ impl Consensus {
         self.advance_time(now);
         assert!(self.catch_up.is_installing, "install_checkpoint must follow begin_checkpoint_install");
         self.outputs.retain(|output| !matches!(output, Output::Committed(_)));
+        if self.catch_up.replacement.is_some() {
+            // The WAL stays until a new id replaces it. A start finds that it does not connect to the checkpoint.
+            (self.condition, self.identity, self.rejoin.is_forked) = (Condition::Damaged, None, false);
+            self.writes.abandon_wal();
+        }
         let leader_id = self.raft.leader_id;
         self.restart_log_after(state);
         self.raft.leader_id = leader_id;
@@ -166,8 +197,10 @@ impl Consensus {
 
     fn get_fetchable_index(&self) -> Option<u64> {
         let is_recorded = self.catch_up.expectation_write.is_some_and(|id| self.writes.is_completed(id));
-        let is_possible = is_recorded && !self.catch_up.is_installing && !self.applier.is_discarding;
-        self.catch_up.needed_index.filter(|index| is_possible && *index > self.get_commit_index())
+        let needed_index =
+            self.catch_up.needed_index.filter(|index| is_recorded && *index > self.get_commit_index());
+        (self.catch_up.replacement.map(|replacement| replacement.min_index).or(needed_index))
+            .filter(|_| !self.catch_up.is_installing && !self.applier.is_discarding)
     }
 
     pub(crate) fn maintain_catch_up(&mut self) {

@@ -55,6 +55,8 @@ pub struct Consensus {
     /// A time at or after which a majority followed a leader.
     pub(crate) majority_proof_at: Option<Duration>,
     pub(crate) is_shutting_down: bool,
+    /// A rival history answers, and this node's side is no majority. It takes no part in its own history.
+    pub(crate) is_outnumbered: bool,
 
     pub(crate) applier: ApplierProgress,
     pub(crate) catch_up: CatchUp,
@@ -108,7 +110,7 @@ impl Consensus {
             Body::Group { to_id, to_boot_id, term, message } => {
                 let is_rolled_back = self.record_sync_count(from, sender);
                 let is_addressee = (to_id, to_boot_id) == (self.raft.id, self.boot_id);
-                if is_addressee && !is_rolled_back && self.condition.has_valid_id() {
+                if is_addressee && !is_rolled_back && self.condition.has_valid_id() && !self.is_outnumbered {
                     self.handle_group_message(from, sender, term, message);
                 }
             }
@@ -221,6 +223,7 @@ impl Consensus {
             leader_commit_index: 0,
             majority_proof_at: None,
             is_shutting_down: false,
+            is_outnumbered: false,
             applier: ApplierProgress::default(),
             catch_up: CatchUp::default(),
             election: Election::default(),
@@ -286,6 +289,7 @@ impl Consensus {
         self.publish_peers();
         self.update_fitness();
         if self.is_identity_durable() {
+            self.maintain_rivalry();
             self.maintain_identity();
             self.maintain_operations();
             self.maintain_founding();

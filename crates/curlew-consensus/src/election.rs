@@ -149,6 +149,8 @@ impl Consensus {
             && self.raft.state != StateRole::Leader
             && !self.is_shutting_down
             && !self.catch_up.is_installing
+            && !self.is_outnumbered
+            && self.may_support_log(self.get_log().get_last())
     }
 
     pub(crate) fn get_campaign_deadline(&self) -> Option<Duration> {
@@ -218,7 +220,9 @@ impl Consensus {
     }
 
     pub(crate) fn handle_vote_message(&mut self, from: RaftId, term: u64, message: GroupMessage) {
-        if self.condition != Condition::Trusted {
+        let is_unsupported =
+            matches!(message, GroupMessage::VoteRequest { last, .. } if !self.may_support_log(last));
+        if self.condition != Condition::Trusted || is_unsupported {
             return;
         }
         // The lease is shorter than the election timeout, because the followers heard the leader's last

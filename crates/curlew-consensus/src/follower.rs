@@ -19,7 +19,12 @@ impl Consensus {
         term: u64,
         message: GroupMessage,
     ) {
-        assert!(term > self.raft.term || self.leadership.is_none(), "{from} also leads term {term}");
+        if term == self.raft.term && self.leadership.is_some() {
+            tracing::warn!("{from} also leads term {term}, so a voter's disk was rolled back");
+        }
+        if let Some(index) = self.find_contradiction(&message) {
+            return self.mark_forked(index);
+        }
         if term > self.raft.term || self.raft.state != StateRole::Follower {
             self.become_follower(term, leader_id);
         }
@@ -29,7 +34,7 @@ impl Consensus {
             GroupMessage::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat),
             _ if !self.condition.acknowledges() => {}
             GroupMessage::Commit { index } => self.learn_leader_commit(index),
-            GroupMessage::Append { previous, commit_index, ref entries, may_defer_write } => {
+            GroupMessage::Append { previous, commit_index, ref entries, may_defer_write, .. } => {
                 self.writes.set_deferral(may_defer_write.then_some(self.now));
                 self.leader_commit_index = self.leader_commit_index.max(commit_index);
                 if !self.catch_up.is_installing && is_valid_append(term, previous, entries) {
@@ -65,7 +70,7 @@ impl Consensus {
         let (leader_id, term) = (self.raft.leader_id, self.raft.term);
         self.election.leader_round_trip = Duration::from_micros(heartbeat.round_trip_us);
         self.observe_heartbeat_in_quarantine(&heartbeat);
-        self.learn_leader_commit(heartbeat.commit_index);
+        self.learn_leader_commit(heartbeat.commit.position.index);
         if self.condition == Condition::Quarantined {
             self.send_to_id(leader_id, term, GroupMessage::FenceRequest);
             return;

@@ -69,6 +69,10 @@ impl Consensus {
     }
 
     /// Returns the member with the newest log, or why there must be no forced recovery.
+    ///
+    /// Raft's order of logs is safe only among a quorum: a leader's first, empty entry outranks writes of an earlier
+    /// term that the lost nodes may have committed since. But a leader appends data only once that entry has
+    /// committed. So the log with the newest data holds every acknowledged write that any of the logs holds.
     pub(crate) fn choose_recovery_founder(&self, views: &Views) -> Result<NodeName, AdminError> {
         let newest = &self.newest_membership;
         if has_quorum_in(newest, views, Condition::has_valid_id) {
@@ -82,11 +86,15 @@ impl Consensus {
         }
         let is_in_lineage =
             |history| history == newest.history || newest.forks.iter().any(|fork| fork.history == history);
+        let has_complete_logs = self.has_complete_logs(views);
         (views.iter())
-            .map(|(name, view)| (name, view.report.log_end))
-            .filter(|(name, (_, last))| last.index > 0 && newest.members.contains_key(*name))
-            .filter(|(_, (history, _))| history.cluster_id == newest.history.cluster_id)
-            .max_by_key(|(_, (history, last))| (is_in_lineage(*history), history.recovery_count, *last))
+            .filter(|(name, view)| view.report.log_end.1.index > 0 && newest.members.contains_key(*name))
+            .filter(|(_, view)| view.report.log_end.0.cluster_id == newest.history.cluster_id)
+            .max_by_key(|(_, view)| {
+                let (history, last) = view.report.log_end;
+                let last_needed = if has_complete_logs { last } else { view.report.last_significant };
+                (is_in_lineage(history), history.recovery_count, !view.report.is_forked, last_needed, last)
+            })
             .map(|(name, _)| name.clone())
             .ok_or(AdminError::NothingToRecover)
     }
@@ -153,7 +161,8 @@ impl Consensus {
         let mut membership = Membership::clone(if is_log_ahead { logged } else { newest });
         // A removed founder stays in `removed_names`, so a leader removes it again once the others vote.
         membership.members.entry(name.clone()).or_insert_with(|| newest.members[name].clone());
-        membership.history.recovery_count += 1;
+        membership.history.recovery_count =
+            newest.history.recovery_count.max(logged.history.recovery_count) + 1;
         membership.history.epoch = self.draw_epoch();
         membership.outgoing_voters.clear();
         let (kept, last) = (self.get_log_end_membership(), self.get_log().get_last());

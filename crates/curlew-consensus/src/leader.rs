@@ -171,6 +171,10 @@ impl Consensus {
     }
 
     fn handle_heartbeat_response(&mut self, id: RaftId, response: HeartbeatResponse) {
+        // A follower with committed entries beyond this log has forked from it, and gets no proof of a majority.
+        if response.durable_index > self.get_log().get_last_index() {
+            return;
+        }
         let now_us = self.get_now_us();
         let Some(leadership) = &mut self.leadership else { return };
         let Some(follower) = leadership.followers.get_mut(&id) else { return };
@@ -249,9 +253,11 @@ impl Consensus {
         leadership.round = now_us.max(leadership.round + 1);
         let round = leadership.round;
         self.confirm_round();
+        let commit =
+            self.get_log().get_fingerprint(commit_index).expect("the commit index is within the log");
         let proof_us = self.majority_proof_at.map(|at| at.as_micros() as u64);
         for id in self.get_follower_ids() {
-            let position = self.get_follower_position(id);
+            let (position, position_digest) = self.get_follower_position(id);
             let running_boot_id = self.peers.find_boot(id).map(|(_, boot_id)| boot_id);
             let follower = (self.leadership.as_ref())
                 .and_then(|leadership| leadership.followers.get(&id))
@@ -265,17 +271,27 @@ impl Consensus {
             let fence_index =
                 follower.and_then(|follower| follower.fence_index).filter(|index| *index <= commit_index);
             let round_trip_us = follower.map_or(0, |follower| follower.round_trip_us);
-            let heartbeat =
-                Heartbeat { round, commit_index, position, majority_proof_us, fence_index, round_trip_us };
+            let heartbeat = Heartbeat {
+                round,
+                commit,
+                position,
+                position_digest,
+                majority_proof_us,
+                fence_index,
+                round_trip_us,
+            };
             self.send_to_id(id, self.raft.term, GroupMessage::Heartbeat(heartbeat));
         }
     }
 
-    fn get_follower_position(&self, id: RaftId) -> FollowerPosition {
+    /// Returns the position from which the follower `id` continues, and its digest.
+    fn get_follower_position(&self, id: RaftId) -> (FollowerPosition, Option<u64>) {
         let progress = self.raft.prs().get(id).expect("the id is a follower");
-        let log = self.get_log();
-        log.get_position(progress.next_idx - 1)
-            .map_or(FollowerPosition::Compacted(log.get_base()), FollowerPosition::After)
+        let (log, index) = (self.get_log(), progress.next_idx - 1);
+        let position = log
+            .get_position(index)
+            .map_or(FollowerPosition::Compacted(log.get_base()), FollowerPosition::After);
+        (position, log.get_digest(index.max(log.get_base().index)))
     }
 
     /// Sends each follower its new entries, or else the new commit index, and serves read barriers.

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use curlew_types::{Epoch, LogIndex, Term};
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::membership::{CommittedEntry, EntryPayload, LogPosition, Membership};
 use crate::message::WireEntry;
@@ -26,8 +28,18 @@ impl From<Entry> for WireEntry {
     }
 }
 
+/// A position, with what distinguishes two logs that have different entries up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    pub position: LogPosition,
+    /// The hash of the last entry with data up to `position`, unless this process has never held that entry.
+    pub digest: Option<u64>,
+}
+
 struct StoredEntry {
     entry: WireEntry,
+    /// See [`Fingerprint::digest`].
+    digest: Option<u64>,
     /// The size of this entry and all before it, from an arbitrary origin.
     end_offset: u64,
 }
@@ -38,6 +50,7 @@ pub(crate) struct Log {
     /// The last entry that was compacted away.
     base: LogPosition,
     base_offset: u64,
+    base_digest: Option<u64>,
     entries: VecDeque<StoredEntry>,
     /// The entries up to this index have no data in memory. They are committed, durable and emitted.
     evicted_index: u64,
@@ -95,6 +108,26 @@ impl Log {
         self.get_stored(index).map(|stored| LogPosition { term: stored.entry.term, index })
     }
 
+    /// Returns [`Fingerprint::digest`] for `index`, which must be the base or retained.
+    pub fn get_digest(&self, index: u64) -> Option<u64> {
+        self.get_stored(index).map_or(self.base_digest, |stored| stored.digest)
+    }
+
+    pub fn get_fingerprint(&self, index: u64) -> Option<Fingerprint> {
+        Some(Fingerprint { position: self.get_position(index)?, digest: self.get_digest(index) })
+    }
+
+    /// Returns the last entry after `min_index` that has data and satisfies `predicate`. Without one, it returns
+    /// the position of `min_index`, or the base if that is later.
+    pub fn find_last_entry(&self, min_index: u64, predicate: impl Fn(&WireEntry) -> bool) -> LogPosition {
+        let min_index = min_index.max(self.base.index);
+        let index = (min_index + 1..=self.get_last_index()).rev().find(|&index| {
+            self.count_bytes(index - 1, index) > ENTRY_OVERHEAD_BYTES
+                && self.get_stored(index).is_some_and(|stored| predicate(&stored.entry))
+        });
+        self.get_position(index.unwrap_or(min_index)).expect("min_index is within the log")
+    }
+
     pub fn contains(&self, position: LogPosition) -> bool {
         self.get_position(position.index) == Some(position)
     }
@@ -141,13 +174,16 @@ impl Log {
         }
         let start_offset = self.entries.back().map_or(self.base_offset, |stored| stored.end_offset);
         let end_offset = start_offset + entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
-        self.entries.push_back(StoredEntry { entry, end_offset });
+        let digest =
+            if entry.data.is_empty() { self.get_digest(index - 1) } else { Some(xxh3_64(&entry.data)) };
+        self.entries.push_back(StoredEntry { entry, digest, end_offset });
     }
 
     /// Drops the entries up to `through_index`, which must be retained.
     pub fn compact(&mut self, through_index: u64) {
         let stored = self.get_stored(through_index).expect("the entry is retained");
         let (term, end_offset) = (stored.entry.term, stored.end_offset);
+        self.base_digest = stored.digest;
         self.entries.drain(..(through_index - self.base.index) as usize);
         self.memberships.retain(|membership| membership.position.index > through_index);
         self.base = LogPosition { term, index: through_index };

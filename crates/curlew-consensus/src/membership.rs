@@ -19,9 +19,7 @@ pub(crate) struct History {
     pub epoch: u64,
 }
 
-/// Orders the committed configurations of one cluster, across histories.
-///
-/// A history that never finished forming holds no new data, so it yields to a rival that did.
+/// Names a committed configuration of one cluster. The order is meaningful only within one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct MembershipVersion {
     recovery_count: u64,

@@ -8,7 +8,8 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::api::AdminError;
-use crate::log::build_entry;
+use crate::checkpoint::Replacement;
+use crate::log::{Fingerprint, build_entry};
 use crate::membership::{History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
@@ -116,6 +117,8 @@ pub(crate) enum MemberChange {
 pub(crate) enum GroupMessage {
     Append {
         previous: LogPosition,
+        /// The [`Fingerprint::digest`] of `previous`.
+        previous_digest: Option<u64>,
         commit_index: u64,
         entries: Vec<WireEntry>,
         /// A quorum without the receiver syncs the entries at once, so it may write them with later ones.
@@ -170,8 +173,11 @@ pub(crate) struct WireEntry {
 pub(crate) struct Heartbeat {
     /// Increases with every broadcast, so a response proves that it was sent after a given moment.
     pub round: u64,
-    pub commit_index: u64,
+    /// The leader's last committed entry.
+    pub commit: Fingerprint,
     pub position: FollowerPosition,
+    /// The [`Fingerprint::digest`] of `position`.
+    pub position_digest: Option<u64>,
     /// A time on the follower's clock at or after which a majority followed this leader.
     pub majority_proof_us: Option<u64>,
     /// A committed entry that the leader appended after the follower's boot.
@@ -248,11 +254,17 @@ pub(crate) struct Report {
     pub is_leader: bool,
     /// The sender is damaged only as far as it knows, because its device failed a read.
     pub has_read_error: bool,
+    /// The sender's log has contradicted a leader's.
+    pub is_forked: bool,
     pub term: u64,
     /// The history and position of the sender's last entry.
     pub log_end: (History, LogPosition),
     pub commit_index: u64,
+    /// The sender's last entry that is committed or has data.
+    pub last_significant: LogPosition,
     pub checkpoint_index: u64,
+    /// The checkpoint that the sender needs in place of its data.
+    pub replacement: Option<Replacement>,
     /// Identifies the newest committed configuration that the sender knows of.
     pub membership_key: (History, LogPosition),
     /// That configuration, unless the prober has it.
@@ -271,6 +283,7 @@ impl GroupMessage {
         Some(match message.msg_type {
             MessageType::MsgAppend => Self::Append {
                 previous: position,
+                previous_digest: None,
                 commit_index: message.commit,
                 entries: message.entries.into_iter().map(WireEntry::from).collect(),
                 may_defer_write: false,

@@ -158,10 +158,13 @@ impl Consensus {
             knows_boot: true,
             is_leader: self.leadership.is_some(),
             has_read_error: self.rejoin.has_read_error,
+            is_forked: self.rejoin.is_forked,
             term: self.raft.term,
             log_end: (self.get_log_end_membership().history, self.get_log().get_last()),
             commit_index: self.get_commit_index(),
+            last_significant: self.get_log().find_last_entry(self.get_commit_index(), |_| true),
             checkpoint_index: self.catch_up.checkpoint_index,
+            replacement: self.catch_up.replacement,
             membership_key: self.newest_membership.get_key(),
             membership: None,
             configured_names: self
@@ -224,7 +227,7 @@ impl Consensus {
         }
     }
 
-    fn get_recent_views(&self) -> impl Iterator<Item = (&NodeName, &View)> {
+    pub(crate) fn get_recent_views(&self) -> impl Iterator<Item = (&NodeName, &View)> {
         self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE))
     }
 
@@ -236,21 +239,27 @@ impl Consensus {
                 false
             } else if newest.is_empty() {
                 true
+            } else if newest.history == membership.history {
+                membership.position.index > newest.position.index
             } else if newest.history.cluster_id == cluster_id {
-                membership.get_version() > newest.get_version()
+                self.is_successor(membership)
             } else {
                 // A node without a cluster follows whichever one lists it.
                 membership.members.contains_key(&self.config.name)
             };
         if is_newer {
-            self.newest_membership = Arc::clone(membership);
-            self.membership_learned_at = self.now;
-            self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
-            for (id, _) in membership.get_ids() {
-                self.peers.sync_records.entry(id).or_default();
-            }
-            self.needs_maintenance = true;
+            self.set_newest_membership(membership);
         }
+    }
+
+    pub(crate) fn set_newest_membership(&mut self, membership: &Arc<Membership>) {
+        self.newest_membership = Arc::clone(membership);
+        self.membership_learned_at = self.now;
+        self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
+        for (id, _) in membership.get_ids() {
+            self.peers.sync_records.entry(id).or_default();
+        }
+        self.needs_maintenance = true;
     }
 
     /// Returns whether `view` is of a node whose data belongs to another cluster than `newest_membership`.
@@ -285,11 +294,13 @@ impl Consensus {
     }
 
     /// Returns this node's own report, and the recent ones that answer probes sent at or after `since`. A node
-    /// of another cluster counts as silent.
+    /// of another cluster or of a rival history counts as silent.
     pub(crate) fn collect_views(&self, since: Duration) -> BTreeMap<NodeName, View> {
         let own_view = View { sender: self.get_sender(), report: self.build_report(), received_at_us: 0 };
         (self.peers.get_views_since(since.max(self.now.saturating_sub(MAX_REPORT_AGE))))
-            .filter(|(_, view)| view.report.knows_boot && !self.is_foreign(view))
+            .filter(|(_, view)| {
+                view.report.knows_boot && !self.is_foreign(view) && self.find_rival(view).is_none()
+            })
             .map(|(name, view)| (name.clone(), view.clone()))
             .chain([(self.config.name.clone(), own_view)])
             .collect()

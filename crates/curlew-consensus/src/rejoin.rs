@@ -22,11 +22,11 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Output;
-use crate::checkpoint::CatchUp;
+use crate::checkpoint::{CatchUp, Replacement};
 use crate::consensus::{ApplierProgress, Consensus};
+use crate::founding::Views;
 use crate::group::build_hard_state;
-use crate::log::Log;
-use crate::membership::{History, Membership, MembershipVersion, RaftId};
+use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 use crate::message::{Body, Condition, Heartbeat};
 
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
@@ -49,7 +49,13 @@ pub(crate) struct Rejoin {
     pub has_read_error: bool,
     /// The directory holds only the first checkpoint of a restore, so another restore may replace it.
     pub is_restore_interrupted: bool,
+    /// The log has contradicted a leader's.
+    pub is_forked: bool,
+    /// The end of the log that this boot found.
+    pub boot_last_index: u64,
     pub fence_index: u64,
+    /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
+    unconfirmed_until: Duration,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
     waiting_since: Duration,
     next_join_at: Duration,
@@ -62,7 +68,10 @@ impl Rejoin {
             distrust_reason: String::new(),
             has_read_error: false,
             is_restore_interrupted: false,
+            is_forked: false,
+            boot_last_index: 0,
             fence_index: 0,
+            unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
             next_join_at: Duration::ZERO,
         }
@@ -111,7 +120,9 @@ impl Consensus {
 
     pub(crate) fn observe_heartbeat_in_quarantine(&mut self, heartbeat: &Heartbeat) {
         // A leader that commits without this node will commit the fence too.
-        if self.condition == Condition::CatchingUp || heartbeat.commit_index > self.leader_commit_index {
+        if self.condition == Condition::CatchingUp
+            || heartbeat.commit.position.index > self.leader_commit_index
+        {
             self.rejoin.waiting_since = self.run_time;
         }
         if let (Condition::Quarantined, Some(fence_index)) = (self.condition, heartbeat.fence_index) {
@@ -125,7 +136,7 @@ impl Consensus {
         if let Some(identity) = self.identity
             && self.condition.has_valid_id()
             && !newest.contains_id(identity.id)
-            && (newest.get_version() >= identity.admitted_version || self.is_stranded(identity))
+            && self.has_moved_past(identity)
         {
             let is_same_history = newest.history == identity.history;
             let cause =
@@ -133,18 +144,49 @@ impl Consensus {
             self.distrust(Condition::Damaged, cause.to_owned());
         }
         match self.condition {
-            Condition::Trusted => {}
+            Condition::Trusted => {
+                if self.raft.leader_id != raft::INVALID_ID && self.raft.commit_to_current_term() {
+                    self.rejoin.unconfirmed_until = Duration::ZERO;
+                }
+            }
             Condition::Quarantined | Condition::CatchingUp => self.maintain_quarantine(),
             Condition::Empty | Condition::Damaged | Condition::Copied => self.join(&newest),
         }
     }
 
-    /// Returns whether this node holds no entry of the history that admitted it, knows of nobody who
-    /// does, and sees a leader of another. Its id has then promised nothing, and can be given up.
-    fn is_stranded(&self, identity: Identity) -> bool {
-        self.get_log_end_membership().history != identity.history
-            && self.newest_membership.history != identity.history
-            && self.find_reported_leader().is_some()
+    /// Returns whether `newest_membership` is later than the configuration that admitted `identity`. After a restart
+    /// it is at first the stored one, which may be older, or of an ancestor of `identity.history`.
+    fn has_moved_past(&self, identity: Identity) -> bool {
+        let newest = &self.newest_membership;
+        if newest.history == identity.history {
+            return newest.get_version() >= identity.admitted_version;
+        }
+        // An id that holds no entry of its history has promised nothing, and is given up for another's leader.
+        newest.history != self.membership.history
+            || (self.get_log_end_membership().history != identity.history
+                && self.find_reported_leader().is_some())
+    }
+
+    /// Returns the names in `--peers` that the membership has never had, and that do not answer, if the answering
+    /// nodes are no majority because of them. The disk may then be from before the cluster grew.
+    pub(crate) fn list_blocking_peers(&self, views: &Views) -> Vec<&NodeName> {
+        let newest = &self.newest_membership;
+        let unknown_names = (self.config.peers.keys())
+            .filter(|name| !newest.members.contains_key(*name) && !newest.removed_names.contains(*name));
+        let names = newest.get_voters().map(|(_, name)| name).chain(unknown_names.clone());
+        let has_majority = 2 * names.clone().filter(|name| views.contains_key(*name)).count() > names.count();
+        unknown_names.filter(|name| !has_majority && !views.contains_key(*name)).collect()
+    }
+
+    /// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old,
+    /// it has forgotten entries that it acknowledged, so at first it goes by the logs of all voters that answer.
+    pub(crate) fn may_support_log(&self, last: LogPosition) -> bool {
+        self.run_time >= self.rejoin.unconfirmed_until
+            || (self.get_recent_views().map(|(_, view)| view))
+                .filter(|view| {
+                    view.report.condition.has_valid_id() && self.membership.is_voter(view.sender.id)
+                })
+                .all(|view| view.report.log_end.1 <= last)
     }
 
     fn maintain_quarantine(&mut self) {
@@ -156,21 +198,29 @@ impl Consensus {
         let get_condition = |id: RaftId, name: &NodeName| {
             views.get(name).filter(|view| view.sender.id == id).map(|view| view.report.condition)
         };
-        if !newest.has_quorum(|id, name| get_condition(id, name).is_some_and(Condition::has_valid_id)) {
+        if !newest.has_quorum(|id, name| get_condition(id, name).is_some_and(Condition::has_valid_id))
+            || !self.list_blocking_peers(&views).is_empty()
+        {
             // Taking part would not help, and the peers that could expose an old disk have not answered.
             self.rejoin.waiting_since = self.run_time;
         } else if self.run_time >= self.rejoin.waiting_since + self.config.timeouts.quarantine {
-            self.end_quarantine("no leader confirmed it in time");
+            self.end_quarantine_unconfirmed("no leader confirmed it in time");
         } else if newest.get_ids().all(|(_, name)| views.contains_key(name))
             // A founder that was rolled back is the only id in its old configuration.
-            && newest.members.iter().all(|(name, member)| !member.is_awaited || views.contains_key(name))
+            && newest.members.keys().all(|name| views.contains_key(name))
             && !views.values().any(|view| view.report.is_leader && self.condition == Condition::CatchingUp)
             && !newest.has_quorum(|id, name| {
                 id != self.raft.id && get_condition(id, name).is_some_and(Condition::acknowledges)
             })
         {
-            self.end_quarantine("every member has answered, and there is no majority without it");
+            self.end_quarantine_unconfirmed("every member has answered, and there is no majority without it");
         }
+    }
+
+    fn end_quarantine_unconfirmed(&mut self, reason: &str) {
+        // The voter with the newest log may have a whole quarantine before it, or may be unable to win at all.
+        self.rejoin.unconfirmed_until = self.run_time + self.config.timeouts.quarantine * 2;
+        self.end_quarantine(reason);
     }
 
     fn end_quarantine(&mut self, reason: &str) {
@@ -182,11 +232,22 @@ impl Consensus {
     }
 
     fn join(&mut self, newest: &Arc<Membership>) {
-        let Some(member) = newest.members.get(&self.config.name) else { return };
         if self.applier.is_discarding || self.catch_up.is_installing {
             return;
         }
-        if member.learner_id != Some(self.rejoin.next_id) {
+        let replacement =
+            self.catch_up.replacement.take().filter(|previous| previous.history == newest.history);
+        let Some(member) = newest.members.get(&self.config.name).filter(|_| !self.is_forked()) else {
+            return;
+        };
+        if !self.is_log_compatible(newest) {
+            self.catch_up.replacement = replacement.or_else(|| {
+                tracing::warn!(
+                    "this node's data is not a prefix of the cluster's history, and will be replaced"
+                );
+                Some(Replacement { history: newest.history, min_index: newest.position.index })
+            });
+        } else if member.learner_id != Some(self.rejoin.next_id) {
             if self.now >= self.rejoin.next_join_at
                 && let Some(leader) = self.find_reported_leader()
             {
@@ -196,13 +257,14 @@ impl Consensus {
             }
         } else if self.applier.has_damaged_checkpoint {
             self.discard_applied_state();
-        } else if self.is_log_compatible(newest) {
+        } else if self.get_commit_index() >= member.join_index {
+            // The entry that admits this id is newer than anything in this log.
+            self.mark_forked(member.join_index);
+        } else {
             // A new id has made no promises. Its log is like that of any follower that is behind.
             let hard_state = build_hard_state(self.get_log().get_last().term, 0, self.get_commit_index());
             self.rebuild_raft_on_log(self.rejoin.next_id, hard_state, Arc::clone(&self.membership));
             self.adopt_next_id(newest);
-        } else {
-            self.discard_all_data();
         }
     }
 
@@ -213,21 +275,12 @@ impl Consensus {
         let own_history = self.identity.map_or(history, |identity| identity.history);
         // A log can end in an ancestor of its own history, with entries that only a recovery committed.
         // So a shared ancestor proves nothing. Entries of one term, which had one leader, do.
+        let is_prefix = |fork: &Fork| {
+            fork.history == history && fork.last.term == last.term && last.index <= fork.last.index
+        };
         last.index == 0
-            || own_history == membership.history
-            || (membership.forks.iter()).any(|fork| {
-                fork.history == history && fork.last.term == last.term && last.index <= fork.last.index
-            })
-    }
-
-    /// The WAL is discarded only after the checkpoints are gone, so that no crash leaves a
-    /// checkpoint of the old history beside a log of the new one.
-    fn discard_all_data(&mut self) {
-        tracing::warn!("discarding this node's data, which is not a prefix of the cluster's history");
-        self.rebuild_raft(self.raft.id, Log::default(), build_hard_state(0, 0, 0), Arc::default());
-        self.condition = Condition::Damaged;
-        self.writes.abandon_wal();
-        self.discard_applied_state();
+            || (!self.rejoin.is_forked
+                && (own_history == membership.history || membership.forks.iter().any(is_prefix)))
     }
 
     pub(crate) fn discard_applied_state(&mut self) {
@@ -246,7 +299,7 @@ impl Consensus {
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
         self.leader_commit_index = 0;
         self.majority_proof_at = None;
-        self.catch_up.needed_index = None;
+        (self.catch_up.needed_index, self.catch_up.replacement, self.rejoin.is_forked) = (None, None, false);
         self.write_identity();
     }
 }

@@ -110,6 +110,7 @@ impl Consensus {
                 replication.append_round = leadership.round;
                 let append = GroupMessage::Append {
                     previous,
+                    previous_digest: self.get_log().get_digest(previous.index),
                     commit_index,
                     entries: Vec::new(),
                     may_defer_write: false,
@@ -165,11 +166,12 @@ impl Consensus {
             }
             return None;
         }
+        let previous_digest = log.get_digest(previous.index);
         (replication.sent_commit_index, replication.append_round) = (commit_index, leadership.round);
         let progress = self.raft.mut_prs().get_mut(id).expect("the id is a follower");
         progress.update_state(previous.index + entries.len() as u64);
         // A follower that is catching up acknowledges at once, or flow control would slow it.
         let may_defer_write = previous.index >= commit_index && leadership.sync_quorum.may_defer_write(id);
-        Some(GroupMessage::Append { previous, commit_index, entries, may_defer_write })
+        Some(GroupMessage::Append { previous, previous_digest, commit_index, entries, may_defer_write })
     }
 }

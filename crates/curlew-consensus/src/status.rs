@@ -92,6 +92,11 @@ impl Consensus {
                 "its data directory is of another cluster than {peer} in --peers; correct --peers, \
                  or empty the data directory to make it join"
             ),
+            _ if self.is_forked() => "its log contradicts the cluster's, because a disk was rolled back; it may \
+                 hold acknowledged writes that the cluster lacks, so keep a copy of its data directory, and start \
+                 it on an empty one"
+                .to_owned(),
+            _ if self.is_outnumbered => self.explain_rivalry(true).unwrap_or_default(),
             _ if self.writes.is_disk_full => "the disk is full".to_owned(),
             Condition::Empty if newest.is_empty() => {
                 match self.list_silent_names(&self.collect_views(Duration::ZERO)).join(", ").as_str() {
@@ -101,6 +106,10 @@ impl Consensus {
             }
             Condition::Empty if !self.is_listed() => "waiting for `curlew member add`".to_owned(),
             Condition::Empty => format!("joining with an empty disk; {}", self.explain_missing_majority()),
+            _ if self.catch_up.replacement.is_some() => format!(
+                "fetching a checkpoint in place of its data, after a forced recovery; {}",
+                self.explain_missing_majority()
+            ),
             Condition::Damaged | Condition::Copied => {
                 format!(
                     "rejoining because {}; {}",
@@ -129,6 +138,17 @@ impl Consensus {
 
     fn explain_missing_majority(&self) -> String {
         let views = self.collect_views(Duration::ZERO);
+        if let Some(reason) = self.explain_rivalry(false) {
+            return reason;
+        }
+        let blocking_names = Vec::from_iter(self.list_blocking_peers(&views).into_iter().map(|name| &**name));
+        if !blocking_names.is_empty() {
+            return format!(
+                "no answer from {}, which --peers lists and this node's membership lacks, so its disk may be old; \
+                 start them, or take them out of --peers if they were never members",
+                blocking_names.join(", ")
+            );
+        }
         let silent_names = self.list_silent_names(&views).join(", ");
         let foreign_names = self.list_foreign_names().join(", ");
         match self.choose_recovery_founder(&views) {

@@ -16,6 +16,8 @@ use crate::peers::SyncRecord;
 use crate::rejoin::Identity;
 
 const STATE_VERSION: u8 = 1;
+/// The version of a state with `is_forked`. It has the same fields.
+const FORKED_STATE_VERSION: u8 = 2;
 /// How often a write of entries also refreshes the commit index and the peers' sync counts.
 const STATE_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// How long entries that the leader does not wait for are collected into one write.
@@ -29,6 +31,9 @@ pub(crate) struct StoredState {
     pub identity: Identity,
     /// The id failed a check. More syncs must not make it pass the next time.
     pub is_distrusted: bool,
+    /// The log has contradicted a leader's. The version byte stores this.
+    #[serde(skip)]
+    pub is_forked: bool,
     pub term: u64,
     pub vote: RaftId,
     /// A lower bound.
@@ -39,14 +44,16 @@ pub(crate) struct StoredState {
 
 impl StoredState {
     fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![STATE_VERSION]).expect("the state is serializable").into()
+        let version = if self.is_forked { FORKED_STATE_VERSION } else { STATE_VERSION };
+        postcard::to_extend(self, vec![version]).expect("the state is serializable").into()
     }
 
     /// Returns `None` for bytes that are not a state.
     pub fn decode(bytes: &[u8]) -> Result<Option<Self>, StartError> {
         match bytes.split_first() {
-            Some((&STATE_VERSION, rest)) => Ok(postcard::from_bytes(rest)
+            Some((&version @ (STATE_VERSION | FORKED_STATE_VERSION), rest)) => Ok(postcard::from_bytes(rest)
                 .ok()
+                .map(|state| Self { is_forked: version == FORKED_STATE_VERSION, ..state })
                 .filter(|state: &Self| state.identity.id != raft::INVALID_ID)),
             Some((&version, _)) => Err(StartError::UnknownStateVersion(version)),
             None => Ok(None),
@@ -307,6 +314,7 @@ impl Consensus {
             let state = StoredState {
                 identity,
                 is_distrusted: self.condition == Condition::Damaged,
+                is_forked: self.rejoin.is_forked,
                 term: self.raft.term,
                 vote: self.raft.vote,
                 commit_index: self.raft.raft_log.committed,

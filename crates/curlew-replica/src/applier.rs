@@ -89,7 +89,12 @@ impl Applier {
     }
 
     /// Applies `entry`, and returns whether a version must be published before the next one.
-    fn apply_entry(&mut self, entry: &CommittedEntry, records: &mut Vec<AppliedRecord>) -> bool {
+    fn apply_entry(
+        &mut self,
+        entry: &CommittedEntry,
+        records: &mut Vec<AppliedRecord>,
+        outbox: &mut Outbox,
+    ) -> bool {
         self.applied.advance(entry);
         match &entry.payload {
             EntryPayload::Empty => false,
@@ -106,6 +111,7 @@ impl Applier {
                         index = entry.index.0,
                         "skipped a batch that was executed on another state"
                     );
+                    outbox.push(Output::Driver(DriverInput::BatchSkipped(entry.index)));
                 }
                 let has_marker = batch.records.iter().any(|record| record.verify_marker.is_some());
                 records.extend(batch.records);
@@ -227,7 +233,7 @@ impl StateMachine for Applier {
         self.state.set_keeping_up(!self.has_large_backlog());
         let mut records = Vec::new();
         while let Some((entry, _)) = self.entries.pop_front() {
-            if self.apply_entry(&entry, &mut records) {
+            if self.apply_entry(&entry, &mut records, outbox) {
                 break;
             }
         }

@@ -78,6 +78,8 @@ pub struct Cluster {
     pub accepts_data_loss: bool,
     /// A rolled-back node took part without a leader's confirmation, so nothing is promised.
     pub is_outside_fault_model: bool,
+    /// A test has rolled back a vote on purpose, so a term may have two leaders.
+    pub allows_two_leaders: bool,
     leaders: BTreeMap<(u64, u64), usize>,
     /// The highest committed index at each pending barrier's request.
     pending_barriers: BTreeMap<u64, LogIndex>,
@@ -91,7 +93,7 @@ pub fn get_name(index: usize) -> NodeName {
     format!("n{index}").into()
 }
 
-fn parse_name(name: &str) -> usize {
+pub fn parse_name(name: &str) -> usize {
     name[1..].parse().unwrap()
 }
 
@@ -116,6 +118,7 @@ impl Cluster {
             hashes: BTreeMap::new(),
             accepts_data_loss: false,
             is_outside_fault_model: false,
+            allows_two_leaders: false,
             leaders: BTreeMap::new(),
             pending_barriers: BTreeMap::new(),
             barrier_results: BTreeMap::new(),
@@ -411,6 +414,9 @@ impl Cluster {
             Event::Timer => {
                 process.timer_at.take_if(|at| *at <= self.now);
                 consensus.handle_timeout(now);
+                if consensus.catch_up.unreadable_index == 0 && consensus.needs_checkpoint() {
+                    self.write_checkpoint(index, u64::MAX);
+                }
             }
             Event::Sync => {
                 process.is_sync_scheduled = false;
@@ -434,9 +440,10 @@ impl Cluster {
                 }
             }
             Event::Installed(state) => {
+                let is_replacement = consensus.catch_up.replacement.is_some();
                 consensus.install_checkpoint(now, &state.applied);
                 process.state = state;
-                self.count("checkpoint installed");
+                self.count(if is_replacement { "state replaced" } else { "checkpoint installed" });
             }
             Event::Discarded => {
                 node.checkpoint = Checkpoint::Absent;
@@ -494,7 +501,7 @@ impl Cluster {
         }
         let node = &mut self.nodes[index];
         let (sync_latency, process) = (node.sync_latency, node.process.as_mut()?);
-        if let Some(writable) = process.consensus.get_writable() {
+        if let Some(writable) = process.consensus.get_writable().filter(|_| !self.allows_two_leaders) {
             let key = (process.consensus.membership.history.epoch, writable.term.0);
             assert_eq!(
                 *self.leaders.entry(key).or_insert(index),

@@ -20,6 +20,7 @@ static SAMPLES: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
     let entries = vec![WireEntry { term: 2, is_membership: true, data: applied.membership.encode() }];
     let message = GroupMessage::Append {
         previous: LogPosition::default(),
+        previous_digest: Some(3),
         commit_index: 1,
         entries,
         may_defer_write: false,

@@ -396,7 +396,7 @@ fn cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
     assert_eq!(cluster.run_admin(c, Consensus::recover), Ok(()));
     cluster.wait_until_converged();
     assert_ne!(cluster.get_epoch(leader), epoch);
-    assert_eq!(cluster.get_count("state discarded"), 0);
+    assert_eq!(cluster.get_count("state replaced"), 0);
 
     // The files are their own now.
     let epoch = cluster.get_epoch(leader);
@@ -439,7 +439,7 @@ fn moved_cluster_keeps_the_removal_of_its_founder() {
 }
 
 #[test]
-fn lost_majority_needs_recover_and_a_returning_node_discards_its_state() {
+fn lost_majority_needs_recover_and_a_returning_node_replaces_its_state() {
     let (mut cluster, [leader, wiped, survivor]) = start_cluster();
     assert_eq!(cluster.run_admin(wiped, Consensus::recover), Err(AdminError::RecoveryNotNeeded));
     let epoch = cluster.get_epoch(leader);
@@ -458,7 +458,7 @@ fn lost_majority_needs_recover_and_a_returning_node_discards_its_state() {
     cluster.restart(leader);
     cluster.wait_until_converged();
     assert_ne!(cluster.get_epoch(leader), epoch);
-    assert_eq!(cluster.get_count("state discarded"), 1);
+    assert_eq!(cluster.get_count("state replaced"), 1);
 }
 
 #[test]
@@ -545,5 +545,5 @@ fn learner_of_a_lost_history_returns_to_the_live_one() {
     cluster.commit(1);
     cluster.wait_until_converged();
     // Its state could have held entries that only the lost history committed.
-    assert_eq!((cluster.get_epoch(learner), cluster.get_count("state discarded")), (epoch, 1));
+    assert_eq!((cluster.get_epoch(learner), cluster.get_count("state replaced")), (epoch, 1));
 }

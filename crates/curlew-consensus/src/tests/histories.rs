@@ -1,10 +1,11 @@
 //! Old copies that must start no epoch, and rival histories that return.
 
 use super::administration::add_member;
-use super::cluster::{Cluster, milliseconds, seconds};
-use super::disk_faults::{get_reason, move_to_new_disk, start_cluster};
+use super::cluster::{Cluster, Route, milliseconds, seconds};
+use super::disk_faults::{get_reason, move_to_new_disk, start_cluster, wipe};
 use super::node::Image;
 use crate::Consensus;
+use crate::message::GroupMessage;
 
 /// Returns a cluster that grew from n0 to three nodes, and n0's directory from when it was alone.
 pub(super) fn grow_from_one_node() -> (Cluster, Image) {
@@ -69,4 +70,150 @@ fn founder_that_crashes_at_any_moment_after_a_move_takes_no_write_alone() {
         move_to_new_disk(&mut cluster, 2);
         assert!(!cluster.run_until(seconds(10), |cluster| cluster.find_leader().is_some()));
     }
+}
+
+/// Runs a forced recovery on `index`, and waits until it takes writes.
+fn recover_on(cluster: &mut Cluster, index: usize) {
+    cluster.accepts_data_loss = true;
+    assert_eq!(cluster.run_admin(index, Consensus::recover), Ok(()));
+    cluster.wait_until("the new epoch is ready", |cluster| cluster.is_ready(index));
+}
+
+/// Recovers n0 alone `recovery_count` times, commits `entry_count` entries on it, and stops it. Then recovers n1 alone.
+fn start_rival_histories(seed: u64, recovery_count: usize, entry_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(3, seed);
+    cluster.commit(3);
+    cluster.run_for(seconds(1));
+    (1..3).for_each(|index| cluster.kill(index));
+    for _ in 0..recovery_count {
+        move_to_new_disk(&mut cluster, 0);
+        recover_on(&mut cluster, 0);
+    }
+    cluster.commit(entry_count);
+    cluster.run_for(seconds(1));
+    cluster.kill(0);
+    cluster.restart(1);
+    recover_on(&mut cluster, 1);
+    cluster.commit(5);
+    cluster
+}
+
+#[test]
+fn rival_minority_stops_serving_and_neither_side_deletes_data() {
+    for (seed, recovery_count) in (0..8).zip([1, 2].repeat(4)) {
+        let mut cluster = start_rival_histories(seed, recovery_count, 5);
+        cluster.restart(2);
+        cluster.wait_until_converged();
+        let epoch = cluster.get_epoch(1);
+        cluster.restart(0);
+        assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0) || !cluster.is_ready(1)));
+        assert!(get_reason(&cluster, 0).contains("a rival history is on n1, n2"));
+        assert_eq!((cluster.get_epoch(1), cluster.get_count("state replaced")), (epoch, 0));
+        assert_ne!(cluster.get_epoch(0), epoch);
+
+        cluster.isolate(&[0]);
+        assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
+        cluster.heal();
+        wipe(&mut cluster, 0);
+        cluster.wait_until_converged();
+        assert_eq!(cluster.get_epoch(0), epoch);
+    }
+}
+
+#[test]
+fn rival_without_writes_of_its_own_rejoins_the_majority() {
+    for (seed, recovery_count) in (0..8).zip([1, 2].repeat(4)) {
+        let mut cluster = start_rival_histories(seed, recovery_count, 0);
+        cluster.restart(2);
+        cluster.wait_until_converged();
+        let epoch = cluster.get_epoch(1);
+        cluster.restart(0);
+        cluster.wait_until_converged();
+        assert_eq!([0, 1, 2].map(|index| cluster.get_epoch(index)), [epoch; 3]);
+    }
+}
+
+#[test]
+fn two_rival_minorities_both_stop_until_one_is_given_up() {
+    let mut cluster = start_rival_histories(1, 1, 5);
+    cluster.restart(0);
+    cluster.run_for(seconds(10));
+    assert!((0..2).all(|index| get_reason(&cluster, index).contains("a rival history")));
+    assert_eq!(cluster.find_leader(), None);
+    let epoch = cluster.get_epoch(0);
+    wipe(&mut cluster, 1);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_epoch(1), epoch);
+}
+
+#[test]
+fn recovery_from_before_the_committed_configuration_replaces_nothing() {
+    let (mut cluster, image) = grow_from_one_node();
+    let epoch = cluster.get_epoch(1);
+    cluster.isolate(&[0]);
+    cluster.nodes[0].restore_image(&image, false);
+    cluster.restart(0);
+    recover_on(&mut cluster, 0);
+    cluster.propose(0).unwrap();
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    assert!(get_reason(&cluster, 0).contains("a rival history is on n1, n2"));
+    assert!((1..3).all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
+}
+
+#[test]
+fn superseded_node_keeps_its_data_until_it_holds_the_replacement() {
+    let mut replaced_count = 0;
+    for elapsed_ms in (0..600).step_by(10) {
+        let (mut cluster, [leader, founder, lost]) = start_cluster();
+        let kept_index = cluster.get_committed_index();
+        cluster.isolate(&[founder]);
+        cluster.commit(5);
+        [leader, lost].into_iter().for_each(|index| cluster.kill(index));
+        cluster.heal();
+        recover_on(&mut cluster, founder);
+        cluster.nodes[leader].sync_latency = milliseconds(30);
+        cluster.restart(leader);
+        cluster.run_for(milliseconds(elapsed_ms));
+        replaced_count += cluster.get_count("state replaced");
+
+        cluster.nodes[founder].wipe();
+        cluster.restart(leader);
+        recover_on(&mut cluster, leader);
+        assert!(cluster.get_status(leader).commit_index > kept_index);
+    }
+    assert!((1..60).contains(&replaced_count), "the founder was lost before and after the replacement");
+}
+
+#[test]
+fn recovery_prefers_writes_to_a_later_leaders_empty_entry() {
+    let (mut cluster, [leader, holder, a, b, c]) = start_cluster();
+    [a, b, c].into_iter().for_each(|index| cluster.kill(index));
+    let write_index = (0..3).filter_map(|_| cluster.propose(leader)).last().unwrap();
+    cluster.run_for(milliseconds(50));
+    [leader, holder].into_iter().for_each(|index| cluster.kill(index));
+
+    // The next leader's first entry reaches no other node.
+    cluster.filter = Box::new(|_, _, message| match message {
+        Some(GroupMessage::Append { .. }) => Route::Drop,
+        _ => Route::Deliver,
+    });
+    [a, b, c].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until("the three elect a leader", |cluster| cluster.find_leader().is_some());
+    let second_leader = cluster.get_leader();
+    cluster.run_for(milliseconds(10));
+    [a, b, c].into_iter().for_each(|index| cluster.kill(index));
+    cluster.heal();
+
+    let majority = cluster.get_others(&[holder, second_leader]);
+    majority.iter().for_each(|&index| cluster.restart(index));
+    cluster.wait_until("the writes commit", |cluster| cluster.get_committed_index() >= write_index);
+    majority.iter().for_each(|&index| cluster.nodes[index].wipe());
+    // The harness compares the new epoch's entries with the committed ones.
+    [holder, second_leader].into_iter().for_each(|index| cluster.restart(index));
+    cluster.hashes.retain(|(_, index), _| *index <= write_index);
+    assert_eq!(cluster.run_admin(second_leader, Consensus::recover), Ok(()));
+    cluster.wait_until_converged();
+    assert!(cluster.get_status(second_leader).commit_index > write_index);
 }

@@ -8,3 +8,4 @@ mod histories;
 mod node;
 mod random_faults;
 mod replication;
+mod rollbacks;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::cluster::{Cluster, get_name, milliseconds, seconds};
+use super::cluster::{Cluster, get_name, milliseconds, parse_name, seconds};
 use super::node::{Checkpoint, Image};
 use crate::{AdminError, Consensus};
 
@@ -150,6 +150,24 @@ fn heal_transient_faults(cluster: &mut Cluster) {
     }
 }
 
+/// Does what the nodes' statuses ask of an operator: keeps one history, and empties the nodes of its rivals.
+fn resolve_rivalries(cluster: &mut Cluster) {
+    let list_rivals = |cluster: &Cluster, index| -> Vec<usize> {
+        let views = cluster.get_process(index).consensus.get_recent_views();
+        let rivals =
+            views.filter(|(_, view)| cluster.get_process(index).consensus.find_rival(view).is_some());
+        rivals.map(|(name, _)| parse_name(name)).collect()
+    };
+    for index in cluster.find_leader().into_iter().chain(cluster.get_running()) {
+        for rival in list_rivals(cluster, index) {
+            cluster.nodes[rival].wipe();
+            cluster.restart(rival);
+            cluster.count("rival emptied");
+            cluster.run_for(seconds(2));
+        }
+    }
+}
+
 fn run_seed(seed: u64, severity: Severity) -> Cluster {
     let node_count = [5, 3, 5, 4][seed as usize % 4];
     let mut cluster = Cluster::start(node_count, seed);
@@ -178,6 +196,9 @@ fn run_seed(seed: u64, severity: Severity) -> Cluster {
     }
     // Pending admin operations end first.
     cluster.run_for(seconds(11));
+    if severity == Severity::ForcedRecoveries {
+        resolve_rivalries(&mut cluster);
+    }
     if !cluster.run_until(seconds(20), Cluster::is_converged) && severity != Severity::Minority {
         cluster.accepts_data_loss = true;
         match cluster.run_admin(0, Consensus::recover) {
@@ -244,7 +265,7 @@ fn unlimited_disk_faults_never_fork_the_log() {
 
 #[test]
 fn forced_recoveries_amid_faults_end_in_one_history() {
-    check_seeds(Severity::ForcedRecoveries, &["state discarded"]);
+    check_seeds(Severity::ForcedRecoveries, &["state discarded", "state replaced"]);
 }
 
 #[test]

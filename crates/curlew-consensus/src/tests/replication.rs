@@ -534,7 +534,13 @@ fn entry_that_is_replaced_and_restored_is_not_durable_through_its_first_write() 
         consensus.step_raft(
             leader_id,
             leader_term,
-            GroupMessage::Append { previous, commit_index: 0, entries, may_defer_write: false },
+            GroupMessage::Append {
+                previous,
+                previous_digest: None,
+                commit_index: 0,
+                entries,
+                may_defer_write: false,
+            },
         );
         consensus.flush_write();
     }

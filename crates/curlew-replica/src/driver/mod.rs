@@ -65,6 +65,8 @@ pub enum DriverInput {
     DiskFull,
     /// The applier has applied this entry.
     Applied(LogIndex),
+    /// The batch of this entry was executed on another state than the applier's.
+    BatchSkipped(LogIndex),
     /// The router asks for a read barrier with this id.
     RequestBarrier(u64),
     /// An admin asks for a page of the log from a record, up to a version.
@@ -329,7 +331,9 @@ impl StateMachine for Driver {
             }
             DriverInput::WalRead(first_index, entries) => consensus.handle_wal_read(first_index, entries),
             DriverInput::DiskFull => consensus.handle_disk_full(now),
-            DriverInput::Applied(_) if self.checkpoints.is_replacing_state() => {}
+            DriverInput::Applied(_) | DriverInput::BatchSkipped(_)
+                if self.checkpoints.is_replacing_state() => {}
+            DriverInput::BatchSkipped(index) => consensus.handle_skipped_batch(index),
             DriverInput::Applied(index) => {
                 self.stall_detector.record_progress(now);
                 consensus.handle_applied(index);

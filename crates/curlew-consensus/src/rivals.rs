@@ -1,0 +1,167 @@
+//! Which history a node follows when its peers report several.
+//!
+//! A history replaces another only if an operator recovered it from that one. Separate recoveries make *rival*
+//! histories. Each may hold the only copy of acknowledged writes, and no count or epoch tells which matter. So
+//! neither deletes anything, and a side without a majority of the nodes stops serving.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::NodeName;
+
+use crate::consensus::Consensus;
+use crate::membership::{History, Membership};
+use crate::peers::View;
+
+impl Membership {
+    /// Returns whether this history was recovered from `history`, and has kept that one's entries through `index`.
+    fn keeps_index(&self, history: History, index: u64) -> bool {
+        self.forks.iter().any(|fork| fork.history == history && index <= fork.last.index)
+    }
+
+    /// Returns whether an operator recovered this history from that of `other`, and not from before `other`.
+    fn supersedes(&self, other: &Self) -> bool {
+        self.keeps_index(other.history, other.position.index)
+    }
+}
+
+impl Consensus {
+    /// Returns the configuration of this node's own data. A founding entry is committed once it exists.
+    fn get_data_membership(&self) -> &Membership {
+        let logged = self.get_log_end_membership();
+        if logged.history == self.membership.history { &self.membership } else { logged }
+    }
+
+    /// Returns whether `other` continues this node's data, or an operator has replaced that data with it.
+    fn may_join(&self, other: &Membership) -> bool {
+        let own = self.get_data_membership();
+        own.is_empty() || own.history == other.history || other.supersedes(own)
+    }
+
+    /// Returns whether `other`, of another history of the same cluster, replaces `newest_membership`.
+    pub(crate) fn is_successor(&self, other: &Membership) -> bool {
+        let (own, newest) = (self.get_data_membership(), &*self.newest_membership);
+        if other.history == own.history {
+            // After a restart, the stored commit index may be before the founding entry.
+            return newest.history == self.membership.history;
+        }
+        self.may_join(other) && (newest.history == own.history || other.supersedes(newest))
+    }
+
+    /// Returns the configuration of the peer of `view`, if the peer's data is of a rival history.
+    pub(crate) fn find_rival<'a>(&self, view: &'a View) -> Option<&'a Membership> {
+        let newest = &self.newest_membership;
+        view.report.membership.as_deref().filter(|other| {
+            other.history == view.report.log_end.0
+                && other.history != newest.history
+                && other.history.cluster_id == newest.history.cluster_id
+                && !newest.supersedes(other)
+        })
+    }
+
+    /// Returns the peers that can serve a rival history, with that history, among `views`.
+    fn list_rivals<'a>(
+        &self,
+        views: impl Iterator<Item = (&'a NodeName, &'a View)>,
+    ) -> Vec<(&'a NodeName, History)> {
+        views
+            .filter(|(_, view)| view.report.condition.has_valid_id())
+            .filter_map(|(name, view)| Some((name, self.find_rival(view)?)))
+            .filter(|(_, rival)| !rival.is_forming())
+            .map(|(name, rival)| (name, rival.history))
+            .collect()
+    }
+
+    /// Returns whether `node_count` nodes are a majority of the members together with `rivals`.
+    fn is_majority(&self, node_count: usize, rivals: &[(&NodeName, History)]) -> bool {
+        let members = &self.newest_membership.members;
+        2 * node_count
+            > members.len() + rivals.iter().filter(|(name, _)| !members.contains_key(*name)).count()
+    }
+
+    /// Returns the rival history that a majority of the nodes last reported, however long ago.
+    fn find_majority_rival(&self) -> Option<History> {
+        let rivals = self.list_rivals(self.peers.get_views_since(Duration::ZERO));
+        rivals.iter().map(|(_, history)| *history).find(|history| {
+            self.is_majority(rivals.iter().filter(|(_, other)| other == history).count(), &rivals)
+        })
+    }
+
+    /// Follows the leader of another history if that loses nothing, and stops serving on a minority side.
+    pub(crate) fn maintain_rivalry(&mut self) {
+        let leaders = self.get_recent_views().filter(|(_, view)| view.report.is_leader);
+        let successor = (leaders.filter(|(_, view)| self.find_rival(view).is_some()))
+            .filter_map(|(_, view)| view.report.membership.as_ref())
+            .find(|rival| self.should_yield_to(rival));
+        if let Some(successor) = successor.map(Arc::clone) {
+            self.set_newest_membership(&successor);
+        }
+
+        let (rivals, newest) = (self.list_rivals(self.get_recent_views()), &self.newest_membership);
+        let own_names: BTreeSet<_> = (newest.get_ids().map(|(_, name)| name))
+            .filter(|name| !rivals.iter().any(|(rival_name, _)| rival_name == name))
+            .collect();
+        let is_minority = !rivals.is_empty() && !self.is_majority(own_names.len(), &rivals);
+        // A forming history serves nothing, and must go on admitting its members.
+        let is_outnumbered = !newest.is_forming() && (is_minority || self.find_majority_rival().is_some());
+        if is_outnumbered && !self.is_outnumbered {
+            tracing::warn!("this node stops serving: {}", self.explain_rivalry(true).unwrap_or_default());
+            self.majority_proof_at = None;
+            self.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        self.is_outnumbered = is_outnumbered;
+    }
+
+    /// Returns whether to give up `newest_membership` for `rival`, whose leader answers.
+    fn should_yield_to(&self, rival: &Membership) -> bool {
+        let (own, newest) = (self.get_data_membership(), &self.newest_membership);
+        if own.history != newest.history {
+            // This node has only heard of `newest`, whose founder may be lost.
+            return self.find_reported_leader().is_none()
+                && (self.may_join(rival) || self.holds_only_inherited_data(rival));
+        }
+        // At most one of two sides passes this test, so they never yield to each other.
+        let get_rank = |membership: &Membership| {
+            (membership.forks.last().map(|fork| fork.last), membership.history.epoch)
+        };
+        let is_preferred = match (newest.is_forming(), rival.is_forming()) {
+            (true, true) => get_rank(rival) > get_rank(newest),
+            (true, false) => true,
+            (false, true) => false,
+            (false, false) => self.find_majority_rival() == Some(rival.history),
+        };
+        is_preferred && self.holds_only_inherited_data(rival)
+    }
+
+    /// Returns whether this node holds no write of its own history, only those of an ancestor that `rival`
+    /// continues or supersedes.
+    fn holds_only_inherited_data(&self, rival: &Membership) -> bool {
+        let (own, log) = (self.get_log_end_membership(), self.get_log());
+        let Some(last_fork) = own.forks.last() else { return false };
+        let max_data_index = if own.is_forming() { last_fork.last.index } else { u64::MAX };
+        let data_index = log.find_last_entry(0, |entry| !entry.is_membership).index.min(max_data_index);
+        own.forks.iter().filter(|fork| fork.last.index >= data_index).any(|fork| {
+            let membership_index = (log.get_memberships().iter().rev())
+                .find(|membership| membership.history == fork.history)
+                .map_or(log.get_base().index.min(fork.last.index), |membership| membership.position.index);
+            rival.history == fork.history || rival.keeps_index(fork.history, membership_index)
+        })
+    }
+
+    /// Returns the advice for a node whose peers hold a rival history. `includes_silent` counts old reports too.
+    pub(crate) fn explain_rivalry(&self, includes_silent: bool) -> Option<String> {
+        let is_recent = |name: &NodeName| self.get_recent_views().any(|(other, _)| other == name);
+        let names: Vec<_> = (self.peers.get_views_since(Duration::ZERO))
+            .filter(|(name, view)| self.find_rival(view).is_some() && (includes_silent || is_recent(name)))
+            .map(|(name, _)| &**name)
+            .collect();
+        (!names.is_empty()).then(|| {
+            format!(
+                "a forced recovery has split the cluster, and a rival history is on {}; both sides keep their \
+                 data, so choose one, and start the nodes of the other on empty data directories",
+                names.join(", ")
+            )
+        })
+    }
+}
