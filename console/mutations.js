@@ -18,8 +18,6 @@ const STORAGE_KEY = "curlew-unresolved-calls";
 const RETRY_WINDOW_MS = 9 * 60_000;
 /** The usual longest time between the clicks of a double click. */
 const DOUBLE_CLICK_MS = 500;
-/** The statuses of refusals that are made without a look for the key's stored outcome. */
-const UNCHECKED_REFUSAL_STATUSES = [401, 429, 503];
 
 /** The answers that are awaited, by idempotency key. @type {Map<string, Promise<Answer>>} */
 const pendingAnswers = new Map();
@@ -71,10 +69,8 @@ function findRetryObstacle(call) {
 async function sendAttempt(call, isRetry) {
   const answer = await sendCall(call.name, call.argsText, call.key);
   pendingAnswers.delete(call.key);
-  // A refusal without `seq` describes one attempt, and a browser repeats a request by itself if its connection closes.
-  const isFinalRefusal =
-    answer.error?.outcome !== "unknown" && !UNCHECKED_REFUSAL_STATUSES.includes(answer.status ?? 0);
-  const isResolved = answer.seq !== undefined || (!isRetry && isFinalRefusal);
+  // A refusal without `seq` describes this attempt alone, so it does not resolve an earlier one.
+  const isResolved = answer.seq !== undefined || (!isRetry && answer.error?.outcome !== "unknown");
   if (isResolved) {
     removeUnresolvedCall(call);
     if (!call.isQuery || isRetry) lastResolved = { call, answer };

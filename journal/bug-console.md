@@ -6,7 +6,7 @@ fails on a382b02.
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
 | W4 | Earlier calls appeared after Sign out, to any token while the node was silent, and to the next admin. Views kept their rows after expiry. | The list of calls was drawn whenever a token was *stored*, and only the status was polled, which needs no token. | Calls are drawn only once a node has accepted the token, and another subject's are anonymous. The token is checked with each poll, and by the browser's clock while the node is silent. |
-| W1 | A committed mutation was shown as `not_executed`, and run again. | Chromium repeats a POST when a kept-alive connection closes, so the console's first attempt may be the second. | A refusal that did not look for the stored outcome keeps the key, as `unknown`. |
+| W1 | A committed mutation was shown as `not_executed`, and run again. | Chromium repeats a POST when a kept-alive connection closes, so the console's first attempt may be the second. | A gateway now says `unknown` when it refuses a call with a key, so the console keeps the key. A first fix in the page was removed again. |
 | W3 | A lost response committed twice after a deploy made a query a mutation. | Queries got a new key for each run. | Every call keeps its key until it is answered. |
 | W2 | Cancel deleted the task that had replaced the one shown. | `$cancelTask` took only the key. | A listed task has a fingerprint, which Retry and Cancel send and the leader compares. |
 | W5 | A filter applied to another field than its label. | The form kept the index of the time at which it was drawn. | The description is read after each page, and a changed declaration resets the form. |

@@ -46,8 +46,8 @@ async function writeApplication(version: 1 | 2): Promise<string> {
   return directory;
 }
 
-async function openView(name: string) {
-  const dev = await startDevCluster(await writeApplication(1), 1);
+async function openView(name: string, nodeCount = 1) {
+  const dev = await startDevCluster(await writeApplication(1), nodeCount);
   onTestFinished(() => dev.stop());
   const token = await dev.mintToken("1h", "admin");
   const context = await (await launchBrowser()).newContext();
@@ -128,15 +128,24 @@ test.for(["answers", "is silent"])("an expired token clears the page while the n
 });
 
 test("a refusal that follows the browser's own resend is unknown, and says why", async () => {
-  const { page, callProcedure } = await openView("Procedures");
-  const error = { code: "unavailable", message: "no majority", outcome: "not_executed" };
+  const { page, cluster, urls, callProcedure } = await openView("Procedures", 3);
+  const isReady = async () => (await fetch(`${urls[0]}/readyz`)).ok;
+  // The page's timeout must not decide the outcome, however long the refusal takes.
+  await page.evaluate("AbortSignal.timeout = () => new AbortController().signal");
   await page.route(
     "**/v1/call/addNote",
-    (route) => route.fetch().then(() => route.fulfill({ status: 503, json: { error } })),
+    async (route) => {
+      await route.fetch();
+      await cluster.runWithFrozenNodes(["n2", "n3"], async () => {
+        await expect.poll(isReady, WAIT_OPTIONS).toBe(false);
+        await route.fulfill({ response: await route.fetch() });
+      });
+    },
     { times: 1 },
   );
   await runProcedure(page, "addNote", "{}");
-  await pollTexts(page, "#calls li").toEqual([expect.stringMatching(/^unknown.*no majority/s)]);
+  await pollTexts(page, "#calls li").toEqual([expect.stringMatching(/^unknown.*The last attempt: /s)]);
+  await cluster.waitForLeader(3);
   await runProcedure(page, "addNote", "{}");
   await pollTexts(page, "#calls .badge").toEqual(["ok"]);
   expect(await callProcedure("countNotes")).toBe("1");
