@@ -63,7 +63,8 @@ impl TestFile<'_> {
             let send_request = scope.create_native(SEND_REQUEST_ID, c"sendRequest")?;
             tests.get_property("startTest")?.call([&scope.create_number(index as f64), &send_request])?;
             scope.run_promise_callbacks()?;
-            tests.get_property("finishTest")?.call([])?;
+            let rejection_count = scope.create_number(scope.count_unhandled_rejections() as f64);
+            tests.get_property("finishTest")?.call([&rejection_count])?;
             Ok(())
         })
     }

@@ -6,17 +6,17 @@ use std::io::{self, Write};
 use anyhow::Context;
 use curlew_types::{CallError, ErrorOutcome};
 
-/// The reader of standard output has exited, as `head` does. The command ends successfully.
+/// The reader of a stream has exited, as `head` does. The command ends successfully.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct OutputClosed;
 
-/// Writes one line of the command's result.
+/// Writes one line of the command's result. A closed output stops neither the command's work nor its verdict.
 pub fn print_result(line: impl Display) -> anyhow::Result<()> {
-    write_result(format!("{line}\n").as_bytes())
+    write_result(format!("{line}\n").as_bytes()).or_else(|error| error.downcast::<OutputClosed>().map(drop))
 }
 
-/// Writes whole lines of the command's result.
+/// Writes whole lines of a stream, which has no other effect and so ends with its reader.
 pub fn write_result(lines: &[u8]) -> anyhow::Result<()> {
     match io::stdout().write_all(lines) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),

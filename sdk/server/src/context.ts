@@ -23,15 +23,18 @@ type Bounds<Values, Prefix extends readonly unknown[] = readonly []> = Values ex
 
 type PrefixOption<Prefix> = Prefix extends readonly [] ? { prefix?: Prefix } : { prefix: Prefix };
 
-type IndexName<T extends Table> = keyof T["indexes"] & string;
+/** A reference that starts no other key has the index `$ref:FIELD`. */
+type IndexName<T extends Table> = (keyof T["indexes"] & string) | `$ref:${keyof T["fields"] & string}`;
 
 type PrimaryKeyFields<T extends Table> = T["primaryKey"] extends readonly string[]
   ? T["primaryKey"]
   : readonly [T["primaryKey"]];
 
-type KeyFields<T extends Table, I> = I extends string
-  ? readonly [...T["indexes"][I]["fields"], ...PrimaryKeyFields<T>]
-  : PrimaryKeyFields<T>;
+type KeyFields<T extends Table, I> = I extends `$ref:${infer Field}`
+  ? readonly [Field, ...PrimaryKeyFields<T>]
+  : I extends string
+    ? readonly [...T["indexes"][I]["fields"], ...PrimaryKeyFields<T>]
+    : PrimaryKeyFields<T>;
 
 /**
  * The rows of index `I`, or of the primary key, that start with `prefix`. `from` (inclusive) and `to`

@@ -15,6 +15,7 @@ curlewRegisterApplication({
   startTest(index: number, sendRequest: SendRequest): void {
     const declaredTest = declaredTests[index];
     if (!declaredTest) throw new RangeError(`the file declares no test with index ${index}`);
+    Object.freeze(declaredTests);
     const result = declaredTest.run(createTestApp(application, sendRequest, declaredTest.startMs));
     Promise.resolve(result).then(
       () => {
@@ -29,5 +30,10 @@ curlewRegisterApplication({
   },
 
   /** Throws if the test has not passed, once its promise callbacks have run. */
-  finishTest: () => checkOutcome(),
+  finishTest(unhandledRejectionCount: number): void {
+    checkOutcome();
+    if (unhandledRejectionCount > 0) {
+      throw new Error("a promise that the test does not await was rejected; await it to see its error");
+    }
+  },
 });

@@ -10,7 +10,7 @@ class AssertionError extends Error {
 export interface Matchers<T> {
   /** Compares with `Object.is`. */
   toBe(expected: T): void;
-  /** Compares arrays, objects, maps, sets and dates by their contents. An `undefined` property is absent. */
+  /** Compares by contents, and maps and sets in any order. An `undefined` property is absent. */
   toEqual(expected: T): void;
   /** Like `toEqual`, but ignores the properties that `expected` omits, at any depth. */
   toMatchObject(expected: object): void;
@@ -37,8 +37,16 @@ function isObject(value: unknown): value is object {
 /** Returns the contents of an object that keeps them outside its properties. */
 function convertToPlain(value: object): object {
   if (value instanceof Date) return [value.getTime()];
-  if (value instanceof RegExp) return [String(value)];
-  return value instanceof Map || value instanceof Set || value instanceof Uint8Array ? [...value] : value;
+  if (value instanceof RegExp || value instanceof URL || value instanceof URLSearchParams)
+    return [String(value)];
+  if (value instanceof Number || value instanceof String || value instanceof Boolean)
+    return [value.valueOf()];
+  if (value instanceof Error)
+    return { ...value, name: value.name, message: value.message, cause: value.cause };
+  if (value instanceof ArrayBuffer) return [...new Uint8Array(value)];
+  if (value instanceof DataView) return [...new Uint8Array(value.buffer, value.byteOffset, value.byteLength)];
+  const isIterable = value instanceof Map || value instanceof Set || ArrayBuffer.isView(value);
+  return isIterable ? [...(value as Iterable<unknown>)] : value;
 }
 
 function formatValue(value: unknown): string {
@@ -69,8 +77,20 @@ function findDifference(
   if (isList && actual.constructor !== expected.constructor) return describe();
   if (isList && Reflect.get(actualItems, "length") !== Reflect.get(expectedItems, "length"))
     return describe();
+  if (expected instanceof Map || expected instanceof Set) {
+    const unmatched = actualItems as unknown[];
+    const removeMatch = (item: unknown) => {
+      const index = unmatched.findIndex((candidate) => !findDifference(candidate, item, isPartial));
+      return index >= 0 && unmatched.splice(index, 1);
+    };
+    return [...expected].every(removeMatch) ? undefined : describe();
+  }
+  // The contents of these cannot be read, so only the same object is equal.
+  const isOpaque = (value: object) => [Promise, WeakMap, WeakSet].some((kind) => value instanceof kind);
+  if ((isOpaque(actual) || isOpaque(expected)) && actual !== expected) return describe();
   for (const name of Object.keys(isPartial ? expectedItems : { ...actualItems, ...expectedItems })) {
-    const [actualItem, expectedItem] = [Reflect.get(actualItems, name), Reflect.get(expectedItems, name)];
+    const actualItem = Reflect.get(isList ? actualItems : actual, name);
+    const expectedItem = Reflect.get(expectedItems, name);
     const itemPath = isList ? `${path}[${name}]` : `${path}.${name}`;
     const difference = findDifference(actualItem, expectedItem, isPartial, itemPath);
     if (difference) return difference;

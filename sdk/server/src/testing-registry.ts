@@ -15,6 +15,8 @@ export function test(name: string, run: TestFunction, options: { startMs?: numbe
   if (typeof name !== "string" || typeof run !== "function") {
     throw new TypeError("the arguments of test must be a name and a function");
   }
+  if (Object.isFrozen(declaredTests))
+    throw new Error(`the test "${name}" is inside a test, and would never run`);
   checkOptions("a test", options, ["startMs"]);
   declaredTests.push({ name, run, startMs: options.startMs ?? DEFAULT_START_MS });
 }

@@ -38,6 +38,12 @@ table({ id: t.int() }, { primaryKey: "id", publish: (row) => publishTo(shop, row
 // @ts-expect-error: an address is not a target.
 table({ id: t.int() }, { primaryKey: "id", publish: () => "shop:a" });
 
+export function scanByReference(ctx: MutationContext): void {
+  ctx.db.scan(orders, { index: "$ref:cook", prefix: ["ann"], from: 1 });
+  // @ts-expect-error: the key of cooks is a string.
+  ctx.db.scan(orders, { index: "$ref:cook", prefix: [1] });
+}
+
 const report = task({ cron: "0 9 * * MON", timeZone: "Europe/Paris", handler() {} });
 
 export function scheduleReports(ctx: MutationContext): void {

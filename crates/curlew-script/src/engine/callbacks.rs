@@ -161,11 +161,16 @@ pub(super) unsafe extern "C" fn record_rejection(
     _: *mut qjs::JSContext,
     _promise: qjs::JSValue,
     _reason: qjs::JSValue,
-    _is_handled: bool,
+    is_handled: bool,
     engine: *mut c_void,
 ) {
     // SAFETY: the opaque pointer is the engine.
-    unsafe { &*engine.cast::<Engine>() }.has_rejected_promise.set(true);
+    let engine = unsafe { &*engine.cast::<Engine>() };
+    engine.has_rejected_promise.set(true);
+    // The engine calls this again when a rejected promise gets its first handler.
+    engine
+        .unhandled_rejection_count
+        .update(|count| count.saturating_add_signed(if is_handled { -1 } else { 1 }));
 }
 
 /// The `valueOf` of the engine's `Error.stackTraceLimit`, which the engine calls whenever it creates an error.

@@ -50,6 +50,8 @@ pub(super) struct Engine {
     pub(super) plain_prototypes: Cell<[usize; 2]>,
     /// Whether a promise without a handler was rejected since the runtime was entered.
     pub(super) has_rejected_promise: Cell<bool>,
+    /// How many of those promises still have no handler.
+    pub(super) unhandled_rejection_count: Cell<u32>,
     has_snapshot: Cell<bool>,
     pinned_values: RefCell<Vec<qjs::JSValue>>,
     pinned_atoms: RefCell<Vec<qjs::JSAtom>>,
@@ -136,6 +138,7 @@ impl Runtime {
             plain_class: Cell::new(0),
             plain_prototypes: Cell::new([0; 2]),
             has_rejected_promise: Cell::new(false),
+            unhandled_rejection_count: Cell::new(0),
             has_snapshot: Cell::new(false),
             pinned_values: RefCell::default(),
             pinned_atoms: RefCell::default(),
@@ -202,6 +205,7 @@ impl Runtime {
         assert!(!self.is_abandoned(), "an abandoned runtime is not used again");
         engine.budget.reset(deadline);
         engine.has_rejected_promise.set(false);
+        engine.unhandled_rejection_count.set(0);
         // SAFETY: only the lifetime changes. The pointer is cleared below, or else never read again.
         let natives =
             unsafe { std::mem::transmute::<NonNull<dyn Natives + '_>, NonNull<dyn Natives>>(natives.into()) };
@@ -332,6 +336,11 @@ impl<'s> Scope<'s> {
     pub(crate) fn has_unfinished_promise(self) -> bool {
         // SAFETY: the runtime is live.
         self.engine.has_rejected_promise.get() || unsafe { qjs::JS_IsJobPending(self.engine.runtime.get()) }
+    }
+
+    /// Returns how many promises were rejected, and have got no handler since.
+    pub(crate) fn count_unhandled_rejections(self) -> u32 {
+        self.engine.unhandled_rejection_count.get()
     }
 
     /// Runs promise callbacks until none waits.

@@ -1,6 +1,7 @@
 //! `curlew deploy`: bundles an application and commits it.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use curlew_bundler::{Bundle, bundle_application};
 use curlew_client::{CallOptions, HttpClient, HttpError, Reply};
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
 use curlew_types::{
-    CANCEL_DEPLOY_PROCEDURE, CallError, DeployProgress, GET_DEPLOY_PROGRESS_PROCEDURE, Payload,
+    CANCEL_DEPLOY_PROCEDURE, CallError, DeployProgress, GET_DEPLOY_PROGRESS_PROCEDURE, Payload, SystemCode,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -89,7 +90,7 @@ pub async fn send_deploy(
     let arguments = Payload::from_value(arguments)?;
     let idempotency_key = Some(format!("{:032x}", rand::random::<u128>()));
     let options = CallOptions { idempotency_key, ..CallOptions::default() };
-    let mut display = ProgressDisplay::default();
+    let (mut display, mut may_have_run) = (ProgressDisplay::default(), false);
     loop {
         let (client, report_count) = (connection.create_http_client()?, display.report_count);
         let reply = tokio::select! {
@@ -99,12 +100,24 @@ pub async fn send_deploy(
         // A backfill outlasts any timeout. The same key waits for the same deploy.
         let has_outcome = reply.as_ref().is_ok_and(|reply| reply.cursor.is_some());
         if has_outcome || display.report_count == report_count || !is_undecided(&reply) {
-            return Ok(match reply?.result {
+            let result = match reply {
+                Ok(reply) if has_outcome || !may_have_run => reply.result,
+                Err(error) if !may_have_run => return Err(error.into()),
+                Ok(reply) => reply.result.map_err(report_earlier_attempt),
+                Err(error) => Err(report_earlier_attempt(error)),
+            };
+            return Ok(match result {
                 Ok(report) => Ok(report.to_value()?),
                 Err(error) => Err(error),
             });
         }
+        may_have_run = true;
     }
+}
+
+/// The failure of a later request says nothing about the deploy that the first one started.
+fn report_earlier_attempt(cause: impl Display) -> CallError {
+    CallError::system(SystemCode::OutcomeUnknown, format!("the deploy may still be in progress ({cause})"))
 }
 
 fn is_undecided(reply: &Result<Reply, HttpError>) -> bool {

@@ -9,7 +9,7 @@ use curlew_types::{RoomAddress, Seq};
 use serde_json::json;
 
 use crate::connection::ConnectionOptions;
-use crate::output::{describe_call_error, print_notice, print_result};
+use crate::output::{describe_call_error, print_notice, write_result};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -44,7 +44,7 @@ async fn print_events(
     while remaining_count != Some(0)
         && let Some(item) = subscription.next_item().await
     {
-        print_result(match item {
+        let line = match item {
             SubscriptionItem::Event(RoomEvent { room, name, data, cursor, .. }) => {
                 remaining_count = remaining_count.map(|count| count - 1);
                 let data = serde_json::to_value(Inline(&data.0))?;
@@ -60,7 +60,8 @@ async fn print_events(
                 }
                 json!({ "left": { "room": room, "code": error.code } })
             }
-        })?;
+        };
+        write_result(format!("{line}\n").as_bytes())?;
     }
     Ok(())
 }

@@ -20,3 +20,4 @@ mod stored_formats;
 mod support;
 mod tasks;
 mod tls;
+mod verdicts;

@@ -9,7 +9,7 @@ use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_replica::check_call;
 use curlew_script::{CallContext, Interpreter, TestBackend};
 use curlew_state::{BatchId, CallOrigin, Overlay, State};
-use curlew_types::limits::MAX_ATTEMPTS_PER_ADVANCE;
+use curlew_types::limits::{MAX_ATTEMPTS_PER_ADVANCE, MAX_REQUEST_BYTES, MAX_TOKEN_BYTES};
 use curlew_types::{
     Arguments, Auth, CallError, CallId, CallResult, Dialect, Manifest, Payload, Procedure, ProcedureKind,
     SystemCode, inline,
@@ -155,6 +155,10 @@ impl<'a> TestApplication<'a> {
     fn authenticate_caller(&self, claims: &Claims) -> Result<Arc<Auth>, CallError> {
         let Some(InlineValue(claims)) = claims else { return Ok(Arc::new(Auth::ANONYMOUS)) };
         let claims = claims.to_value().map_err(|_| create_invalid_token_error("its claims are not JSON"))?;
+        // A token holds its claims in base64.
+        if serde_json::Value::to_string(&claims).len() * 4 / 3 > MAX_TOKEN_BYTES {
+            return Err(create_invalid_token_error(&format!("it is longer than {MAX_TOKEN_BYTES} bytes")));
+        }
         let Identity { auth, .. } = Identity::from_claims(&claims, self.time_ms)?;
         self.overlay.check_revocation(&auth)?;
         Ok(auth)
@@ -168,6 +172,10 @@ impl<'a> TestApplication<'a> {
         payload: Payload,
     ) -> CallResult {
         let auth = &self.authenticate_caller(claims)?;
+        if payload.0.len() > MAX_REQUEST_BYTES {
+            let message = format!("args has {} bytes, and the limit is {MAX_REQUEST_BYTES}", payload.0.len());
+            return Err(CallError::system(SystemCode::RequestTooLarge, message));
+        }
         let catalog = Arc::clone(self.overlay.base().catalog());
         let arguments = Arguments { payload, dialect: Dialect::Native };
         let (procedure, arguments) = check_call(&catalog, kind, auth, name, &arguments)?;

@@ -107,7 +107,6 @@ impl Report {
             Ok(()) => format!("ok    {title}"),
             Err(message) => format!("FAIL  {title}\n{message}").replace('\n', "\n      "),
         };
-        // A closed output must not turn a failure into exit status 0.
-        print_result(escape_control_characters(&text)).map_err(|error| anyhow::anyhow!("{error:#}"))
+        print_result(escape_control_characters(&text))
     }
 }
