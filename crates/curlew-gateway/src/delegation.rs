@@ -32,10 +32,10 @@ struct DelegatedClaims {
 
 /// Verifies `token` for such a gateway, and returns the identity that the gateway is to use.
 pub fn delegate_token(tokens: &TokenVerifier, token: String, now_ms: u64) -> Result<Identity, CallError> {
-    let Identity { auth, expires_ms } = verify_unprivileged(tokens, &token, now_ms)?;
+    let Identity { auth, expires_ms, .. } = verify_unprivileged(tokens, &token, now_ms)?;
     let claims = Payload::from_value(&DelegatedClaims { token, iat_ms: auth.get_issue_time_ms() });
     let claims = claims.map_err(|_| create_invalid_token_error("its issue time is out of range"))?;
-    Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms })
+    Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms, key_fingerprint: None })
 }
 
 /// A request that [`check_request`] refused.

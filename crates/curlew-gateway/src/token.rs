@@ -1,6 +1,6 @@
 //! Mints and verifies tokens: JSON Web Tokens signed with HS256 under a key derived from the cluster secret.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
@@ -29,13 +29,31 @@ pub struct Identity {
     pub auth: Arc<Auth>,
     /// The Unix time from which the token is refused, or `None` without a token.
     pub expires_ms: Option<u64>,
+    /// The key that verified the token, if this process has it.
+    #[serde(skip)]
+    pub key_fingerprint: Option<KeyFingerprint>,
+}
+
+/// Identifies a verification key within one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyFingerprint(u64);
+
+impl KeyFingerprint {
+    /// Computes the fingerprint of `key_material`.
+    pub fn compute(key_material: impl Hash) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(key_material))
+    }
 }
 
 impl Identity {
     /// Returns the identity of a caller without a token at `address`.
     pub fn create_anonymous(address: IpAddr) -> Self {
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(get_network(address));
-        Self { auth: Arc::clone(&ANONYMOUS_AUTHS[hash as usize % ADDRESS_GROUP_COUNT]), expires_ms: None }
+        Self {
+            auth: Arc::clone(&ANONYMOUS_AUTHS[hash as usize % ADDRESS_GROUP_COUNT]),
+            expires_ms: None,
+            key_fingerprint: None,
+        }
     }
 
     /// Checks, at the Unix time `now_ms`, the `claims` of a token whose signature is valid.
@@ -64,7 +82,7 @@ impl Identity {
             Some(RolesClaim::List(roles)) => roles,
         };
         let auth = Arc::new(Auth { subject: Some(known.sub), roles, claims, address_group: None });
-        Self { auth, expires_ms: Some(convert_to_ms(known.exp)) }.check_expiry(now_ms)
+        Self { auth, expires_ms: Some(convert_to_ms(known.exp)), key_fingerprint: None }.check_expiry(now_ms)
     }
 
     pub(crate) fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
@@ -133,7 +151,7 @@ pub(crate) fn check_length(token: &str) -> Result<(), CallError> {
 #[derive(Clone)]
 pub struct TokenKey {
     encoding_key: EncodingKey,
-    decoding_keys: Vec<DecodingKey>,
+    decoding_keys: Vec<(KeyFingerprint, DecodingKey)>,
     validation: Validation,
 }
 
@@ -143,9 +161,16 @@ impl TokenKey {
         let keys = secret.derive_accepted_keys(KEY_PURPOSE);
         Self {
             encoding_key: EncodingKey::from_secret(&keys[0]),
-            decoding_keys: keys.iter().map(|key| DecodingKey::from_secret(key)).collect(),
+            decoding_keys: keys
+                .iter()
+                .map(|key| (KeyFingerprint::compute(key), DecodingKey::from_secret(key)))
+                .collect(),
             validation: create_validation(Algorithm::HS256),
         }
+    }
+
+    pub(crate) fn has_key(&self, fingerprint: KeyFingerprint) -> bool {
+        self.decoding_keys.iter().any(|(accepted, _)| *accepted == fingerprint)
     }
 
     /// Creates a token that is valid for `ttl` from the Unix time `now_ms`, rounded up to a whole second.
@@ -170,10 +195,14 @@ impl TokenKey {
     /// `token_expired`, or `unavailable` shortly before its `nbf`.
     pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
         check_length(token)?;
-        let decode = |key| jsonwebtoken::decode::<serde_json::Value>(token, key, &self.validation);
+        let decode = |(fingerprint, key): &(KeyFingerprint, DecodingKey)| {
+            jsonwebtoken::decode(token, key, &self.validation).map(|data| (Some(*fingerprint), data.claims))
+        };
         let is_other_key = |error: &Error| *error.kind() == ErrorKind::InvalidSignature;
         match self.decoding_keys.iter().map(decode).find(|result| !result.as_ref().is_err_and(is_other_key)) {
-            Some(Ok(data)) => Identity::from_claims(&data.claims, now_ms),
+            Some(Ok((key_fingerprint, claims))) => {
+                Ok(Identity { key_fingerprint, ..Identity::from_claims(&claims, now_ms)? })
+            }
             Some(Err(error)) => Err(create_invalid_token_error(match error.kind() {
                 ErrorKind::InvalidAlgorithm => "its algorithm is not HS256",
                 _ => "it is not a JSON Web Token",

@@ -10,7 +10,8 @@ use jsonwebtoken::{Algorithm, DecodingKey};
 use parking_lot::RwLock;
 
 use crate::token::{
-    Identity, TokenKey, check_length, convert_to_ms, create_invalid_token_error, create_validation,
+    Identity, KeyFingerprint, TokenKey, check_length, convert_to_ms, create_invalid_token_error,
+    create_validation,
 };
 
 /// The total length of the cached tokens. The cache is emptied when it is full.
@@ -27,6 +28,12 @@ pub trait TokenAuthority: Send + Sync {
 
     /// Returns a number that grows whenever a token that was valid may have become invalid.
     fn get_generation(&self) -> u64;
+
+    /// Returns whether the key with `fingerprint` still verifies tokens. An authority whose identities have no
+    /// fingerprint has no such key.
+    fn has_key(&self, _fingerprint: KeyFingerprint) -> bool {
+        false
+    }
 }
 
 /// The verifier of one process. Clones share its cache.
@@ -154,10 +161,28 @@ impl TokenVerifier {
         self.verify(token, convert_to_ms(exp).checked_sub(1)?).ok()
     }
 
+    /// Fails if the key that verified `identity` has since been removed. The error is `token_expired`, after
+    /// which a client fetches another token.
+    pub(crate) fn check_key(&self, identity: &Identity) -> Result<(), CallError> {
+        let Some(fingerprint) = identity.key_fingerprint else { return Ok(()) };
+        self.update_generation();
+        if self.state.read().key.as_ref().is_some_and(|key| key.has_key(fingerprint))
+            || self.authority.as_ref().is_some_and(|authority| authority.has_key(fingerprint))
+        {
+            return Ok(());
+        }
+        Err(CallError::system(SystemCode::TokenExpired, "the key that signed the token was removed"))
+    }
+
+    /// Returns a number that grows whenever a key may have been removed.
+    pub(crate) fn get_generation(&self) -> u64 {
+        self.secret.get_generation()
+            + self.authority.as_ref().map_or(0, |authority| authority.get_generation())
+    }
+
     /// Drops what earlier keys have verified, and returns the current generation.
     fn update_generation(&self) -> u64 {
-        let authority_generation = self.authority.as_ref().map_or(0, |authority| authority.get_generation());
-        let generation = self.secret.get_generation() + authority_generation;
+        let generation = self.get_generation();
         if self.state.read().generation < generation {
             let mut state = self.state.write();
             if state.generation < generation {

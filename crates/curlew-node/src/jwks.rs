@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use curlew_client::Endpoints;
 use curlew_gateway::TokenAuthority;
-use curlew_gateway::token::{Identity, create_invalid_token_error, create_validation};
+use curlew_gateway::token::{Identity, KeyFingerprint, create_invalid_token_error, create_validation};
 use curlew_types::{ADMIN_ROLE, CallError, SystemCode};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Header};
@@ -40,6 +40,7 @@ struct PublicKey {
     source: Value,
     algorithms: Vec<Algorithm>,
     key: DecodingKey,
+    fingerprint: KeyFingerprint,
 }
 
 impl PublicKey {
@@ -63,6 +64,7 @@ impl PublicKey {
             source: source.clone(),
             algorithms,
             key,
+            fingerprint: KeyFingerprint::compute(["n", "e", "x", "y"].map(get_field)),
         })
     }
 
@@ -168,15 +170,19 @@ impl KeySet {
         has_succeeded.then_some(()).ok_or_else(create_error)
     }
 
-    /// Returns the claims of `token`, or `None` if none of the current keys has signed it.
-    fn decode_claims(&self, token: &str, header: &Header) -> Result<Option<Value>, CallError> {
+    /// Returns the claims of `token` and its key, or `None` if none of the current keys has signed it.
+    fn decode_claims(
+        &self,
+        token: &str,
+        header: &Header,
+    ) -> Result<Option<(Value, KeyFingerprint)>, CallError> {
         let (keys, validation) = (self.keys.read().clone(), create_validation(header.alg));
         let candidates = keys
             .iter()
             .filter(|key| key.has_id(header.kid.as_deref()) && key.algorithms.contains(&header.alg));
         for candidate in candidates.take(MAX_CANDIDATE_KEY_COUNT) {
             match jsonwebtoken::decode::<Value>(token, &candidate.key, &validation) {
-                Ok(data) => return Ok(Some(data.claims)),
+                Ok(data) => return Ok(Some((data.claims, candidate.fingerprint))),
                 Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
                 Err(_) => return Err(create_format_error()),
             }
@@ -217,13 +223,17 @@ impl TokenAuthority for KeySet {
             self.refetch_keys(id)?;
             claims = self.decode_claims(token, &header)?;
         }
-        let mut claims = claims.ok_or_else(|| {
+        let (mut claims, fingerprint) = claims.ok_or_else(|| {
             create_invalid_token_error(
                 "no key of the login service has signed it with its `kid` and algorithm",
             )
         })?;
         self.restrict_claims(&mut claims, now_ms)?;
-        Identity::from_claims(&claims, now_ms)
+        Ok(Identity { key_fingerprint: Some(fingerprint), ..Identity::from_claims(&claims, now_ms)? })
+    }
+
+    fn has_key(&self, fingerprint: KeyFingerprint) -> bool {
+        self.keys.read().iter().any(|key| key.fingerprint == fingerprint)
     }
 
     fn get_generation(&self) -> u64 {

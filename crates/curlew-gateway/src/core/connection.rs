@@ -118,7 +118,12 @@ impl Core {
 
     /// Adds a Server-Sent Events connection. The core writes its whole HTTP response.
     pub fn open_event_stream(&mut self, now: Duration, request: EventStreamRequest) -> ConnectionId {
+        let key_check = self.config.tokens.check_key(&request.identity);
         let id = self.open_connection(now, Format::EventStream, request.identity);
+        if let Err(error) = key_check {
+            self.close_with_error(id, error, CloseCode::Policy);
+            return id;
+        }
         self.connections[id].features.record_ends = request.marks_record_ends;
         let kind = match request.after {
             Some(cursor) => OperationKind::Resume { id: 0, cursor },
@@ -311,6 +316,7 @@ impl Core {
     }
 
     pub(super) fn fire_timers(&mut self) {
+        self.close_connections_of_removed_keys();
         while let Some(&(timer_at, id)) = self.timers.first()
             && timer_at <= self.now
         {

@@ -22,10 +22,12 @@ use crate::token::Identity;
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 const MAX_WAITING_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
-/// The tokens that the core's caller has yet to poll.
 #[derive(Default)]
 pub(super) struct Logins {
+    /// The tokens that the core's caller has yet to poll.
     unpolled_tokens: VecDeque<(ConnectionId, String)>,
+    /// The verifier's generation when the connections' keys were last checked.
+    key_generation: u64,
 }
 
 /// A token that has not taken effect yet, by the check that it awaits. A connection has at most one.
@@ -56,6 +58,14 @@ impl Connection {
             PendingToken::Revocation(identity) => Some(identity),
             _ => None,
         }
+    }
+
+    /// Applies `check` to its identity, and to the next one.
+    pub fn check_identities(
+        &self,
+        check: impl Fn(&Identity) -> Result<(), CallError>,
+    ) -> Result<(), CallError> {
+        [&self.identity].into_iter().chain(self.get_next_identity()).try_for_each(check)
     }
 
     /// Returns when the issue time of the pending token is reached, if the token awaits that.
@@ -100,6 +110,21 @@ impl Core {
         }
         if let Err(error) = result.and_then(|identity| self.accept_verified_identity(id, identity)) {
             self.refuse_token(id, error);
+        }
+    }
+
+    /// Closes the connections whose tokens were signed with a key that has since been removed.
+    pub(super) fn close_connections_of_removed_keys(&mut self) {
+        let generation = self.config.tokens.get_generation();
+        if std::mem::replace(&mut self.logins.key_generation, generation) == generation {
+            return;
+        }
+        for id in self.connections.keys().collect::<Vec<_>>() {
+            if let Err(error) =
+                self.connections[id].check_identities(|identity| self.config.tokens.check_key(identity))
+            {
+                self.close_with_error(id, error, CloseCode::Policy);
+            }
         }
     }
 
@@ -171,6 +196,7 @@ impl Core {
 
     /// Starts the next check of `identity`, whose signature is valid.
     fn accept_verified_identity(&mut self, id: ConnectionId, identity: Identity) -> Result<(), CallError> {
+        self.config.tokens.check_key(&identity)?;
         let delay = self.config.tokens.get_activation_delay(&identity, self.get_unix_time_ms())?;
         let connection = &mut self.connections[id];
         let is_hello = connection.phase == Phase::AwaitingHello;

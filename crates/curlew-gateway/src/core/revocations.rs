@@ -38,8 +38,7 @@ impl Core {
             revocations.iter().map(|revocation| (&*revocation.subject, revocation.time_ms)).collect();
         let check = |connection: &Connection| {
             // A node may have checked the next identity on a version before the revocation.
-            let mut identities = [&connection.identity].into_iter().chain(connection.get_next_identity());
-            identities.try_for_each(|identity| {
+            connection.check_identities(|identity| {
                 identity.auth.check_revocation(|subject| times_ms.get(subject).copied())
             })
         };

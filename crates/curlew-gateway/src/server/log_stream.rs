@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use super::accept::Lifecycle;
 use super::mailbox::{Mailbox, ShardMessage};
+use crate::TokenVerifier;
 use crate::response::{create_call_response, create_json_response};
 use crate::token::{Identity, read_unix_time_ms};
 use crate::validation::create_malformed_error;
@@ -26,6 +27,7 @@ pub(super) type ResponseBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, Infallib
 #[derive(Clone)]
 struct LogStream {
     mailbox: Arc<Mailbox>,
+    tokens: TokenVerifier,
     reader: LogReader,
     identity: Identity,
     is_followed: bool,
@@ -34,11 +36,13 @@ struct LogStream {
 /// Answers an admin's request with its first page, so that a refusal gets its own status.
 pub(super) async fn open_log_stream(
     mailbox: Arc<Mailbox>,
+    tokens: TokenVerifier,
     query: &str,
     identity: Identity,
 ) -> Result<Response<Bytes>, CallError> {
     let (from, is_followed) = parse_query(query)?;
-    let mut log = LogStream { mailbox, reader: LogReader::new(from, is_followed), identity, is_followed };
+    let mut log =
+        LogStream { mailbox, tokens, reader: LogReader::new(from, is_followed), identity, is_followed };
     let mut response = create_json_response(StatusCode::OK, log.read_page().await?);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
     if is_followed {
@@ -107,6 +111,7 @@ impl LogStream {
         if self.identity.expires_ms.is_some_and(|expires_ms| read_unix_time_ms() >= expires_ms) {
             return Err(CallError::system(SystemCode::TokenExpired, "the token has expired"));
         }
+        self.tokens.check_key(&self.identity)?;
         let page = serde_json::from_str(&text).map_err(|error| {
             CallError::system(
                 SystemCode::Unavailable,

@@ -321,7 +321,7 @@ impl Router {
     ) -> Result<Response<Bytes>, CallError> {
         let identity = self.authenticate_admin(client, request.headers()).await?;
         let query = request.uri().query().unwrap_or_default();
-        open_log_stream(Arc::clone(self.get_mailbox(client)), query, identity).await
+        open_log_stream(Arc::clone(self.get_mailbox(client)), self.tokens.clone(), query, identity).await
     }
 
     async fn send_admin_request(

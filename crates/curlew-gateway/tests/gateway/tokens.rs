@@ -8,7 +8,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use curlew_gateway::token::{Identity, read_unix_time_ms};
 use curlew_gateway::{GatewayConfig, TokenAuthority, TokenVerifier, Topology};
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
-use curlew_types::{CallError, Payload};
+use curlew_types::{CallError, ClusterSecret, Payload};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::json;
@@ -153,6 +153,22 @@ fn unchecked_token_does_not_extend_the_connection() {
     simulation.join(0, &[]);
     simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
     assert_eq!(simulation.read_transcript(0, 1_000), ["closed token_expired"]);
+}
+
+#[test]
+fn connection_closes_once_its_secret_is_no_longer_accepted() {
+    let (secret, new_secret) = (create_secret(), ClusterSecret::generate([8; 32]));
+    let tokens = TokenVerifier::new(secret.clone(), None);
+    let mut simulation = Simulation::new(GatewayConfig { tokens, ..create_config(Topology::Embedded) }, 1);
+    simulation.add_client(Some(mint_token("ann", &[], START_UNIX_TIME_MS, HOUR)));
+    simulation.add_client(None);
+    simulation.run_for_ms(10);
+    secret
+        .replace(&format!("{}\naccept {}", new_secret.expose_text(), secret.expose_text()).parse().unwrap());
+    assert!(simulation.read_transcript(0, 10).is_empty());
+    secret.replace(&new_secret);
+    assert_eq!(simulation.read_transcript(0, 10), ["closed token_expired"]);
+    assert!(simulation.clients[1].connection.is_some());
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl World {
         listener.unparsed.clear();
         let request = EventStreamRequest {
             marks_record_ends: false,
-            identity: Identity { auth, expires_ms },
+            identity: Identity { auth, expires_ms, key_fingerprint: None },
             rooms: listener.rooms.clone(),
             after: listener.stream.as_ref().map(|stream| stream.cursor),
         };

@@ -1,11 +1,16 @@
 //! A gateway's stream stops at one record, the next withdraws its listeners' access, and the stream moves to
 //! a node that knows nothing of what their access function read. That node replays the later events.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use curlew_gateway::token::TokenKey;
+use curlew_protocol::frame::{ClientFrame, ServerFrame};
+
 use super::{accept_job, ms, run_scenario};
-use crate::application::{INDEX_VERSION, Mutation, format_room};
+use crate::application::{FIELD_VERSION, INDEX_VERSION, Mutation, format_room};
 use crate::check::CallIndex;
 use crate::coverage::Path;
-use crate::host::ThreadKind;
+use crate::host::{SECRET, ThreadKind};
 use crate::world::{HostId, World};
 
 /// Job 0 withdraws guest 0's access to zone 0, and leaves it zone 1.
@@ -57,4 +62,41 @@ fn a_withdrawal_by_a_deploy_is_not_missed() {
         withdraw_during_switch(world, members, |world, leader| world.deploy_version(leader, INDEX_VERSION));
         assert!(world.clients.listeners.iter().all(|listener| listener.guest.unwrap().left_count == 2));
     });
+}
+
+/// A deploy that keeps the guest's access makes a check pending, and the check runs only after the withdrawal.
+#[test]
+#[should_panic(expected = "known issue: a listener misses its last permitted events")]
+fn a_withdrawal_during_a_pending_check_loses_no_earlier_event() {
+    let has_missed_event = AtomicBool::new(false);
+    run_scenario::<3>(|world, [leader, follower, _]| {
+        let token =
+            TokenKey::new(&SECRET).mint(&GUEST.to_string(), &[], world.get_time_ms() - 10_000, ms(600_000));
+        let client = world.add_scripted_client(follower, token.unwrap());
+        world.send_scripted_frame(
+            client,
+            ClientFrame::Join { id: 1, rooms: vec![format_room(0)], query: None, after: None },
+        );
+        let has_frame = |world: &World, matches: fn(&ServerFrame) -> bool| {
+            world.clients.scripted[client].frames.iter().any(matches)
+        };
+        world.wait_until("the guest has joined", |world| {
+            has_frame(world, |frame| matches!(frame, ServerFrame::Joined { .. }))
+        });
+        world.stall_threads(follower, &[ThreadKind::Gateway], ms(500));
+        let call = world.deploy_version(leader, FIELD_VERSION);
+        assert_eq!(world.wait_for_commit(call), None);
+        for mutation in [Mutation::Post { zones: vec![0], padding_bytes: 0 }, accept_job(0, 1)] {
+            let call = world.start_mutation(leader, mutation);
+            assert_eq!(world.wait_for_commit(call), None);
+        }
+        world.wait_until("the guest has left", |world| {
+            has_frame(world, |frame| matches!(frame, ServerFrame::Left { .. }))
+        });
+        has_missed_event.fetch_or(
+            !has_frame(world, |frame| matches!(frame, ServerFrame::Events { .. })),
+            Ordering::Relaxed,
+        );
+    });
+    assert!(!has_missed_event.into_inner(), "known issue: a listener misses its last permitted events");
 }

@@ -237,3 +237,46 @@ fn keys_outlast_a_broken_server_and_a_removed_key_stops_working() {
     server.publish_keys(&[]);
     wait_until("the cached token is refused", || get_status(url, &token) == 401);
 }
+
+/// Connects with each of two keys, and removes the first. Returns the last frame that pings of its connection get.
+fn remove_key_of_open_connection(has_gateway_credential: bool) -> Value {
+    let keys = ["old", "new"].map(|id| SigningKey::generate(Algorithm::EdDSA, id));
+    let (server, cluster) = KeyServer::start(&keys.each_ref(), "--jwks-refresh-s=1");
+    let (_gateway, gateway_url) = start_restricted_gateway(&cluster);
+    let node_url = &cluster.urls()[0];
+    let url = if has_gateway_credential { &gateway_url } else { node_url };
+    let [mut old_socket, mut new_socket] =
+        keys.each_ref().map(|key| Socket::open(url, Some(&key.sign(json!({})))));
+    old_socket.read_frame("welcome");
+    new_socket.read_frame("welcome");
+    server.publish_keys(&[&keys[1]]);
+    wait_until("the key is removed", || get_status(node_url, &keys[0].sign(json!({}))) == 401);
+    new_socket.send(json!({"query": {"id": 1, "name": "getContext"}}));
+    assert_eq!(new_socket.read_frame("reply")["result"]["subject"], "ann");
+    let mut frame = Value::Null;
+    for _ in 0..20 {
+        // The connection may be closed already.
+        drop(old_socket.0.send(json!({"ping": {}}).to_string().into()));
+        frame = serde_json::from_slice(&old_socket.0.read().unwrap().into_data()).unwrap();
+        if frame.get("heartbeat").is_none() {
+            break;
+        }
+    }
+    frame
+}
+
+#[test]
+fn a_removed_key_closes_only_its_own_connections() {
+    assert_eq!(remove_key_of_open_connection(false)["closed"]["error"]["code"], "token_expired");
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a connection to a gateway with a gateway credential outlives its key"
+)]
+fn a_removed_key_closes_its_connections_to_a_gateway_with_a_gateway_credential() {
+    assert!(
+        remove_key_of_open_connection(true).get("closed").is_some(),
+        "known issue: a connection to a gateway with a gateway credential outlives its key"
+    );
+}

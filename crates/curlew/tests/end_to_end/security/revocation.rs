@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 
 use super::*;
+use crate::backups::{create_bulk_command, take_backup};
 
 fn send_get(url: &str, path: &str, token: &str) -> reqwest::blocking::Response {
     create_http_client().get(format!("{url}{path}")).bearer_auth(token).send().unwrap()
@@ -175,4 +176,22 @@ fn no_reply_overtakes_the_check_of_a_hello() {
     socket.send(json!({"query": {"id": 1, "name": "x".repeat(200)}}));
     socket.read_frame("welcome");
     socket.expect_error("reply", "request_too_large");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore undoes the revocations made after its backup")]
+fn a_restore_keeps_the_revocations_made_after_its_backup() {
+    let source = start_cluster_with_flags(1, &[]);
+    let (directory, _) = take_backup(&source);
+    let token = mint_token(&read_secret(&source), "ann", "admin");
+    Caller::new(&source.urls()[0]).with_token(Some(&token)).call("revokeSubject", r#"{"subject": "ann"}"#);
+
+    let mut cluster =
+        LocalCluster::prepare(ClusterConfig { timeout: TIMEOUT, ..ClusterConfig::new(BINARY, 1) }).unwrap();
+    std::fs::copy(source.secret_file(), cluster.secret_file()).unwrap();
+    drop(source);
+    cluster.nodes_mut()[0].start().unwrap();
+    run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    let response = Caller::new(&cluster.urls()[0]).with_token(Some(&token)).send("getCount", "{}");
+    assert!(response.status == 401, "known issue: a restore undoes the revocations made after its backup");
 }
