@@ -1,0 +1,33 @@
+# A token with an issue time in the future survived revocations (V5, K14)
+
+An independent model reviewer found V5, with `iat` in milliseconds. K14, an issuer whose clock is ahead, was a caveat in security.md.
+
+## Cause
+
+A revocation covers the tokens issued by `ctx.now`, and nothing compared a token's issue time with the present.
+
+## Fix
+
+A token is not used before its issue time, so a revocation covers every token that was used before it. A request waits for up to 3 s, and
+gets `unavailable` if the time is further ahead. An issue time after `exp` is `invalid_token`. The present is the later of the process's clock and the cluster time.
+
+| Option | Why not |
+|---|---|
+| Clamp the issue time to the first use | Only one connection would remember it. |
+| A margin on each revocation | A login straight after a logout would get a token that never works. |
+| `invalid_token` from 5 minutes ahead | Built first. In 8 of the simulator's 10 blocks of seeds, a gateway with a slow clock that had not yet heard the cluster time refused good tokens for good. Only a verdict that needs no clock may be final. |
+
+## What remains
+
+A token that was issued within the issuer's lead before the revocation, and not yet used, has the same claims as one that a correct issuer made just after it.
+No check can tell them apart. Cluster time can also trail a gateway's clock by some milliseconds.
+
+## Cost
+
+A new token from a clock that is ahead, the command line's included, works only after that lead.
+
+## Tests
+
+`tokens::websocket_token_takes_effect_at_its_issue_time`, `tokens::http_token_takes_effect_at_its_issue_time` and
+`a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead`. The last replaces `a_caller_revokes_its_own_token_even_if_the_issuers_clock_is_ahead`, which
+required tokens from 50 s and an hour ahead to be accepted, and so asserted the bug.
