@@ -38,4 +38,4 @@ The reviewer also listed memory that nothing seemed to count.
 | Index entries of one call | Real: 4,000 rows with 256 indexes could add 4 GB before the size limit refused them. |
 | Defaults that `publish` expands | Real: deleting rows that were stored before a field with a large default was added expanded each. Both now count against a limit of 64 MiB for each call. The tests are `transactions::index_entries_of_one_call_are_limited` and `defaults_of_one_calls_published_rows_are_limited`. |
 | Defaults that an argument expands | Not a bug. A waiting call keeps its checked arguments only up to 2 KiB, and a running one has at most 32 MiB. |
-| 1,024 retained catalogs | Not changed. They reach 4 GiB only after 1,024 deploys with 4 MiB of declarations each. Applying a record evicts them, so a bound on their bytes needs a new format of batches. I did not reproduce it. |
+| 1,024 retained catalogs | Not changed. They reach 4 GiB only after 1,024 deploys with 4 MiB of declarations each. Applying a record evicts them, and a deploy reads them to learn which renames were applied, so evicting them sooner is not safe. I did not reproduce it. |
