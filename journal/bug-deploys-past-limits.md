@@ -1,6 +1,6 @@
-# A deploy passed the data limit, or the limit of a link (S6, E8)
+# A deploy passed the limit of the data, a link or a row (S6, E8, P4)
 
-Independent model testers of stress (S6) and of the executor (E8) found these.
+Independent model testers of stress (S6), the executor (E8) and deploys (P4) found these.
 
 ## S6: a task argument's default
 
@@ -28,6 +28,19 @@ Cost: one comparison for each record.
 
 Tests: `deploy_limits::a_deploy_does_not_copy_the_error_data_of_cron_tasks` and `deploy_limits::*_whose_record_is_too_large_is_rejected`.
 
+## P4: a new nested field
+
+Reads fill in a new nested field for each element of an array, so a row of 0.68 MB read as 1.08 MB. It could then not be published or
+imported. Accepting such rows would need a row limit that depends on the schema's history. A deploy that adds a nested field now has a backfill job,
+which fails it at a stored or concurrently written row that would pass the limit of a row or, in a published table, of an event.
+
+The tester's script imported the export into a cluster with the new schema. Since that deploy is now refused, an adapted copy gives
+the target the schema that the source has, and checks the same write and the same rows.
+
+Cost: such a deploy reads the table first. A staged deploy can hold the new kind of job.
+
+Tests: `deploy_limits::a_new_nested_field_must_not_take_*`.
+
 ## Still open
 
 No fix was built for these three. Each has a test that is expected to fail.
@@ -35,9 +48,9 @@ No fix was built for these three. Each has a test that is expected to fail.
 - **K23: a deploy rewrites every task of a changed declaration in one record,** about 1 s for 400,000. Filling in defaults when a task
   is read was considered, but a later deploy could then change the default that a stored task sees. A sound fix pages both the check
   and the rewrite, and keeps two argument types valid meanwhile. Test: `deploy_limits::a_deploy_that_changes_task_arguments_rewrites_the_tasks_in_steps`.
-- **P4: an added nested field makes a large row read as more than 1 MiB.** It can then not be published, written whole or imported.
-  Refusing the deploy needs a backfill for every added field, and accepting the row needs a row limit that depends on the schema's history.
-  Test: `deploy_limits::a_stored_row_can_be_written_as_it_reads_after_a_deploy`.
+- **The rest of P4: a new top-level field takes a row that is within its default's size of 1 MiB past the limit.** The same check would
+  make the commonest deploy read every row, for rows that a few more bytes from the application would break as well.
+  Test: `deploy_limits::a_stored_row_can_be_written_after_a_deploy_adds_a_top_level_field`.
 - **A stored row for which a new `publish` throws can be neither changed nor deleted,** because its old value is published too.
   Ignoring that error would leave the row in live lists whose query returned it, which is a wrong answer in place of a rejection.
   Test: `deploys::a_stored_row_for_which_a_new_publish_throws_can_be_deleted`, end to end.

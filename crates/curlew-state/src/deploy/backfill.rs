@@ -6,7 +6,8 @@
 //! and never the write.
 
 use curlew_btree::{Direction, KeyRange};
-use curlew_types::{Catalog, DeployProgress, IndexId, IndexSchema, Reference, TableId, TableSchema};
+use curlew_types::limits::MAX_EVENT_BYTES;
+use curlew_types::{Catalog, DeployProgress, Dialect, IndexId, IndexSchema, Reference, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::staged::{DeployStep, StagedDeploy};
@@ -20,12 +21,16 @@ use crate::{Effect, Record};
 
 /// A row counts as one more for each this many bytes, so that a record's time is bounded for any size.
 const BYTES_PER_COUNTED_ROW: usize = 1024;
+/// The most that a change event has beyond its table's name, its key and its row.
+const CHANGE_EVENT_OVERHEAD_BYTES: usize = 17;
 
 /// One pass over the rows of a table that exists before and after the deploy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum BackfillJob {
     BuildIndex(TableId, IndexId),
     CheckReference(Reference),
+    /// Reads fill in a new nested field once for each element of an array, so it can multiply a row's size.
+    CheckRowSize(TableId),
 }
 
 fn count_row(row: &[u8]) -> usize {
@@ -63,13 +68,24 @@ pub(super) fn list_jobs(current: &Catalog, target: &Catalog) -> Vec<BackfillJob>
     let references = (target.tables().flat_map(|table| &table.references))
         .filter(|reference| current.find_reference(reference).is_none())
         .map(|reference| BackfillJob::CheckReference(*reference));
-    indexes.chain(references).filter(|job| current.get_table_by_id(job.get_table_id()).is_some()).collect()
+    let row_sizes = (target.tables())
+        .filter(|table| {
+            current.get_table_by_id(table.id).is_some_and(|old| table.has_added_nested_field(old))
+        })
+        .map(|table| BackfillJob::CheckRowSize(table.id));
+    indexes
+        .chain(references)
+        .chain(row_sizes)
+        .filter(|job| current.get_table_by_id(job.get_table_id()).is_some())
+        .collect()
 }
 
 impl BackfillJob {
     pub(super) fn get_table_id(self) -> TableId {
         match self {
-            Self::BuildIndex(table, _) | Self::CheckReference(Reference { table, .. }) => table,
+            Self::BuildIndex(table, _)
+            | Self::CheckRowSize(table)
+            | Self::CheckReference(Reference { table, .. }) => table,
         }
     }
 
@@ -80,6 +96,9 @@ impl BackfillJob {
                 format!("index {}.{}", table.name, get_index(table, index).name)
             }
             Self::CheckReference(reference) => catalog.describe_reference(&reference),
+            Self::CheckRowSize(table) => {
+                format!("nested fields of {}", get_linked_table(catalog, table).name)
+            }
         }
     }
 
@@ -103,6 +122,27 @@ fn build_index_key(
     let layout = (table.write_index_key(index, row, index_key))
         .map_err(|error| format!("in the row with key {}, {error}", table.format_key(key)))?;
     Ok((index.is_unique && !layout.has_null).then_some(layout.fields_length))
+}
+
+/// Fails if `row`, as `table` reads it, could not be written again or published. Returns what that form counts for.
+fn check_row_size(table: &TableSchema, (key, row): (&[u8], &[u8])) -> Result<usize, String> {
+    let describe_error = |reason: String| format!("in the row with key {}, {reason}", table.format_key(key));
+    let (object, mut rewritten) = (table.row_to_payload(row), Vec::new());
+    (table.encode_row(
+        &object.0,
+        Dialect::Native,
+        || unreachable!("a stored row has its key"),
+        &mut rewritten,
+    ))
+    .map_err(|error| describe_error(error.to_string()))?;
+    let event_bytes =
+        CHANGE_EVENT_OVERHEAD_BYTES + table.name.len() + table.key_to_payload(key).0.len() + object.0.len();
+    if table.is_published && event_bytes > MAX_EVENT_BYTES {
+        return Err(describe_error(format!(
+            "the event would have {event_bytes} bytes, expected at most {MAX_EVENT_BYTES}"
+        )));
+    }
+    Ok(count_row(&rewritten))
 }
 
 /// Fails if the index has another row with the first `unique_length` bytes of `index_key`.
@@ -171,10 +211,14 @@ impl StagedDeploy {
     /// Counts the rows that `records` write to the part of its table that the running job has yet to read.
     fn count_rows_ahead(&self, state: &BackfillState, records: &[Record<'_>]) -> usize {
         let BackfillState::Running { job_index, next_key } = state else { return 0 };
-        let job_table = self.jobs[*job_index].get_table_id();
+        let job = self.jobs[*job_index];
+        let table = get_linked_table(&self.plan.catalog, job.get_table_id());
         let count_effect = |effect: &Effect<'_>| match *effect {
-            Effect::WriteRow { table, key, row: Some(row) } if table == job_table && key >= &next_key[..] => {
-                count_row(row)
+            Effect::WriteRow { table: id, key, row: Some(row) } if id == table.id && key >= &next_key[..] => {
+                match job {
+                    BackfillJob::CheckRowSize(_) => check_row_size(table, (key, row)).unwrap_or(0),
+                    _ => count_row(row),
+                }
             }
             _ => 0,
         };
@@ -200,6 +244,9 @@ impl StagedDeploy {
                     })
                     .map_or(Ok(()), |dangling| Err(dangling.describe(catalog)))
                 }
+                BackfillJob::CheckRowSize(id) if id == table.id => {
+                    read_row(trees, id, key).map_or(Ok(()), |row| check_row_size(table, (key, row)).map(drop))
+                }
                 _ => Ok(()),
             };
             result.map_err(|reason| job.describe_failure(catalog, &reason))?;
@@ -216,7 +263,11 @@ impl StagedDeploy {
             snapshot.range(get_table_tree(table.id), KeyRange::starting_at(next_key), Direction::Ascending);
         let (mut counted_rows, mut index_key, mut index_keys) = (0, Vec::new(), KeyList::default());
         while let Some((key, row)) = cursor.get_entry().filter(|_| counted_rows < row_count) {
+            let mut row_weight = count_row(row);
             let result = match job {
+                BackfillJob::CheckRowSize(_) => {
+                    check_row_size(table, (key, row)).map(|weight| row_weight = weight)
+                }
                 BackfillJob::BuildIndex(_, index) => {
                     build_index_key((table, get_index(table, index)), (key, row), &mut index_key).map(
                         |unique_length| index_keys.push_key(get_index_tree(index), &index_key, unique_length),
@@ -228,7 +279,7 @@ impl StagedDeploy {
                 }
             };
             result.map_err(|reason| job.describe_failure(catalog, &reason))?;
-            counted_rows += count_row(row);
+            counted_rows += row_weight;
             progress.summary.read_row_count += 1;
             cursor.advance();
         }

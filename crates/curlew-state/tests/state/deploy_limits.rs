@@ -1,6 +1,6 @@
 //! A deploy stays within the size limit, and every record within what a link carries.
 
-use curlew_state::{ScheduleOptions, SizeLimit, StateConfig};
+use curlew_state::{DeployAdvance, ScheduleOptions, SizeLimit, StateConfig};
 use curlew_types::limits::{MAX_OUTPUT_BYTES_PER_CALL, MAX_RECORD_BYTES, MAX_ROW_BYTES};
 use curlew_types::{CallError, Payload, SystemCode};
 use serde_json::{Value, json};
@@ -147,26 +147,75 @@ fn a_deploy_that_changes_task_arguments_rewrites_the_tasks_in_steps() {
     assert!(rewritten_count < TASK_COUNT, "known issue: one record of a deploy rewrites every task");
 }
 
+/// Returns the fixture's manifest in which a note is an array of objects with `fields`.
+fn declare_points(fields: Value) -> Value {
+    let mut manifest = create_manifest();
+    manifest["tables"][1]["fields"][1] =
+        json!({ "name": "points", "type": { "array": { "object": fields } } });
+    manifest
+}
+
+fn insert_points(fixture: &mut Fixture, point_count: usize) {
+    let row = json!({ "points": vec![json!({}); point_count] });
+    fixture.execute(|transaction| transaction.insert_json("notes", row)).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "known issue: an added nested field takes a stored row past the row limit")]
-fn a_stored_row_can_be_written_as_it_reads_after_a_deploy() {
-    let declare_points = |fields: Value| {
-        let mut manifest = create_manifest();
-        manifest["tables"][1]["fields"][1] =
-            json!({ "name": "points", "type": { "array": { "object": fields } } });
-        manifest
-    };
-    let mut fixture = Fixture::new();
-    fixture.deploy(declare_points(json!([])), &["notes"]).unwrap();
-    fixture
-        .execute(|transaction| transaction.insert_json("notes", json!({ "points": vec![json!({}); 100] })))
-        .unwrap();
+fn a_new_nested_field_must_not_take_a_row_past_the_row_limit() {
+    for is_written_during_backfill in [false, true] {
+        let (mut fixture, target) =
+            (Fixture::new(), declare_points(json!([declare_text_argument(MAX_ROW_BYTES / 100)])));
+        fixture.deploy(declare_points(json!([])), &["notes"]).unwrap();
+        insert_points(&mut fixture, 99);
+        if !is_written_during_backfill {
+            insert_points(&mut fixture, 100);
+        }
+        let call = fixture.start_deploy(target.clone(), &[]).unwrap();
+        if is_written_during_backfill {
+            assert_eq!(fixture.overlay.advance_deploy(START_MS), DeployAdvance::Recorded);
+            fixture.apply_all();
+            insert_points(&mut fixture, 100);
+        }
+        let error = fixture.finish_deploy(&call).unwrap_err();
+        assert!(
+            error.message.starts_with("cannot add the nested fields of notes: in the row with key 2"),
+            "{error}"
+        );
+
+        fixture
+            .execute(|transaction| transaction.delete(transaction.get_table_id("notes"), &encode(json!(2))))
+            .unwrap();
+        fixture.deploy(target, &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_new_nested_field_must_not_take_a_published_row_past_the_event_limit() {
+    for is_published in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.deploy(declare_points(json!([])), &["notes"]).unwrap();
+        insert_points(&mut fixture, 1);
+        // The row has 13 bytes more than this default, and its event also has the names of the table and its fields.
+        let mut target = declare_points(json!([declare_text_argument(MAX_ROW_BYTES - 20)]));
+        target["tables"][1]["isPublished"] = json!(is_published);
+        assert_eq!(fixture.deploy(target, &[]).is_err(), is_published);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an added top-level field takes a stored row past the row limit")]
+fn a_stored_row_can_be_written_after_a_deploy_adds_a_top_level_field() {
+    let (mut fixture, mut manifest) = (Fixture::new(), create_manifest());
+    let row = json!({ "text": "x".repeat(MAX_ROW_BYTES - 100) });
+    fixture.execute(|transaction| transaction.insert_json("notes", row)).unwrap();
+    let mut field = declare_text_argument(200);
+    field["name"] = json!("title");
+    manifest["tables"][1]["fields"].as_array_mut().unwrap().push(field);
     // Refusing this deploy would be correct too.
-    let _ = fixture.deploy(declare_points(json!([declare_text_argument(MAX_ROW_BYTES / 100)])), &[]);
+    let _ = fixture.deploy(manifest, &[]);
     let result = fixture.execute(|transaction| {
-        let row = transaction.scan_json("notes", &Default::default()).remove(0);
-        transaction.upsert(transaction.get_table_id("notes"), &encode(row)).map(drop)
+        transaction.update(transaction.get_table_id("notes"), &encode(json!(1)), &encode(json!({}))).map(drop)
     });
     assert!(result.as_ref().err().is_none_or(|error| error.system_code() == Some(SystemCode::LimitExceeded)));
-    assert!(result.is_ok(), "known issue: an added nested field takes a stored row past the row limit");
+    assert!(result.is_ok(), "known issue: an added top-level field takes a stored row past the row limit");
 }

@@ -91,6 +91,22 @@ pub(super) fn evolve_table(
     Ok(table)
 }
 
+impl TableSchema {
+    /// Returns whether a column has gained a nested field since `old`, which is an earlier schema of this table.
+    pub fn has_added_nested_field(&self, old: &Self) -> bool {
+        (self.columns.iter().zip(&old.columns))
+            .any(|(new, old)| count_nested_fields(&new.value_type) > count_nested_fields(&old.value_type))
+    }
+}
+
+fn count_nested_fields(value_type: &Type) -> usize {
+    match value_type.strip_modifiers().0 {
+        Type::Array(element) => count_nested_fields(element),
+        Type::Object(fields) => fields.iter().map(|field| 1 + count_nested_fields(&field.value_type)).sum(),
+        _ => 0,
+    }
+}
+
 fn assemble_table(id: TableId, definition: &TableDefinition, columns: Vec<Column>) -> TableSchema {
     let mut table = TableSchema {
         id,
