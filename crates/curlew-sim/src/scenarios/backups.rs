@@ -5,8 +5,8 @@ use curlew_protocol::admin::{
 };
 use curlew_storage::{CheckpointStore, MemoryDisk};
 
+use super::{accept_job, ms, run_scenario};
 use crate::host::{Exit, ThreadKind};
-use crate::scenarios::{accept_job, ms, run_scenario};
 use crate::world::{HostId, World};
 
 fn run_backup_step(world: &mut World, host: HostId, request: BackupRequest) -> String {

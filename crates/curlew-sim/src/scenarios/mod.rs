@@ -4,6 +4,7 @@
 mod aborted_handover;
 mod append_in_flight_during_rollback;
 mod backfill_under_faults;
+mod backups;
 mod blocked_executor;
 mod call_behind_unique_index;
 mod cluster_power_loss;
@@ -24,6 +25,7 @@ mod retry_with_expired_token;
 mod revocation_behind_partition;
 mod rival_histories;
 mod rolled_back_founder;
+mod second_cluster;
 mod session_under_overload;
 mod session_under_rate_limit;
 mod size_limit_under_faults;

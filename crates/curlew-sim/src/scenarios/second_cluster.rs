@@ -4,11 +4,11 @@ use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{NodeStatus, Role};
 use curlew_types::{CallError, Epoch};
 
+use super::{CLIENT, accept_job, create_calm_config, ms, run_worlds};
 use crate::application::USER_ROLE;
 use crate::config::Config;
 use crate::host::Exit;
 use crate::network::{Closure, list_routes_between};
-use crate::scenarios::{CLIENT, accept_job, create_calm_config, ms, run_worlds};
 use crate::world::{HostId, World};
 
 const MEMBERS: [HostId; 3] = [0, 1, 2];
@@ -43,7 +43,7 @@ fn empty_node(world: &mut World, host: HostId, is_foreign: bool) {
 
 impl World {
     /// Sends `request` through `gateway`, and waits for its answer.
-    pub(crate) fn run_admin_request(
+    pub(super) fn run_admin_request(
         &mut self,
         gateway: HostId,
         request: AdminRequest,
@@ -58,7 +58,7 @@ impl World {
     }
 
     /// Runs `script` while `hosts` are empty nodes, on which it creates a second cluster. Their disks then return.
-    pub(crate) fn run_with_empty_nodes(&mut self, hosts: [HostId; 3], script: impl FnOnce(&mut Self)) {
+    pub(super) fn run_with_empty_nodes(&mut self, hosts: [HostId; 3], script: impl FnOnce(&mut Self)) {
         hosts.into_iter().for_each(|host| self.stop_process(host, Exit::Kill));
         let images = hosts.map(|host| self.servers[host].disk.capture_image());
         for host in hosts {
@@ -170,8 +170,11 @@ fn a_node_whose_peers_are_of_another_cluster_does_not_serve() {
         world.stop_process(foreign, Exit::Kill);
         world.servers[foreign].is_sole_peer = false;
         world.start_process(foreign);
-        world.run_for(ms(5000));
-        assert!(!world.get_observations(foreign).is_serving && world.servers[first].is_ready());
+        for _ in 0..5000 {
+            world.run_for(ms(1));
+            assert!(!world.get_observations(foreign).is_serving);
+        }
+        assert!(world.servers[first].is_ready());
         let reason = world.get_node_status(foreign).not_ready_reason.as_deref().unwrap();
         assert!(reason.contains("its data directory is of another cluster"), "{reason}");
         check_no_admin_answer(world, foreign);

@@ -1,10 +1,5 @@
 //! Reads of the log or the checkpoint fail at a start: on one node for good, or on all nodes for a while.
 
-#[path = "backups.rs"]
-mod backups;
-#[path = "second_cluster.rs"]
-mod second_cluster;
-
 use curlew_protocol::admin::{AdminRequest, BackupRequest};
 
 use super::{CLIENT, accept_job, ms, run_from_empty};
