@@ -37,3 +37,5 @@ other fault between a move and the end of its recovery, as for a wiped majority.
 - `sim::the_copy_starts_no_epoch`
 - `consensus::cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing` and its namesake in `faults` replace the two tests that
   asserted unaided recovery. They keep every check, and first assert that the cluster stays unavailable.
+
+The reproduction of D2 waited for the unaided epoch. A changed copy gives the command, repeats it after the crash, and keeps its check.

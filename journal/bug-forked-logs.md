@@ -44,3 +44,7 @@ voters may be left, and the cluster stops until `curlew recover`.
 
 In `consensus`: `intact_nodes_whose_logs_have_forked_take_no_part_until_they_are_emptied`,
 `old_disk_that_committed_entries_of_its_own_does_not_rejoin_with_them`, `recovery_does_not_start_from_a_forked_log` and `skipped_batch_stops_a_node_unless_it_replays_an_old_entry`.
+
+The reproduction of H3 restores with `cp`, which is now detected before any fork. A changed copy keeps the marker's inode through a hard link, as
+a block device would, and lets the operator do what the statuses say. The two intact nodes stopped, and no later write was lost. That of H6 passes
+unchanged, because its node no longer serves alone.

@@ -19,12 +19,12 @@ The nodes had evidence that they did not use.
 | The logs of the voters that answer | A node that leaves quarantine without a leader's confirmation votes and campaigns only for a log as new as all of them. That ends once it follows a leader, or after two quarantines (6 s), because the newest log's node may be unable to win. |
 | Names in `--peers` that the membership has never had | The node stays in quarantine until the answering nodes are a majority of its voters and those names. |
 | Members without an id | They must answer too before quarantine ends at once. Otherwise it takes its 3 s. |
-| Files that were overwritten in place | Each start moves the log's marker to a new file. A marker from before that start names another identity, so the log opens as a copy. |
+| Files that were overwritten in place | The log's marker moves to a new file at each start, and 5 s after a write. An earlier marker names another identity, so the log opens as a copy. |
 
 Change times were considered for the last row, and rejected without building them. `chown -R`, `chmod` and a relabelling of a volume
 change them exactly as `cp -a` does, and container platforms do those at every mount. Each would have stopped a whole cluster until an
-operator accepted data loss. The new marker has no false positives and needs no clock. It misses a copy that was taken from a running node
-and restored before that node's next start, and a start on a full disk keeps the old marker.
+operator accepted data loss. The new marker has no false positives and needs no clock. The first version renewed it only at a start, and so missed the likeliest
+case, a nightly copy of a running node. It still misses a copy whose node stops within 5 s of the first write that the copy lacks, and a full disk keeps the old marker.
 
 ## What has no fix
 
@@ -46,13 +46,17 @@ What changed for these is the aftermath: a node whose log has forked stops, and 
 
 ## Cost
 
-Two more syncs at each start. After a restart of all nodes, up to 6 s more if the node with the newest log answers but cannot win, and 3 s if a
+A small file and two syncs every 5 s under writes, on the log's maintenance thread. After a restart of all nodes, up to 6 s more if the node with the newest log answers but cannot win, and 3 s if a
 member without an id is down. A node whose `--peers` lists as many absent strangers as it has answering voters waits until they answer or the flag is corrected.
 
 ## Tests
 
 - `consensus::old_disk_elects_no_older_log_than_those_that_answer`, `newest_log_that_cannot_win_only_delays_the_election` and
   `old_disk_waits_for_peers_that_its_membership_lacks`
-- `storage::files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place`
+- `storage::files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place` and `files_from_before_a_renewal_are_copies_and_no_renewal_adopts_them`
+- `faults::copies_of_running_nodes_that_are_restored_in_place_wait_for_recover_and_give_a_gap_notice`
 - Expected to fail, in `consensus`: `old_disk_forms_no_majority_while_the_other_copies_are_unreachable`,
   `former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone` and `rollback_of_all_disks_does_not_continue_the_epoch`
+
+The reproductions of K2 and K3 needed one changed step each, and kept their checks. In K2 the three nodes now refuse the call, and in K3 the
+operator runs `curlew recover`. Both restore with `cp`, so they no longer show the block-device case.

@@ -11,6 +11,8 @@ use curlew_types::LogIndex;
 use crate::{DriverInput, Measurement, Now, Outbox, Output, Stage, StateMachine};
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time after a sync from which a copy of the log that lacks it is recognized, however it is restored.
+const MARKER_RENEWAL_DELAY: Duration = Duration::from_secs(5);
 
 /// An input of the [`LogWriter`]. They take effect in their order.
 pub enum LogWriterInput {
@@ -39,6 +41,8 @@ pub struct LogWriter {
     last_unsynced_id: Option<WriteId>,
     /// Set while the disk is full.
     retry_at: Option<Duration>,
+    /// Set while a sync is newer than the log's marker.
+    renew_marker_at: Option<Duration>,
 }
 
 impl LogWriter {
@@ -53,6 +57,7 @@ impl LogWriter {
             batches,
             last_unsynced_id,
             retry_at: None,
+            renew_marker_at: None,
         }
     }
 
@@ -69,12 +74,16 @@ impl LogWriter {
         if let Some(id) = self.last_unsynced_id {
             let sync_count = wal.sync()?;
             self.last_unsynced_id = None;
+            self.renew_marker_at.get_or_insert(now + MARKER_RENEWAL_DELAY);
             outbox.record(Measurement::StageFinished(Stage::Sync, now));
             outbox.push(Output::Driver(DriverInput::WriteCompleted { id, sync_count }));
         }
         if self.must_adopt_files {
             wal.adopt_files()?;
             self.must_adopt_files = false;
+        }
+        if self.renew_marker_at.take_if(|at| *at <= now).is_some() {
+            wal.schedule_marker_renewal();
         }
         Ok(())
     }
@@ -130,7 +139,7 @@ impl StateMachine for LogWriter {
         {
             outbox.push(Output::LogMaintainer(LogMaintainerInput::Maintain(maintenance)));
         }
-        self.retry_at
+        self.retry_at.or(self.renew_marker_at)
     }
 }
 

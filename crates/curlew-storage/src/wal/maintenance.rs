@@ -1,9 +1,9 @@
-//! The slow work of the log, which another thread can do: preparing and removing segments.
+//! The slow work of the log, which another thread can do: preparing and removing segments, and renewing the marker.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::WalConfig;
 use super::marker::{Anchor, Marker};
@@ -21,7 +21,10 @@ pub struct WalMaintenance(pub(super) Arc<SharedLog>);
 
 pub(super) struct SharedLog {
     pub directory: Directory,
-    pub marker: Marker,
+    /// It is locked for writing only to exchange it.
+    marker: RwLock<Marker>,
+    noted_sync_count: AtomicU64,
+    pub must_renew_marker: AtomicBool,
     config: WalConfig,
     /// The durable anchor, or `None` once the log is closed. It is locked for the whole of a step.
     anchor: Mutex<Option<Anchor>>,
@@ -41,12 +44,15 @@ impl WalMaintenance {
         let log = &self.0;
         log.last_segment.load(SeqCst) <= log.active_segment.load(SeqCst)
             || log.first_segment.load(SeqCst) < log.first_needed_segment.load(SeqCst)
+            || log.must_renew_marker.load(SeqCst)
     }
 
-    /// Removes compacted segments, and prepares the segment after the active one if it is missing.
+    /// Removes compacted segments, prepares the segment after the active one if it is missing, and renews the marker
+    /// if that is scheduled.
     pub fn run(&self) -> Result<()> {
         self.0.remove_compacted_segments()?;
-        self.0.prepare_segment(self.0.active_segment.load(SeqCst) + 1)
+        self.0.prepare_segment(self.0.active_segment.load(SeqCst) + 1)?;
+        self.0.renew_marker()
     }
 }
 
@@ -60,7 +66,9 @@ impl SharedLog {
     ) -> Self {
         Self {
             directory,
-            marker,
+            marker: RwLock::new(marker),
+            noted_sync_count: 0.into(),
+            must_renew_marker: false.into(),
             config,
             anchor: Mutex::new(Some(anchor)),
             first_segment: anchor.first_segment.into(),
@@ -87,7 +95,7 @@ impl SharedLog {
     }
 
     fn replace_anchor(&self, anchor: &mut Anchor, new_anchor: Anchor) -> Result<()> {
-        self.marker.write_anchor(&new_anchor)?;
+        self.marker.read().write_anchor(&new_anchor)?;
         *anchor = new_anchor;
         self.first_segment.store(anchor.first_segment, SeqCst);
         self.last_segment.store(anchor.last_segment, SeqCst);
@@ -120,6 +128,32 @@ impl SharedLog {
         })
     }
 
+    pub fn note_sync_count(&self, sync_count: u64) -> Result<()> {
+        self.noted_sync_count.store(sync_count, SeqCst);
+        self.marker.read().note_sync_count(sync_count)
+    }
+
+    fn renew_marker(&self) -> Result<()> {
+        if !self.must_renew_marker.swap(false, SeqCst) {
+            return Ok(());
+        }
+        self.run_step(|anchor| {
+            // A copy must stay one until it is adopted.
+            if self.marker.read().file.get_identity()? != anchor.identity {
+                return Ok(());
+            }
+            let (marker, renewed_anchor) =
+                Marker::renew(&self.directory, *anchor, self.noted_sync_count.load(SeqCst))?;
+            *anchor = renewed_anchor;
+            let mut current = self.marker.write();
+            let _previous = std::mem::replace(&mut *current, marker);
+            // The log may have synced since the new file was written.
+            let result = current.note_sync_count(self.noted_sync_count.load(SeqCst));
+            drop(current);
+            result
+        })
+    }
+
     pub fn adopt_files(&self) -> Result<()> {
         self.run_step(|anchor| {
             for number in anchor.first_segment..=anchor.last_segment {
@@ -127,7 +161,8 @@ impl SharedLog {
                 segment::write_identity(&file)?;
                 file.sync()?;
             }
-            self.replace_anchor(anchor, Anchor { identity: self.marker.file.get_identity()?, ..*anchor })
+            let identity = self.marker.read().file.get_identity()?;
+            self.replace_anchor(anchor, Anchor { identity, ..*anchor })
         })
     }
 

@@ -44,22 +44,23 @@ impl Marker {
             let log_id = xxh3_64_with_seed(&identity.inode.to_le_bytes(), identity.birth_time_ns);
             Anchor { log_id, identity, first_segment: 1, last_segment: 0 }
         })
+        .map(drop)
     }
 
     /// Moves the marker to a file with a new identity. A copy of the earlier marker that is later written over
     /// that file names the earlier identity, and so opens as a copy.
     pub fn renew(directory: &Directory, anchor: Anchor, sync_count: u64) -> Result<(Self, Anchor)> {
-        Self::create_file(directory, sync_count, |identity| Anchor { identity, ..anchor })?;
-        Self::open(directory).map(|(marker, anchor, _)| (marker, anchor))
+        Self::create_file(directory, sync_count, |identity| Anchor { identity, ..anchor })
     }
 
     fn create_file(
         directory: &Directory,
         sync_count: u64,
         build_anchor: impl FnOnce(FileIdentity) -> Anchor,
-    ) -> Result<()> {
-        directory.create_file(FileName::Marker, |file| {
-            let anchor = build_anchor(file.get_identity()?);
+    ) -> Result<(Self, Anchor)> {
+        let mut created_anchor = None;
+        let file = directory.create_file(FileName::Marker, |file| {
+            let anchor = *created_anchor.insert(build_anchor(file.get_identity()?));
             let (encoded_anchor, count) = (anchor.encode(), encode_sync_count(anchor.log_id, sync_count));
             let mut bytes = [0; MARKER_BYTES];
             let mut fill_slot =
@@ -70,7 +71,9 @@ impl Marker {
             }
             file.write_at(0, &bytes)
         })?;
-        directory.sync()
+        directory.sync()?;
+        let anchor = created_anchor.expect("the file was written");
+        Ok((Self { file, log_id: anchor.log_id }, anchor))
     }
 
     /// Returns the marker, its anchor and the highest sync count that it notes.

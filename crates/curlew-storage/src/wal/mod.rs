@@ -245,7 +245,7 @@ impl Wal {
         self.frame.shrink_to(RETAINED_BUFFER_BYTES);
         self.pending_batches.drain(..).for_each(|batch| self.tail.apply_batch(&batch));
         self.tail.sync_count = sync_count;
-        self.shared.marker.note_sync_count(sync_count)
+        self.shared.note_sync_count(sync_count)
     }
 
     /// Encodes the pending batches into `self.frame`, and takes the segment that the frame belongs in.
@@ -288,6 +288,12 @@ impl Wal {
                 self.range.base_index = self.range.base_index.max(self.tail.get_first_base_index());
             }
         }
+    }
+
+    /// Has [`WalMaintenance::run`] move the marker to a new file, after which every earlier copy of the log opens as
+    /// [`WalRecovery::Copied`], even if it overwrites the files in place. Call it after a [`Wal::sync`].
+    pub fn schedule_marker_renewal(&self) {
+        self.shared.must_renew_marker.store(true, SeqCst);
     }
 
     /// Locates the durable entries from `first_index`, unless they are compacted. It does no I/O.

@@ -69,6 +69,9 @@ impl Harness {
                 }
             }
             if self.random.random_bool(0.3) {
+                if self.durable.contents.sync_count.is_multiple_of(2) {
+                    wal.schedule_marker_renewal();
+                }
                 wal.get_maintenance().run()?;
                 assert!(!wal.get_maintenance().has_work());
             }

@@ -159,18 +159,37 @@ fn a_copy_is_reported_until_it_is_adopted() {
     }
 }
 
+/// Returns a function that writes the present files of `disk` over the later ones, which keep their identities.
+fn copy_files(disk: &MemoryDisk) -> impl FnOnce() {
+    let mut files = Vec::from_iter(disk.get_file_sizes().into_iter().map(|(name, _)| (name, Vec::new())));
+    files.iter_mut().for_each(|(name, copy)| disk.edit_file(name, |bytes| copy.clone_from(bytes)));
+    move || files.into_iter().for_each(|(name, copy)| disk.edit_file(&name, |bytes| *bytes = copy))
+}
+
 #[test]
 fn files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place() {
-    let (disk, wal, model) = write_log(1);
-    drop(wal);
-    let mut old_files =
-        disk.get_file_sizes().into_iter().map(|(name, _)| (name, Vec::new())).collect::<Vec<_>>();
-    old_files
-        .iter_mut()
-        .for_each(|(name, old_bytes)| disk.edit_file(name, |bytes| old_bytes.clone_from(bytes)));
+    let (disk, _, model) = write_log(1);
+    let restore_files = copy_files(&disk);
     assert!(matches!(open_wal(&disk), WalRecovery::Intact(..)));
-    old_files.into_iter().for_each(|(name, old_bytes)| disk.edit_file(&name, |bytes| *bytes = old_bytes));
+    restore_files();
     assert!(matches!(open_wal(&disk), WalRecovery::Copied(_, contents) if model.matches(&contents)));
+}
+
+#[test]
+fn files_from_before_a_renewal_are_copies_and_no_renewal_adopts_them() {
+    let (disk, wal, model) = write_log(1);
+    wal.get_maintenance().run().unwrap();
+    let restore_files = copy_files(&disk);
+    wal.schedule_marker_renewal();
+    wal.get_maintenance().run().unwrap();
+    drop(wal);
+    restore_files();
+    for _ in 0..2 {
+        let WalRecovery::Copied(wal, contents) = open_wal(&disk) else { panic!("the log is not a copy") };
+        assert!(model.matches(&contents));
+        wal.schedule_marker_renewal();
+        wal.get_maintenance().run().unwrap();
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Clusters without a trusted majority, which start a new epoch.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::support::*;
 
@@ -21,6 +22,50 @@ fn a_cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
         cluster.run_admin_command(["recover", "--accept-data-loss"])?;
         cluster.wait_until_ready()?;
         assert_ne!(cluster.wait_for_status(0, "to answer", |_| true)?.epoch, old_epoch);
+        Ok(())
+    });
+}
+
+#[test]
+fn copies_of_running_nodes_that_are_restored_in_place_wait_for_recover_and_give_a_gap_notice() {
+    Setup::default().run_idle(async |cluster| {
+        let get_marker_inodes = |cluster: &Cluster<'_>| {
+            ALL_NODES
+                .map(|index| fs::metadata(cluster.data_directory(index).join("wal-marker")).unwrap().ino())
+        };
+        let backups = ALL_NODES.map(|_| tempfile::tempdir().unwrap());
+        cluster.nodes_mut().iter_mut().try_for_each(|node| node.pause())?;
+        for (index, backup) in backups.iter().enumerate() {
+            // A temporary file can be renamed until the signal has taken effect.
+            let directory = cluster.data_directory(index);
+            wait_until("the directory is copied", async || copy_directory(&directory, backup.path()).is_ok())
+                .await;
+        }
+        let (copied_count, copied_inodes) = (cluster.count, get_marker_inodes(cluster));
+        cluster.nodes_mut().iter_mut().try_for_each(|node| node.resume())?;
+
+        let mut listener = Listener::join(&cluster.connect_to(&ALL_NODES)).await;
+        cluster.commit_increments().await;
+        listener.expect_events_through(cluster.count).await;
+        // A later marker may reuse an inode number.
+        let mut is_renewed = ALL_NODES.map(|_| false);
+        wait_until("every node has renewed its marker", async || {
+            let inodes = get_marker_inodes(cluster);
+            ALL_NODES
+                .into_iter()
+                .for_each(|index| is_renewed[index] |= inodes[index] != copied_inodes[index]);
+            !is_renewed.contains(&false)
+        })
+        .await;
+
+        cluster.kill_nodes(&ALL_NODES)?;
+        for (index, backup) in backups.iter().enumerate() {
+            copy_directory(backup.path(), &cluster.data_directory(index))?;
+        }
+        cluster.count = copied_count;
+        cluster.start_all()?;
+        cluster.commit_increments().await;
+        listener.expect_epoch_gap().await;
         Ok(())
     });
 }
