@@ -3,12 +3,8 @@
 import { readRetryAfterMs } from "./backoffs.ts";
 import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
 import { CurlewError, createSystemError, isTransient } from "./errors.ts";
-import {
-  Persistence,
-  type PersistenceOptions,
-  type PersistentSubscription,
-  type RestoredMutation,
-} from "./persistence.ts";
+import { Memberships } from "./memberships.ts";
+import { Persistence, type PersistenceOptions } from "./persistence.ts";
 import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
 import {
   type Call,
@@ -23,9 +19,9 @@ import {
   type WelcomeFrame,
 } from "./protocol.ts";
 import { RecordAssembler, type StreamEvent } from "./records.ts";
-import { mayHaveRun, type Request, type RequestBody, Requests } from "./requests.ts";
+import { captureMutation, mayHaveRun, type Request, type RequestBody, Requests } from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
-import type { SavedState } from "./stored-value.ts";
+import { getLocalId, type SavedMutation, type SavedState } from "./stored-value.ts";
 import { readSubject, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
@@ -110,10 +106,16 @@ export class CurlewClient {
   private epoch = "";
   private session = createSessionId();
   private readonly persistence: Persistence | undefined;
+  private readonly memberships = new Memberships();
   /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
   private streamCursor: string | undefined;
   /** The newest position of `epoch` in any frame. */
   private newestPosition: Position | undefined;
+  /**
+   * Whether an earlier run may have seen a newer position than `newestPosition`. Reads have no `after` until one
+   * of them is answered, so they include everything that has committed.
+   */
+  private needsReadBarrier = false;
   /** The last resume of the connection, until one is accepted. */
   private resume: { id: number; failureCount: number } | undefined;
   private readonly resumeTimer = new Timer();
@@ -161,7 +163,8 @@ export class CurlewClient {
     this.acceptSubject(options.subject);
     if (typeof token !== "function") this.acceptSubject(token == null ? null : readSubject(token));
     // A state listener can be added only after the constructor returns.
-    if (this.state.status === "closed") Promise.resolve().then(() => this.setState(this.state));
+    if (this.state.status === "closed" && !this.persistence)
+      Promise.resolve().then(() => this.setState(this.state));
   }
 
   get state(): ConnectionState {
@@ -232,13 +235,13 @@ export class CurlewClient {
       captureState: () => ({
         subject: this.subject,
         cursor: this.streamCursor,
-        rooms: this.persistence?.joinedRooms.flatMap((rooms) => [...rooms]) ?? [],
+        ...this.memberships.captureState(),
         mutations: this.requests.captureMutations(),
       }),
-      onSaved: ({ mutations }) => {
+      onSaved: (mutations, adoptedMutations) => {
         this.requests.markSaved(mutations);
+        this.restoreMutations(adoptedMutations, options);
         this.flushRequests();
-        if (options.store.isAuxiliary && mutations.length === 0) this.close();
       },
       onFailure: (error) => this.runListener(() => Promise.reject(error)),
       onTakeover: (takeover) => {
@@ -247,62 +250,58 @@ export class CurlewClient {
         this.requests.surrenderMutations(takeover, createSystemError("outcome_unknown", message, "unknown"));
       },
       getSubject: () => (this.isSubjectConfirmed ? this.subject : undefined),
-      startAuxiliaryClient: (store) => {
-        const onRestoredMutation = (mutation: RestoredMutation) => {
-          this.persistence?.scheduleSave();
-          return options.onRestoredMutation?.(mutation);
-        };
-        return new CurlewClient({ ...this.options, persistence: { store, onRestoredMutation } });
-      },
+      allocateId: (minimumId) => this.requests.allocateId(minimumId),
     });
   }
 
   /** New mutations get a new session, so that their ids are unused even if `state` is an old copy. */
-  private restoreState(
-    state: SavedState,
-    { store, subscriptions = [], onRestoredMutation }: PersistenceOptions,
-  ): void {
+  private restoreState(state: SavedState, options: PersistenceOptions): void {
     this.subject = state.subject;
     this.streamCursor = state.cursor;
-    for (const { id, timeoutMs, body } of state.mutations) {
+    this.needsReadBarrier = true;
+    this.restoreMutations(state.mutations, options);
+    const subscriptions = this.memberships.restoreSubscriptions(options.subscriptions ?? [], state);
+    for (const { rooms, listener, isResumed } of subscriptions) {
+      if (isResumed) {
+        this.rooms.addSubscriber({ rooms, listener, hasLeft: false });
+        continue;
+      }
+      this.join(rooms, listener).catch((error) => {
+        for (const room of rooms) this.runListener(() => listener.onRemoved?.({ room, error }));
+      });
+    }
+  }
+
+  private restoreMutations(
+    mutations: SavedMutation[],
+    { store, onRestoredMutation }: PersistenceOptions,
+  ): void {
+    for (const mutation of mutations) {
+      const { timeoutMs, body } = mutation;
       const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
         // Another client reports the mutations that it took over, and those that `close` fails.
-        if (this.currentState.status !== "closed" && !store.isTaken(id))
+        if (this.currentState.status !== "closed" && !store.isTaken(getLocalId(mutation)))
           this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
       };
       const byteCount = measureEncodedBytes(this.codec, body.call);
       const resolve = (result: unknown) => reportOutcome({ result });
-      const reject = (error: CurlewError) => reportOutcome({ error });
-      this.requests.restoreMutation({ body, byteCount, timeoutMs, canRetry: true, resolve, reject }, id);
+      const reject = (error: CurlewError) =>
+        reportOutcome({ error: body.failure ? new CurlewError(body.failure) : error });
+      this.requests.restoreMutation(
+        { body, byteCount, timeoutMs, canRetry: true, resolve, reject },
+        mutation,
+      );
     }
-    const savedRooms = new Set(state.rooms);
-    for (const subscription of subscriptions) this.restoreSubscription(subscription, savedRooms);
+    if (mutations.length > 0) this.reportSavedFailures();
   }
 
-  private restoreSubscription(subscription: PersistentSubscription, savedRooms: Set<string>): void {
-    const rooms = [...new Set([subscription.rooms].flat())];
-    const isSaved = rooms.every((room) => savedRooms.has(room));
-    const joinedRooms = new Set(isSaved ? rooms : []);
-    this.persistence?.joinedRooms.push(joinedRooms);
-    const listener: JoinOptions<unknown> = {
-      ...subscription,
-      timeoutMs: Infinity,
-      onJoined(...values) {
-        for (const room of rooms) joinedRooms.add(room);
-        return subscription.onJoined?.(...values);
-      },
-      onRemoved(removal) {
-        joinedRooms.delete(removal.room);
-        return subscription.onRemoved?.(removal);
-      },
-    };
-    if (isSaved) {
-      this.rooms.addSubscriber({ rooms, listener, hasLeft: false });
-      return;
+  /** Ends the restored mutations that had failed, once they are known to be this user's. */
+  private reportSavedFailures(): void {
+    if (!this.isSubjectConfirmed || this.currentState.status === "closed") return;
+    for (const request of this.requests.listRequests()) {
+      if (request.body.kind === "mutation" && request.body.failure)
+        this.requests.abandonRequest(request, new CurlewError(request.body.failure));
     }
-    this.join(rooms, listener).catch((error) => {
-      for (const room of rooms) this.runListener(() => listener.onRemoved?.({ room, error }));
-    });
   }
 
   private async submitCall(
@@ -323,10 +322,17 @@ export class CurlewClient {
     return new Promise((resolve, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
       const canRetry = body.kind === "join" || options.retry !== false;
-      const persistence = body.kind === "mutation" && canRetry ? this.persistence : undefined;
-      const reject = (error: CurlewError) =>
-        persistence ? persistence.reportFailure(id, error, rejectPromise) : rejectPromise(error);
-      const { id } = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
+      const reject = (error: CurlewError) => {
+        if (body.kind !== "mutation" || !canRetry || !this.persistence) return rejectPromise(error);
+        const isOfSavedSubject = this.isSubjectConfirmed || error.code !== "invalid_token";
+        this.persistence.reportFailure(
+          captureMutation(request, body),
+          isOfSavedSubject,
+          error,
+          rejectPromise,
+        );
+      };
+      const request = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
       this.transport.checkForSuspension();
       this.transport.cancelIdleDelay();
       this.flushRequests();
@@ -339,8 +345,8 @@ export class CurlewClient {
       session: this.session,
       epoch: this.epoch,
       clusterTimeMs: this.transport.estimateClusterTimeMs(),
-      after: this.newestPosition?.cursor ?? null,
-      isResuming: this.resume !== undefined,
+      after: this.needsReadBarrier ? null : (this.newestPosition?.cursor ?? null),
+      resumeId: this.resume?.id,
     });
     for (const frame of frames) {
       if ("join" in frame) this.rooms.pinRooms(frame.join.id, frame.join.rooms);
@@ -357,12 +363,15 @@ export class CurlewClient {
     }
     if (subject === this.subject) {
       this.isSubjectConfirmed = true;
+      if (this.persistence) this.reportSavedFailures();
       return true;
     }
     const error = createSystemError("invalid_token", "the token must have the subject of the client");
     // The saved state is another user's, so this client's own mutations must not stay in it.
     for (const request of this.isSubjectConfirmed ? [] : this.requests.listRequests()) {
-      if (request.unrefusedAttemptCount === 0) this.requests.abandonRequest(request, error);
+      const isRestoredFailure = request.body.kind === "mutation" && request.body.failure !== undefined;
+      if (request.unrefusedAttemptCount === 0 && !isRestoredFailure)
+        this.requests.abandonRequest(request, error);
     }
     this.closeWith(error);
     return false;
@@ -380,6 +389,7 @@ export class CurlewClient {
   private enterEpoch(epoch: string): void {
     const message = "the cluster was restored or recovered after the call was sent, so it may have committed";
     const isFirstEpoch = this.epoch === "";
+    const oldSession = this.session;
     this.epoch = epoch;
     this.newestPosition = undefined;
     if (!isFirstEpoch) this.session = createSessionId();
@@ -388,7 +398,7 @@ export class CurlewClient {
       if (body.kind !== "mutation") continue;
       if (body.firstSend && body.firstSend.epoch !== epoch)
         this.requests.abandonRequest(request, createSystemError("call_expired", message, "unknown"));
-      else if (!isFirstEpoch) body.session = this.session;
+      else if (body.session === oldSession) body.session = this.session;
     }
   }
 
@@ -477,9 +487,9 @@ export class CurlewClient {
       this.handleRefusedResume(error, this.resume.failureCount);
       return;
     }
-    this.requests.unansweredCount--;
-    const request = this.requests.getRequest(reply.id);
+    const request = this.requests.recordAnswer(reply.id);
     if (request === undefined) return;
+    if (position && request.body.kind === "query") this.needsReadBarrier = false;
     if (error && !position) {
       this.handleUnstoredError(request, error);
       return;
@@ -525,9 +535,8 @@ export class CurlewClient {
       this.finishResume();
       return;
     }
-    this.requests.unansweredCount--;
     this.advanceStream(joined);
-    const request = this.requests.getRequest(id);
+    const request = this.requests.recordAnswer(id);
     if (request?.body.kind !== "join") {
       this.rooms.unpinRooms(id, true);
       return;
@@ -581,11 +590,14 @@ export class CurlewClient {
     this.transport.close();
     this.resumeTimer.cancel();
     this.requests.cancelTimers();
-    this.persistence?.close();
     this.currentState = { status: "closed", error };
-    for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);
-    this.setState(this.currentState);
-    this.evictRooms(this.rooms.listAddresses(), error);
+    const reportClosure = () => {
+      for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);
+      this.setState(this.currentState);
+      this.evictRooms(this.rooms.listAddresses(), error);
+    };
+    if (this.persistence) this.persistence.close(reportClosure);
+    else reportClosure();
   }
 
   private setState(state: ConnectionState): void {

@@ -3,15 +3,22 @@
 import { type CurlewError, createSystemError } from "./errors.ts";
 import { drawBackoffMs, getMonotonicMs, Timer } from "./platform.ts";
 import type { JoinOptions } from "./rooms.ts";
-import type { ClientStore } from "./store.ts";
-import { copyAppState, type SavedState, type Takeover } from "./stored-value.ts";
+import { sleep } from "./shared-key.ts";
+import { type ClientStore, planAdoptions } from "./store.ts";
+import {
+  copyAppState,
+  getLocalId,
+  type SavedMutation,
+  type SavedState,
+  type StoredMutation,
+  type Takeover,
+} from "./stored-value.ts";
 import type { RoomAddresses } from "./typed.ts";
 
 /** How often a client looks for the mutations of clients of its key that have ended. */
 const POLL_INTERVAL_MS = 1_000;
 /** A short heartbeat advances the cursor twice a second, which is not worth a write each time. */
 const HEARTBEAT_SAVE_INTERVAL_MS = 5_000;
-const MAX_AUXILIARY_CLIENT_COUNT = 8;
 
 /** A mutation of an earlier run or of a closed tab, with either its result or its error. */
 export interface RestoredMutation {
@@ -21,7 +28,7 @@ export interface RestoredMutation {
   error?: CurlewError;
 }
 
-/** It resumes from the saved cursor if all of its rooms were saved. Otherwise it joins, and gets `onJoined`. */
+/** It resumes from the saved cursor if it was in all of its rooms then. Otherwise it joins, and gets `onJoined`. */
 export interface PersistentSubscription extends Omit<JoinOptions<unknown>, "timeoutMs"> {
   rooms: RoomAddresses;
 }
@@ -38,30 +45,25 @@ export interface PersistenceOptions {
 
 type ClientState = Omit<SavedState, "appState">;
 
-interface AuxiliaryClient {
-  readonly state: { status: string };
-  close(): void;
-}
-
 interface PersistenceListener {
   /** Must return a copy. */
   captureState(): ClientState;
-  onSaved(state: ClientState): void;
+  /** `adoptedMutations` are those that the write took over from clients that have ended. */
+  onSaved(mutations: SavedMutation[], adoptedMutations: SavedMutation[]): void;
   onFailure(error: unknown): void;
   onTakeover(takeover: Takeover): void;
   /** Returns the client's subject, or `undefined` until its own token or options have named it. */
   getSubject(): string | null | undefined;
-  /** Starts a client that finishes the mutations of `store`. */
-  startAuxiliaryClient(store: ClientStore): AuxiliaryClient;
+  allocateId(minimumId: number): number;
 }
 
 export class Persistence {
-  /** The rooms in which a persistent subscription is, with an entry for each subscription. */
-  readonly joinedRooms: Set<string>[] = [];
   private readonly timer = new Timer();
   private readonly pollTimer = new Timer();
-  /** Each has its own connection, because the ids of its mutations may equal those of this client's requests. */
-  private auxiliaryClients: AuxiliaryClient[] = [];
+  /** The mutations of ended clients that the last poll found, and that the next write takes over. */
+  private orphans: StoredMutation[] = [];
+  /** The mutations that will never run, until the application has learned that. */
+  private readonly failedMutations = new Set<SavedMutation>();
   private reportedTakeover: Takeover | undefined;
   private isWriting = false;
   private nextHeartbeatSaveMs = 0;
@@ -69,7 +71,8 @@ export class Persistence {
   private failureCount = 0;
   /** They wait for the next write to begin and end. */
   private waiters: { resolve(): void; reject(error: unknown): void }[] = [];
-  private finalState: ClientState | undefined;
+  /** It rejects if `captureState` threw. */
+  private finalState: Promise<SavedState> | undefined;
   private finalWrite: Promise<void> | undefined;
 
   constructor(
@@ -81,9 +84,7 @@ export class Persistence {
 
   /** The write starts in a later task, by which time listeners and promise handlers have seen the change. */
   scheduleSave(): void {
-    if (this.finalWrite) return;
-    this.hasChanges = true;
-    if (!this.isWriting && !this.timer.isRunning) this.timer.start(0, () => this.writeState());
+    if (this.finalWrite === undefined) this.scheduleWrite();
   }
 
   scheduleCursorSave(isHeartbeat: boolean): void {
@@ -94,32 +95,63 @@ export class Persistence {
 
   /** Resolves once the present state is in the storage. */
   saveState(): Promise<void> {
-    this.scheduleSave();
-    return this.finalWrite ?? new Promise((resolve, reject) => this.waiters.push({ resolve, reject }));
+    return this.finalWrite ?? this.waitForWrite();
   }
 
-  /** Saves the present state for the next client, and nothing after it. */
-  close(): void {
-    this.finalState = this.listener.captureState();
-    this.finalWrite = this.saveState();
-    // `onFailure` reports it.
-    this.finalWrite.catch(() => {});
+  /**
+   * Saves the state for the next client, and nothing after it. It is captured in a later task, as for any write.
+   * `reportClosure` is called then, so that the application's reaction to the closure is not part of it.
+   */
+  close(reportClosure: () => void): void {
     this.pollTimer.cancel();
-    for (const client of this.auxiliaryClients) client.close();
-    this.options.store.releaseState().catch((error) => this.listener.onFailure(error));
+    this.timer.cancel();
+    this.finalWrite = sleep(0).then(() => {
+      this.finalState = new Promise((resolve) => resolve(this.captureState()));
+      // The write reports it.
+      this.finalState.catch(() => {});
+      reportClosure();
+      const finalWrite = this.waitForWrite();
+      if (!this.isWriting) this.writeState();
+      return finalWrite;
+    });
+    this.options.store.releaseState(this.finalWrite);
   }
 
-  /** Reports that a mutation will never run only once it has left the storage, from which it still could. */
-  async reportFailure(id: number, error: CurlewError, reject: (error: CurlewError) => void): Promise<void> {
-    if (error.outcome !== "not_executed" || error.seq !== undefined) return reject(error);
-    const isRemoved =
-      this.finalWrite === undefined &&
-      (await this.saveState().then(
-        () => !this.options.store.isTaken(id),
+  /**
+   * Reports that `mutation` will never run only once that is saved. It leaves the storage in the next write, which
+   * has the application's reaction. A mutation of another subject than the saved state's leaves it at once.
+   */
+  async reportFailure(
+    mutation: SavedMutation,
+    isOfSavedSubject: boolean,
+    error: CurlewError,
+    reject: (error: CurlewError) => void,
+  ): Promise<void> {
+    const { source, code, message, outcome, data, seq } = error;
+    if (outcome !== "not_executed" || seq !== undefined) return reject(error);
+    const failure = { source, code, message, outcome, data };
+    const failedMutation = { ...mutation, body: { ...mutation.body, failure } };
+    if (isOfSavedSubject) this.failedMutations.add(failedMutation);
+    const isSaved =
+      this.finalState === undefined &&
+      (await this.waitForWrite().then(
+        () => !this.options.store.isTaken(getLocalId(mutation)),
         () => false,
       ));
-    const message = `the call is saved, and may run after a restart (${error.code}: ${error.message})`;
-    reject(isRemoved ? error : createSystemError("outcome_unknown", message, "unknown"));
+    this.failedMutations.delete(failedMutation);
+    this.scheduleSave();
+    const unknownMessage = `the call is saved, and may run after a restart (${code}: ${message})`;
+    reject(isSaved ? error : createSystemError("outcome_unknown", unknownMessage, "unknown"));
+  }
+
+  private scheduleWrite(): void {
+    this.hasChanges = true;
+    if (!this.isWriting && !this.timer.isRunning) this.timer.start(0, () => this.writeState());
+  }
+
+  private waitForWrite(): Promise<void> {
+    this.scheduleWrite();
+    return new Promise((resolve, reject) => this.waiters.push({ resolve, reject }));
   }
 
   private reportTakeover(): void {
@@ -129,44 +161,50 @@ export class Persistence {
   }
 
   private async pollStore(): Promise<void> {
+    const { store } = this.options;
     try {
-      if (!this.isWriting && (await this.options.store.isOutdated())) this.scheduleSave();
-      await this.startAuxiliaryClients();
+      const isOutdated = !this.isWriting && (await store.isOutdated());
+      const subject = this.listener.getSubject();
+      if (subject !== undefined) this.orphans = await store.listOrphans(subject);
+      if (isOutdated || this.orphans.length > 0) this.scheduleSave();
     } catch (error) {
       this.listener.onFailure(error);
     }
     if (this.finalWrite === undefined) this.pollTimer.start(POLL_INTERVAL_MS, () => this.pollStore());
   }
 
-  private async startAuxiliaryClients(): Promise<void> {
-    const subject = this.listener.getSubject();
-    if (subject === undefined || this.options.store.isAuxiliary) return;
-    this.auxiliaryClients = this.auxiliaryClients.filter(({ state }) => state.status !== "closed");
-    while (this.finalWrite === undefined && this.auxiliaryClients.length < MAX_AUXILIARY_CLIENT_COUNT) {
-      const store = await this.options.store.openAuxiliaryStore(subject);
-      if (store === undefined) return;
-      const client = this.listener.startAuxiliaryClient(store);
-      this.auxiliaryClients.push(client);
-      if (this.finalWrite) client.close();
-    }
+  private captureState(): SavedState {
+    const appState = copyAppState(this.options.captureState?.());
+    const state = this.listener.captureState();
+    const mutations = [...state.mutations, ...this.failedMutations].map((mutation) => ({
+      ...mutation,
+      body: { ...mutation.body },
+    }));
+    return { ...state, mutations, appState };
   }
 
   private async writeState(): Promise<void> {
-    const { waiters } = this;
+    const { waiters, finalState } = this;
     const { store } = this.options;
-    const clientState = this.finalState ?? this.listener.captureState();
+    const orphans = this.finalWrite ? [] : this.orphans;
+    this.timer.cancel();
     this.waiters = [];
+    this.orphans = [];
     this.hasChanges = false;
     this.isWriting = true;
     try {
-      const state = { ...clientState, appState: copyAppState(this.options.captureState?.()) };
-      await store.writeState(state, this.finalState !== undefined).finally(() => this.reportTakeover());
+      const state = finalState ? await finalState : this.captureState();
+      // The ids are allocated with the capture, so that no unsaved mutation has a lower one.
+      const adoptions = planAdoptions(orphans, (minimumId) => this.listener.allocateId(minimumId));
+      const adoptedMutations = await store
+        .writeState(state, finalState !== undefined, adoptions)
+        .finally(() => this.reportTakeover());
       this.failureCount = 0;
       for (const waiter of waiters) waiter.resolve();
-      this.listener.onSaved({
-        ...state,
-        mutations: state.mutations.filter(({ id }) => !store.isTaken(id)),
-      });
+      const keptMutations = state.mutations.filter((mutation) => !store.isTaken(getLocalId(mutation)));
+      // A final state that was captured meanwhile lacks them, and they must not be lost with its write.
+      if (this.finalState) (await this.finalState).mutations.push(...adoptedMutations);
+      else this.listener.onSaved(keptMutations, adoptedMutations);
     } catch (error) {
       this.failureCount++;
       this.hasChanges ||= this.finalWrite === undefined;

@@ -1,5 +1,7 @@
 // Everything that the client takes from its host. Only the timers must exist as globals.
 
+import type { DatabaseFactory } from "./durable-copy.ts";
+
 /** The part of the WebSocket API that browsers, React Native and `ws` share. */
 export interface WebSocketLike {
   binaryType: string;
@@ -31,6 +33,11 @@ interface Host {
     addEventListener?(type: string, listener: () => void): void;
     removeEventListener?(type: string, listener: () => void): void;
   };
+  addEventListener?(type: string, listener: (event: { type: string }) => void): void;
+  removeEventListener?(type: string, listener: (event: { type: string }) => void): void;
+  localStorage?: object;
+  sessionStorage?: { getItem(key: string): string | null; setItem(key: string, value: string): void };
+  indexedDB?: DatabaseFactory;
   isSecureContext?: boolean;
   navigator?: { locks?: LockManager };
   performance?: { now(): number };

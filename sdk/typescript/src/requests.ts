@@ -6,6 +6,7 @@ import {
   type CurlewError,
   createSystemError,
   describeError,
+  type ErrorBody,
   isSkippedByLeader,
   refusesOnlyAttempt,
 } from "./errors.ts";
@@ -13,7 +14,7 @@ import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
 import { SortedIds } from "./sorted-ids.ts";
-import type { SavedState, Takeover } from "./stored-value.ts";
+import { getLocalId, type SavedMutation, setLocalId, type Takeover } from "./stored-value.ts";
 
 /** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
 const FRAME_OVERHEAD_BYTES = 256;
@@ -28,6 +29,8 @@ export interface MutationBody {
   session: string;
   /** Set just before the first send, and the same in every resend. */
   firstSend?: { epoch: string; firstSentMs: number };
+  /** Set in the storage only. The mutation must never be sent, and the application may not have learned that. */
+  failure?: ErrorBody;
 }
 
 export type RequestBody =
@@ -47,6 +50,8 @@ export interface Submission {
 
 export interface Request extends Submission {
   id: number;
+  /** The id in its frames. It differs from `id` only for a mutation of another client's session. */
+  frameId: number;
   /** Whether it is a mutation that waits for its `firstSend` to reach the storage. */
   isUnsaved: boolean;
   /** The attempts, on any connection, that were not refused as `not_executed`. */
@@ -78,6 +83,10 @@ function getProcedure({ body }: Submission): string {
   return body.call?.name ?? "";
 }
 
+export function captureMutation({ id, frameId, timeoutMs }: Request, body: MutationBody): SavedMutation {
+  return setLocalId({ id: frameId, timeoutMs: Math.min(timeoutMs, MAX_TIMER_DELAY_MS), body }, id);
+}
+
 /** What a frame takes from the connection and the session at the moment of its send. */
 export interface SendContext {
   /** The session of new mutations. */
@@ -85,8 +94,8 @@ export interface SendContext {
   epoch: string;
   clusterTimeMs: number;
   after: string | null;
-  /** Joins wait while this is set, because a resume needs a connection that is in no room. */
-  isResuming: boolean;
+  /** The id of the resume in progress. Joins wait for it, because it needs a connection that is in no room. */
+  resumeId: number | undefined;
 }
 
 export interface QueueLimits {
@@ -96,7 +105,6 @@ export interface QueueLimits {
 
 export class Requests {
   private lastId = 0;
-  /** In order of id. */
   private readonly pending = new Map<number, Request>();
   private pendingBytes = 0;
   private readonly mutationIds = new SortedIds();
@@ -113,12 +121,14 @@ export class Requests {
   });
   /** The frames that the current connection has yet to answer, those of ended requests included. */
   unansweredCount = 0;
+  /** The same frames by their id. A reply has no session, so two requests never use one id at the same time. */
+  private readonly unansweredFrames = new Map<number, { requestId: number; count: number }>();
   readonly acknowledgement = new Acknowledgement(() => this.onReady());
   /** The total time for which large messages were moving. It does not count towards any timeout. */
   private transferMs = 0;
 
-  /** The outcomes from this id on must be kept, because a restarted client would ask for them. */
-  private lowestSavedId = Infinity;
+  /** For each session, the id from which outcomes must be kept, because a restarted client would ask for them. */
+  private readonly lowestSavedIds = new Map<string, number>();
 
   /** `onReady` is called when a timer makes a request ready. `scheduleSave` is given if mutations are saved. */
   constructor(
@@ -131,12 +141,28 @@ export class Requests {
     return this.pending.size;
   }
 
-  allocateId(): number {
-    return ++this.lastId;
+  allocateId(minimumId = 0): number {
+    this.lastId = Math.max(this.lastId + 1, minimumId);
+    return this.lastId;
   }
 
-  getRequest(id: number): Request | undefined {
-    return this.pending.get(id);
+  /** Counts the answer to a frame, and returns its request if that is still pending. */
+  recordAnswer(frameId: number): Request | undefined {
+    const frames = this.unansweredFrames.get(frameId);
+    if (frames === undefined) return undefined;
+    this.unansweredCount--;
+    if (--frames.count === 0) this.unansweredFrames.delete(frameId);
+    return this.pending.get(frames.requestId);
+  }
+
+  private recordFrame(frameId: number, requestId: number): void {
+    this.unansweredCount++;
+    const count = (this.unansweredFrames.get(frameId)?.count ?? 0) + 1;
+    this.unansweredFrames.set(frameId, { requestId, count });
+  }
+
+  private isFrameIdTaken({ id, frameId }: Request, { resumeId }: SendContext): boolean {
+    return frameId === resumeId || (this.unansweredFrames.get(frameId)?.requestId ?? id) !== id;
   }
 
   listRequests(): Request[] {
@@ -189,29 +215,35 @@ export class Requests {
     return this.pending.get(this.readyIds.mutation.first ?? 0);
   }
 
-  /** Adds a saved mutation before any new request. The saved state may be old, so the mutation may have run. */
-  restoreMutation(submission: Submission, id: number): void {
-    this.lastId = id;
-    this.lowestSavedId = Math.min(this.lowestSavedId, id);
+  /** Adds a saved mutation. The saved state may be old, so the mutation may have run unless it has failed. */
+  restoreMutation(submission: Submission, mutation: SavedMutation): void {
+    const id = getLocalId(mutation);
+    this.lastId = Math.max(this.lastId, id);
+    this.keepOutcome(mutation);
+    const request = this.addRequest(submission, id, mutation.body.failure ? 0 : 1);
+    request.frameId = mutation.id;
     // The next write finds out whether another client has taken it over meanwhile.
-    this.addRequest(submission, id, 1).isUnsaved = true;
+    request.isUnsaved = true;
   }
 
-  /** Returns copies of the pending mutations that are saved. */
-  captureMutations(): SavedState["mutations"] {
-    return this.listRequests().flatMap(({ id, timeoutMs, body, canRetry }) =>
-      body.kind === "mutation" && canRetry
-        ? { id, timeoutMs: Math.min(timeoutMs, MAX_TIMER_DELAY_MS), body: { ...body } }
-        : [],
+  /** Returns the pending mutations that are saved. */
+  captureMutations(): SavedMutation[] {
+    return this.listRequests().flatMap((request) =>
+      request.body.kind === "mutation" && request.canRetry ? captureMutation(request, request.body) : [],
     );
   }
 
-  markSaved(mutations: SavedState["mutations"]): void {
-    this.lowestSavedId = mutations[0]?.id ?? Infinity;
-    for (const { id, body } of mutations) {
-      const request = this.pending.get(id);
-      if (request && body.firstSend) request.isUnsaved = false;
+  markSaved(mutations: SavedMutation[]): void {
+    this.lowestSavedIds.clear();
+    for (const mutation of mutations) {
+      this.keepOutcome(mutation);
+      const request = this.pending.get(getLocalId(mutation));
+      if (request && mutation.body.firstSend) request.isUnsaved = false;
     }
+  }
+
+  private keepOutcome({ id, body: { session } }: SavedMutation): void {
+    this.lowestSavedIds.set(session, Math.min(id, this.lowestSavedIds.get(session) ?? id));
   }
 
   /** Ends the mutations that another client has taken over, and moves the unsent rest to a new session. */
@@ -228,6 +260,7 @@ export class Requests {
     const request: Request = {
       ...submission,
       id,
+      frameId: id,
       isUnsaved: false,
       unrefusedAttemptCount,
       unansweredAttemptCount: 0,
@@ -303,6 +336,7 @@ export class Requests {
   /** Queues every pending request for the next connection, or fails it if it cannot be sent again. */
   resetConnection(): void {
     this.unansweredCount = 0;
+    this.unansweredFrames.clear();
     this.acknowledgement.skipDelay();
     this.backoffs.cancelBackoffs(true);
     for (const request of this.pending.values()) {
@@ -319,6 +353,7 @@ export class Requests {
   cancelTimers(): void {
     this.acknowledgement.clear();
     this.backoffs.cancelBackoffs(false);
+    for (const request of this.pending.values()) request.deadlineTimer.cancel();
   }
 
   /** Returns the frames of the ready requests that no backoff holds and that fit the window, in order of id. */
@@ -328,36 +363,40 @@ export class Requests {
     let mutationId = readyIds.mutation.first;
     let unsavedCount = 0;
     while (this.unansweredCount + unsavedCount < WINDOW_SIZE) {
-      const joinId = context.isResuming ? undefined : readyIds.join.first;
+      const joinId = context.resumeId === undefined ? readyIds.join.first : undefined;
       const id = Math.min(readyIds.query.first ?? Infinity, joinId ?? Infinity, mutationId ?? Infinity);
       const request = this.pending.get(id);
       if (request === undefined) break;
       const { body } = request;
       let frame: ClientFrame | undefined;
       if (body.kind !== "mutation") {
+        if (this.isFrameIdTaken(request, context)) break;
         frame = this.takeReadFrame(request, context);
       } else {
         mutationId = undefined;
-        const oldestId = this.mutationIds.first as number;
+        const oldest = this.pending.get(this.mutationIds.first as number) as Request;
         // The cluster orders mutations within a session only, so those of an earlier run finish first.
-        if (body.session !== (this.pending.get(oldestId)?.body as MutationBody | undefined)?.session)
-          continue;
+        if (body.session !== (oldest.body as MutationBody).session) continue;
+        if (this.isFrameIdTaken(request, context)) continue;
         const firstSend = this.prepareFirstSend(request, body, context);
         if (request.isUnsaved || unsavedCount > 0) unsavedCount++;
         else if (!this.backoffs.takePermit(getProcedure(request))) continue;
         mutationId = readyIds.mutation.findAfter(id);
         if (unsavedCount > 0) continue;
-        const [previous, lowest] = [
-          this.orderedIds.findBefore(id) ?? 0,
-          Math.min(oldestId, this.lowestSavedId),
-        ];
-        frame = { mutate: { id, ...body.call, ...firstSend, session: body.session, previous, lowest } };
+        const { frameId } = request;
+        const previousId = this.pending.get(this.orderedIds.findBefore(id) ?? 0)?.frameId ?? 0;
+        // Two clients that have each saved a part of one session may be taken over in either order.
+        const previous = previousId < frameId ? previousId : 0;
+        const lowest = Math.min(frameId, oldest.frameId, this.lowestSavedIds.get(body.session) ?? Infinity);
+        frame = {
+          mutate: { id: frameId, ...body.call, ...firstSend, session: body.session, previous, lowest },
+        };
         // The frame's `lowest` frees every earlier outcome.
-        if (id === lowest) this.acknowledgement.clear();
+        if (frameId === lowest && body.session === context.session) this.acknowledgement.clear();
       }
       if (frame === undefined) continue;
       this.setReady(request, false);
-      this.unansweredCount++;
+      this.recordFrame(request.frameId, id);
       request.unrefusedAttemptCount++;
       request.unansweredAttemptCount++;
       frames.push(frame);
@@ -380,11 +419,11 @@ export class Requests {
 
   /** Returns a mutation that awaits no earlier one, if none is awaited. Its reply finds no request. */
   private takeAcknowledgement({ session, epoch, clusterTimeMs }: SendContext): ClientFrame[] {
-    if (this.lowestSavedId < Infinity || this.unansweredCount >= WINDOW_SIZE) return [];
+    if (this.lowestSavedIds.size > 0 || this.unansweredCount >= WINDOW_SIZE) return [];
     if (this.mutationIds.first !== undefined) return [];
     this.acknowledgement.clear();
-    this.unansweredCount++;
     const id = this.allocateId();
+    this.recordFrame(id, id);
     const fields = { session, epoch, firstSentMs: clusterTimeMs, previous: 0, lowest: id };
     return [{ mutate: { id, ...ACKNOWLEDGE_CALL, ...fields } }];
   }

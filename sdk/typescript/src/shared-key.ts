@@ -1,8 +1,13 @@
 // One key of the host's storage, which several clients may read and update at the same time.
 
+import { DurableCopy } from "./durable-copy.ts";
+import { listOwnersOfLeftPages, trackPage } from "./left-pages.ts";
 import { host, type LockManager, Timer } from "./platform.ts";
 
-/** `localStorage` and React Native's `AsyncStorage` are such objects. `setItem` must be atomic. */
+/**
+ * `localStorage` and React Native's `AsyncStorage` are such objects. `setItem` must be atomic, and durable
+ * when it returns or resolves. That of `localStorage` is not, so the client keeps a copy of it in IndexedDB.
+ */
 export interface KeyValueStorage {
   getItem(key: string): string | null | undefined | Promise<string | null | undefined>;
   setItem(key: string, value: string): unknown;
@@ -22,6 +27,16 @@ const PROPAGATION_POLL_MS = 5;
 interface LocalState {
   lastUpdate: Promise<unknown>;
   runningOwners: Set<string>;
+  /** The last writes of the clients that are closing. They never reject. */
+  finalWrites: Set<Promise<void>>;
+  durableCopy: DurableCopy | undefined;
+}
+
+/** The newer of the storage's value and that of its durable copy, with the texts of both. */
+interface Snapshot<Value> {
+  text: string | undefined;
+  durableText: string | undefined;
+  value: Value;
 }
 
 const localStates = new WeakMap<KeyValueStorage, LocalState>();
@@ -42,7 +57,7 @@ export class SharedKey<Value extends { revision?: number }> {
   /** Servers have Web Locks too, but those do not span processes. */
   private readonly locks = host.isSecureContext ? host.navigator?.locks : undefined;
   private readonly localState: LocalState;
-  private cache: { text: string | undefined; value: Value } | undefined;
+  private cache: Snapshot<Value> | undefined;
   private releaseRevisionLock: (() => void) | undefined;
   private readonly revisionTimer = new Timer();
 
@@ -51,7 +66,12 @@ export class SharedKey<Value extends { revision?: number }> {
     private readonly key: string,
     private readonly format: ValueFormat<Value>,
   ) {
-    this.localState = localStates.get(storage) ?? { lastUpdate: Promise.resolve(), runningOwners: new Set() };
+    this.localState = localStates.get(storage) ?? {
+      lastUpdate: Promise.resolve(),
+      runningOwners: new Set(),
+      finalWrites: new Set(),
+      durableCopy: DurableCopy.createFor(storage),
+    };
     localStates.set(storage, this.localState);
   }
 
@@ -60,35 +80,53 @@ export class SharedKey<Value extends { revision?: number }> {
     return this.locks !== undefined;
   }
 
-  /** Marks `owner` as running until the result's function is called, or the tab or process ends. */
+  /** Marks `owner` as running until the result's function is called, or the page or process ends. */
   async registerOwner(owner: string): Promise<() => void> {
     this.localState.runningOwners.add(owner);
+    const stopTracking = trackPage(owner);
     const release = this.locks && (await acquireLock(this.locks, this.getLockName("owner", owner), "shared"));
     return () => {
       this.localState.runningOwners.delete(owner);
+      stopTracking();
       release?.();
     };
   }
 
   async listRunningOwners(): Promise<string[]> {
-    return [...this.localState.runningOwners, ...(await this.listLockSuffixes("owner"))];
+    const lockHolders = await this.listLockSuffixes("owner");
+    const leftOwners = listOwnersOfLeftPages();
+    return [...this.localState.runningOwners, ...lockHolders.filter((owner) => !leftOwners.includes(owner))];
+  }
+
+  /** Makes `waitForFinalWrites` of this process wait for `finalWrite`, which must not reject. */
+  addFinalWrite(finalWrite: Promise<void>): void {
+    const { finalWrites } = this.localState;
+    finalWrites.add(finalWrite);
+    finalWrite.then(() => finalWrites.delete(finalWrite));
+  }
+
+  async waitForFinalWrites(): Promise<void> {
+    await Promise.all(this.localState.finalWrites);
   }
 
   async readValue(): Promise<Value> {
-    const text = (await this.storage.getItem(this.key)) ?? undefined;
-    if (this.cache === undefined || this.cache.text !== text)
-      this.cache = { text, value: this.format.parse(text) };
-    return this.cache.value;
+    return (await this.readSnapshot()).value;
   }
 
-  /** Replaces the value with the result of `update`, unless that is `undefined`. */
+  /**
+   * Replaces the value with the result of `update`, unless that is `undefined`. `update` is called again if
+   * the durable copy shows that another client has written meanwhile.
+   */
   updateValue(update: (value: Value) => Promise<Value | undefined> | Value | undefined): Promise<void> {
     const runUpdate = async () => {
-      const newestRevision = Math.max(0, ...(await this.listLockSuffixes("revision")).map(Number));
-      const oldValue = await this.readRevision(newestRevision);
-      const value = await update(oldValue);
-      const revision = Math.max(oldValue.revision ?? 0, newestRevision) + 1;
-      if (value) await this.writeValue({ ...value, revision }, revision);
+      for (;;) {
+        const newestRevision = Math.max(0, ...(await this.listLockSuffixes("revision")).map(Number));
+        const snapshot = await this.readRevision(newestRevision);
+        const value = await update(snapshot.value);
+        const revision = Math.max(snapshot.value.revision ?? 0, newestRevision) + 1;
+        if (value === undefined) return;
+        if (await this.writeValue({ ...value, revision }, snapshot)) return this.publishRevision(revision);
+      }
     };
     const { locks, localState } = this;
     const result = localState.lastUpdate.then(() =>
@@ -102,19 +140,45 @@ export class SharedKey<Value extends { revision?: number }> {
    * A browser passes a lock and a write of `localStorage` to the next tab separately, and in any order. So
    * each writer publishes its revision as the name of a lock, and the next one waits to read that revision.
    */
-  private async readRevision(revision: number): Promise<Value> {
+  private async readRevision(revision: number): Promise<Snapshot<Value>> {
     for (let waitedMs = 0; ; waitedMs += PROPAGATION_POLL_MS) {
-      const value = await this.readValue();
+      const snapshot = await this.readSnapshot();
       // The revision never appears if the application has removed the key.
-      if ((value.revision ?? 0) >= revision || waitedMs >= PROPAGATION_TIMEOUT_MS) return value;
+      if ((snapshot.value.revision ?? 0) >= revision || waitedMs >= PROPAGATION_TIMEOUT_MS) return snapshot;
       await sleep(PROPAGATION_POLL_MS);
     }
   }
 
-  private async writeValue(value: Value, revision: number): Promise<void> {
+  /** The storage's own value is the newer one if a library without the durable copy wrote it. */
+  private async readSnapshot(): Promise<Snapshot<Value>> {
+    const durableText = await this.localState.durableCopy?.readText(this.key);
+    const text = (await this.storage.getItem(this.key)) ?? undefined;
+    if (this.cache && this.cache.text === text && this.cache.durableText === durableText) return this.cache;
+    let value = this.format.parse(text);
+    if (durableText !== undefined && durableText !== text) {
+      const durableValue = this.format.parse(durableText);
+      if ((durableValue.revision ?? 0) >= (value.revision ?? 0)) value = durableValue;
+    }
+    this.cache = { text, durableText, value };
+    return this.cache;
+  }
+
+  /** Returns `false`, and writes nothing, if the durable copy has changed since `snapshot`. */
+  private async writeValue(value: Value, snapshot: Snapshot<Value>): Promise<boolean> {
+    const { durableCopy } = this.localState;
     const text = this.format.stringify(value);
-    await this.storage.setItem(this.key, text);
-    this.cache = { text, value };
+    if (durableCopy && !(await durableCopy.replaceText(this.key, snapshot.durableText, text))) return false;
+    try {
+      await this.storage.setItem(this.key, text);
+    } catch (error) {
+      // The write has taken effect if the durable copy has it, even past the quota of `localStorage`.
+      if (durableCopy === undefined) throw error;
+    }
+    this.cache = { text, durableText: durableCopy && text, value };
+    return true;
+  }
+
+  private async publishRevision(revision: number): Promise<void> {
     if (this.locks === undefined) return;
     const release = await acquireLock(this.locks, this.getLockName("revision", String(revision)), "shared");
     this.releaseRevisionLock?.();

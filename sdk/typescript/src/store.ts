@@ -8,9 +8,12 @@ import { createSessionId } from "./platform.ts";
 import { type KeyValueStorage, SharedKey, sleep } from "./shared-key.ts";
 import {
   createValueFormat,
+  getLocalId,
+  type SavedMutation,
   type SavedState,
   type StoredMutation,
   type StoredValue,
+  setLocalId,
   type Takeover,
 } from "./stored-value.ts";
 
@@ -25,6 +28,33 @@ function describeMutations(mutations: StoredMutation[]): string {
   return mutations.map(({ id, body }) => `${id} ${body.firstSend?.firstSentMs}`).join();
 }
 
+function countTakeovers({ takeovers = [], evictedTakeoverCount = 0 }: StoredValue): number {
+  return evictedTakeoverCount + takeovers.length;
+}
+
+/** Returns the name under which the cluster runs the mutation at most once. */
+function getCallId({ id, body }: SavedMutation): string {
+  return `${body.session} ${id}`;
+}
+
+/** The mutations of one owner that has ended, and the local ids that they get in the next. */
+export interface Adoption {
+  owner: string | undefined;
+  mutations: StoredMutation[];
+  localIds: number[];
+}
+
+/** Returns a local id that is above all earlier ones, and at least `minimumId`. */
+export type IdAllocator = (minimumId: number) => number;
+
+/** Groups `orphans` by owner, and allocates their local ids. */
+export function planAdoptions(orphans: StoredMutation[], allocateId: IdAllocator): Adoption[] {
+  return [...new Set(orphans.map(({ owner }) => owner))].map((owner) => {
+    const mutations = orphans.filter((mutation) => mutation.owner === owner);
+    return { owner, mutations, localIds: mutations.map(({ id }) => allocateId(id)) };
+  });
+}
+
 /** What earlier clients saved under one key, and where one new client saves. */
 export class ClientStore<AppState = unknown> {
   private readonly owner = createSessionId();
@@ -33,19 +63,20 @@ export class ClientStore<AppState = unknown> {
   private registration: Promise<() => void> | undefined;
   /** The result of `describeMutations` for this client's mutations in its last write. */
   private writtenMutations = "";
-  /** The highest id that was restored, or written with a `firstSend`. */
+  /** The highest local id in any of this client's writes. */
+  private lastWrittenId = 0;
+  /** The highest local id that was restored, or written with a `firstSend`. */
   private lastSendableId = 0;
+  /** The local ids of the mutations that a write, which may have failed, took over and the client has yet to get. */
+  private readonly unclaimedIds = new Set<number>();
+  /** The number of takeovers, evicted ones included, that preceded this client's last update. */
+  private seenTakeoverCount = 0;
+  /** The owners at the time of `open`. Without global locks, they are presumed to have crashed. */
+  private earlierOwners = new Set<string | undefined>();
   /** For the client only. The latest takeover of its mutations that a write has found. */
   takeover: Takeover | undefined;
 
-  private constructor(
-    private readonly storage: KeyValueStorage,
-    private readonly key: string,
-    /** The owners at the time of `open`. Without global locks, they are presumed to have crashed. */
-    private readonly earlierOwners: Set<string | undefined>,
-    /** For the client only. Whether it saves nothing but the mutations that it took over. */
-    readonly isAuxiliary: boolean,
-  ) {
+  private constructor(storage: KeyValueStorage, key: string) {
     this.sharedKey = new SharedKey(storage, key, createValueFormat(key));
   }
 
@@ -54,13 +85,21 @@ export class ClientStore<AppState = unknown> {
     storage: KeyValueStorage,
     key: string,
   ): Promise<ClientStore<AppState>> {
-    const store = new ClientStore<AppState>(storage, key, new Set(), false);
-    await store.sharedKey.updateValue((value) => {
-      for (const { owner } of value.mutations) store.earlierOwners.add(owner);
-      store.loadedState = { ...value, mutations: [] };
-      return store.takeOverOrphans(value, value.subject);
-    });
+    const store = new ClientStore<AppState>(storage, key);
+    await store.loadState();
     return store;
+  }
+
+  /** Deletes the mutations, the cursor and the application's state of `key`. Close its clients first. */
+  static async remove(storage: KeyValueStorage, key: string): Promise<void> {
+    const { sharedKey } = new ClientStore(storage, key);
+    await sharedKey.waitForFinalWrites();
+    await sharedKey.updateValue(({ takeovers = [], evictedTakeoverCount = 0 }) => ({
+      rooms: [],
+      mutations: [],
+      takeovers,
+      evictedTakeoverCount,
+    }));
   }
 
   /** What `captureState` returned for the last save, or `undefined` at the first start. */
@@ -68,7 +107,7 @@ export class ClientStore<AppState = unknown> {
     return this.loadedState.appState as AppState | undefined;
   }
 
-  /** For the client only. Returns whether its mutation `id` belongs to another client. */
+  /** For the client only. Returns whether its mutation with the local id `id` belongs to another client. */
   isTaken(id: number): boolean {
     return id <= (this.takeover?.lastTakenId ?? 0);
   }
@@ -80,36 +119,47 @@ export class ClientStore<AppState = unknown> {
     return this.loadedState;
   }
 
-  /** For the client only. Lets other clients take over its mutations. */
-  async releaseState(): Promise<void> {
-    (await this.registration)?.();
+  /** For the client only. Lets other clients take over its mutations once `finalWrite` has ended. */
+  releaseState(finalWrite: Promise<void>): void {
+    const release = async () => (await this.registration)?.();
+    // A failure of the write or of the registration is reported by the write.
+    this.sharedKey.addFinalWrite(finalWrite.then(release, release).catch(() => {}));
   }
 
-  /** For the client only. `isReleased` marks its last write. */
-  async writeState(savedState: SavedState, isReleased: boolean): Promise<void> {
+  /**
+   * For the client only. `isReleased` marks its last write. Returns the mutations that the client has taken
+   * over with this write or a failed one, and must save from now on.
+   */
+  async writeState(
+    savedState: SavedState,
+    isReleased: boolean,
+    adoptions: Adoption[],
+  ): Promise<SavedMutation[]> {
     await this.registration;
+    const { mutations, ...state } = savedState;
+    const { owner } = this;
     let isShared = false;
-    await this.sharedKey.updateValue((value) => {
-      const { mutations, ...state } = savedState;
-      const { owner } = this;
-      this.detectTakeover(value, mutations);
-      const ownMutations = mutations
-        .filter(({ id }) => !this.isTaken(id))
-        .map((mutation) => ({ ...mutation, owner, subject: state.subject, isReleased }));
-      for (const { id, body } of ownMutations)
-        if (body.firstSend) this.lastSendableId = Math.max(this.lastSendableId, id);
+    let adoptedMutations: StoredMutation[] = [];
+    await this.sharedKey.updateValue((oldValue) => {
+      this.detectTakeover(oldValue, mutations);
+      const keptMutations = mutations.filter((mutation) => !this.isTaken(getLocalId(mutation)));
+      const value = this.applyAdoptions(oldValue, adoptions);
+      adoptedMutations = value.mutations.filter(
+        (mutation) => mutation.owner === owner && this.unclaimedIds.has(getLocalId(mutation)),
+      );
+      const ownMutations = [...keptMutations, ...adoptedMutations]
+        .map((mutation) => ({ ...mutation, owner, subject: state.subject, isReleased }))
+        .sort((left, right) => getLocalId(left) - getLocalId(right));
+      this.recordWrite(ownMutations);
       const otherMutations = value.mutations.filter((mutation) => mutation.owner !== owner);
-      isShared = otherMutations.length > 0 || (isReleased && ownMutations.length > 0);
-      this.writtenMutations = describeMutations(ownMutations);
-      return {
-        ...value,
-        ...(this.isAuxiliary ? {} : state),
-        mutations: [...otherMutations, ...ownMutations],
-      };
+      isShared = otherMutations.length + adoptions.length > 0 || (isReleased && ownMutations.length > 0);
+      return { ...value, ...state, mutations: [...otherMutations, ...ownMutations] };
     });
-    if (!isShared || this.sharedKey.hasGlobalLocks) return;
-    await sleep(VERIFICATION_DELAY_MS);
-    if (await this.isOutdated()) await this.writeState(savedState, isReleased);
+    if (isShared && !this.sharedKey.hasGlobalLocks) {
+      await sleep(VERIFICATION_DELAY_MS);
+      if (await this.isOutdated()) return this.writeState(savedState, isReleased, adoptions);
+    }
+    return this.claimMutations(adoptedMutations, adoptions);
   }
 
   /** For the client only. Returns whether another client has taken over or overwritten its mutations. */
@@ -118,55 +168,108 @@ export class ClientStore<AppState = unknown> {
     return describeMutations(mutations.filter(({ owner }) => owner === this.owner)) !== this.writtenMutations;
   }
 
-  /** For the client only. Returns a store with the mutations of one client of `subject` that has ended. */
-  async openAuxiliaryStore(subject: string | null): Promise<ClientStore | undefined> {
-    if ((await this.findOrphan(await this.sharedKey.readValue(), subject)) === undefined) return undefined;
-    const store = new ClientStore(this.storage, this.key, this.earlierOwners, true);
-    await store.sharedKey.updateValue((value) => store.takeOverOrphans(value, subject));
-    return store.loadedState.mutations.length > 0 ? store : undefined;
+  /** For the client only. Returns the mutations of `subject` whose owners have ended. */
+  async listOrphans(subject: string | null): Promise<StoredMutation[]> {
+    return this.findOrphans(await this.sharedKey.readValue(), subject);
+  }
+
+  /** Loads the state, and takes over the mutations of every owner that has ended. */
+  private async loadState(): Promise<void> {
+    await this.sharedKey.waitForFinalWrites();
+    let adoptions: Adoption[] = [];
+    await this.sharedKey.updateValue(async (oldValue) => {
+      this.earlierOwners = new Set(oldValue.mutations.map(({ owner }) => owner));
+      this.seenTakeoverCount = countTakeovers(oldValue);
+      const owned = [oldValue, ...oldValue.mutations].find(({ subject }) => subject !== undefined);
+      const orphans = await this.findOrphans(oldValue, owned?.subject);
+      let lastId = 0;
+      adoptions = planAdoptions(orphans, (minimumId) => {
+        lastId = Math.max(lastId + 1, minimumId);
+        return lastId;
+      });
+      const value = this.applyAdoptions(oldValue, adoptions);
+      const mutations = value.mutations.filter(({ owner }) => owner === this.owner);
+      this.recordWrite(mutations);
+      this.loadedState = { ...value, subject: owned?.subject, mutations };
+      return orphans.length > 0 ? value : undefined;
+    });
+    this.loadedState.mutations = this.claimMutations(this.loadedState.mutations, adoptions);
+  }
+
+  private recordWrite(ownMutations: StoredMutation[]): void {
+    this.writtenMutations = describeMutations(ownMutations);
+    for (const mutation of ownMutations) {
+      const localId = getLocalId(mutation);
+      this.lastWrittenId = Math.max(this.lastWrittenId, localId);
+      if (mutation.body.firstSend) this.lastSendableId = Math.max(this.lastSendableId, localId);
+    }
+  }
+
+  /** Returns copies of `mutations`, which the client gets as the result of `adoptions`. */
+  private claimMutations(mutations: StoredMutation[], adoptions: Adoption[]): SavedMutation[] {
+    this.unclaimedIds.clear();
+    // An owner that saves again is still running.
+    for (const { owner } of adoptions) this.earlierOwners.delete(owner);
+    for (const mutation of mutations)
+      this.lastSendableId = Math.max(this.lastSendableId, getLocalId(mutation));
+    return mutations.map((mutation) => ({ ...mutation, body: { ...mutation.body } }));
   }
 
   /** Records a new takeover, and applies it to `mutations`, which are about to be written. */
-  private detectTakeover({ takeovers = [] }: StoredValue, mutations: SavedState["mutations"]): void {
+  private detectTakeover(value: StoredValue, mutations: SavedMutation[]): void {
+    const { takeovers = [], evictedTakeoverCount = 0 } = value;
     const ids = takeovers.flatMap(({ owner, lastId }) => (owner === this.owner ? lastId : []));
+    // If a record was evicted unread, mutations that have left the value may have been taken over.
+    const hasMissedRecord = evictedTakeoverCount > this.seenTakeoverCount;
+    const areMutationsGone = !value.mutations.some(({ owner }) => owner === this.owner);
+    if (hasMissedRecord && areMutationsGone && this.writtenMutations !== "") ids.push(this.lastWrittenId);
+    this.seenTakeoverCount = countTakeovers(value);
     const lastTakenId = Math.max(0, ...ids);
     if (this.isTaken(lastTakenId)) return;
     const { lastSendableId } = this;
     const session = createSessionId();
     this.takeover = { lastTakenId, lastSendableId, session };
-    for (const { id, body } of mutations) if (id > lastSendableId) body.session = session;
+    for (const mutation of mutations)
+      if (getLocalId(mutation) > lastSendableId) mutation.body.session = session;
   }
 
-  /** Returns a mutation of `subject` whose owner has ended. An unknown subject matches any. */
-  private async findOrphan(value: StoredValue, subject: Subject): Promise<StoredMutation | undefined> {
+  /** Returns the mutations of `subject` whose owners have ended. A mutation with an unknown subject matches any. */
+  private async findOrphans(value: StoredValue, subject: Subject): Promise<StoredMutation[]> {
     const candidates = value.mutations.filter(
       (mutation) =>
-        mutation.owner !== this.owner &&
-        (mutation.subject === subject || mutation.subject === undefined || subject === undefined),
+        mutation.owner !== this.owner && (mutation.subject === subject || mutation.subject === undefined),
     );
-    if (candidates.length === 0) return undefined;
+    if (candidates.length === 0) return [];
     const runningOwners = new Set<string | undefined>(await this.sharedKey.listRunningOwners());
-    const mayHaveEnded = ({ owner, isReleased }: StoredMutation) =>
-      isReleased || this.sharedKey.hasGlobalLocks || this.earlierOwners.has(owner);
-    return candidates.find((mutation) => !runningOwners.has(mutation.owner) && mayHaveEnded(mutation));
+    const mayHaveEnded = (owner: string | undefined) =>
+      !runningOwners.has(owner) && (this.sharedKey.hasGlobalLocks || this.earlierOwners.has(owner));
+    return candidates.filter(({ owner, isReleased }) => isReleased || mayHaveEnded(owner));
   }
 
-  /** Loads the mutations of one owner that has ended, and returns the value in which they are this client's. */
-  private async takeOverOrphans(value: StoredValue, subject: Subject): Promise<StoredValue | undefined> {
-    const orphan = await this.findOrphan(value, subject);
-    if (orphan === undefined) return undefined;
-    const mutations = value.mutations
-      .filter(({ owner }) => owner === orphan.owner)
-      .map((mutation) => ({ ...mutation, owner: this.owner, isReleased: false }));
-    this.loadedState.subject = subject === undefined ? orphan.subject : subject;
-    this.loadedState.mutations = mutations.map((mutation) => ({ ...mutation, body: { ...mutation.body } }));
-    this.writtenMutations = describeMutations(mutations);
-    this.lastSendableId = mutations[mutations.length - 1]?.id ?? 0;
-    const takeover = { owner: orphan.owner, lastId: this.lastSendableId };
-    return {
-      ...value,
-      mutations: [...value.mutations.filter(({ owner }) => owner !== orphan.owner), ...mutations],
-      takeovers: [...(value.takeovers ?? []), takeover].slice(-MAX_TAKEOVER_COUNT),
-    };
+  /** Returns the value in which the mutations of `adoptions` are this client's. It skips an outdated adoption. */
+  private applyAdoptions(oldValue: StoredValue, adoptions: Adoption[]): StoredValue {
+    let value = oldValue;
+    for (const { owner, mutations: expectedMutations, localIds } of adoptions) {
+      const orphans = value.mutations.filter((mutation) => mutation.owner === owner);
+      if (String(orphans.map(getCallId)) !== String(expectedMutations.map(getCallId))) continue;
+      const otherMutations = value.mutations.filter((mutation) => mutation.owner !== owner);
+      // Overlapping writes can leave one mutation with two owners.
+      const ownCallIds = new Set(otherMutations.filter(({ owner }) => owner === this.owner).map(getCallId));
+      const adoptedMutations = orphans
+        .map((mutation, index) => setLocalId(mutation, localIds[index] as number))
+        .filter((mutation) => !ownCallIds.has(getCallId(mutation)))
+        .map((mutation) => ({ ...mutation, owner: this.owner, isReleased: false }));
+      for (const localId of localIds) this.unclaimedIds.add(localId);
+      const lastId = getLocalId(orphans[orphans.length - 1] as StoredMutation);
+      const takeovers = [...(value.takeovers ?? []), { owner, lastId }].slice(-MAX_TAKEOVER_COUNT);
+      const evictedTakeoverCount = countTakeovers(value) + 1 - takeovers.length;
+      value = {
+        ...value,
+        mutations: [...otherMutations, ...adoptedMutations],
+        takeovers,
+        evictedTakeoverCount,
+      };
+    }
+    return value;
   }
 }

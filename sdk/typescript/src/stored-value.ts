@@ -2,22 +2,44 @@
 
 import type { MutationBody } from "./requests.ts";
 import type { ValueFormat } from "./shared-key.ts";
+import { getTypeTag } from "./values.ts";
 
-const FORMAT_VERSION = 1;
+const FIRST_FORMAT_VERSION = 1;
+/** Marks a value with a `localId` or a `failure`, which a page that knows only version 1 would misread. */
+const FORMAT_VERSION = 2;
+
+export interface SavedMutation {
+  /** The id in its session, and in its frames. */
+  id: number;
+  /** Its id among the requests of its owner, if that differs. Every client counts from 1. */
+  localId?: number | undefined;
+  timeoutMs: number;
+  body: MutationBody;
+}
+
+export function getLocalId({ id, localId }: SavedMutation): number {
+  return localId ?? id;
+}
+
+export function setLocalId<Mutation extends SavedMutation>(mutation: Mutation, localId: number): Mutation {
+  return { ...mutation, localId: localId === mutation.id ? undefined : localId };
+}
 
 /** What one client saves and restores. */
 export interface SavedState {
   /** Absent until a token has named it. */
   subject?: string | null | undefined;
   cursor?: string | undefined;
-  /** The rooms whose events up to `cursor` were delivered. */
+  /** The rooms whose events up to `cursor` were delivered, once for each subscription. */
   rooms: string[];
-  /** In order of id. */
-  mutations: { id: number; timeoutMs: number; body: MutationBody }[];
+  /** Names the subscription of each of `rooms`. A value that an older library wrote has none. */
+  memberships?: string[];
+  /** In order of local id. */
+  mutations: SavedMutation[];
   appState?: unknown;
 }
 
-export type StoredMutation = SavedState["mutations"][number] & {
+export type StoredMutation = SavedMutation & {
   /** The one client that may send it. A value that an older library wrote has none. */
   owner?: string;
   /** The subject of `owner`, if it knew it. */
@@ -30,8 +52,10 @@ export type StoredMutation = SavedState["mutations"][number] & {
 export interface StoredValue extends Omit<SavedState, "mutations"> {
   revision?: number;
   mutations: StoredMutation[];
-  /** Each tells `owner`, in case it still runs, that its mutations up to `lastId` are another client's. */
+  /** Each tells `owner`, in case it still runs, that its mutations up to the local id `lastId` are another client's. */
   takeovers?: { owner: string | undefined; lastId: number }[];
+  /** The number of older records that have been removed from `takeovers`. */
+  evictedTakeoverCount?: number;
 }
 
 /** What a running client must do once another has taken over its mutations. */
@@ -45,7 +69,10 @@ export interface Takeover {
 }
 
 /** Gives every string a prefix, so that a `bigint`, a `Uint8Array` and -0 can have their own. */
-function tagValue(_key: string, value: unknown): unknown {
+function tagValue(this: Record<string, unknown>, key: string, value: unknown): unknown {
+  // `value` is the result of `toJSON`, which a `Buffer` has.
+  const original = this[key];
+  if (getTypeTag(original) === "Uint8Array") return `b${(original as Uint8Array).join()}`;
   if (typeof value === "string") return `s${value}`;
   if (typeof value === "bigint") return `n${value}`;
   if (Object.is(value, -0)) return "z";
@@ -70,10 +97,18 @@ export function createValueFormat(key: string): ValueFormat<StoredValue> {
     parse(text) {
       if (text === undefined) return { rooms: [], mutations: [] };
       const value = JSON.parse(text, untagValue);
-      if (value?.version !== FORMAT_VERSION)
-        throw new Error(`the value of key ${key} has version ${value?.version}, expected ${FORMAT_VERSION}`);
+      if (value?.version !== FIRST_FORMAT_VERSION && value?.version !== FORMAT_VERSION) {
+        const expected = `${FIRST_FORMAT_VERSION} or ${FORMAT_VERSION}`;
+        throw new Error(`the value of key ${key} has version ${value?.version}, expected ${expected}`);
+      }
       return value;
     },
-    stringify: (value) => JSON.stringify({ version: FORMAT_VERSION, ...value }, tagValue),
+    stringify(value) {
+      const hasNewFields = value.mutations.some(({ localId, body }) => localId ?? body.failure);
+      return JSON.stringify(
+        { ...value, version: hasNewFields ? FORMAT_VERSION : FIRST_FORMAT_VERSION },
+        tagValue,
+      );
+    },
   };
 }

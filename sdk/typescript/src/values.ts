@@ -31,6 +31,11 @@ export function checkIdentifier(parameter: string, text: string, maxBytes: numbe
   return text;
 }
 
+/** The tag, unlike `instanceof`, also identifies values from another realm. */
+export function getTypeTag(value: unknown): string {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
+}
+
 /**
  * Returns a deep copy, so that a resend has the same arguments even if the application changes them.
  * Properties that are `undefined` are omitted. Nothing else is dropped or coerced.
@@ -50,8 +55,7 @@ export function copyValue(value: unknown, path: string, depth = 0): unknown {
     if (LONE_SURROGATE.test(value)) throw refuse("has an unpaired surrogate");
     return value;
   }
-  // The tag, unlike `instanceof`, also identifies values from another realm.
-  const tag = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  const tag = getTypeTag(value);
   if (tag === "Uint8Array") return new Uint8Array(value as Uint8Array);
   if (tag !== "Array" && tag !== "Object") throw refuse(`has type ${tag}, which cannot be sent`);
   if (depth === MAX_NESTING_DEPTH) throw refuse(`is nested deeper than ${MAX_NESTING_DEPTH} levels`);

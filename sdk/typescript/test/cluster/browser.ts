@@ -2,7 +2,7 @@
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { type Browser, chromium, type Locator, type Page } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, type Locator, type Page } from "playwright-core";
 import { expect, onTestFinished } from "vitest";
 import { WAIT_OPTIONS } from "./local-cluster.ts";
 
@@ -17,14 +17,23 @@ function findChromium(): string {
   return path;
 }
 
-/** Starts a browser that closes with the test. */
-export async function launchBrowser(): Promise<Browser> {
-  const browser = await chromium.launch({
-    executablePath: findChromium(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
+function getLaunchOptions() {
+  return { executablePath: findChromium(), args: ["--disable-gpu", "--disable-quic"] };
+}
+
+/** Starts a browser that closes with the test. Playwright's default is to disable the back/forward cache. */
+export async function launchBrowser({ hasBackForwardCache = false } = {}): Promise<Browser> {
+  const ignoreDefaultArgs = hasBackForwardCache ? ["--disable-back-forward-cache"] : [];
+  const browser = await chromium.launch({ ...getLaunchOptions(), ignoreDefaultArgs });
   onTestFinished(() => browser.close());
   return browser;
+}
+
+/** Starts a browser that keeps its data in `profileDirectory`, and closes with the test. */
+export async function launchProfile(profileDirectory: string): Promise<BrowserContext> {
+  const context = await chromium.launchPersistentContext(profileDirectory, getLaunchOptions());
+  onTestFinished(() => context.close());
+  return context;
 }
 
 export function pollTexts(page: Page, selector: string) {

@@ -1,32 +1,9 @@
 // The order between writes to the storage, sends and reported outcomes.
 
 import { expect, test, vi } from "vitest";
-import { type ClientOptions, ClientStore, type PersistenceOptions } from "../../src/index.ts";
+import { ClientStore } from "../../src/index.ts";
 import { createPosition, Harness, settleCall } from "./harness.ts";
-
-class TestStorage {
-  isFailing = false;
-
-  constructor(public text: string | null = null) {}
-
-  getItem(): string | null {
-    return this.text;
-  }
-
-  async setItem(_key: string, text: string): Promise<void> {
-    if (this.isFailing) throw new Error("the disk is full");
-    this.text = text;
-  }
-}
-
-async function startClient(
-  storage: TestStorage,
-  options: Partial<PersistenceOptions> = {},
-  token: ClientOptions["token"] = "opaque",
-): Promise<Harness> {
-  const store = await ClientStore.open(storage, "key");
-  return new Harness({ token, persistence: { store, ...options }, onListenerError: () => {} });
-}
+import { createToken, startClient, TestStorage } from "./saved-state.ts";
 
 test("a mutation is sent only after it is saved, and a restart resends it before new ones", async () => {
   const storage = new TestStorage();
@@ -91,10 +68,6 @@ test("saved mutations are not sent for another subject or in another epoch", asy
   expect(onRestoredMutation.mock.calls).toMatchObject([[{ error: { outcome: "unknown" } }]]);
 });
 
-function createToken(subject: string): string {
-  return `header.${Buffer.from(JSON.stringify({ sub: subject })).toString("base64url")}.signature`;
-}
-
 test.for(["fixed", "provider"])(
   "mutations that were saved before any connection keep their subject (%s token)",
   async (kind) => {
@@ -122,7 +95,7 @@ test.for(["fixed", "provider"])(
 );
 
 test("a value of another format is refused", async () => {
-  await expect(ClientStore.open(new TestStorage('{"version":2}'), "key")).rejects.toThrow("version 2");
+  await expect(ClientStore.open(new TestStorage('{"version":3}'), "key")).rejects.toThrow("version 3");
 });
 
 test("a mutation with retry: false is not saved, but follows an earlier one that is being saved", async () => {

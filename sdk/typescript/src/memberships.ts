@@ -1,0 +1,76 @@
+// Which persistent subscription was in which room at the saved cursor.
+
+import type { PersistentSubscription } from "./persistence.ts";
+import type { JoinOptions } from "./rooms.ts";
+import type { SavedState } from "./stored-value.ts";
+
+export interface RestoredSubscription {
+  rooms: string[];
+  listener: JoinOptions<unknown>;
+  /** Whether it was in all of its rooms at the saved cursor. */
+  isResumed: boolean;
+}
+
+function listRooms(subscription: PersistentSubscription): string[] {
+  return [...new Set([subscription.rooms].flat())];
+}
+
+function countItems(items: string[]): Map<string, number> {
+  const counts = new Map<string, number>();
+  for (const item of items) counts.set(item, (counts.get(item) ?? 0) + 1);
+  return counts;
+}
+
+/** A membership is named by its room, its query's name, and its index among those that have the same two. */
+export class Memberships {
+  /** Maps the name of each present membership to its room. */
+  private readonly rooms = new Map<string, string>();
+
+  captureState(): Pick<SavedState, "rooms" | "memberships"> {
+    return { rooms: [...this.rooms.values()], memberships: [...this.rooms.keys()] };
+  }
+
+  /** Returns `subscriptions` with listeners that keep their memberships current. */
+  restoreSubscriptions(
+    subscriptions: readonly PersistentSubscription[],
+    state: SavedState,
+  ): RestoredSubscription[] {
+    const savedNames = state.memberships && new Set(state.memberships);
+    const savedCounts = countItems(state.rooms);
+    const declaredCounts = countItems(subscriptions.flatMap(listRooms));
+    // Without names, a subscription is known to have been in a room only if all of that room's were.
+    const isSaved = (room: string, name: string) =>
+      savedNames
+        ? savedNames.has(name) && savedCounts.has(room)
+        : savedCounts.get(room) === declaredCounts.get(room);
+    const indexes = new Map<string, number>();
+    const allocateName = (room: string, queryName = "") => {
+      const prefix = JSON.stringify([room, queryName]);
+      const index = indexes.get(prefix) ?? 0;
+      indexes.set(prefix, index + 1);
+      return `${prefix}${index}`;
+    };
+    return subscriptions.map((subscription) => {
+      const rooms = listRooms(subscription);
+      const names = new Map(rooms.map((room) => [room, allocateName(room, subscription.query?.name)]));
+      const addMemberships = () => {
+        for (const [room, name] of names) this.rooms.set(name, room);
+      };
+      const isResumed = [...names].every(([room, name]) => isSaved(room, name));
+      if (isResumed) addMemberships();
+      const listener: JoinOptions<unknown> = {
+        ...subscription,
+        timeoutMs: Infinity,
+        onJoined: (...values) => {
+          addMemberships();
+          return subscription.onJoined?.(...values);
+        },
+        onRemoved: (removal) => {
+          this.rooms.delete(names.get(removal.room) as string);
+          return subscription.onRemoved?.(removal);
+        },
+      };
+      return { rooms, listener, isResumed };
+    });
+  }
+}

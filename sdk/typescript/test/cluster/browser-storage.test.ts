@@ -1,0 +1,153 @@
+// `persistence` on `localStorage` in real Chromium: crashes, navigations, and tabs without Web Locks.
+
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { BrowserContext, Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { CurlewClient } from "../../src/node.ts";
+import { launchBrowser, launchProfile } from "./browser.ts";
+import { serveClientPage } from "./client-page.ts";
+import {
+  createRange,
+  type DevCluster,
+  LEDGER_APP_DIRECTORY,
+  startDevCluster,
+  TEST_TIMEOUT_MS,
+} from "./local-cluster.ts";
+
+vi.setConfig({ testTimeout: TEST_TIMEOUT_MS, hookTimeout: TEST_TIMEOUT_MS });
+
+let cluster: DevCluster;
+let token: string;
+
+beforeAll(async () => {
+  cluster = await startDevCluster(LEDGER_APP_DIRECTORY, 1);
+  token = await cluster.mintToken();
+});
+
+afterAll(() => cluster?.stop());
+
+/** Opens `pageUrl`, and gives it the globals `store` and `append`, and a `client` whose ledger and storage key is `key`. */
+async function startClient(page: Page, pageUrl: string, key: string, isOnline: boolean): Promise<void> {
+  await page.goto(pageUrl);
+  await page.evaluate(`(async () => {
+    window.store = await curlew.ClientStore.open(localStorage, "${key}");
+    window.restoredCount = 0;
+    const persistence = { store, onRestoredMutation: () => restoredCount++ };
+    const WebSocket = ${isOnline} ? window.WebSocket : class { close() {} };
+    const options = ${JSON.stringify({ urls: cluster.urls, token })};
+    window.client = new curlew.CurlewClient({ ...options, WebSocket, timeoutMs: Infinity, persistence });
+    window.append = (value, options) => client.mutate("append", { key: "${key}", value }, options);
+  })()`);
+}
+
+async function listValues(key: string): Promise<number[]> {
+  const client = new CurlewClient({ urls: cluster.urls, token });
+  return client.query<number[]>("listValues", { key }).finally(() => client.close());
+}
+
+async function killBrowser(context: BrowserContext): Promise<void> {
+  const session = await context.browser()?.newBrowserCDPSession();
+  const { processInfo = [] } = (await session?.send("SystemInfo.getProcessInfo")) ?? {};
+  const closed = new Promise((resolve) => context.once("close", resolve));
+  // Playwright starts the browser as the leader of a process group.
+  process.kill(-(processInfo.find(({ type }) => type === "browser")?.id as number), "SIGKILL");
+  await closed;
+}
+
+test("a browser that is killed after a write restores exactly that write", async () => {
+  const directory = await mkdtemp(join(tmpdir(), "curlew-profile-"));
+  onTestFinished(() => rm(directory, { recursive: true, force: true, maxRetries: 10 }));
+  const pageUrl = await serveClientPage();
+  const runUntilKilled = async (isOnline: boolean, script: string) => {
+    const context = await launchProfile(directory);
+    const page = await context.newPage();
+    await startClient(page, pageUrl, "killed", isOnline);
+    const result = await page.evaluate(`(async () => { ${script} })()`);
+    await killBrowser(context);
+    return result;
+  };
+  await runUntilKilled(false, "append(0); await client.saveState();");
+  const refusal = "return append(-1, { timeoutMs: 200 }).catch((error) => error.outcome);";
+  expect(await runUntilKilled(false, refusal)).toBe("not_executed");
+  await runUntilKilled(true, "await append(1); await client.saveState();");
+  expect(await runUntilKilled(true, "await append(2); return restoredCount;")).toBe(0);
+  expect(await listValues("killed")).toEqual([0, 1, 2]);
+});
+
+test("the next page of a tab sends the saved mutation before its own", async () => {
+  const page = await (await launchBrowser({ hasBackForwardCache: true })).newPage();
+  const pageUrl = await serveClientPage();
+  for (let value = 0; value < 10; value += 2) {
+    await startClient(page, `${pageUrl}/offline${value}`, "navigated", false);
+    await page.evaluate(`append(${value}), client.saveState()`);
+    await startClient(page, `${pageUrl}/online${value}`, "navigated", true);
+    await page.evaluate(`append(${value + 1})`);
+  }
+  expect(await listValues("navigated")).toEqual(createRange(0, 10));
+});
+
+test("a page that is left in the middle of a write does not block the next", async () => {
+  const page = await (await launchBrowser({ hasBackForwardCache: true })).newPage();
+  const pageUrl = await serveClientPage();
+  for (const value of createRange(0, 10)) {
+    await startClient(page, `${pageUrl}/page${value}`, "interrupted", true);
+    await page.evaluate(`append(${value})`);
+    await page.evaluate("void (async () => { for (;;) await client.saveState(); })()");
+  }
+  expect(await listValues("interrupted")).toEqual(createRange(0, 10));
+});
+
+test("tabs without Web Locks lose no mutation when their writes overlap", async () => {
+  const context = await (await launchBrowser()).newContext();
+  await context.addInitScript("delete Navigator.prototype.locks");
+  const pageUrl = await serveClientPage();
+  const [slowTab, fastTab] = [await context.newPage(), await context.newPage()];
+  for (const tab of [slowTab, fastTab]) await startClient(tab, pageUrl, "unlocked", false);
+  await slowTab.evaluate("client.saveState()");
+  // The slow tab's next write gets the value that it reads now, and continues after the other tab has closed.
+  await slowTab.evaluate(`new Promise((onRead) => {
+    const { getItem } = Storage.prototype;
+    const resumed = new Promise((resolve) => (window.resume = resolve));
+    Storage.prototype.getItem = function (key) {
+      const text = getItem.call(this, key);
+      if (this !== localStorage || !client.persistence.isWriting) return text;
+      onRead();
+      return resumed.then(() => text);
+    };
+    append(0);
+  })`);
+  await fastTab.evaluate("append(1).catch(() => {}), client.close(), client.saveState()");
+  await fastTab.close();
+  await slowTab.evaluate("resume(), client.saveState()");
+  await startClient(slowTab, pageUrl, "unlocked", true);
+  await slowTab.evaluate("append(2)");
+  expect((await listValues("unlocked")).sort()).toEqual([0, 1, 2]);
+});
+
+test("a value that only localStorage has is loaded", async () => {
+  const browser = await launchBrowser();
+  const pageUrl = await serveClientPage();
+  const [oldPage, newPage] = [await browser.newPage(), await browser.newPage()];
+  await oldPage.addInitScript("delete window.indexedDB");
+  await startClient(oldPage, pageUrl, "upgraded", false);
+  const text = await oldPage.evaluate("append(0), client.saveState().then(() => localStorage.upgraded)");
+  await newPage.goto(pageUrl);
+  await newPage.evaluate(`localStorage.upgraded = ${JSON.stringify(text)}`);
+  await startClient(newPage, pageUrl, "upgraded", true);
+  await newPage.evaluate("append(1)");
+  expect(await listValues("upgraded")).toEqual([0, 1]);
+});
+
+test("another tab takes over from a page that was left for another site", async () => {
+  const context = await (await launchBrowser({ hasBackForwardCache: true })).newContext();
+  const [pageUrl, otherOriginUrl] = [await serveClientPage(), await serveClientPage()];
+  const [leftTab, otherTab] = [await context.newPage(), await context.newPage()];
+  await startClient(leftTab, pageUrl, "cached", false);
+  await leftTab.evaluate("append(0), client.saveState()");
+  await leftTab.goto(otherOriginUrl);
+  await startClient(otherTab, pageUrl, "cached", true);
+  await otherTab.waitForFunction("restoredCount === 1");
+  expect(await listValues("cached")).toEqual([0]);
+});

@@ -1,0 +1,219 @@
+// What the next client finds: the order of saved mutations, the state beside the cursor, and the first format.
+
+import { readFileSync } from "node:fs";
+import { expect, test, vi } from "vitest";
+import { ClientStore, type PersistenceOptions } from "../../src/index.ts";
+import { createPosition, type FakeSocket, type Harness, settleCall } from "./harness.ts";
+import { createToken, startClient, TestStorage } from "./saved-state.ts";
+
+const POLL_MS = 1_100;
+
+function startAnn(storage: TestStorage, options?: Partial<PersistenceOptions>): Promise<Harness> {
+  return startClient(storage, options, createToken("ann"));
+}
+
+function connectAnn(harness: Harness): Promise<FakeSocket> {
+  return harness.acceptConnection({ subject: "ann" });
+}
+
+/** Returns another storage object on the same value, as a separate process has. */
+function shareStorage(storage: TestStorage): TestStorage {
+  return Object.assign(new TestStorage(), {
+    getItem: () => storage.getItem(),
+    setItem: (key: string, text: string) => storage.setItem(key, text),
+  });
+}
+
+async function saveAndClose({ client }: Harness, name: string): Promise<void> {
+  settleCall(client.mutate(name));
+  client.close();
+  await vi.advanceTimersByTimeAsync(100);
+}
+
+/** Answers mutations until no more are sent, and returns their frames. */
+async function commitMutations(socket: FakeSocket) {
+  const committedFrames = [];
+  for (;;) {
+    await vi.advanceTimersByTimeAsync(200);
+    const frames = socket.takeFrames("mutate");
+    if (frames.length === 0) return committedFrames;
+    for (const { id, name } of frames)
+      socket.deliverFrame({ reply: { id, result: name, ...createPosition(9) } });
+    committedFrames.push(...frames);
+  }
+}
+
+async function readAppState(storage: TestStorage): Promise<unknown> {
+  return (await ClientStore.open(new TestStorage(storage.text), "key")).appState;
+}
+
+test("the state of a version 1 library loads whole", async () => {
+  // Commit a382b02 wrote it, with two clients. It never changes.
+  const storage = new TestStorage(
+    readFileSync(new URL("../fixtures/saved-state-version-1.txt", import.meta.url), "utf8"),
+  );
+  expect(await readAppState(storage)).toEqual({
+    offers: ["a"],
+    total: 2n ** 60n,
+    photo: Uint8Array.of(0, 255),
+    offset: -0,
+  });
+  const socket = await connectAnn(await startAnn(storage, { subscriptions: [{ rooms: "feed" }] }));
+  const [resume] = socket.takeFrames("resume");
+  expect(resume).toMatchObject({ rooms: ["feed"], cursor: "cursor-7" });
+  socket.deliverFrame({ joined: { id: resume?.id ?? 0, ...createPosition(7) } });
+  expect(await commitMutations(socket)).toMatchObject([
+    { name: "otherTab", id: 2, args: { bytes: "Bw==" } },
+    { name: "sent", id: 2, args: { amount: "5" }, firstSentMs: 900_000 },
+    { name: "unsent", id: 4, args: { text: "n1" } },
+  ]);
+});
+
+test("the mutations of every ended client precede the next client's own", async () => {
+  const storage = new TestStorage();
+  const [first, second, third] = [await startAnn(storage), await startAnn(storage), await startAnn(storage)];
+  await saveAndClose(first, "first");
+  await saveAndClose(second, "second");
+  settleCall(third.client.mutate("third"));
+  third.client.close();
+  const starting = startAnn(storage);
+  await vi.advanceTimersByTimeAsync(100);
+  const next = await starting;
+  settleCall(next.client.mutate("own"));
+  const frames = await commitMutations(await connectAnn(next));
+  expect(frames.map(({ name, id }) => `${name} ${id}`)).toEqual(["first 1", "second 1", "third 1", "own 4"]);
+  expect(new Set(frames.map(({ session }) => session)).size).toBe(4);
+});
+
+test("a mutation that is taken over waits for a request with its id, and later queries see it", async () => {
+  const storage = new TestStorage();
+  const onRestoredMutation = vi.fn();
+  const [survivor, other] = [await startAnn(storage, { onRestoredMutation }), await startAnn(storage)];
+  const socket = await connectAnn(survivor);
+  const query = survivor.client.query("read");
+  await saveAndClose(other, "taken");
+  for (let step = 0; step < POLL_MS / 100; step++) {
+    socket.deliverFrame({ heartbeat: { timeMs: 0 } });
+    await vi.advanceTimersByTimeAsync(100);
+  }
+  expect(socket.takeFrames("query")).toMatchObject([{ id: 1 }]);
+  expect(socket.takeFrames("mutate")).toEqual([]);
+  socket.deliverFrame({ reply: { id: 1, result: "read", ...createPosition(3) } });
+  expect(await query).toBe("read");
+  expect(await commitMutations(socket)).toMatchObject([{ name: "taken", id: 1 }]);
+  expect(onRestoredMutation.mock.calls).toEqual([[{ name: "taken", args: {}, result: "taken" }]]);
+  settleCall(survivor.client.query("read"));
+  expect(socket.takeFrames("query")).toMatchObject([{ after: "cursor-9" }]);
+});
+
+test("a takeover whose write takes effect and then fails loses no mutation", async () => {
+  const storage = new TestStorage();
+  const [survivor, other] = [await startAnn(storage), await startAnn(storage)];
+  await saveAndClose(other, "taken");
+  vi.spyOn(storage, "setItem").mockImplementationOnce(async (_key, text) => {
+    storage.text = text;
+    throw new Error("the sync failed");
+  });
+  await vi.advanceTimersByTimeAsync(2 * POLL_MS);
+  expect(await commitMutations(await connectAnn(survivor))).toMatchObject([{ name: "taken" }]);
+});
+
+test("a restarted client reads without a cursor until one query is answered", async () => {
+  const harness = await startAnn(new TestStorage());
+  const socket = await connectAnn(harness);
+  socket.deliverFrame({ heartbeat: { timeMs: 0, ...createPosition(2) } });
+  settleCall(harness.client.query("read"));
+  socket.deliverFrame({ reply: { id: 1, ...createPosition(8) } });
+  settleCall(harness.client.query("read"));
+  expect(socket.takeFrames("query")).toMatchObject([{ after: null }, { after: "cursor-8" }]);
+});
+
+test("a paused client sends no mutation whose takeover is too old to be recorded", async () => {
+  const storage = new TestStorage();
+  const pausedStorage = shareStorage(storage);
+  const paused = await startAnn(pausedStorage);
+  const outcome = settleCall(paused.client.mutate("pay", {}, { timeoutMs: Infinity }));
+  await vi.advanceTimersByTimeAsync(10);
+  const { text } = storage;
+  pausedStorage.getItem = () => text;
+  for (let run = 0; run < 70; run++) {
+    const harness = await startAnn(storage);
+    await commitMutations(await connectAnn(harness));
+    await saveAndClose(harness, "other");
+  }
+  pausedStorage.getItem = () => storage.text;
+  const frames = await commitMutations(await connectAnn(paused));
+  expect(frames.map(({ name }) => name)).not.toContain("pay");
+  expect(await outcome).toMatchObject({ outcome: "unknown" });
+});
+
+test("the last write has no reaction to the closure", async () => {
+  const storage = new TestStorage();
+  const log: string[] = [];
+  const subscriptions = [
+    { rooms: "feed", onJoined: () => log.push("joined"), onRemoved: () => log.push("removed") },
+  ];
+  const harness = await startAnn(storage, { subscriptions, captureState: () => log });
+  const socket = await connectAnn(harness);
+  socket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+  harness.client.onStateChange(({ status }) => log.push(status));
+  harness.client.mutate("answered").then(() => log.push("answered"));
+  harness.client.mutate("pending").catch(({ outcome }) => log.push(outcome));
+  await vi.advanceTimersByTimeAsync(10);
+  socket.deliverFrame({ reply: { id: 2, ...createPosition(2) } });
+  harness.client.close();
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await readAppState(storage)).toEqual(["joined", "answered"]);
+  expect(log.slice(2).sort()).toEqual(["closed", "removed", "unknown"]);
+});
+
+test.for(["with", "without"])(
+  "only the subscription that had joined a shared room resumes (%s names)",
+  async (kind) => {
+    const storage = new TestStorage();
+    const subscriptions = [{ rooms: "feed" }, { rooms: "feed", query: { name: "list", args: {} } }];
+    const socket = await connectAnn(await startAnn(storage, { subscriptions }));
+    socket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+    socket.refuseRequest(2, "paused");
+    await vi.advanceTimersByTimeAsync(10);
+    const value = JSON.parse(storage.text as string);
+    if (kind === "without") delete value.memberships;
+
+    const nextSocket = await connectAnn(
+      await startAnn(new TestStorage(JSON.stringify(value)), { subscriptions }),
+    );
+    for (const { id } of nextSocket.takeFrames("resume"))
+      nextSocket.deliverFrame({ joined: { id, ...createPosition(1) } });
+    const queryNames = nextSocket.takeFrames("join").map(({ query }) => query?.name);
+    expect(queryNames).toEqual(kind === "with" ? ["list"] : [undefined, "list"]);
+  },
+);
+
+test("a Buffer in the application's state is restored as its bytes", async () => {
+  const storage = new TestStorage();
+  await saveAndClose(await startAnn(storage, { captureState: () => [Buffer.from([1, 2])] }), "save");
+  expect(await readAppState(storage)).toEqual([Uint8Array.of(1, 2)]);
+});
+
+test("remove deletes the mutations and the application's state", async () => {
+  const storage = new TestStorage();
+  await saveAndClose(await startAnn(storage, { captureState: () => "secret" }), "secret");
+  expect(storage.text).toContain("secret");
+  await ClientStore.remove(storage, "key");
+  expect(storage.text).not.toContain("secret");
+});
+
+test.fails("known issue: without locks, a delayed write keeps the mutation of a client that has ended", async () => {
+  const storage = new TestStorage();
+  const slowStorage = shareStorage(storage);
+  const [slow, fast] = [await startAnn(slowStorage), await startAnn(shareStorage(storage))];
+  slowStorage.setItem = async (key, text) => {
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    await storage.setItem(key, text);
+  };
+  settleCall(slow.client.mutate("slow"));
+  await vi.advanceTimersByTimeAsync(10);
+  await saveAndClose(fast, "fast");
+  await vi.advanceTimersByTimeAsync(5_000);
+  expect(storage.text).toContain("fast");
+});
