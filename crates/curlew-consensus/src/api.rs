@@ -271,7 +271,7 @@ pub enum AdminError {
     /// `begin_restore` has not heard from these nodes.
     #[error("no answer from {0}; a restore needs every node in --peers")]
     NotAnswering(String),
-    /// `begin_restore` was called just after the node's start.
-    #[error("the node has just started, and is still listening for the members of an existing cluster")]
+    /// `begin_restore` has yet to learn whether a cluster exists or is being created.
+    #[error("the node is still asking whether a cluster exists")]
     Discovering,
 }

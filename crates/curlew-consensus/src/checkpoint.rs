@@ -138,6 +138,7 @@ impl Consensus {
 
     /// Abandons an install that has changed neither the applied state nor the latest checkpoint.
     pub fn cancel_checkpoint_install(&mut self) {
+        self.founding.restore_started_at = None;
         self.catch_up.is_installing = false;
         self.needs_flush = true;
     }

@@ -31,6 +31,8 @@ pub(crate) type Views = BTreeMap<NodeName, View>;
 pub(crate) struct Founding {
     /// A request from an admin operation, and when it arrived.
     request: Option<(FoundingReason, Duration)>,
+    /// When a restore on this node began to ask the others.
+    pub restore_started_at: Option<Duration>,
 }
 
 /// Returns whether the nodes whose condition satisfies `is_counted` are a quorum of `membership`.
@@ -109,6 +111,19 @@ impl Consensus {
             })
     }
 
+    /// A node announces this, and then asks every other, so of two that would create a cluster one sees the other.
+    pub(crate) fn is_creating_cluster(&self) -> bool {
+        matches!(self.founding.request, Some((FoundingReason::Initialize, _)))
+            || self.founding.restore_started_at.is_some()
+    }
+
+    /// Returns the first other node that is about to create a cluster.
+    pub(crate) fn find_rival_creator<'a>(&self, views: &'a Views) -> Option<&'a NodeName> {
+        (views.iter())
+            .filter(|(name, view)| view.report.is_creating_cluster && **name != self.config.name)
+            .find_map(|(name, _)| self.config.peers.contains_key(name).then_some(name))
+    }
+
     pub(crate) fn maintain_founding(&mut self) {
         if self.applier.is_discarding || self.catch_up.is_installing {
             return;
@@ -117,7 +132,9 @@ impl Consensus {
         match self.founding.request {
             Some((FoundingReason::Initialize, arrived_at)) => {
                 let views = self.collect_views(arrived_at);
-                if self.check_initialization(&views).is_ok_and(|missing_names| missing_names.is_empty()) {
+                if self.check_initialization(&views).is_ok_and(|missing_names| missing_names.is_empty())
+                    && self.find_rival_creator(&views).is_none()
+                {
                     self.found_cluster(&views);
                 }
             }

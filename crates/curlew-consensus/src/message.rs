@@ -271,6 +271,8 @@ pub(crate) struct Report {
     pub membership: Option<Arc<Membership>>,
     /// The names in the sender's `--peers`, if it is empty.
     pub configured_names: Vec<NodeName>,
+    /// The sender is about to create a cluster, unless it sees another node that is.
+    pub is_creating_cluster: bool,
     /// The highest sync count that the sender saw from earlier boots of the prober's id.
     pub remembered_sync_count: Option<(RaftId, u64)>,
 }

@@ -167,6 +167,7 @@ impl Consensus {
             replacement: self.catch_up.replacement,
             membership_key: self.newest_membership.get_key(),
             membership: None,
+            is_creating_cluster: self.is_creating_cluster(),
             configured_names: self
                 .config
                 .peers
@@ -212,6 +213,11 @@ impl Consensus {
         }
         self.record_sync_count(from, sender);
         self.peers.views.insert(from.clone(), View { sender, report, received_at_us: self.get_now_us() });
+        if self.condition == Condition::Empty
+            && self.list_silent_names(&self.collect_views(Duration::ZERO)).is_empty()
+        {
+            self.forget_abandoned_history();
+        }
         self.needs_maintenance = true;
     }
 

@@ -1,6 +1,7 @@
 //! `init`, membership changes, and nodes that belong elsewhere.
 
 use curlew_protocol::link::Role;
+use curlew_types::Term;
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::node::Node;
@@ -298,4 +299,42 @@ fn recovery_does_not_wait_for_a_node_of_another_cluster() {
     }
     assert_eq!(cluster.run_admin(0, Consensus::recover), Ok(()));
     cluster.commit(1);
+}
+
+#[test]
+fn only_one_of_concurrent_restores_and_an_init_founds() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start_empty(3, seed);
+        if seed % 2 == 0 {
+            cluster.start_admin(0, Consensus::initialize);
+        }
+        let (mut pending, mut founder_count) = (vec![1, 2], 0);
+        while !pending.is_empty() {
+            pending.retain(|&index| {
+                let result =
+                    cluster.call(index, |consensus, now| consensus.begin_restore(now, Term(1))).unwrap();
+                founder_count += usize::from(result.is_ok());
+                result == Err(AdminError::Discovering)
+            });
+            cluster.run_for(milliseconds(1));
+        }
+        cluster.run_for(seconds(2));
+        founder_count += usize::from(cluster.get_condition(0) != Condition::Empty);
+        assert_eq!(founder_count, 1);
+    }
+}
+
+#[test]
+fn empty_nodes_forget_a_cluster_whose_members_are_all_empty() {
+    let mut cluster = Cluster::start(3, 1);
+    for index in [0, 1, 2] {
+        cluster.nodes[index].wipe();
+        // Without a majority, the wiped nodes hear of the cluster but cannot rejoin it.
+        if index == 0 {
+            cluster.nodes[1].crash();
+        }
+        cluster.restart(index);
+        cluster.run_for(seconds(2));
+    }
+    assert!((0..3).all(|index| cluster.get_status(index).role == Role::Uninitialized));
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use curlew_consensus::{AppliedState, Consensus, Status};
+use curlew_consensus::{AdminError, AppliedState, Consensus, Status};
 use curlew_protocol::link::Role;
 use curlew_state::Version;
 use curlew_types::{LogIndex, NodeName};
@@ -40,6 +40,8 @@ pub struct CheckpointSummary {
 pub(super) struct CheckpointScheduler {
     name: NodeName,
     phase: Phase,
+    /// A restore for which consensus still asks the other nodes.
+    waiting_restore: Option<(ReplyAddress, VerifiedBackup)>,
     latest: CheckpointSummary,
     retention_bytes: u64,
     /// The size of the newest log that stays in memory.
@@ -81,6 +83,7 @@ impl CheckpointScheduler {
         Self {
             name: config.name.clone(),
             phase: Phase::Idle,
+            waiting_restore: None,
             latest,
             retention_bytes: config.log_retention_bytes,
             memory_bytes: config.get_log_memory_bytes(),
@@ -157,7 +160,7 @@ impl CheckpointScheduler {
         (address, backup): (ReplyAddress, VerifiedBackup),
         outbox: &mut Outbox,
     ) {
-        if self.is_replacing_state() {
+        if self.is_replacing_state() || self.waiting_restore.is_some() {
             return outbox
                 .refuse_admin(address, create_precondition_error("the node is loading another state"));
         }
@@ -166,6 +169,7 @@ impl CheckpointScheduler {
                 self.phase = Phase::Restoring(address);
                 outbox.push(Output::Checkpointer(CheckpointerInput::CommitRestore(backup, applied)));
             }
+            Err(AdminError::Discovering) => self.waiting_restore = Some((address, backup)),
             Err(error) => outbox.refuse_admin(address, convert_admin_error(&error)),
         }
     }
@@ -254,6 +258,11 @@ impl CheckpointScheduler {
         status: &Status,
         outbox: &mut Outbox,
     ) {
+        if !self.is_replacing_state()
+            && let Some(restore) = self.waiting_restore.take()
+        {
+            self.begin_restore(now, consensus, restore, outbox);
+        }
         if let Some(busy_at) = self.applier_busy_at {
             self.uncovered.replay_time += now.saturating_sub(busy_at).min(MAX_STEP_GAP);
         }

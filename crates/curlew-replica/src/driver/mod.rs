@@ -305,7 +305,7 @@ impl Driver {
 fn convert_admin_error(error: &AdminError) -> CallError {
     let code = match error {
         AdminError::Overloaded => SystemCode::Overloaded,
-        AdminError::NotAnswering(_) | AdminError::Discovering => SystemCode::Unavailable,
+        AdminError::NotAnswering(_) => SystemCode::Unavailable,
         AdminError::TimedOut(_) => SystemCode::OutcomeUnknown,
         _ => SystemCode::FailedPrecondition,
     };

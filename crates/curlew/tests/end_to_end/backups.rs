@@ -209,3 +209,20 @@ fn only_an_admin_may_back_up_or_export() {
         assert_contains(run_failing(&mut command), "admin");
     }
 }
+
+#[test]
+fn one_of_several_concurrent_restores_founds_the_cluster() {
+    let (directory, _) = take_backup(&start_cluster(1).0);
+    for _ in 0..4 {
+        let mut cluster = start_uninitialized_cluster(3);
+        let restores = cluster.urls().into_iter().map(|url| {
+            let mut command = cluster.create_command();
+            command.arg("restore").arg(directory.path()).args(["--url", &url, "--timeout=30s"]);
+            BackgroundCommand::spawn(command.arg("--secret-file").arg(cluster.secret_file()))
+        });
+        let mut restores: Vec<_> = restores.collect();
+        let statuses = restores.iter_mut().map(BackgroundCommand::wait_for_exit);
+        assert_eq!(statuses.filter(|status| status.success()).count(), 1);
+        cluster.wait_until_ready().unwrap();
+    }
+}
