@@ -15,7 +15,8 @@ Queued joins were bounded only for each connection. hyper has no write timeout, 
 - A connection's queued operations hold a reservation in the input pool. A failed `resize` used to release the reservation, and now leaves it as it was.
 - A call's HTTP response holds a reservation in a pool of its own until the socket has taken it. Past the caller's share the response is `outcome_unknown`. `overloaded`
   would make a caller without a key repeat a committed mutation.
-- `HttpStream` resets a connection whose write is blocked for 30 s.
+- `HttpStream` resets a connection whose write is blocked for 30 s. The socket has `TCP_NOTSENT_LOWAT`, since Linux otherwise reports
+  it writable only after over 1 MiB has left, which a slow reader may not take in 30 s.
 - The five pools and the room buffers share an eighth of a node's memory, or half of a standalone gateway's. A pool keeps at least 64 MiB, and 16 MiB
   for each shard, so that the largest message fits. Below 3 GiB their sum therefore exceeds that eighth, up to 320 MiB with four shards.
 

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
-use super::http_stream::HttpStream;
+use super::http_stream::{HttpStream, set_socket_options};
 use super::log_stream::{create_response_body, is_followed_log};
 use super::mailbox::{NewConnection, ShardMessage};
 use super::routes::{Routed, Router};
@@ -112,7 +112,7 @@ async fn accept_connection(
         match listener.accept().await {
             // The free descriptor was taken during the wait for a client.
             Ok((stream, _)) if !descriptors.contains(&stream) => {}
-            Ok((stream, address)) if stream.set_nodelay(true).is_ok() => {
+            Ok((stream, address)) if set_socket_options(&stream).is_ok() => {
                 return (stream, address.ip(), permit);
             }
             // In these two cases the client has already gone.

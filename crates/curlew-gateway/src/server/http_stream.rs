@@ -7,7 +7,20 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
+
+/// Sets the options of an accepted socket.
+pub(super) fn set_socket_options(stream: &TcpStream) -> io::Result<()> {
+    // By default a socket is writable only once a third of its buffer of some MiB is free, so a slow reader
+    // would count as stalled.
+    #[cfg(target_os = "linux")]
+    {
+        const MAX_UNSENT_BYTES: u32 = 128 << 10;
+        socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    }
+    stream.set_nodelay(true)
+}
 
 /// Fails a write once `inner` has accepted no bytes for `stall_timeout`.
 pub(super) struct HttpStream<'a, Stream> {

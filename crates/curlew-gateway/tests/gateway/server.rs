@@ -20,6 +20,15 @@ fn create_bearer(roles: &[&str], ttl: Duration) -> String {
     format!("Bearer {}", create_token(roles, ttl))
 }
 
+fn remove_majority(gateway: &TestGateway) {
+    gateway
+        .cluster
+        .lock()
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.unavailable = Some(UnavailableReason::NoMajority));
+}
+
 #[test]
 fn call_returns_its_result_and_a_retry_returns_the_stored_outcome() {
     let gateway = TestGateway::start(|_| {});
@@ -87,12 +96,7 @@ fn refused_attempt_of_a_call_with_a_key_is_unknown_unless_every_attempt_is_refus
     expect_refusal(no_header, "{", "malformed_request", "not_executed");
     expect_refusal(("Authorization", "Bearer x"), "{}", "invalid_token", "unknown");
     expect_refusal(no_header, &json!("x".repeat(200_000)).to_string(), "overloaded", "unknown");
-    gateway
-        .cluster
-        .lock()
-        .nodes
-        .iter_mut()
-        .for_each(|node| node.unavailable = Some(UnavailableReason::NoMajority));
+    remove_majority(&gateway);
     wait_until(|| gateway.send_request("POST /v1/call/readSeq", &[], b"").status == 503);
     expect_refusal(no_header, "{}", "unavailable", "unknown");
 }
@@ -182,12 +186,7 @@ fn event_stream_gets_heartbeats_until_its_token_expires() {
 fn loss_of_the_majority_ends_streams_and_refuses_calls() {
     let gateway = TestGateway::start(|config| config.shard_count = 1);
     let mut socket = gateway.open_listener("a");
-    gateway
-        .cluster
-        .lock()
-        .nodes
-        .iter_mut()
-        .for_each(|node| node.unavailable = Some(UnavailableReason::NoMajority));
+    remove_majority(&gateway);
     assert_eq!(socket.read_json("unavailable")["reason"], "no_majority");
     assert_eq!(socket.read_close_code(), 1001);
     assert_eq!(gateway.send_request("POST /v1/call/emit", &[], b"{}").into_error(), "503 unavailable");

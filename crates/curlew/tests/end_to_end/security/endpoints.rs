@@ -304,3 +304,20 @@ fn only_an_admin_sees_peer_addresses() {
         cluster.nodes_mut()[0].kill().unwrap();
     }
 }
+
+#[test]
+fn a_followed_log_without_new_records_ends_when_its_client_leaves() {
+    use std::io::{Read, Write};
+
+    let cluster = start_empty_cluster(1);
+    let token = mint_token(&read_secret(&cluster), "root", "admin");
+    let mut stream = TcpStream::connect(cluster.urls()[0].trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    write!(stream, "GET /v1/log?follow HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\r\n")
+        .unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    stream.read_to_end(&mut Vec::new()).expect("the gateway closes the connection");
+}
