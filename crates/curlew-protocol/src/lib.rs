@@ -3,6 +3,7 @@
 
 pub mod access;
 pub mod admin;
+mod argument_types;
 pub mod codec;
 pub mod event_run;
 pub mod field_types;
@@ -12,4 +13,5 @@ pub mod link;
 pub mod parts;
 mod room_list;
 
+pub use argument_types::decode_client_frame;
 pub use codec::{CodecError, Encoding};

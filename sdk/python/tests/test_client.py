@@ -127,3 +127,22 @@ def test_a_refusal_as_overloaded_is_final_without_retries_overloaded() -> None:
             assert failure.value.outcome == "not_executed"
 
     asyncio.run(run_test())
+
+
+def test_a_provider_that_raises_cancelled_error_is_called_again() -> None:
+    call_count = 0
+
+    async def fetch_token() -> str:
+        nonlocal call_count
+        call_count += 1
+        if call_count == 1:
+            cancelled_request = asyncio.get_running_loop().create_future()
+            cancelled_request.cancel()
+            await cancelled_request
+        return "opaque"
+
+    async def run_test() -> None:
+        async with connect_client(token=fetch_token):
+            assert call_count == 2
+
+    asyncio.run(run_test())

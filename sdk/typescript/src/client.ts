@@ -83,6 +83,11 @@ export function checkPositive(parameter: string, value: number): number {
   return value;
 }
 
+/** Returns whether `request` is a mutation of an earlier client. Only for a client that has sent nothing. */
+function isRestored({ body, unrefusedAttemptCount }: Request): boolean {
+  return body.kind === "mutation" && (unrefusedAttemptCount > 0 || body.failure !== undefined);
+}
+
 function copyCall(name: string, args: object = {}): Call {
   return { name: checkIdentifier("name", name, MAX_NAME_BYTES), args: copyValue(args, "args") };
 }
@@ -140,7 +145,13 @@ export class CurlewClient {
     this.requests = new Requests(limits, () => this.flushRequests(), scheduleSave);
     const savedState = options.persistence?.store.claimState();
     this.transport = new Transport(
-      { urls: [...urls], token, heartbeatMs, codec, WebSocket },
+      {
+        urls: [...urls],
+        token: typeof token === "function" ? () => this.fetchToken(token) : token,
+        heartbeatMs,
+        codec,
+        WebSocket,
+      },
       {
         acceptSubject: (subject) => this.acceptSubject(subject),
         onWelcome: (welcome) => this.handleWelcome(welcome),
@@ -318,13 +329,14 @@ export class CurlewClient {
 
   private submitRequest<Result>(body: RequestBody, options: CallOptions = {}): Promise<Result> {
     const timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? this.timeoutMs);
-    const byteCount = measureEncodedBytes(this.codec, [body.call, body.kind === "join" && body.rooms]);
+    const byteCount = measureEncodedBytes(this.codec, body.call, body.kind === "join" ? body.rooms : []);
     return new Promise((resolve, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
       const canRetry = body.kind === "join" || options.retry !== false;
       const reject = (error: CurlewError) => {
         if (body.kind !== "mutation" || !canRetry || !this.persistence) return rejectPromise(error);
-        const isOfSavedSubject = this.isSubjectConfirmed || error.code !== "invalid_token";
+        const isOfSavedSubject =
+          this.isSubjectConfirmed || this.subject === undefined || error.code !== "invalid_token";
         this.persistence.reportFailure(
           captureMutation(request, body),
           isOfSavedSubject,
@@ -354,6 +366,17 @@ export class CurlewClient {
     }
   }
 
+  /** Until the subject is known, the user may have changed since a mutation that precedes a call of `provider`. */
+  private fetchToken(provider: TokenProvider): ReturnType<TokenProvider> {
+    const message =
+      "the token provider gave no first token, so the call's user is unknown: set the option subject";
+    for (const request of this.subject === undefined ? this.requests.listRequests() : []) {
+      if (request.body.kind === "mutation" && !isRestored(request))
+        this.requests.abandonRequest(request, createSystemError("invalid_token", message));
+    }
+    return provider();
+  }
+
   /** Closes the client and returns `false` if its requests belong to another subject than `subject`. */
   private acceptSubject(subject: string | null | undefined): boolean {
     if (subject === undefined) return true;
@@ -369,9 +392,7 @@ export class CurlewClient {
     const error = createSystemError("invalid_token", "the token must have the subject of the client");
     // The saved state is another user's, so this client's own mutations must not stay in it.
     for (const request of this.isSubjectConfirmed ? [] : this.requests.listRequests()) {
-      const isRestoredFailure = request.body.kind === "mutation" && request.body.failure !== undefined;
-      if (request.unrefusedAttemptCount === 0 && !isRestoredFailure)
-        this.requests.abandonRequest(request, error);
+      if (!isRestored(request)) this.requests.abandonRequest(request, error);
     }
     this.closeWith(error);
     return false;

@@ -1,6 +1,7 @@
 // The encoding of frames, and its JSON implementation.
 
 import { encodeBase64 } from "./base64.ts";
+import type { Call } from "./protocol.ts";
 import { countUtf8Bytes } from "./values.ts";
 
 /** Converts between frames and WebSocket messages. */
@@ -17,9 +18,33 @@ export interface Codec {
 const NEGATIVE_ZERO_PLACEHOLDER = "\ud800";
 const NEGATIVE_ZERO_PLACEHOLDER_JSON = JSON.stringify(NEGATIVE_ZERO_PLACEHOLDER);
 
+/** Appends a letter for each value that JSON carries as a string, in the order of the text. */
+function listStringTypes(value: unknown, types: string[]): void {
+  if (typeof value === "string") types.push("s");
+  else if (typeof value === "bigint") types.push("n");
+  else if (value instanceof Uint8Array) types.push("b");
+  else if (typeof value === "object" && value !== null)
+    for (const item of Object.values(value)) listStringTypes(item, types);
+}
+
+/** Adds `argTypes` if the arguments have a `bigint` or bytes, so that the node does not take those for strings. */
+function addArgumentTypes(frame: unknown): unknown {
+  const { query, mutate, join } = (frame ?? {}) as {
+    query?: Call;
+    mutate?: Call;
+    join?: { query: Call | null };
+  };
+  const types: string[] = [];
+  listStringTypes((query ?? mutate ?? join?.query)?.args, types);
+  while (types[types.length - 1] === "s") types.pop();
+  if (types.length === 0) return frame;
+  const name = query ? "query" : mutate ? "mutate" : "join";
+  return { [name]: { ...(query ?? mutate ?? join), argTypes: types.join("") } };
+}
+
 function encodeJson(frame: unknown): string {
   let hasNegativeZero = false;
-  const text = JSON.stringify(frame, (_key, value: unknown) => {
+  const text = JSON.stringify(addArgumentTypes(frame), (_key, value: unknown) => {
     if (typeof value === "bigint") return value.toString();
     if (value instanceof Uint8Array) return encodeBase64(value);
     if (!Object.is(value, -0)) return value;
@@ -34,7 +59,8 @@ export const jsonCodec: Codec = {
   decode: (message) => JSON.parse(message as string),
 };
 
-export function measureEncodedBytes(codec: Codec, value: unknown): number {
-  const encoded = codec.encode(value);
+/** Returns about the size that `call` and `rooms` take in a frame. */
+export function measureEncodedBytes(codec: Codec, call: Call | null, rooms: string[] = []): number {
+  const encoded = codec.encode({ join: { query: call, rooms } });
   return typeof encoded === "string" ? countUtf8Bytes(encoded) : encoded.byteLength;
 }

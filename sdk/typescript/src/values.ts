@@ -36,6 +36,15 @@ export function getTypeTag(value: unknown): string {
   return Object.prototype.toString.call(value).slice("[object ".length, -1);
 }
 
+/** Private fields cannot be listed, but only an inherited method or getter can expose them. */
+function hasInheritedMembers(value: object): boolean {
+  const prototype: object | null = Object.getPrototypeOf(value);
+  if (prototype === null) return false;
+  // It is the `Object.prototype` of some realm.
+  if (Object.getPrototypeOf(prototype) === null && "isPrototypeOf" in prototype) return false;
+  return Reflect.ownKeys(prototype).some((key) => key !== "constructor") || hasInheritedMembers(prototype);
+}
+
 /**
  * Returns a deep copy, so that a resend has the same arguments even if the application changes them.
  * Properties that are `undefined` are omitted. Nothing else is dropped or coerced.
@@ -61,6 +70,8 @@ export function copyValue(value: unknown, path: string, depth = 0): unknown {
   if (depth === MAX_NESTING_DEPTH) throw refuse(`is nested deeper than ${MAX_NESTING_DEPTH} levels`);
   if (Array.isArray(value))
     return Array.from(value, (item, index) => copyValue(item, `${path}[${index}]`, depth + 1));
+  if (hasInheritedMembers(value as object))
+    throw refuse("is an instance with methods or getters, whose fields may be private: pass a plain object");
   const entries = Object.entries(value as object).filter(([, item]) => item !== undefined);
   return Object.fromEntries(
     entries.map(([key, item]) => [

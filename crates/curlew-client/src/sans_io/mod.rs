@@ -298,6 +298,7 @@ impl ClientCore {
             return;
         }
         if self.token.start_due_fetch(now) {
+            self.refuse_unbound_mutations();
             self.commands.push_back(Command::FetchToken);
         }
         while let Some(id) = self.requests.find_expired(now) {
@@ -373,6 +374,21 @@ impl ClientCore {
     /// a room was left, or a join abandoned, are legitimate.
     pub fn ignored_event_count(&self) -> u64 {
         self.ignored_event_count
+    }
+
+    /// Until the subject is known, the user may have changed since a mutation that precedes a repeated fetch.
+    fn refuse_unbound_mutations(&mut self) {
+        if self.subject.is_some() || !self.token.has_repeated_fetch() {
+            return;
+        }
+        let message =
+            "the token provider gave no first token, so the call's user is unknown: set the option subject";
+        for id in self.requests.list_ids() {
+            if self.requests.get_mut(id).is_some_and(|request| matches!(request.body, Body::Mutation { .. }))
+            {
+                self.abandon_request(id, CallError::system(SystemCode::InvalidToken, message));
+            }
+        }
     }
 
     /// Closes the client and returns `false` if its requests belong to another subject than `subject`.

@@ -29,12 +29,20 @@ pub(super) struct Token {
     /// Whether the current connection has yet to see `value`.
     is_unsent: bool,
     fetch_at: Option<Duration>,
+    fetch_count: u32,
     failure_count: u32,
 }
 
 impl Token {
     pub(super) fn from_value(value: Option<String>) -> Self {
-        Self { value, has_provider: false, is_unsent: false, fetch_at: None, failure_count: 0 }
+        Self {
+            value,
+            has_provider: false,
+            is_unsent: false,
+            fetch_at: None,
+            fetch_count: 0,
+            failure_count: 0,
+        }
     }
 
     pub(super) fn from_provider() -> Self {
@@ -59,8 +67,13 @@ impl Token {
         let is_due = self.fetch_at.is_some_and(|time| now >= time);
         if is_due {
             self.fetch_at = Some(now + FETCH_TIMEOUT);
+            self.fetch_count = self.fetch_count.saturating_add(1);
         }
         is_due
+    }
+
+    pub(super) fn has_repeated_fetch(&self) -> bool {
+        self.fetch_count > 1
     }
 
     pub(super) fn set_value(&mut self, value: String) {

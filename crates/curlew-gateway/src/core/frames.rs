@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, ServerFrame};
 use curlew_protocol::link::{Call, CallMode};
+use curlew_protocol::{Encoding, decode_client_frame};
 use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
 use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -120,7 +120,8 @@ impl Core {
         if connection.is_deferring_messages() && !(connection.phase == Phase::Open && is_ping()) {
             return self.defer_message(id, encoding, bytes);
         }
-        let frame = encoding.decode(bytes).map_err(|error| create_malformed_error(error.to_string()));
+        let frame =
+            decode_client_frame(encoding, bytes).map_err(|error| create_malformed_error(error.to_string()));
         self.handle_decoded_frame(id, encoding, frame);
     }
 

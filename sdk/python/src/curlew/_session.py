@@ -86,6 +86,15 @@ class Session:
         self._subject, self._is_subject_known = subject, True
         return True
 
+    def refuse_unbound_mutations(self) -> None:
+        """Until the subject is known, the user may have changed since a mutation that precedes a provider's call."""
+        if self._is_subject_known:
+            return
+        message = "the token provider gave no first token, so the call's user is unknown: set the option subject"
+        for request in self.requests.list_requests():
+            if request.kind == "mutate":
+                self.requests.abandon_request(request, CurlewError("invalid_token", message))
+
     def handle_welcome(self, welcome: Fields) -> None:
         if not self.accept_subject(welcome.get("subject")):
             return

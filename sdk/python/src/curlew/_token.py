@@ -30,11 +30,13 @@ class Token:
         self,
         source: str | TokenProvider | None,
         on_fetched: Callable[[str], None],
+        on_fetch_repeated: Callable[[], None],
         on_fetch_failed: Callable[[str], None],
     ) -> None:
         self._provider = source if callable(source) else None
         self.value = None if callable(source) else source
         self._on_fetched = on_fetched
+        self._on_fetch_repeated = on_fetch_repeated
         self._on_fetch_failed = on_fetch_failed
         self._failure_count = 0
         self._fetch_task: asyncio.Task[None] | None = None
@@ -81,18 +83,25 @@ class Token:
             self._fetch_task = asyncio.get_running_loop().create_task(self._fetch_token(self._provider, delay_s))
 
     async def _fetch_token(self, provider: TokenProvider, delay_s: float) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        await asyncio.sleep(delay_s)
         while True:
-            await asyncio.sleep(delay_s)
             try:
                 async with asyncio.timeout(FETCH_TIMEOUT_S):
                     token = await provider()
                 if not isinstance(token, str):
                     raise TypeError(f"it returned {type(token).__name__}, expected str")
                 break
-            except Exception as error:
+            except (Exception, asyncio.CancelledError) as error:
+                # Unless this task is being cancelled, a `CancelledError` is that of something that the provider awaits.
+                if task.cancelling():
+                    raise asyncio.CancelledError from error
                 delay_s = draw_backoff_s(self._failure_count)
                 self._failure_count += 1
                 self._on_fetch_failed(f"the token provider failed: {error!r}")
+            await asyncio.sleep(delay_s)
+            self._on_fetch_repeated()
         self.value = token
         self.is_unsent = True
         self._on_fetched(token)

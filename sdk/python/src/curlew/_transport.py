@@ -36,6 +36,9 @@ class TransportListener(Protocol):
     def accept_subject(self, subject: str) -> bool:
         """Gets the subject of each of the provider's tokens, and returns whether the token may be used."""
 
+    def refuse_unbound_mutations(self) -> None:
+        """The provider has failed, and is about to be called again."""
+
     def handle_welcome(self, welcome: Fields) -> None: ...
 
     def handle_frame(self, name: str, fields: Fields) -> None:
@@ -123,7 +126,9 @@ class Transport:
         # The backoff while there is no socket, and then the timeout for `welcome`.
         self._connect_timer = Timer()
         self._connect_timer.start(0, self._open_socket)
-        self._token = Token(token, self._handle_new_token, self._handle_fetch_failure)
+        self._token = Token(
+            token, self._handle_new_token, listener.refuse_unbound_mutations, self._handle_fetch_failure
+        )
 
     @property
     def is_open(self) -> bool:

@@ -229,6 +229,18 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     expect(await client.callDirectly("listValues")).toEqual([]);
   });
 
+  test("without the option subject, a mutation does not outlast a failed first fetch", async (context) => {
+    const client = await TestedClient.start(name, cluster, context, { fetchToken: async () => null });
+    const values = client.listValues();
+    await expect(client.appendValue(0)).rejects.toMatchObject({
+      code: "invalid_token",
+      outcome: "not_executed",
+    });
+    client.fetchToken = () => cluster.mintToken("1h", "writer", "bob");
+    expect(await values).toEqual([]);
+    await client.appendValues(1);
+  });
+
   test.for(["änn>?", "bob"])(
     "the option subject binds calls before a token of %s",
     async (subject, context) => {

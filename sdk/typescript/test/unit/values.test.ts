@@ -1,5 +1,6 @@
 // Arguments and the two encodings.
 
+import { runInNewContext } from "node:vm";
 import { decode, encode } from "@msgpack/msgpack";
 import { expect, test } from "vitest";
 import { jsonCodec } from "../../src/codec.ts";
@@ -18,7 +19,18 @@ function nestArrays(depth: number): unknown {
   return depth === 0 ? 1 : [nestArrays(depth - 1)];
 }
 
+class Price {
+  readonly #cents = 250;
+
+  getCents(): number {
+    return this.#cents;
+  }
+}
+
 test.each([
+  [{ a: new Price() }, "args.a is an instance with methods or getters"],
+  [{ a: new (class extends Price {})() }, "args.a is an instance with methods or getters"],
+  [{ a: Object.create({ inherited: 1 }) }, "args.a is an instance with methods or getters"],
   [{ a: [Number.NaN] }, "args.a[0] is NaN"],
   [{ a: 2n ** 63n }, "expected a signed 64-bit integer"],
   [{ a: "\ud800" }, "args.a has an unpaired surrogate"],
@@ -27,6 +39,14 @@ test.each([
   [{ a: nestArrays(64) }, "deeper than 64"],
 ])("a value that cannot be sent exactly is refused with its path (%#)", (args, message) => {
   expect(() => copyValue(args, "args")).toThrow(message);
+});
+
+test("an object that has only its own fields is copied, whatever its class or realm", () => {
+  class Point {
+    x = 1;
+  }
+  const objects = [new Point(), Object.assign(Object.create(null), { x: 1 }), runInNewContext("({ x: 1 })")];
+  expect(copyValue(objects, "args")).toEqual([{ x: 1 }, { x: 1 }, { x: 1 }]);
 });
 
 test("JSON spells a bigint as a decimal string and bytes as base64", () => {
