@@ -17,7 +17,8 @@ resolved was gone (L2), and one that had been reported as `not_executed` committ
 The IndexedDB write compares the old text in the same transaction, and the update is repeated if it differs. So tabs without Web Locks
 no longer overwrite each other (K8).
 
-**Cost.** Each write waits for a sync of the disk, and a mutation's first send waits for a write. `localStorage.removeItem` cannot be told from a
+**Cost.** Each write waits for a sync of the disk, and a mutation's first send waits for a write. In Chromium on a shared, heavily loaded machine, `saveState()` of 10 KB
+took 11, 48 and 79 ms (means of 100), against 2 ms with `localStorage` alone. `localStorage.removeItem` cannot be told from a
 first write that a crash has lost, so it no longer deletes the state: `ClientStore.remove` does.
 
 **Not fixed.** Processes that share one key of another storage can still lose a mutation (K8). With only a read and a write of one value, a process
@@ -26,4 +27,4 @@ needs an index, which has the same race, and breaks a storage that holds one val
 because an old copy looks the same as a mutation that was never sent.
 
 **Tests.** `test/cluster/browser-storage.test.ts` kills a real browser after each kind of write, and overlaps two tabs' writes.
-`test/unit/restored-state.test.ts` has the expected failure for K8.
+`test/unit/restored-state.test.ts` has the two expected failures.

@@ -3,7 +3,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import { ClientStore, type PersistenceOptions } from "../../src/index.ts";
-import { createPosition, type FakeSocket, type Harness, settleCall } from "./harness.ts";
+import { CLUSTER_TIME_MS, createPosition, type FakeSocket, type Harness, settleCall } from "./harness.ts";
 import { createToken, startClient, TestStorage } from "./saved-state.ts";
 
 const POLL_MS = 1_100;
@@ -216,4 +216,18 @@ test.fails("known issue: without locks, a delayed write keeps the mutation of a 
   await saveAndClose(fast, "fast");
   await vi.advanceTimersByTimeAsync(5_000);
   expect(storage.text).toContain("fast");
+});
+
+test.fails("known issue: a mutation keeps the time of its first send if the storage returns to an older value", async () => {
+  const storage = new TestStorage();
+  const harness = await startAnn(storage);
+  settleCall(harness.client.mutate("pay"));
+  await vi.advanceTimersByTimeAsync(10);
+  const olderStorage = new TestStorage(storage.text);
+  const frames = await commitMutations(await connectAnn(harness));
+  // The cluster has forgotten the outcome by then, so only `firstSentMs` could keep the mutation from running again.
+  const timeMs = CLUSTER_TIME_MS + 3 * 3_600_000;
+  const socket = await (await startAnn(olderStorage)).acceptConnection({ subject: "ann", timeMs });
+  frames.push(...(await commitMutations(socket)));
+  expect(new Set(frames.map(({ firstSentMs }) => firstSentMs)).size).toBe(1);
 });
