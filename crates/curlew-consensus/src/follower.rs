@@ -77,7 +77,8 @@ impl Consensus {
         }
         let proof_at =
             heartbeat.majority_proof_us.map(|time_us| Duration::from_micros(time_us).min(self.now));
-        self.majority_proof_at = self.majority_proof_at.max(proof_at);
+        self.majority_proof_at =
+            self.majority_proof_at.max(proof_at).max(proof_at.and_then(|_| self.find_probed_majority()));
 
         let is_missing_entries = match heartbeat.position {
             FollowerPosition::After(last) => {
@@ -100,6 +101,7 @@ impl Consensus {
             durable_index: if is_from_leader { persisted_index } else { self.get_durable_index() },
             is_missing_entries,
             is_fit_to_lead: self.is_fit_to_lead(),
+            write_latency: self.get_write_latency(),
         };
         self.send_to_id(leader_id, term, GroupMessage::HeartbeatResponse(response));
     }

@@ -23,6 +23,10 @@ const CHECK_QUORUM_TIMEOUT_COUNT: u32 = 3;
 /// A follower's round trip falls at once, and rises by this share of each longer one's excess.
 const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
 
+/// How much faster a successor's writes must be than those of a leader with a slow disk. A write waits for one
+/// sync or two, so equal disks can differ by half of this.
+const MIN_SUCCESSOR_SPEEDUP: u32 = 4;
+
 /// The state of one term as leader. All times are `run_time`.
 #[derive(Default)]
 pub(crate) struct Leadership {
@@ -57,6 +61,7 @@ pub(crate) struct Follower {
     pub replication: Replication,
     fence_index: Option<u64>,
     pub is_fit_to_lead: bool,
+    write_latency: Duration,
 }
 
 impl Consensus {
@@ -188,7 +193,7 @@ impl Consensus {
         follower.round_trip_us =
             round_trip_us.min(follower.round_trip_us + excess_us / ROUND_TRIP_RISE_DIVISOR);
         follower.clock_sample_us = Some((response.sent_at_us, now_us));
-        follower.is_fit_to_lead = response.is_fit_to_lead;
+        (follower.is_fit_to_lead, follower.write_latency) = (response.is_fit_to_lead, response.write_latency);
         self.check_follower_position(id, response.round, response.is_missing_entries);
         let Some(progress) = self.raft.prs().get(id) else { return };
         // This also replaces a lost acknowledgement.
@@ -321,19 +326,28 @@ impl Consensus {
             self.raft.abort_leader_transfer();
             self.start_generation();
         } else if !self.is_fit_to_lead() {
-            self.start_handover();
+            // A successor whose disk is as slow would hand over again before it has served.
+            let latency = self.get_write_latency();
+            let is_slow =
+                latency >= self.config.timeouts.stall && !self.writes.is_disk_full && !self.is_shutting_down;
+            self.start_handover_within(if is_slow { latency / MIN_SUCCESSOR_SPEEDUP } else { Duration::MAX });
         }
     }
 
     /// Passes leadership to the fit voter with the longest log, if there is one.
     pub(crate) fn start_handover(&mut self) {
+        self.start_handover_within(Duration::MAX);
+    }
+
+    /// Like `start_handover`, among the voters whose writes take at most `max_write_latency`.
+    fn start_handover_within(&mut self, max_write_latency: Duration) {
         let Some(leadership) = &self.leadership else { return };
         if leadership.is_handing_over || self.run_time < leadership.handover_deadline {
             return;
         }
         let Some((_, _, successor_id)) = (leadership.followers.iter())
             .filter(|(id, follower)| follower.is_fit_to_lead && self.membership.is_voter(**id))
-            .filter(|(id, _)| self.is_responsive(**id))
+            .filter(|(id, follower)| self.is_responsive(**id) && follower.write_latency <= max_write_latency)
             .filter_map(|(id, follower)| {
                 Some((self.raft.prs().get(*id)?.matched, follower.answered_round, *id))
             })

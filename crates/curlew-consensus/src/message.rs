@@ -1,6 +1,7 @@
 //! The messages between peers. They are our own types, so no protobuf is ever parsed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_types::NodeName;
@@ -204,6 +205,8 @@ pub(crate) struct HeartbeatResponse {
     /// The follower lacks the entry of the heartbeat's `position`.
     pub is_missing_entries: bool,
     pub is_fit_to_lead: bool,
+    /// The duration of the follower's last write, or the age of a pending one if that is longer.
+    pub write_latency: Duration,
 }
 
 /// How far a node's stored state can be relied on.

@@ -19,6 +19,9 @@ use crate::reconfiguration::MAX_MEMBER_COUNT;
 
 const SETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const UNSETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// A leader's proof of a majority is two round trips old when it arrives. From this round trip on, a follower
+/// proves the majority with its own probes, which take one.
+const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// The age of a probe up to which its report counts as the peer's current state.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(1500);
 /// How long a silent node that is neither a member nor in `--peers` is remembered.
@@ -97,7 +100,10 @@ impl Consensus {
     }
 
     pub(crate) fn probe_peers(&mut self) {
-        let is_settled = self.operations.is_empty() && self.is_settled_voter() && self.has_majority();
+        let is_settled = self.operations.is_empty()
+            && self.is_settled_voter()
+            && self.has_majority()
+            && !self.has_long_link();
         let interval = if is_settled { SETTLED_PROBE_INTERVAL } else { UNSETTLED_PROBE_INTERVAL };
         self.peers.next_probe_at = self.peers.next_probe_at.min(self.now + interval);
         if self.now >= self.peers.next_probe_at && self.is_identity_durable() {
@@ -106,6 +112,26 @@ impl Consensus {
                 self.send_probe(&name);
             }
         }
+    }
+
+    fn has_long_link(&self) -> bool {
+        self.election.leader_round_trip >= MIN_LONG_ROUND_TRIP
+    }
+
+    /// Returns, on a long link, the time of the latest probes that a majority has answered in this node's term.
+    pub(crate) fn find_probed_majority(&self) -> Option<Duration> {
+        if !self.has_long_link() || !self.is_settled_voter() {
+            return None;
+        }
+        let sent_at_us = self.newest_membership.compute_quorum_value(|id, name| {
+            if id == self.raft.id {
+                return Some(self.get_now_us());
+            }
+            let View { sender, report, .. } = self.peers.views.get(name)?;
+            (sender.id == id && report.term == self.raft.term && report.condition.acknowledges())
+                .then_some(report.probe_sent_at_us)
+        });
+        sent_at_us.map(|time_us| Duration::from_micros(time_us).min(self.now))
     }
 
     fn send_probe(&mut self, to: &NodeName) {

@@ -90,6 +90,8 @@ pub(crate) struct Writes {
     pub boot_sync_count: u64,
     pub sync_count: u64,
     pub last_latency: Duration,
+    /// How long the oldest of the writes that completed last had been pending.
+    last_group_latency: Duration,
     pub is_disk_full: bool,
 }
 
@@ -171,6 +173,7 @@ impl Consensus {
     /// Notes that every write up to `id` is durable, and that the WAL then counted `sync_count` syncs.
     pub fn handle_write_completed(&mut self, now: Duration, id: WriteId, sync_count: u64) {
         self.advance_time(now);
+        self.writes.last_group_latency = self.get_pending_write_age();
         let writes = &mut self.writes;
         assert!(id <= writes.issued, "write {} was never issued", id.0);
         let mut persisted_index = 0;
@@ -207,6 +210,11 @@ impl Consensus {
 
     pub(crate) fn get_pending_write_age(&self) -> Duration {
         self.writes.pending.front().map_or(Duration::ZERO, |write| self.run_time - write.issued_at)
+    }
+
+    /// Returns the duration of the last write, or the age of a pending one if that is longer.
+    pub(crate) fn get_write_latency(&self) -> Duration {
+        self.writes.last_group_latency.max(self.get_pending_write_age())
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {

@@ -9,3 +9,4 @@ mod node;
 mod random_faults;
 mod replication;
 mod rollbacks;
+mod slow_environments;
