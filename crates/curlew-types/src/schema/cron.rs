@@ -1,8 +1,9 @@
 //! Cron schedules and time zones. The zone data is part of the binary, so every node has the same.
 
 use croner::parser::{CronParser, FixedTimeRule, Year};
-use jiff::Timestamp;
-use jiff::tz::{TimeZone, TimeZoneDatabase};
+use croner::{Cron, JobType};
+use jiff::tz::{AmbiguousOffset, TimeZone, TimeZoneDatabase};
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Name;
@@ -10,6 +11,10 @@ use crate::limits::MAX_IDENTIFIER_BYTES;
 
 /// The time zone of a schedule that names none.
 pub const DEFAULT_TIME_ZONE: &str = "UTC";
+
+/// How far ahead an occurrence may be. The 29th of February falls on each weekday within 40 years.
+const MAX_SEARCH_DURATION: SignedDuration = SignedDuration::from_hours(41 * 366 * 24);
+const ONE_SECOND: SignedDuration = SignedDuration::from_secs(1);
 
 /// Why a schedule has no next occurrence.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,7 +64,7 @@ impl CronSchedule {
         }
         let parser =
             CronParser::builder().year(Year::Disallowed).fixed_time_rule(FixedTimeRule::NoWildcard).build();
-        let cron = parser.parse(&self.expression).map_err(|error| {
+        let cron = parser.parse(&normalize_sunday_ranges(&self.expression)).map_err(|error| {
             let reason = error.to_string();
             refuse_expression(format!(
                 "{}; expected MINUTE HOUR DAY MONTH WEEKDAY, as in \"30 9 * * MON-FRI\"",
@@ -69,9 +74,51 @@ impl CronSchedule {
         let time_zone = find_time_zone(&self.time_zone)?;
         Timestamp::from_second((time_ms / 1000) as i64)
             .ok()
-            .and_then(|start| cron.find_next_occurrence(&start.to_zoned_datetime(time_zone), false).ok())
-            .and_then(|next| u64::try_from(next.timestamp().as_millisecond()).ok())
-            .filter(|next_ms| *next_ms > time_ms)
+            .and_then(|start| find_occurrence(&cron, &time_zone, start.checked_add(ONE_SECOND).ok()?))
+            .and_then(|next| u64::try_from(next.as_millisecond()).ok())
             .ok_or_else(|| ScheduleError::NoOccurrence(self.expression.clone()))
     }
+}
+
+/// Rewrites `0-SUN` and `SUN-SUN` as `0-0`. The parser reads a range's final `SUN` as 7, and so the whole week.
+fn normalize_sunday_ranges(expression: &str) -> String {
+    let expression = expression.trim().to_uppercase();
+    let Some((other_fields, weekdays)) = expression.rsplit_once(char::is_whitespace) else {
+        return expression;
+    };
+    let is_sunday = |start: &str| start.trim_start_matches('+') == "SUN" || start.parse() == Ok(0_u16);
+    let normalize_range = |range: &str| match range.split_once("-SUN") {
+        Some((start, suffix)) if is_sunday(start) => format!("{start}-0{suffix}"),
+        _ => range.to_owned(),
+    };
+    format!("{other_fields} {}", Vec::from_iter(weekdays.split(',').map(normalize_range)).join(","))
+}
+
+/// Returns the first occurrence at or after `start`, which is a whole second.
+///
+/// `cron` searches only wall-clock times, once for each period with a constant offset. Its own search in a time zone
+/// visits each skipped second, and misses a skipped time whose gap ends on another day.
+fn find_occurrence(cron: &Cron, time_zone: &TimeZone, mut start: Timestamp) -> Option<Timestamp> {
+    let is_fixed_time = cron.determine_job_type() == JobType::FixedTime;
+    let end = start.saturating_add(MAX_SEARCH_DURATION).ok()?;
+    // A gap that ends at `start` belongs to the preceding period.
+    let mut period_time = start.checked_sub(ONE_SECOND).ok()?;
+    while start < end {
+        let offset = time_zone.to_offset(period_time);
+        let local_time = cron.find_next_occurrence(&offset.to_datetime(start), true).ok()?;
+        let time = offset.to_timestamp(local_time).ok()?;
+        match time_zone.following(period_time).next().filter(|change| change.timestamp() <= time) {
+            Some(change) if is_fixed_time && local_time < change.offset().to_datetime(change.timestamp()) => {
+                return Some(change.timestamp());
+            }
+            Some(change) => (start, period_time) = (change.timestamp(), change.timestamp()),
+            None => match time_zone.to_ambiguous_timestamp(local_time).offset() {
+                AmbiguousOffset::Fold { after, .. } if is_fixed_time && after == offset => {
+                    start = time.checked_add(ONE_SECOND).ok()?;
+                }
+                _ => return Some(time),
+            },
+        }
+    }
+    None
 }

@@ -101,3 +101,38 @@ proptest::proptest! {
         assert!(next_ms.ok().is_none_or(|next_ms| next_ms > time_ms));
     }
 }
+
+#[test]
+fn a_skipped_time_runs_at_the_change_although_that_is_on_the_next_day() {
+    let times = ["2026-03-27T23:30-02:00", "2027-03-28T00:00-01:00", "2028-03-27T23:30-01:00"];
+    let schedule = create_schedule("30 23 27 3 *", "America/Nuuk");
+    for pair in times.windows(2) {
+        assert_eq!(schedule.find_next_ms(parse_time_ms(pair[0])), Ok(parse_time_ms(pair[1])));
+    }
+    let saturdays = ["2027-03-20T23:30-02:00", "2027-03-28T00:00-01:00", "2027-04-03T23:30-01:00"];
+    check_occurrences("30 23 * * SAT", "America/Nuuk", &saturdays);
+}
+
+#[test]
+fn a_range_from_sunday_to_sunday_is_one_day() {
+    for weekdays in ["0-SUN", "sun-sun", "0-0", "7-SUN", "0,00-SUN/1"] {
+        check_occurrences(&format!("0 0 * * {weekdays}"), "UTC", &["2026-01-04T00:00Z", "2026-01-11T00:00Z"]);
+    }
+    check_occurrences(
+        "0 0 * * SAT-SUN",
+        "UTC",
+        &["2026-01-03T00:00Z", "2026-01-04T00:00Z", "2026-01-10T00:00Z"],
+    );
+}
+
+/// A search through each skipped second would take minutes for these.
+#[test]
+fn an_expression_that_matches_only_skipped_times_is_refused_promptly() {
+    let (schedule, start) =
+        (create_schedule("* * 2 * MAR SUN#2", "America/New_York"), std::time::Instant::now());
+    for _ in 0..100 {
+        let result = schedule.find_next_ms(parse_time_ms("2026-01-01T00:00Z"));
+        assert!(matches!(result, Err(ScheduleError::NoOccurrence(_))), "{result:?}");
+        assert!(start.elapsed().as_secs() < 20);
+    }
+}
