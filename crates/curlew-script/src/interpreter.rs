@@ -220,7 +220,12 @@ impl Interpreter {
         self.applications.truncate(MAX_LOADED_BUNDLES - 1);
         let evaluated =
             self.described.take_if(|(hash, _)| *hash == bundle.hash).map(|(_, evaluated)| evaluated);
-        self.applications.insert(0, Application::load(&self.host, bundle, catalog, evaluated)?);
+        let started_at = self.host.read_clock();
+        let application = Application::load(&self.host, bundle, catalog, evaluated);
+        // The top level has its own limit, and is no part of the request that happens to load it.
+        self.shared_deadline =
+            self.shared_deadline.saturating_add(self.host.read_clock().saturating_sub(started_at));
+        self.applications.insert(0, application?);
         Ok(0)
     }
 }

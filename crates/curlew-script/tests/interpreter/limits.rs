@@ -234,6 +234,30 @@ fn calls_with_a_shared_limit_stop_together() {
 }
 
 #[test]
+fn loading_the_bundle_does_not_count_against_a_request() {
+    /// Its clock advances by 2 s when the top level logs.
+    struct SlowHost(std::cell::Cell<Duration>);
+    impl curlew_script::Host for SlowHost {
+        fn read_clock(&self) -> Duration {
+            self.0.get()
+        }
+
+        fn write_log(&self, _level: curlew_script::LogLevel, _source: &str, _message: &str) {
+            self.0.set(self.0.get() + Duration::from_secs(2));
+        }
+    }
+    let fixture = deploy_cases("console.log('loaded');", &[("1", "")]);
+    let (version, context) =
+        (fixture.overlay.base(), CallContext { auth: &fixture.auth, random_seed: [0; 32] });
+    let procedure = version.catalog().get_procedure("case0").unwrap();
+    let result =
+        curlew_script::Interpreter::new(SlowHost(Default::default())).run_with_shared_limit(|interpreter| {
+            interpreter.run_procedure(&mut version.begin(0), procedure, &Payload::EMPTY_OBJECT, &context)
+        });
+    check_result(result.flatten(), "1", "the first request");
+}
+
+#[test]
 fn log_output_is_bounded() {
     let body = "{ console.error('a', 1n, { b: [2n] }, new Error('c')); for (let i = 0; i < 999; i++) console.log('x'.repeat(1e4)) }";
     let mut fixture = deploy_cases("", &[(body, "")]);
