@@ -6,6 +6,9 @@ use std::time::Duration;
 /// How many of a member's reports [`RecentOffsets`] keeps: one second's.
 const RECENT_OFFSET_COUNT: usize = 10;
 
+/// A correct clock is at most this far behind the time of a committed record.
+const MAX_CLOCK_SKEW_MS: u64 = 1_000;
+
 /// What to add to this process's monotonic time, in milliseconds, to get some wall clock's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ClockOffset(i64);
@@ -45,6 +48,11 @@ impl RecentOffsets {
     pub fn get_least_delayed(&self) -> Option<ClockOffset> {
         self.0.iter().copied().max()
     }
+}
+
+/// Returns whether a clock that shows `wall_ms` is wrong, given a record that has committed at `committed_time_ms`.
+pub(crate) fn is_clock_slow(wall_ms: u64, committed_time_ms: u64) -> bool {
+    wall_ms.saturating_add(MAX_CLOCK_SKEW_MS) < committed_time_ms
 }
 
 /// Returns the median of `samples`, or `None` unless they come from a majority of `voter_count`.

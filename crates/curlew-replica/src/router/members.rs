@@ -54,6 +54,15 @@ impl Members {
         // After a restart there is no estimate to outvote a slow clock with, but the last record's time is one.
         let committed = ClockOffset::new(committed_time_ms, now);
         let previous = self.clock.map_or(committed, |clock| clock.max(committed));
+        // If one clock is known to be the wrong one, the others are right.
+        let reports = || voters().filter_map(|voter| self.reports.get(&voter.name));
+        let is_slow_clock_known = reports().filter(|received| received.report.is_clock_slow).count() == 1;
+        let correct_reports =
+            reports().filter(|received| is_slow_clock_known && !received.report.is_clock_slow);
+        let previous = correct_reports
+            .filter_map(|received| received.offsets.get_least_delayed())
+            .max()
+            .unwrap_or(previous);
         self.clock = choose_median(&mut samples, voter_count, previous).or(self.clock);
         self.clock
     }
@@ -124,6 +133,7 @@ mod tests {
         let report = MemberReport {
             cluster_id: None,
             wall_ms: 0,
+            is_clock_slow: false,
             role: Role::Leader,
             applied_seq: Seq(1),
             is_ready: true,
@@ -158,6 +168,7 @@ mod tests {
         let report = MemberReport {
             cluster_id: None,
             wall_ms: 9000,
+            is_clock_slow: false,
             role: Role::Follower,
             applied_seq: Seq(1),
             is_ready: true,
@@ -168,6 +179,37 @@ mod tests {
         members.insert(Duration::ZERO, correct.name.clone(), report);
         let clock = members.update_clock(Duration::ZERO, &[slow, correct], true, 8000);
         assert_eq!(clock, Some(ClockOffset::new(8000, Duration::ZERO)));
+    }
+
+    /// Returns the cluster time after a restart of two voters whose last record has the time 8 s, at the true time 60 s.
+    fn estimate_time_ms(slow_clock_ms: u64) -> u64 {
+        let (mut members, member) = report_one_leader();
+        let report = members.reports.remove(&member.name).unwrap().report;
+        let voters = ["n1", "n2", "n3"].map(|name| MemberStatus { name: name.into(), ..member.clone() });
+        for (voter, wall_ms) in voters.iter().zip([slow_clock_ms, 60_000]) {
+            let is_clock_slow = crate::cluster_clock::is_clock_slow(wall_ms, 8_000);
+            members.insert(
+                Duration::ZERO,
+                voter.name.clone(),
+                MemberReport { wall_ms, is_clock_slow, ..report.clone() },
+            );
+        }
+        members.update_clock(Duration::ZERO, &voters, true, 8_000).unwrap().to_time_ms(Duration::ZERO)
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_the_last_record_does_not_delay_cluster_time() {
+        assert_eq!(estimate_time_ms(1_000), 60_000);
+    }
+
+    /// The same reports arise if the true time is 30 s and the other clock is fast.
+    #[test]
+    #[should_panic(expected = "known issue: one of two clocks is slow by less than the outage")]
+    fn a_clock_that_is_slow_by_less_than_the_outage_does_not_delay_cluster_time() {
+        assert!(
+            estimate_time_ms(30_000) == 60_000,
+            "known issue: one of two clocks is slow by less than the outage"
+        );
     }
 
     #[test]

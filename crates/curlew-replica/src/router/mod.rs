@@ -334,6 +334,7 @@ impl Router {
         let report = MemberReport {
             cluster_id: self.consensus.cluster_id,
             wall_ms: now.wall_ms,
+            is_clock_slow: crate::cluster_clock::is_clock_slow(now.wall_ms, self.version.time_ms()),
             role: self.consensus.role,
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
