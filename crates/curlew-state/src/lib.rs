@@ -8,7 +8,6 @@
 
 mod apply;
 mod batch;
-mod blocked_tasks;
 mod config;
 mod deploy;
 mod encoding;
@@ -50,7 +49,7 @@ pub use size_limit::SizeLimit;
 pub use speculation::{Prediction, SerialCounts, Speculation, Speculator};
 pub use state::State;
 pub use store::{PAUSES_TREE, TreeId};
-pub use task_positions::{TaskPosition, TaskSearch};
+pub use task_positions::TaskPosition;
 pub use tasks::{DueTask, Recurrence, Task, TaskBacklog, TaskKey};
 pub use transaction::{MissingTarget, ScanOptions, ScheduleOptions, Transaction};
 pub use version::Version;

@@ -6,11 +6,9 @@ use std::sync::Arc;
 use curlew_types::{CallResult, Catalog, Payload, Seq};
 
 use crate::batch::{BatchBuilder, EffectBuffer};
-use crate::blocked_tasks::BlockedTasks;
 use crate::deploy::BackfillPace;
 use crate::encoding::{decode_value, split_numbered_key};
 use crate::outcomes::RootIndex;
-use crate::pauses::find_runnable_task;
 use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
@@ -79,7 +77,6 @@ pub struct Overlay {
     last_record_bytes: usize,
     /// The size limit after the last record.
     pub(crate) size_limit: SizeLimit,
-    pub(crate) blocked_tasks: BlockedTasks,
     /// Whether the last pending record is a deploy, whose effects the overlay does not show.
     is_deploy_pending: bool,
     pub(crate) backfill_pace: BackfillPace,
@@ -111,7 +108,6 @@ impl Overlay {
             last_serial_counts: SerialCounts::default(),
             last_batch_bytes: 0,
             last_record_bytes: 0,
-            blocked_tasks: BlockedTasks::None,
             is_deploy_pending: false,
             backfill_pace: BackfillPace::default(),
             oldest_speculation_seq: None,
@@ -233,45 +229,21 @@ impl Overlay {
         transaction
     }
 
-    /// Returns the earliest time at which a task is to run, or `None` while a deploy is pending.
-    pub fn get_next_task_time_ms(&mut self) -> Option<u64> {
-        let run_at_ms = self.store.find_first_task_key().map(|key| split_numbered_key(&key).0);
-        run_at_ms
-            .into_iter()
-            .chain(self.blocked_tasks.get_retry_time_ms())
-            .min()
-            .filter(|_| !self.is_deploy_pending)
+    /// Returns the earliest time at which a task that is not paused is to run, or `None` while a deploy is pending.
+    pub fn get_next_task_time_ms(&self) -> Option<u64> {
+        self.find_first_task().map(|position| position.get_run_at_ms())
     }
 
-    /// Returns the earliest task that is to run by `time_ms`, or `None` while a deploy is pending. Behind many
-    /// paused tasks, finding it takes several calls.
-    pub fn get_due_task(&mut self, time_ms: u64) -> Option<DueTask> {
-        let position = self.find_due_task(None, time_ms)?;
-        self.read_task_at(&position)
+    /// Returns the earliest task that is not paused if it is to run by `time_ms`, or `None` while a deploy is pending.
+    pub fn get_due_task(&self, time_ms: u64) -> Option<DueTask> {
+        let position = self.find_first_task()?;
+        (position.get_run_at_ms() <= time_ms.max(self.time_ms)).then(|| self.read_task_at(&position))?
     }
 
-    /// Like [`Overlay::get_due_task`], but skips the attempts through `after`, and does not read the task.
-    pub fn find_due_task(&mut self, after: Option<&TaskPosition>, time_ms: u64) -> Option<TaskPosition> {
-        let time_ms = time_ms.max(self.time_ms);
-        if after.is_none() && self.blocked_tasks.start_retry(time_ms) {
-            self.store.restore_skipped_tasks();
-        }
-        let position = self.search_due_task(after, time_ms);
-        // A search among paused tasks can end before the due ones do.
-        if after.is_none()
-            && self.store.get_task_search_start() >= &time_ms.saturating_add(1).to_be_bytes()[..]
-        {
-            self.blocked_tasks.finish_pass(time_ms);
-        }
-        position
-    }
-
-    fn search_due_task(&mut self, after: Option<&TaskPosition>, time_ms: u64) -> Option<TaskPosition> {
-        let end = time_ms.saturating_add(1).to_be_bytes();
-        if self.is_deploy_pending || self.store.get_task_search_start() >= end.as_slice() {
-            return None;
-        }
-        find_runnable_task(&mut self.store, after.map(|position| &position.0), &end).map(TaskPosition)
+    fn find_first_task(&self) -> Option<TaskPosition> {
+        let mut tasks = self.list_tasks_from(&TaskPosition::before_time(0));
+        let (position, _) = tasks.find(|(_, handler)| !self.is_task_paused(*handler))?;
+        (!self.is_deploy_pending).then_some(position)
     }
 
     /// Returns the attempt at `position`, unless its task was removed or moved.

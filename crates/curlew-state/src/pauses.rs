@@ -1,19 +1,13 @@
 //! The procedures and tasks that an admin has paused.
 //!
 //! A pause is stored by name, so it outlasts any deploy. The tasks of a paused declaration stay as they are, and
-//! the overlay steps over them when it searches for a due task.
+//! the leader does not choose them.
 
 use curlew_btree::{Direction, KeyRange};
-use curlew_types::{Catalog, TaskId};
+use curlew_types::Catalog;
 
-use crate::encoding::{Key, decode_value, split_numbered_key};
-use crate::store::{PAUSES_TREE, PendingStore, ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, Trees, WriteStore};
-
-/// The paused tasks that one search for the first due task steps over. The next search continues from there, so a
-/// large backlog does not hold up calls.
-const MAX_FIRST_SEARCH_STEPS: usize = 1024;
-/// The same for a search past a task that has yet to run, whose progress cannot be kept.
-const MAX_LOOKAHEAD_STEPS: usize = 16;
+use crate::Effect;
+use crate::store::{PAUSES_TREE, ReadStore, Trees, WriteStore};
 
 pub(crate) fn is_paused(store: &impl ReadStore, name: &str) -> bool {
     store.get(PAUSES_TREE, name.as_bytes()).is_some()
@@ -46,41 +40,29 @@ pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalo
     names.iter().for_each(|(_, new_name)| write_pause(trees, new_name, true));
 }
 
-/// Returns whether the task that `index_key` of `TASKS_BY_TIME_TREE` ends with is paused.
-pub(crate) fn is_task_paused(store: &PendingStore, index_key: &[u8]) -> bool {
-    if store.range(PAUSES_TREE, KeyRange::ALL, Direction::Ascending).get_entry().is_none() {
-        return false;
-    }
-    let task = store.get(TASKS_TREE, split_numbered_key(index_key).1);
-    // These are the first two fields of `Task`.
-    let (_, handler): (Option<u64>, TaskId) = decode_value(task.expect("each time index entry has its task"));
-    let schema = store.base().catalog().get_task_by_id(handler).expect("a stored task is declared");
-    is_paused(store, &schema.name)
-}
-
-/// Returns the first key of `TASKS_BY_TIME_TREE` after `after` and before `end` whose task is not paused.
-///
-/// It returns `None` too if many paused tasks precede that key. The earliest task that the store has not skipped is
-/// then still due, so the executor searches again.
-pub(crate) fn find_runnable_task(store: &mut PendingStore, after: Option<&Key>, end: &[u8]) -> Option<Key> {
-    let is_due = |key: &Key| key.as_slice() < end;
-    let Some(after) = after else {
-        for _ in 0..MAX_FIRST_SEARCH_STEPS {
-            let key = store.find_first_task_key().filter(is_due)?;
-            if !is_task_paused(store, &key) {
-                return Some(key);
+/// Returns the effects that move the pause of each task that a deploy of `new` drops to a task that it adds under one
+/// of the dropped task's earlier names, as the rollback of a rename does. `retained` lists the deployed catalogs.
+pub(crate) fn list_rollback_pause_effects<'a>(
+    store: &impl ReadStore,
+    (current, new): (&'a Catalog, &'a Catalog),
+    retained: impl Iterator<Item = Catalog>,
+) -> Vec<Effect<'a>> {
+    let mut dropped = Vec::from_iter(
+        current.tasks().filter(|task| new.get_task_by_id(task.id).is_none() && is_paused(store, &task.name)),
+    );
+    let mut effects = Vec::new();
+    for catalog in retained.take(if dropped.is_empty() { 0 } else { usize::MAX }) {
+        dropped.retain(|task| {
+            let added = (catalog.get_task_by_id(task.id))
+                .and_then(|earlier| new.get_task(&earlier.name))
+                .filter(|added| current.get_task_by_id(added.id).is_none());
+            let Some(added) = added else { return true };
+            if new.get_task(&task.name).is_none() && new.get_procedure(&task.name).is_none() {
+                effects.push(Effect::SetPaused { name: &task.name, is_paused: false });
             }
-            store.skip_first_task();
-        }
-        return None;
-    };
-    let mut key = after.clone();
-    for _ in 0..MAX_LOOKAHEAD_STEPS {
-        key.push(0);
-        key = store.get_first_key(TASKS_BY_TIME_TREE, KeyRange::starting_at(&key)).filter(is_due)?;
-        if !is_task_paused(store, &key) {
-            return Some(key);
-        }
+            effects.push(Effect::SetPaused { name: &added.name, is_paused: true });
+            false
+        });
     }
-    None
+    effects
 }

@@ -6,7 +6,7 @@ use curlew_state::{CallOrigin, DueTask, Overlay};
 use curlew_types::{CallError, ErrorOutcome};
 
 use super::runner::{Inputs, Runner, Unrecorded};
-use super::slow_calls::SlowResult;
+use super::slow_calls::{RerunCause, SlowResult};
 use crate::Mutation;
 
 /// The error of a record that is to be logged, or the refusal of a call, which adds no record.
@@ -46,35 +46,44 @@ impl AdmittedWork<'_> {
         Ok(Some(error))
     }
 
-    /// Adds the record of a worker's result. With `None`, the work must run again.
+    /// Adds the record of a worker's result or returns its refusal, unless the work must run again.
     pub fn commit_slow_result(
         self,
         overlay: &mut Overlay,
         time_ms: u64,
-        SlowResult { speculation, ending, task, .. }: SlowResult,
-    ) -> Option<Ending> {
+        SlowResult { bundle_hash, speculation, ending, task, .. }: SlowResult,
+    ) -> Result<Ending, RerunCause> {
         let origin = match &self {
             Self::Call(call, origin) => {
                 if let Err(refusal) = call.check_caller(overlay) {
-                    return Some(Err(refusal));
+                    return Ok(Err(refusal));
                 }
                 Some(origin)
             }
             // Another task may have replaced it at the same time and key.
-            Self::Task(current) if task.as_ref() != Some(current) => return None,
+            Self::Task(current) if task.as_ref() != Some(current) => return Err(RerunCause::Conflict),
             Self::Task(_) => None,
         };
-        match ending {
+        if bundle_hash != overlay.base().bundle().map(|bundle| bundle.hash) {
+            return Err(RerunCause::Deploy);
+        }
+        match (ending, speculation) {
+            // A refusal has no effects, and held on a version that followed the call's arrival and its predecessors.
+            (Err(Unrecorded::Refused(error)), _) => Ok(Err(error)),
             // Running it again would take the whole limit again.
-            Err(Unrecorded::Overdue(error))
+            (Err(Unrecorded::Overdue(error)), _)
                 if error.outcome == ErrorOutcome::NotExecuted && origin.is_some() =>
             {
-                Some(Err(error))
+                Ok(Err(error))
             }
-            Err(Unrecorded::Overdue(error)) => Some(self.commit_failure(overlay, time_ms, error)),
-            // No footprint shows that the refusal still holds.
-            Err(Unrecorded::Refused(_)) => None,
-            Ok(error) => overlay.commit_late_speculation(&speculation?, origin, time_ms).then_some(Ok(error)),
+            (Err(Unrecorded::Overdue(error)), _) => Ok(self.commit_failure(overlay, time_ms, error)),
+            (Ok(error), Some(speculation))
+                if overlay.commit_late_speculation(&speculation, origin, time_ms) =>
+            {
+                Ok(Ok(error))
+            }
+            (Ok(_), Some(speculation)) if !overlay.has_conflict(&speculation) => Err(RerunCause::Late),
+            (Ok(_), _) => Err(RerunCause::Conflict),
         }
     }
 }

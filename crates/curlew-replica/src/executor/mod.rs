@@ -20,6 +20,7 @@ mod runner;
 mod scheduler;
 mod slow_calls;
 mod speculation;
+mod task_queue;
 mod task_selector;
 mod turns;
 mod window;
@@ -144,7 +145,7 @@ impl Executor {
     /// Drops the overlay, and returns every call to its gateway, which sends it to whichever node then leads.
     fn replace_phase(&mut self, phase: Phase, outbox: &mut Outbox) {
         // A speculation is valid only on the overlay that it was offered from, and so is a refusal.
-        self.scheduler.clear_window();
+        self.scheduler.clear_window(None);
         self.scheduler.task_selector = TaskSelector::default();
         if let Phase::Running(pipeline) = std::mem::replace(&mut self.phase, phase) {
             pipeline.answers.redirect_all(outbox);
@@ -209,8 +210,10 @@ impl Executor {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
-        } else if let Some((call, turn)) =
-            self.scheduler.slow_calls.pop_turn(now, pipeline.large_records.has_capacity(now))
+        } else if let Some((call, turn)) = self
+            .scheduler
+            .slow_calls
+            .pop_turn((now, time_ms.max(overlay.time_ms())), pipeline.large_records.has_capacity(now))
         {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
@@ -249,10 +252,11 @@ impl StateMachine for Executor {
                     pipeline.answers.decide_held_refusals(now.monotonic, &pipeline.overlay);
                 }
                 outbox.record(Measurement::QueueSize(Queue::Executor, self.scheduler.calls.get_size()));
+                // A refusal or a blocked attempt adds no record, but shows that the executor has not stalled.
+                let has_finished_work = std::mem::take(&mut self.scheduler.has_finished_work);
                 if let Phase::Running(pipeline) = &self.phase
                     && pipeline.overlay.is_drained()
-                    && self.scheduler.is_idle()
-                    && self.scheduler.slow_calls.is_empty()
+                    && (has_finished_work || self.scheduler.is_idle() && self.scheduler.slow_calls.is_empty())
                 {
                     outbox.push(Output::Driver(DriverInput::ExecutorIdle));
                 }
@@ -277,7 +281,8 @@ impl StateMachine for Executor {
 
     fn run_step(&mut self, now: Now, outbox: &mut Outbox) -> Option<Duration> {
         let now = now.monotonic;
-        self.scheduler.start_step(now, outbox);
+        let overlay = if let Phase::Running(pipeline) = &self.phase { Some(&pipeline.overlay) } else { None };
+        self.scheduler.start_step(now, overlay, outbox);
         let batch_interval = self.batch_interval.max(self.scheduler.calls.get_min_batch_interval(now));
         // Outputs leave when the step ends, so a batch that is due takes a step in which no code runs.
         if let Phase::Running(pipeline) = &mut self.phase
@@ -309,10 +314,10 @@ impl StateMachine for Executor {
             pipeline.propose_batches(now, outbox);
         }
         // Work that could not run waits for the overlay to shrink, and so does everything behind it.
-        let time_ms = self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms()).flatten();
+        let get_task_time_ms = || self.scheduler.get_next_task_time_ms(&pipeline.overlay);
         let time_ms =
-            time_ms.map(|time_ms| time_ms.max(self.scheduler.task_selector.get_retry_time_ms().unwrap_or(0)));
-        let turn_time = self.scheduler.slow_calls.get_next_turn_time().filter(|turn_at| *turn_at > now);
+            self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms(get_task_time_ms)).flatten();
+        let turn_time = self.scheduler.slow_calls.get_next_turn_time(now);
         let pause_end = Some(pipeline.large_records.get_pause_end()).filter(|end| *end > now);
         [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time, pause_end]
             .into_iter()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
-use curlew_queue::Share;
+use curlew_queue::{Caller, Share};
 use curlew_state::SerialCounts;
 use curlew_types::{Catalog, TaskId};
 use hashbrown::HashMap;
@@ -21,6 +21,9 @@ const BACKOFF_CALL_COUNT: u32 = 32 * super::window::MAX_ITEM_COUNT as u32;
 /// A procedure that changes its number of serial keys is predicted right again after this many runs.
 const MAX_SERIAL_LEAD: u8 = 8;
 
+/// After this many slow calls in a row, a procedure counts as slow for every caller.
+const MAX_SLOW_CALL_COUNT: usize = 64;
+
 /// Names the profile of a procedure or of a task's declaration.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct ProfileId(usize);
@@ -36,8 +39,8 @@ pub(super) struct Profile {
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
     pub serial_counts: SerialCounts,
     serial_lead: u8,
-    /// The last calls that were all too slow for the executor's thread.
-    pub slow_call_count: u8,
+    /// The callers of the last calls that were all too slow for the executor's thread.
+    pub slow_callers: Vec<Caller>,
     speculation_count: u32,
     valid_count: u32,
     backoff_count: u32,
@@ -47,6 +50,13 @@ impl Profile {
     /// Returns the share of the slow workers' time that it counts against, if it is a task's. No procedure has its name.
     pub fn get_task_share(&self) -> Share {
         Share::Calls(Arc::clone(&self.name))
+    }
+
+    /// Returns whether a call of `caller` is expected to be slow, after `max_trial_count` of its calls have been.
+    pub fn is_slow_for(&self, caller: &Caller, max_trial_count: u8) -> bool {
+        self.slow_callers.len() >= MAX_SLOW_CALL_COUNT
+            || self.slow_callers.iter().filter(|other| *other == caller).count()
+                >= usize::from(max_trial_count)
     }
 
     pub fn record_run(&mut self, run_time: Duration) {
@@ -80,7 +90,7 @@ impl Profile {
     /// Returns whether to offer the next call to the workers.
     pub fn should_offer(&mut self) -> bool {
         self.backoff_count = self.backoff_count.saturating_sub(1);
-        self.backoff_count == 0 && self.slow_call_count == 0
+        self.backoff_count == 0 && self.slow_callers.is_empty()
     }
 }
 

@@ -6,7 +6,7 @@ use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_queue::FlowIds;
 use curlew_state::{Admission, CallOrigin, Overlay};
 use curlew_types::limits::MAX_PENDING_MUTATIONS;
-use curlew_types::{CallError, RESERVED_PREFIX, Seq, SystemCode};
+use curlew_types::{CallError, RESERVED_PREFIX, Seq, SystemCode, TaskId};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,8 +19,8 @@ use super::pipeline::Pipeline;
 use super::profiles::{Profile, ProfileId, Profiles};
 use super::queue::CallQueue;
 use super::runner::{Inputs, Runner};
-use super::slow_calls::{SlowCall, SlowCalls, Turn};
-use super::task_selector::{SearchBounds, SelectedTask, TaskSelector};
+use super::slow_calls::{Reruns, SlowCall, SlowCalls, Turn};
+use super::task_selector::{SelectedTask, TaskOrder, TaskSelector};
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
 use crate::failure_log::FailureLog;
@@ -81,6 +81,8 @@ pub(super) struct Scheduler {
     pub blamed_work: BlamedWork,
     failure_log: FailureLog,
     pub counts: SpeculationCounts,
+    /// Whether a call or task has had its last turn, with or without a record, since this was last cleared.
+    pub has_finished_work: bool,
     profiles: Profiles,
     random: ChaCha8Rng,
     last_run: Option<LastRun>,
@@ -104,6 +106,7 @@ impl Scheduler {
             blamed_work: BlamedWork::default(),
             failure_log: FailureLog::default(),
             counts: SpeculationCounts::default(),
+            has_finished_work: false,
             profiles: Profiles::default(),
             random: ChaCha8Rng::from_seed(seed),
             last_run: None,
@@ -117,7 +120,7 @@ impl Scheduler {
         self.calls.peek().is_none() && self.window.peek().is_none()
     }
 
-    pub fn start_step(&mut self, now: Duration, outbox: &mut Outbox) {
+    pub fn start_step(&mut self, now: Duration, overlay: Option<&Overlay>, outbox: &mut Outbox) {
         if let Some(LastRun { profile, flow_ids, charged_time, started_at }) = self.last_run.take() {
             // Time must pass even on a simulated clock.
             let run_time = now.saturating_sub(started_at).max(Duration::from_micros(1));
@@ -134,15 +137,21 @@ impl Scheduler {
         // The queue shares time fairly, which the window does only while its predictions hold.
         if self.window.is_stale(now) {
             let item_count = self.window.len();
-            self.clear_window();
+            self.clear_window(overlay);
             // If waking the workers is what took so long, another full window would go stale too, and nothing would run.
             self.window.suspend_offers(item_count);
         }
     }
 
-    /// Returns the window's calls to the queue.
-    pub fn clear_window(&mut self) {
-        self.window.take_calls().rev().for_each(|queued| self.calls.push_front(queued));
+    /// Returns the window's calls to the queue, and its tasks to the selector unless the overlay is dropped.
+    pub fn clear_window(&mut self, overlay: Option<&Overlay>) {
+        for work in self.window.take_work().rev() {
+            match (work, overlay) {
+                (Work::Call(queued), _) => self.calls.push_front(queued),
+                (Work::Task(task), Some(overlay)) => self.task_selector.return_task(overlay, &task),
+                (Work::Task(_), None) => {}
+            }
+        }
     }
 
     /// Charges a call's procedure and caller, or without `flow_ids` the tasks.
@@ -170,15 +179,36 @@ impl Scheduler {
         pipeline: &mut Pipeline,
         outbox: &mut Outbox,
     ) -> bool {
+        self.task_selector.read_task_writes(&mut pipeline.overlay);
+        let may_scan = !self.window.is_full() && self.may_add_task(pipeline);
+        let scan_time = may_scan.then(|| self.task_selector.scan_tasks(&pipeline.overlay, now, time_ms));
+        let has_job = self.add_items(now, time_ms, pipeline, outbox);
+        self.turns.charge(WorkKind::Task, scan_time.unwrap_or_default());
+        has_job
+    }
+
+    fn may_add_task(&self, pipeline: &Pipeline) -> bool {
+        match self.calls.peek() {
+            Some(_) => self.turns.is_turn_of_tasks(),
+            None => pipeline.has_capacity_for_task(self.window.len()),
+        }
+    }
+
+    fn add_items(
+        &mut self,
+        now: Duration,
+        time_ms: u64,
+        pipeline: &mut Pipeline,
+        outbox: &mut Outbox,
+    ) -> bool {
         while !self.window.is_full() {
-            let may_add_task = match self.calls.peek() {
-                Some(_) => self.turns.is_turn_of_tasks(),
-                None => pipeline.has_capacity_for_task(self.window.len()),
-            };
+            let may_add_task = self.may_add_task(pipeline);
             let overlay = &mut pipeline.overlay;
-            let task = may_add_task.then(|| self.select_task(overlay, time_ms));
-            let (work, profile) = if let Some((task, profile)) = task.flatten() {
+            let is_eligible = create_task_filter(overlay, &self.profiles, &self.slow_calls);
+            let task = may_add_task.then(|| self.task_selector.select_task(overlay, time_ms, is_eligible));
+            let (work, profile) = if let Some(task) = task.flatten() {
                 self.turns.pass_turn(WorkKind::Task);
+                let profile = self.profiles.find_task_id(overlay.base().catalog(), task.handler);
                 (Work::Task(task), Some(profile))
             } else if let Some(queued) = self.calls.pop(now) {
                 self.turns.pass_turn(WorkKind::Call);
@@ -214,18 +244,14 @@ impl Scheduler {
         false
     }
 
-    fn select_task(&mut self, overlay: &mut Overlay, time_ms: u64) -> Option<(SelectedTask, ProfileId)> {
-        let settled_ms = self.window.peek().map_or(time_ms, |item| item.inputs.time_ms);
-        let bounds = SearchBounds { last_task: self.window.get_last_task(), time_ms, settled_ms };
-        let has_backlog = |profile: &Profile| self.slow_calls.has_task_backlog(|| profile.get_task_share());
-        let is_eligible = |handler| !self.profiles.get_task_profile(handler).is_some_and(has_backlog);
-        let (task, handler) = self.task_selector.select_task(overlay, bounds, is_eligible)?;
-        Some((task, self.profiles.find_task_id(overlay.base().catalog(), handler)))
+    /// Returns the cluster time from which the tasks have work for this thread.
+    pub fn get_next_task_time_ms(&self, overlay: &Overlay) -> Option<u64> {
+        self.task_selector.get_next_time_ms(create_task_filter(overlay, &self.profiles, &self.slow_calls))
     }
 
     /// Adds the record of the window's next item, unless it is a duplicate, refused, too early or a cancelled task.
     pub fn execute_item(&mut self, now: Duration, pipeline: &mut Pipeline, outbox: &mut Outbox) {
-        let is_pending = self.put_earliest_task_first(&mut pipeline.overlay);
+        self.put_earliest_task_first(&pipeline.overlay);
         let (item, last_seq) =
             (self.window.pop().expect("the window has an item"), pipeline.overlay.last_seq());
         if std::mem::replace(&mut self.last_profile, item.profile) != item.profile {
@@ -236,7 +262,6 @@ impl Scheduler {
                 outbox.record(Measurement::MutationDequeued(now.saturating_sub(queued.received_at)));
                 self.execute_call(now, pipeline, (&item, Turn::First), queued, outbox)
             }
-            Work::Task(_) if !is_pending => TurnEnding::default(),
             Work::Task(task) => self.execute_task(now, pipeline, (&item, Turn::First), task, outbox),
         };
         self.window.finish_item();
@@ -244,32 +269,16 @@ impl Scheduler {
         self.finish_turn(now, pipeline, (item, ending), last_seq);
     }
 
-    /// If the window's next item is a task in order, puts any earlier task ahead of it. Returns false if the next
-    /// item is then a task that is no longer pending.
-    fn put_earliest_task_first(&mut self, overlay: &mut Overlay) -> bool {
+    /// If the window's next item was selected as the earliest task, puts ahead of it one that a record has since
+    /// scheduled for an earlier time.
+    fn put_earliest_task_first(&mut self, overlay: &Overlay) {
         let &Item { ref work, inputs, entered_at, .. } = self.window.peek().expect("the window has an item");
-        let position = match work {
-            Work::Call(_) => return true,
-            Work::Task(SelectedTask { position, is_in_order: true }) => position,
-            Work::Task(SelectedTask { position, .. }) => {
-                return overlay.get_runnable_handler(position).is_some();
-            }
-        };
-        let Some(earliest) =
-            overlay.find_due_task(None, inputs.time_ms).filter(|earliest| earliest <= position)
-        else {
-            return false;
-        };
-        // A record has since scheduled a task ahead of this one.
-        if earliest < *position {
-            let handler =
-                overlay.get_runnable_handler(&earliest).expect("a due task is stored and not paused");
-            let profile = Some(self.profiles.find_task_id(overlay.base().catalog(), handler));
-            let work = Work::Task(SelectedTask { position: earliest, is_in_order: true });
-            let inputs = Inputs { random_seed: self.draw_seed(), ..inputs };
-            self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
-        }
-        true
+        let Work::Task(SelectedTask { position, order: TaskOrder::Earliest, .. }) = work else { return };
+        let is_eligible = create_task_filter(overlay, &self.profiles, &self.slow_calls);
+        let Some(task) = self.task_selector.select_earlier_task(position, is_eligible) else { return };
+        let profile = Some(self.profiles.find_task_id(overlay.base().catalog(), task.handler));
+        let (work, inputs) = (Work::Task(task), Inputs { random_seed: self.draw_seed(), ..inputs });
+        self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
     }
 
     /// Notes the record of `item` if one follows `last_seq`, and passes an executed call on.
@@ -310,9 +319,6 @@ impl Scheduler {
         let last_seq = pipeline.overlay.last_seq();
         let ending = match &item.work {
             Work::Call(received) => self.execute_call(now, pipeline, (&item, turn), received, outbox),
-            Work::Task(task) if pipeline.overlay.get_runnable_handler(&task.position).is_none() => {
-                TurnEnding::default()
-            }
             Work::Task(task) => self.execute_task(now, pipeline, (&item, turn), task, outbox),
         };
         if ending.has_run && (is_serial || is_large) {
@@ -324,32 +330,41 @@ impl Scheduler {
         self.finish_turn(now, pipeline, (item, ending), last_seq);
     }
 
-    /// Takes the turn of a task that is pending.
+    /// Takes a task's turn, and returns the task to the selector if it is then neither finished nor a slow call.
     fn execute_task(
         &mut self,
         now: Duration,
         pipeline: &mut Pipeline,
         (item, turn): (&Item, Turn),
-        SelectedTask { position, .. }: &SelectedTask,
+        selected: &SelectedTask,
         outbox: &mut Outbox,
     ) -> TurnEnding {
-        let overlay = &mut pipeline.overlay;
+        let (last_seq, overlay) = (pipeline.overlay.last_seq(), &mut pipeline.overlay);
         if self.slow_calls.has_attempt(&item.work) {
-            overlay.skip_task(position);
             return TurnEnding::default();
         }
+        let Some(handler) = overlay.get_runnable_handler(&selected.position) else {
+            self.task_selector.return_task(overlay, selected);
+            return TurnEnding::default();
+        };
         if self.commit_attempt(overlay, item, None) {
             return TurnEnding::default();
         }
-        let task = overlay.read_task_at(position).expect("a pending task is stored");
-        match self.run_work(now, pipeline, (item, turn), AdmittedWork::Task(&task), outbox) {
-            Ok(Progress::Postponed) => pipeline.overlay.skip_task(position),
-            Ok(Progress::Recorded(None)) => {}
-            Ok(Progress::Recorded(Some(error))) => {
+        let task = overlay.read_task_at(&selected.position).expect("a pending task is stored");
+        let progress = self.run_work(now, pipeline, (item, turn), AdmittedWork::Task(&task), outbox);
+        match progress.expect("a task is never refused") {
+            Progress::Postponed => return TurnEnding { has_run: true, is_executed: false },
+            Progress::Recorded(_) if pipeline.overlay.last_seq() == last_seq => {
+                let run_time = item.profile.and_then(|id| self.profiles.get_mut(id).run_time);
+                let blocked = SelectedTask { handler, ..selected.clone() };
+                self.task_selector.block_task(&blocked, item.inputs.time_ms, run_time.unwrap_or_default());
+            }
+            Progress::Recorded(None) => {}
+            Progress::Recorded(Some(error)) => {
                 self.failure_log.log_task_failure(item.inputs.time_ms, &task.occurrence, &error)
             }
-            Err(_) => unreachable!("a task is never refused"),
         }
+        self.has_finished_work = true;
         TurnEnding { has_run: true, is_executed: false }
     }
 
@@ -390,6 +405,7 @@ impl Scheduler {
                 if let Ok(Progress::Recorded(Some(error))) = &progress {
                     self.failure_log.log_call_failure(item.inputs.time_ms, &call.name, error);
                 }
+                self.has_finished_work |= !matches!(progress, Ok(Progress::Postponed));
                 match progress {
                     Ok(Progress::Postponed) => return ending,
                     // The record may only start the deploy.
@@ -462,7 +478,7 @@ impl Scheduler {
             return ending.expect("only a time limit abandons a run").map(Progress::Recorded);
         };
         let (profile, min_base_seq) = (self.profiles.get_mut(profile_id), overlay.last_seq());
-        let create_slow_call = |profile: &Profile, conflict_count| SlowCall {
+        let create_slow_call = |profile: &Profile, reruns| SlowCall {
             work: item.work.clone(),
             share: if let Work::Call(queued) = &item.work {
                 queued.share.clone()
@@ -471,7 +487,7 @@ impl Scheduler {
             },
             profile: profile_id,
             random_seed: inputs.random_seed,
-            conflict_count,
+            reruns,
             min_base_seq,
         };
         let argument_bytes = if let Work::Call(queued) = &item.work { queued.summary.size_bytes } else { 0 };
@@ -480,7 +496,7 @@ impl Scheduler {
             && argument_bytes.max(profile.record_bytes) >= MIN_LARGE_BYTES
             && (!large_records.has_capacity(now) || self.slow_calls.has_large_calls())
         {
-            self.slow_calls.push_large(create_slow_call(profile, 0), outbox);
+            self.slow_calls.push_large(create_slow_call(profile, Reruns::default()), outbox);
             return Ok(Progress::Postponed);
         }
         let time_limit = if is_shared { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT };
@@ -488,31 +504,43 @@ impl Scheduler {
             && !matches!(turn, Turn::Serial)
             && !profile.name.starts_with(RESERVED_PREFIX);
         let max_trial_count = self.window.config.map_or(0, |config| config.max_slow_trial_count);
-        // `None` postpones the work.
-        let (ending, conflict_count) = match turn {
-            Turn::Returned { result, run_time, conflict_count } => {
+        let caller = item.work.get_caller();
+        // An error postpones the work.
+        let ending = match turn {
+            Turn::Returned { result, run_time, reruns } => {
                 if run_time < time_limit {
-                    profile.slow_call_count = 0;
+                    profile.slow_callers.clear();
                 } else {
-                    self.failure_log.log_slow_run(inputs.time_ms, &profile.name, run_time, conflict_count);
+                    self.failure_log.log_slow_run(
+                        inputs.time_ms,
+                        &profile.name,
+                        run_time,
+                        reruns.conflict_count,
+                    );
                 }
-                (work.commit_slow_result(overlay, inputs.time_ms, *result), conflict_count + 1)
+                let has_read_time = result.has_read_time();
+                let ending = work.commit_slow_result(overlay, inputs.time_ms, *result);
+                ending.map_err(|cause| reruns.add_run(cause, run_time, has_read_time))
             }
-            _ if may_move && profile.slow_call_count >= max_trial_count => (None, 0),
+            _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(Reruns::default()),
             _ => {
                 let time_limit = may_move.then_some(time_limit);
                 let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, time_limit));
-                if may_move {
-                    profile.slow_call_count = if ending.is_none() { profile.slow_call_count + 1 } else { 0 };
+                match ending {
+                    None => profile.slow_callers.push(caller.clone()),
+                    Some(_) if may_move => profile.slow_callers.clear(),
+                    Some(_) => {}
                 }
-                (ending, 0)
+                ending.ok_or(Reruns::default())
             }
         };
-        let Some(ending) = ending else {
-            self.slow_calls.push(create_slow_call(profile, conflict_count), outbox);
-            return Ok(Progress::Postponed);
-        };
-        ending.map(Progress::Recorded)
+        match ending {
+            Ok(ending) => ending.map(Progress::Recorded),
+            Err(reruns) => {
+                self.slow_calls.push(create_slow_call(profile, reruns), outbox);
+                Ok(Progress::Postponed)
+            }
+        }
     }
 
     /// Commits a worker's result for `item` if there is a valid one, and returns whether it did.
@@ -525,6 +553,18 @@ impl Scheduler {
             self.profiles.get_mut(id).record_speculation(is_valid);
         }
         is_valid
+    }
+}
+
+/// Returns whether tasks of a declaration may be selected: it is not paused, and few of them wait as slow calls.
+fn create_task_filter(
+    overlay: &Overlay,
+    profiles: &Profiles,
+    slow_calls: &SlowCalls,
+) -> impl Fn(TaskId) -> bool + Copy {
+    move |handler| {
+        let has_backlog = |profile: &Profile| slow_calls.has_task_backlog(|| profile.get_task_share());
+        !overlay.is_task_paused(handler) && !profiles.get_task_profile(handler).is_some_and(has_backlog)
     }
 }
 

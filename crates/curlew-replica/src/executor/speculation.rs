@@ -198,10 +198,11 @@ impl SpeculationWorker {
 
     fn run_slow_call(&mut self, SlowJob { id, base, work, inputs, prediction }: SlowJob) -> SlowResult {
         self.log_gate.is_open.set(true);
+        let bundle_hash = base.bundle().map(|bundle| bundle.hash);
         let (speculation, ending, task) =
             self.run_work(&mut Speculator::new(base), (&work, inputs, &prediction), Duration::MAX);
         self.log_gate.is_open.set(false);
-        SlowResult { job_id: id, speculation, ending, task }
+        SlowResult { job_id: id, bundle_hash, speculation, ending, task }
     }
 
     fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {

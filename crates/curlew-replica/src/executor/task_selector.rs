@@ -1,177 +1,302 @@
 //! Chooses the next due task, so that a backlog of tasks does not delay the others.
 //!
-//! Without a backlog, tasks run in the order of their times. During one, three cursors over the time index take turns:
-//! one at the earliest task, one at the tasks that have just become due, and one at the tasks of other declarations than
-//! the backlog's. The last two may pass over a task, which the first then reaches. See `journal/task-bursts.md`.
+//! Each due task is in a queue of its declaration, ahead of the scanner, or with the scheduler, which returns it unless
+//! it has added its record. Without a backlog, the earliest task runs next. During one, every second turn goes to the
+//! declarations in rotation. See `journal/bug-tasks-wait-for-backlogs.md`.
 
-use curlew_state::{Overlay, TaskPosition, TaskSearch};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use curlew_state::{Overlay, TaskPosition};
 use curlew_types::TaskId;
+
+use super::task_queue::{MAX_LISTED_COUNT, TaskQueue, TaskScanner};
 
 /// There is a backlog once the earliest task has been this late for this long.
 const BACKLOG_DELAY_MS: u64 = 5;
 /// Tasks that are later than this when a backlog begins, as after an outage, keep their order.
 const MAX_OVERTAKING_LATENESS_MS: u64 = 1_000;
-/// After this many tasks of one millisecond, the recent cursor leaves the rest of them if it is late itself.
-const MAX_TASKS_PER_MILLISECOND: u32 = 32;
-const MAX_RECENT_LATENESS_MS: u64 = 20;
+/// This many due tasks of one declaration keep their order among themselves.
+const MAX_ORDERED_COUNT: usize = 32;
+/// A scan reads one index entry for each microsecond since the last one, within these bounds.
+const MIN_SCAN_COUNT: usize = 256;
+const MAX_SCAN_COUNT: usize = 2_048;
+/// About the time that reading an entry takes.
+const TIME_PER_ENTRY: Duration = Duration::from_nanos(300);
+/// The least delay before a task that the size limit has blocked runs again.
+const MIN_RETRY_DELAY_MS: u64 = 1_000;
+/// A retry that is blocked again delays its declaration's next one by this many times its run time.
+const RETRY_DELAY_FACTOR: u64 = 10;
+
+/// Why a task was selected.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum TaskOrder {
+    /// It runs only as the earliest task.
+    Earliest,
+    /// It may overtake a backlog.
+    Overtaking,
+    /// The size limit has blocked it before.
+    Retry,
+}
 
 /// A due task that awaits its turn.
 #[derive(Clone)]
 pub(super) struct SelectedTask {
     pub position: TaskPosition,
-    /// Whether it runs only as the earliest due task.
-    pub is_in_order: bool,
+    pub handler: TaskId,
+    pub order: TaskOrder,
 }
 
-/// What [`TaskSelector::select_task`] needs to know of the window.
-#[derive(Clone, Copy)]
-pub(super) struct SearchBounds<'a> {
-    /// The window's last task that is in order.
-    pub last_task: Option<&'a TaskPosition>,
-    pub time_ms: u64,
-    /// No item of the window has an earlier time, so none schedules a task before it.
-    pub settled_ms: u64,
+/// The due tasks of one declaration.
+#[derive(Default)]
+struct Declaration {
+    due: TaskQueue,
+    /// The latest tasks that may overtake `due`. Each is also in `due`, or ahead of the scanner.
+    recent: BTreeSet<TaskPosition>,
+    /// Whether `recent` had the last turn.
+    was_recent_turn: bool,
+    /// The tasks that the size limit has blocked. From `next_pass_ms` on, they replace `retries` once that is empty.
+    blocked: TaskQueue,
+    next_pass_ms: u64,
+    retries: TaskQueue,
+    /// The cluster time in microseconds before which `retries` has no turn.
+    next_retry_us: u64,
 }
 
-struct Cursor {
-    position: TaskPosition,
-    /// It has passed every task before this time.
-    finished_ms: u64,
-}
-
-impl Cursor {
-    fn new(position: TaskPosition) -> Self {
-        Self { position, finished_ms: 0 }
+impl Declaration {
+    fn is_empty(&self) -> bool {
+        self.due.is_empty() && self.recent.is_empty() && self.get_retry_time_ms().is_none()
     }
 
-    fn find_task(
-        &mut self,
-        overlay: &Overlay,
-        end_ms: u64,
-        is_eligible: impl Fn(TaskId) -> bool,
-    ) -> Option<(SelectedTask, TaskId)> {
-        if self.finished_ms < end_ms {
-            match overlay.find_next_task(&mut self.position, end_ms, is_eligible) {
-                TaskSearch::Found(handler) => {
-                    return Some((
-                        SelectedTask { position: self.position.clone(), is_in_order: false },
-                        handler,
-                    ));
-                }
-                TaskSearch::Finished => self.finished_ms = end_ms,
-                TaskSearch::Unfinished => {}
-            }
+    fn get_retry_time_ms(&self) -> Option<u64> {
+        if self.retries.is_empty() {
+            (!self.blocked.is_empty()).then_some(self.next_pass_ms)
+        } else {
+            Some(self.next_retry_us / 1_000)
         }
-        None
-    }
-}
-
-struct Backlog {
-    /// The declaration of the earliest task when the backlog began.
-    handler: TaskId,
-    recent: Cursor,
-    /// The tasks that `recent` has taken of its current millisecond.
-    recent_count: u32,
-    other: Cursor,
-}
-
-impl Backlog {
-    fn new(earliest: &TaskPosition, handler: TaskId, time_ms: u64) -> Self {
-        let start = TaskPosition::before_time(time_ms.saturating_sub(MAX_OVERTAKING_LATENESS_MS));
-        let recent = Cursor::new(TaskPosition::before_time(earliest.get_run_at_ms() + 1).max(start.clone()));
-        Self { handler, recent, recent_count: 0, other: Cursor::new(start.max(earliest.clone())) }
     }
 
-    fn find_recent_task(
-        &mut self,
-        overlay: &Overlay,
-        bounds: SearchBounds<'_>,
-        is_eligible: impl Fn(TaskId) -> bool,
-    ) -> Option<(SelectedTask, TaskId)> {
-        let last_ms = self.recent.position.get_run_at_ms();
-        let found = self.recent.find_task(overlay, bounds.settled_ms, is_eligible);
-        if found.is_none() && self.recent.finished_ms >= bounds.settled_ms {
-            return None;
+    fn insert_due(&mut self, position: TaskPosition) {
+        if self.due.get_start().is_some_and(|start| start.get_run_at_ms() < position.get_run_at_ms()) {
+            self.insert_recent(position.clone());
         }
-        let run_at_ms = self.recent.position.get_run_at_ms();
-        self.recent_count = if run_at_ms == last_ms { self.recent_count + 1 } else { 1 };
-        if self.recent_count >= MAX_TASKS_PER_MILLISECOND
-            && run_at_ms + MAX_RECENT_LATENESS_MS < bounds.time_ms
-        {
-            (self.recent.position, self.recent_count) = (TaskPosition::before_time(run_at_ms + 1), 0);
+        self.due.insert(position);
+    }
+
+    fn insert_recent(&mut self, position: TaskPosition) {
+        self.recent.insert(position);
+        if self.recent.len() > MAX_LISTED_COUNT {
+            self.recent.pop_first();
         }
-        found
+    }
+
+    fn pop_due(&mut self) -> Option<TaskPosition> {
+        self.due.pop_first().inspect(|position| _ = self.recent.remove(position))
+    }
+
+    /// Removes a task whose time is from `start_ms` through `time_ms`. In a long queue, every second one is recent.
+    fn pop_overtaking(&mut self, start_ms: u64, time_ms: u64) -> Option<TaskPosition> {
+        let is_in_range = |position: &&TaskPosition| (start_ms..=time_ms).contains(&position.get_run_at_ms());
+        let first_ms = self.due.get_start().map(TaskPosition::get_run_at_ms);
+        let has_due = self.due.get_start().filter(is_in_range).is_some();
+        // A few recent tasks keep their order. Many are a backlog themselves, which the latest must not wait for.
+        let mut recent = self.recent.range(TaskPosition::before_time(start_ms)..);
+        let recent = if self.recent.len() > MAX_ORDERED_COUNT { recent.next_back() } else { recent.next() };
+        let recent = recent.filter(is_in_range).filter(|position| first_ms != Some(position.get_run_at_ms()));
+        let is_recent_turn = !has_due || !self.was_recent_turn && self.due.is_longer_than(MAX_ORDERED_COUNT);
+        let recent = recent.filter(|_| is_recent_turn).cloned();
+        self.was_recent_turn = recent.is_some();
+        let Some(position) = recent else { return has_due.then(|| self.pop_due())? };
+        self.recent.remove(&position);
+        self.due.remove(&position);
+        Some(position)
+    }
+
+    fn pop_retry(&mut self, time_ms: u64) -> Option<TaskPosition> {
+        self.get_retry_time_ms().filter(|retry_ms| *retry_ms <= time_ms)?;
+        if self.retries.is_empty() {
+            std::mem::swap(&mut self.retries, &mut self.blocked);
+        }
+        self.retries.pop_first()
     }
 }
 
 #[derive(Default)]
 pub(super) struct TaskSelector {
+    scanner: TaskScanner,
+    /// While `scanner` is behind, this one finds the recent tasks past it.
+    recent_scanner: TaskScanner,
+    scanned_at: Duration,
+    declarations: BTreeMap<TaskId, Declaration>,
     /// Since when the earliest task has always been late.
     late_since_ms: Option<u64>,
-    backlog: Option<Backlog>,
-    turn_count: u64,
-    /// Set if the last search found the earliest task not eligible.
-    retry_time_ms: Option<u64>,
+    /// Whether the last selected task was the earliest.
+    was_earliest_turn: bool,
+    /// The declaration that had the last turn of the rotation.
+    last_handler: Option<TaskId>,
 }
 
 impl TaskSelector {
-    /// Returns the next task whose declaration `is_eligible`, with that declaration.
+    /// Takes note of the tasks that were scheduled since the last call. It must precede the other methods in a step.
+    pub fn read_task_writes(&mut self, overlay: &mut Overlay) {
+        let Some(positions) = overlay.take_task_writes() else { return *self = Self::default() };
+        for position in positions {
+            let (is_due, is_recent) =
+                (self.scanner.record_write(&position), self.recent_scanner.record_write(&position));
+            if let Some(handler) =
+                (is_due || is_recent).then(|| overlay.get_task_handler(&position)).flatten()
+            {
+                let declaration = self.declarations.entry(handler).or_default();
+                if is_due { declaration.insert_due(position) } else { declaration.insert_recent(position) }
+            }
+        }
+    }
+
+    /// Moves a bounded number of due tasks into the queues, and returns about how long that took.
+    pub fn scan_tasks(&mut self, overlay: &Overlay, now: Duration, time_ms: u64) -> Duration {
+        let Self { scanner, recent_scanner, declarations, scanned_at, .. } = self;
+        let time_ms = time_ms.max(overlay.time_ms());
+        let elapsed_us = now.saturating_sub(std::mem::replace(scanned_at, now)).as_micros() as usize;
+        let max_count = elapsed_us.clamp(MIN_SCAN_COUNT, MAX_SCAN_COUNT);
+        let mut count = scanner.scan_tasks(overlay, time_ms, max_count, |position, handler| {
+            declarations.entry(handler).or_default().insert_due(position)
+        });
+        if scanner.get_next_time_ms() <= time_ms {
+            let start_ms = time_ms.saturating_sub(MAX_OVERTAKING_LATENESS_MS);
+            recent_scanner.skip_to(start_ms.max(scanner.get_next_time_ms() + 1));
+            count += recent_scanner.scan_tasks(overlay, time_ms, MIN_SCAN_COUNT, |position, handler| {
+                declarations.entry(handler).or_default().insert_recent(position)
+            });
+            // The rest of a burst is left to `scanner`.
+            if recent_scanner.get_next_time_ms() <= time_ms {
+                recent_scanner.skip_to(recent_scanner.get_next_time_ms() + 1);
+            }
+        }
+        let mut refill_count = 0;
+        declarations.retain(|handler, declaration| {
+            for queue in [&mut declaration.due, &mut declaration.retries] {
+                // Each queue advances, however many others need the scan.
+                refill_count += queue.refill(
+                    overlay,
+                    *handler,
+                    max_count.saturating_sub(refill_count).max(MAX_ORDERED_COUNT),
+                );
+            }
+            if declaration.due.is_empty() && scanner.get_next_time_ms() > time_ms {
+                declaration.recent.clear();
+            }
+            !declaration.is_empty()
+        });
+        TIME_PER_ENTRY * (count + refill_count) as u32
+    }
+
+    /// Removes the next task whose declaration `is_eligible`.
     pub fn select_task(
         &mut self,
-        overlay: &mut Overlay,
-        bounds: SearchBounds<'_>,
+        overlay: &Overlay,
+        time_ms: u64,
         is_eligible: impl Fn(TaskId) -> bool,
-    ) -> Option<(SelectedTask, TaskId)> {
-        const CURSOR_COUNT: u64 = 3;
-        if self.backlog.is_none() {
-            return self.find_earliest_task(overlay, bounds, &is_eligible);
-        }
-        (0..CURSOR_COUNT).find_map(|_| {
-            self.turn_count += 1;
-            match (self.turn_count % CURSOR_COUNT, &mut self.backlog) {
-                (1, Some(backlog)) => backlog.find_recent_task(overlay, bounds, &is_eligible),
-                (2, Some(Backlog { handler, recent, other, .. })) => {
-                    let end_ms = recent.position.get_run_at_ms().min(bounds.settled_ms);
-                    other.find_task(overlay, end_ms, |found| found != *handler && is_eligible(found))
-                }
-                _ => self.find_earliest_task(overlay, bounds, &is_eligible),
-            }
-        })
+    ) -> Option<SelectedTask> {
+        let time_ms = time_ms.max(overlay.time_ms());
+        let earliest =
+            self.find_earliest(&is_eligible).map(|(start, handler)| (start.get_run_at_ms(), handler));
+        let earliest_ms = earliest.map_or(self.scanner.get_next_time_ms(), |(run_at_ms, _)| run_at_ms);
+        let is_late = earliest_ms.saturating_add(BACKLOG_DELAY_MS) <= time_ms;
+        self.late_since_ms = is_late.then(|| self.late_since_ms.unwrap_or(time_ms));
+        let pop_earliest =
+            |selector: &mut Self| selector.pop_earliest(earliest.filter(|_| earliest_ms <= time_ms)?.1);
+        let task = if self.was_earliest_turn {
+            self.pop_in_rotation(time_ms, is_eligible).or_else(|| pop_earliest(self))
+        } else {
+            pop_earliest(self).or_else(|| self.pop_in_rotation(time_ms, is_eligible))
+        }?;
+        self.was_earliest_turn = task.order == TaskOrder::Earliest;
+        Some(task)
     }
 
-    /// Returns the time before which another search is futile, although a task is due.
-    pub fn get_retry_time_ms(&self) -> Option<u64> {
-        let is_searching =
-            |backlog: &Backlog| backlog.other.finished_ms < backlog.recent.position.get_run_at_ms();
-        self.retry_time_ms.filter(|_| !self.backlog.as_ref().is_some_and(is_searching))
-    }
-
-    fn find_earliest_task(
+    /// Removes the earliest task whose declaration `is_eligible`, if it precedes `position`.
+    pub fn select_earlier_task(
         &mut self,
-        overlay: &mut Overlay,
-        SearchBounds { last_task, time_ms, .. }: SearchBounds<'_>,
+        position: &TaskPosition,
         is_eligible: impl Fn(TaskId) -> bool,
-    ) -> Option<(SelectedTask, TaskId)> {
-        self.retry_time_ms = None;
-        let Some(position) = overlay.find_due_task(last_task, time_ms) else {
-            (self.late_since_ms, self.backlog) = (None, None);
-            return None;
-        };
-        let handler = overlay.get_runnable_handler(&position).expect("a due task is stored and not paused");
-        if position.get_run_at_ms() + BACKLOG_DELAY_MS > time_ms {
-            (self.late_since_ms, self.backlog) = (None, None);
-        } else if *self.late_since_ms.get_or_insert(time_ms) + BACKLOG_DELAY_MS <= time_ms {
-            let backlog = self.backlog.get_or_insert_with(|| Backlog::new(&position, handler, time_ms));
-            for cursor in [&mut backlog.recent, &mut backlog.other] {
-                if cursor.position < position {
-                    cursor.position = position.clone();
-                }
+    ) -> Option<SelectedTask> {
+        let (_, handler) = self.find_earliest(is_eligible).filter(|(start, _)| *start < position)?;
+        self.pop_earliest(handler)
+    }
+
+    fn find_earliest(&self, is_eligible: impl Fn(TaskId) -> bool) -> Option<(&TaskPosition, TaskId)> {
+        let starts =
+            self.declarations.iter().filter_map(|(handler, tasks)| Some((tasks.due.get_start()?, *handler)));
+        starts.filter(|(_, handler)| is_eligible(*handler)).min()
+    }
+
+    fn pop_earliest(&mut self, handler: TaskId) -> Option<SelectedTask> {
+        let position = self.declarations.get_mut(&handler)?.pop_due()?;
+        Some(SelectedTask { position, handler, order: TaskOrder::Earliest })
+    }
+
+    /// Returns the earliest time of the tasks that may overtake, if there is a backlog at `time_ms`.
+    fn get_overtaking_start_ms(&self, time_ms: u64) -> Option<u64> {
+        let late_since_ms = self.late_since_ms.filter(|since_ms| since_ms + BACKLOG_DELAY_MS <= time_ms)?;
+        Some(late_since_ms.saturating_sub(MAX_OVERTAKING_LATENESS_MS))
+    }
+
+    /// Removes a retry, or a task that overtakes a backlog, from the next declaration that has one.
+    fn pop_in_rotation(
+        &mut self,
+        time_ms: u64,
+        is_eligible: impl Fn(TaskId) -> bool,
+    ) -> Option<SelectedTask> {
+        let start_ms = self.get_overtaking_start_ms(time_ms);
+        let pop_task = |(&handler, declaration): (&TaskId, &mut Declaration)| {
+            let has_turn = start_ms.is_some() || declaration.get_retry_time_ms().is_some();
+            if !has_turn || !is_eligible(handler) {
+                return None;
             }
+            let retry = declaration.pop_retry(time_ms).map(|position| (position, TaskOrder::Retry));
+            let (position, order) = retry
+                .or_else(|| Some((declaration.pop_overtaking(start_ms?, time_ms)?, TaskOrder::Overtaking)))?;
+            Some(SelectedTask { position, handler, order })
+        };
+        let after_last = (self.last_handler.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let task = self.declarations.range_mut(after_last).find_map(pop_task);
+        let task = task.or_else(|| self.declarations.iter_mut().find_map(pop_task))?;
+        self.last_handler = Some(task.handler);
+        Some(task)
+    }
+
+    /// Takes back a selected task that has not run, unless it was removed or moved.
+    pub fn return_task(&mut self, overlay: &Overlay, task: &SelectedTask) {
+        if let Some(handler) = overlay.get_task_handler(&task.position) {
+            self.declarations.entry(handler).or_default().insert_due(task.position.clone());
         }
-        if !is_eligible(handler) {
-            self.retry_time_ms = Some(time_ms + 1);
-            return None;
+    }
+
+    /// Takes back a task that the size limit blocked at `time_ms`, after it had run for about `run_time`.
+    pub fn block_task(&mut self, task: &SelectedTask, time_ms: u64, run_time: Duration) {
+        let declaration = self.declarations.entry(task.handler).or_default();
+        if declaration.blocked.is_empty() {
+            declaration.next_pass_ms = time_ms + MIN_RETRY_DELAY_MS;
         }
-        Some((SelectedTask { position, is_in_order: true }, handler))
+        declaration.blocked.insert(task.position.clone());
+        if task.order == TaskOrder::Retry {
+            let delay_us = run_time.as_micros() as u64 * RETRY_DELAY_FACTOR;
+            declaration.next_retry_us =
+                declaration.next_retry_us.max(time_ms.saturating_mul(1_000)).saturating_add(delay_us);
+        }
+    }
+
+    /// Returns the cluster time from which there is a task to scan, or one to select whose declaration `is_eligible`.
+    pub fn get_next_time_ms(&self, is_eligible: impl Fn(TaskId) -> bool) -> Option<u64> {
+        let declarations = self.declarations.iter().filter(|(handler, _)| is_eligible(**handler));
+        let times_ms = declarations.flat_map(|(_, declaration)| {
+            [declaration.due.get_start().map(TaskPosition::get_run_at_ms), declaration.get_retry_time_ms()]
+        });
+        times_ms
+            .flatten()
+            .chain([self.scanner.get_next_time_ms()])
+            .min()
+            .filter(|time_ms| *time_ms < u64::MAX)
     }
 }

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_btree::prefetch_value;
-use curlew_queue::FlowIds;
-use curlew_state::{Overlay, SerialCounts, TaskPosition};
+use curlew_queue::{Caller, FlowIds, QueueItem};
+use curlew_state::{Overlay, SerialCounts};
 use curlew_types::Seq;
 
 use super::blame::WorkId;
@@ -35,7 +35,7 @@ pub struct SpeculationConfig {
     pub min_job_time: Duration,
     /// The workers that may run slow calls at once. With 0, every call stays on the executor's thread.
     pub slow_worker_count: usize,
-    /// After this many slow calls of a procedure in a row, its next call goes to a worker without a trial.
+    /// After this many slow calls of a procedure in a row by one caller, that caller's next call goes to a worker without a trial.
     pub max_slow_trial_count: u8,
 }
 
@@ -60,6 +60,11 @@ impl Work {
     /// Returns `None` for a task.
     pub fn get_flow_ids(&self) -> Option<FlowIds> {
         if let Self::Call(queued) = self { Some(queued.summary.flow_ids) } else { None }
+    }
+
+    /// A task has an anonymous caller.
+    pub fn get_caller(&self) -> &Caller {
+        if let Self::Call(queued) = self { queued.get_caller() } else { &None }
     }
 
     pub fn get_id(&self) -> WorkId {
@@ -112,8 +117,6 @@ pub(super) struct Window {
     passed_jobs: Vec<JobHandle>,
     /// Whether the item that was popped last is the last taken offer of the first job.
     has_popped_offer: bool,
-    /// The last task that entered in order, while it is in the window.
-    last_task: Option<TaskPosition>,
     /// The next items that enter one at a time, and are not offered.
     unoffered_count: usize,
 }
@@ -150,10 +153,6 @@ impl Window {
         })
     }
 
-    pub fn get_last_task(&self) -> Option<&TaskPosition> {
-        self.last_task.as_ref()
-    }
-
     /// Returns the version that the oldest job reads.
     pub fn get_oldest_base_seq(&self) -> Option<Seq> {
         self.jobs.front().map(JobHandle::get_base_seq)
@@ -185,9 +184,6 @@ impl Window {
                 prediction: overlay.predict_turn(self.entries.len(), &self.serial_counts, &serial_counts),
                 attempt: Default::default(),
             });
-        }
-        if let Work::Task(SelectedTask { position, is_in_order: true }) = &item.work {
-            self.last_task = Some(position.clone());
         }
         self.run_time += run_time;
         serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, count));
@@ -226,9 +222,6 @@ impl Window {
         self.run_time -= run_time;
         self.unoffered_count = self.unoffered_count.saturating_sub(1);
         serial_counts.list_counts().for_each(|(table, count)| self.serial_counts.add_count(table, -count));
-        if let Work::Task(SelectedTask { position, is_in_order: true }) = &item.work {
-            self.last_task.take_if(|last| last == position);
-        }
         if is_offered && let Some(job) = self.jobs.front() {
             job.take_offer();
             self.has_popped_offer = true;
@@ -274,12 +267,9 @@ impl Window {
         self.unoffered_count = item_count;
     }
 
-    /// Cancels the jobs, and returns the calls. The tasks are still in the state.
-    pub fn take_calls(&mut self) -> impl DoubleEndedIterator<Item = ReceivedMutation> + use<> {
+    /// Cancels the jobs, and returns the work in its order.
+    pub fn take_work(&mut self) -> impl DoubleEndedIterator<Item = Work> + use<> {
         let window = std::mem::replace(self, Self { config: self.config, ..Self::default() });
-        window.entries.into_iter().filter_map(|entry| match entry.item.work {
-            Work::Call(queued) => Some(queued),
-            Work::Task(_) => None,
-        })
+        window.entries.into_iter().map(|entry| entry.item.work)
     }
 }

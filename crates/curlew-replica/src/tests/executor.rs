@@ -19,16 +19,18 @@ use crate::{
 };
 
 /// Every task logs one line, with its key.
-struct Leader {
-    executor: Executor,
-    state: State,
-    now: Duration,
+pub(super) struct Leader {
+    pub executor: Executor,
+    pub state: State,
+    pub now: Duration,
     generation: u32,
-    log_lines: Rc<RefCell<Vec<String>>>,
+    pub log_lines: Rc<RefCell<Vec<String>>>,
     /// The work that logged each line since the executor was created.
     work_ids: Rc<RefCell<Vec<WorkId>>>,
     /// The procedure or the task's key of each committed record.
-    committed: Vec<String>,
+    pub committed: Vec<String>,
+    /// How often the executor has told the driver that it has not stalled.
+    pub progress_report_count: usize,
     refusals: Vec<Option<SystemCode>>,
     /// The outcome of each refusal that went to the router, for a read barrier.
     final_outcomes: Vec<ErrorOutcome>,
@@ -37,7 +39,7 @@ struct Leader {
 }
 
 impl Leader {
-    fn new(state: State, now: Duration, generation: u32) -> Self {
+    pub fn new(state: State, now: Duration, generation: u32) -> Self {
         let (log_lines, work_ids) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
         let (lines, ids) = (log_lines.clone(), work_ids.clone());
         let host = TestHost(move |line: &str| {
@@ -53,14 +55,18 @@ impl Leader {
             log_lines,
             work_ids,
             committed: Vec::new(),
+            progress_report_count: 0,
             refusals: Vec::new(),
             final_outcomes: Vec::new(),
             reply_outcomes: Vec::new(),
         }
     }
 
-    fn send_input(&mut self, input: ExecutorInput) {
-        self.executor.handle_input(create_now(self.now), input, &mut Outbox::new("n1".into()));
+    pub fn send_input(&mut self, input: ExecutorInput) {
+        let mut outbox = Outbox::new("n1".into());
+        self.executor.handle_input(create_now(self.now), input, &mut outbox);
+        let is_report = |output: &Output| matches!(output, Output::Driver(DriverInput::ExecutorIdle));
+        self.progress_report_count += outbox.drain().filter(is_report).count();
     }
 
     fn send_call(&mut self, name: &str, id: u128) {
@@ -72,7 +78,7 @@ impl Leader {
         self.send_input(ExecutorInput::Published(version, LogIndex(0), Duration::ZERO));
     }
 
-    fn grant_permit(&mut self) {
+    pub fn grant_permit(&mut self) {
         let permit = Permit { term: Term(1), generation: self.generation, start_index: LogIndex(0) };
         self.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
         self.send_input(ExecutorInput::SetPermit(Some(permit)));
@@ -80,7 +86,7 @@ impl Leader {
     }
 
     /// Runs a step that takes `task_duration` if it runs a task, and 1 µs otherwise.
-    fn run_step(&mut self, task_duration: Duration) {
+    pub fn run_step(&mut self, task_duration: Duration) {
         let mut outbox = Outbox::new("n1".into());
         self.log_lines.borrow_mut().clear();
         self.executor.run_step(create_now(self.now), &mut outbox);

@@ -7,6 +7,7 @@ mod query_queue;
 mod router;
 mod slow_calls;
 mod speculation;
+mod task_order;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,6 +80,53 @@ const APPLICATION: &str = r#"
     export const storeText = mutation({
       access: "public",
       handler: (ctx) => void ctx.db.upsert(texts, { id: 1, text: "x".repeat(600_000) }),
+    });
+    export const getTime = mutation({ access: "public", handler: (ctx) => ctx.now });
+    export const spinIf = mutation({
+      args: { line: t.string() },
+      access: "public",
+      handler(ctx, { line }) {
+        console.log(line);
+        for (let step = 0; line && step < 100_000; step++);
+      },
+    });
+    export const denySlowly = mutation({
+      access() {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        return false;
+      },
+      handler() {},
+    });
+    export const getTimeSlowly = mutation({
+      access: "public",
+      handler(ctx) {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        return ctx.now;
+      },
+    });
+    export const thirdWork = task({ handler: (ctx) => console.log(ctx.task.key) });
+    export const resize = task({
+      handler(ctx) {
+        console.log(ctx.task.key);
+        if (ctx.task.key.startsWith("~free")) ctx.db.delete(texts, 1);
+        else if (ctx.task.key.startsWith("grow")) ctx.db.upsert(texts, { id: 2, text: "x".repeat(1_000) });
+      },
+    });
+    export const scheduleTasks = mutation({
+      args: { name: t.string(), prefix: t.string(), count: t.int(), atMs: t.int(), perMs: t.int() },
+      access: "public",
+      handler(ctx, { name, prefix, count, atMs, perMs }) {
+        for (let id = 0; id < count; id++) {
+          const options = { key: prefix + id, atMs: atMs + Math.floor(id / perMs) };
+          ctx.tasks.schedule({ work, otherWork, thirdWork, resize }[name], {}, options);
+        }
+      },
+    });
+    export const scheduleOverdue = mutation({
+      access: "public",
+      handler: (ctx) => ["b", "a"].forEach((key, index) => ctx.tasks.schedule(work, {}, { key, atMs: ctx.now - 9_000 + index })),
     });
     export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });
     export const schedule = mutation({

@@ -57,6 +57,8 @@ struct Leader {
     task_outcomes: Vec<String>,
     refusals: Vec<CallError>,
     redirect_count: usize,
+    /// The time of each committed record.
+    record_times_ms: Vec<u64>,
 }
 
 fn create_json_call(name: &str, session: u128, number: u64, arguments: &str) -> Mutation {
@@ -90,6 +92,7 @@ impl Leader {
             task_outcomes: Vec::new(),
             refusals: Vec::new(),
             redirect_count: 0,
+            record_times_ms: Vec::new(),
         };
         let config = SpeculationConfig {
             min_lead: Duration::MAX,
@@ -125,6 +128,7 @@ impl Leader {
             Output::SpeculationWorker(job) => self.jobs.push_back(job),
             Output::Driver(DriverInput::Propose { batch, .. }) => {
                 for record in Batch::decode(&batch).unwrap().records {
+                    self.record_times_ms.push(record.time_ms);
                     if let Origin::Task(task) = record.origin {
                         let code =
                             record.result.err().map(|error| format!(" {}", error.code)).unwrap_or_default();
@@ -365,4 +369,83 @@ fn arguments_that_were_checked_before_a_deploy_are_not_used() {
         .unwrap();
     assert!(overlay.advance(state.publish()));
     assert!(call.get_checked_arguments(&overlay).is_none());
+}
+
+#[test]
+fn a_slow_call_sees_the_time_of_its_record_and_delays_no_other_call() {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("getTimeSlowly", 1, 1, "{}"));
+    let serial_time = leader.serial_time.get();
+    for number in 10..30 {
+        leader.send_call(create_json_call("getTime", 2, number, "{}"));
+        assert!(leader.outcomes.iter().any(|outcome| outcome.0 == number), "call {number} was delayed");
+        if !leader.jobs.is_empty() {
+            leader.run_job();
+        }
+    }
+    let times_ms = Vec::from_iter(leader.outcomes.iter().map(|(_, text)| text.parse::<u64>().unwrap()));
+    assert_eq!((times_ms.len(), leader.serial_time.get()), (21, serial_time));
+    assert_eq!(times_ms, leader.record_times_ms);
+    assert!(times_ms.is_sorted());
+}
+
+#[test]
+fn a_slow_call_that_missed_its_time_commits_on_an_idle_leader() {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("getTimeSlowly", 1, 1, "{}"));
+    leader.send_call(create_add(10, 1));
+    (0..2).for_each(|_| leader.run_job());
+    assert_eq!(leader.outcomes.len(), 1, "its record must not be ahead of cluster time");
+    let wake_at = leader.executor.run_step(create_now(leader.now), &mut Outbox::new("n1".into()));
+    leader.now = wake_at.unwrap();
+    leader.send_input(ExecutorInput::Calls(Vec::new()));
+    assert_eq!(leader.outcomes[1].1, (START_MS + wake_at.unwrap().as_millis() as u64).to_string());
+}
+
+#[test]
+fn a_slow_denial_runs_once_on_a_worker() {
+    let mut leader = Leader::start();
+    let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
+    leader.send_call(Mutation { auth, ..create_json_call("denySlowly", 1, 1, "{}") });
+    leader.run_job();
+    let codes = Vec::from_iter(leader.refusals.iter().map(CallError::system_code));
+    assert_eq!((codes, leader.jobs.len()), (vec![Some(SystemCode::AccessDenied)], 0));
+}
+
+#[test]
+fn one_callers_slow_calls_do_not_send_another_callers_call_to_a_worker() {
+    let mut leader = Leader::start();
+    let create_line_call = |subject: &str, number, line: &str| Mutation {
+        auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
+        ..create_json_call("spinIf", 1, number, &format!(r#"{{"line":"{line}"}}"#))
+    };
+    (1..=5).for_each(|number| leader.send_call(create_line_call("ann", number, "slow")));
+    leader.send_call(create_line_call("bob", 10, ""));
+    assert_eq!((leader.list_outcomes(), leader.serial_time.get()), (vec![(10, "null")], 3 * SLOW_TIME));
+}
+
+#[test]
+fn a_timeout_of_code_that_a_deploy_has_replaced_does_not_commit() {
+    for is_task in [false, true] {
+        let mut leader = Leader::start();
+        if is_task {
+            leader.schedule_spins(1, 1, true);
+        } else {
+            leader.send_call(create_json_call("spin", 1, 1, r#"{"id":1,"isEndless":true}"#));
+        }
+        let bundle = Arc::clone(leader.state.publish().bundle().unwrap());
+        let code = bundle.code.replace("|| isEndless", "").replace("\"endless\"", "\"slow\"");
+        let arguments = serde_json::json!({ "code": code, "sourceMap": &*bundle.source_map, "allowDrop": [], "dryRun": false }).to_string();
+        let auth = Arc::new(Auth { roles: vec!["admin".into()], ..Auth::ANONYMOUS });
+        leader.send_call(Mutation { auth, ..create_json_call("$deploy", 2, 10, &arguments) });
+        assert_ne!(leader.state.publish().bundle().unwrap().hash, bundle.hash, "{:?}", leader.refusals);
+        while !leader.jobs.is_empty() {
+            leader.run_job();
+        }
+        if is_task {
+            assert_eq!(leader.task_outcomes, ["spin1"]);
+        } else {
+            assert_eq!(leader.list_outcomes()[1], (1, "1"));
+        }
+    }
 }

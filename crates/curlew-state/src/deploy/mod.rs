@@ -20,7 +20,7 @@ pub use self::staged::{DeployAdvance, DeployStep};
 use self::tasks::{list_cron_effects, migrate_tasks};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
-use crate::pauses::rename_paused_tasks;
+use crate::pauses::{list_rollback_pause_effects, rename_paused_tasks};
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
@@ -145,6 +145,12 @@ impl Overlay {
         self.effects.push(&Effect::Deploy { catalog: &encode_value(catalog), code, source_map });
         for room in self.base().catalog().list_deploy_rooms().collect::<Vec<_>>() {
             self.effects.push(&Effect::Emit { room: &room, name: DEPLOY_EVENT, data: &Payload::NULL.0 });
+        }
+        let (store, current) = (self.store.base().store(), self.store.base().catalog());
+        for effect in
+            list_rollback_pause_effects(&self.store, (current, catalog), list_retained_catalogs(store))
+        {
+            self.effects.push(&effect);
         }
         for effect in list_cron_effects(&self.store, catalog, time_ms.max(self.time_ms())) {
             self.effects.push(&effect);

@@ -7,7 +7,7 @@ use curlew_types::Seq;
 
 use super::footprint::{Footprint, ReadSet, append_access, list_accesses};
 use super::write_log::{Write, WriteLog, hash_key};
-use super::{PAUSES_TREE, ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
+use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
 
@@ -19,9 +19,8 @@ pub(crate) struct PendingStore {
     pruned_seq: Seq,
     /// The last finished record. The open record follows it.
     last_seq: Seq,
-    /// No visible key of `TASKS_BY_TIME_TREE` is less, unless it is skipped. Without it, each search for a due task would
-    /// step over the deletions of all pending occurrences, which is quadratic in a burst.
-    task_search_start: Key,
+    /// The keys that were put in `TASKS_BY_TIME_TREE` since [`Self::take_task_keys`] was last called, if it ever was.
+    task_keys: Option<Vec<Key>>,
     /// Only a speculative store tracks them.
     reads: Option<RefCell<ReadSet>>,
     /// The values that a speculation reads instead of the base's, as a list of accesses.
@@ -35,7 +34,7 @@ impl PendingStore {
             pruned_seq: base.seq(),
             base,
             writes: WriteLog::default(),
-            task_search_start: Key::new(),
+            task_keys: None,
             reads: None,
             predictions: Vec::new(),
         }
@@ -69,22 +68,9 @@ impl PendingStore {
         self.base = base;
     }
 
-    /// Returns the least key of `TASKS_BY_TIME_TREE`. No record may be open with writes.
-    pub(crate) fn find_first_task_key(&mut self) -> Option<Key> {
-        let key = self.get_first_key(TASKS_BY_TIME_TREE, KeyRange::starting_at(&self.task_search_start));
-        self.task_search_start = key.clone().unwrap_or_else(|| Key::from_slice(&u64::MAX.to_be_bytes()));
-        key
-    }
-
-    /// Makes [`Self::find_first_task_key`] skip the key that it now returns, until a lower key is written.
-    pub(crate) fn skip_first_task(&mut self) {
-        self.find_first_task_key();
-        self.task_search_start.push(0);
-    }
-
-    /// Undoes every [`Self::skip_first_task`].
-    pub(crate) fn restore_skipped_tasks(&mut self) {
-        self.task_search_start.clear();
+    /// Returns the keys that were put in `TASKS_BY_TIME_TREE` since the last call, or `None` at the first call.
+    pub(crate) fn take_task_keys(&mut self) -> Option<Vec<Key>> {
+        self.task_keys.replace(Vec::new())
     }
 
     /// Returns whether the store runs a speculation.
@@ -92,9 +78,14 @@ impl PendingStore {
         self.reads.is_some()
     }
 
-    /// Returns a lower bound on the keys of `TASKS_BY_TIME_TREE` that are not skipped.
-    pub(crate) fn get_task_search_start(&self) -> &[u8] {
-        &self.task_search_start
+    /// Notes that the open record's effects or result depend on its time.
+    pub(crate) fn track_time_read(&self) {
+        self.track_read(|reads| reads.has_read_time = true);
+    }
+
+    /// Returns whether the speculation depends on its time.
+    pub(crate) fn has_read_time(&self) -> bool {
+        self.reads.as_ref().is_some_and(|reads| reads.borrow().has_read_time)
     }
 
     /// Starts to track the reads of a record that is expected to become `seq`. No record may be finished.
@@ -181,11 +172,8 @@ impl PendingStore {
     }
 
     fn append_write(&mut self, write: Write<'_>) {
-        let Write { tree, key, value, .. } = write;
-        if tree == TASKS_BY_TIME_TREE && value.is_some() && key < self.task_search_start.as_slice() {
-            self.task_search_start = Key::from_slice(key);
-        } else if tree == PAUSES_TREE && value.is_none() {
-            self.restore_skipped_tasks();
+        if let (TASKS_BY_TIME_TREE, Some(_), Some(keys)) = (write.tree, write.value, &mut self.task_keys) {
+            keys.push(Key::from_slice(write.key));
         }
         self.writes.append(write);
     }

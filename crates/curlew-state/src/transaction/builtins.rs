@@ -88,7 +88,7 @@ impl Transaction<'_> {
                     let message = "no attempt at the task's current occurrence has failed";
                     return Err(CallError::system(SystemCode::FailedPrecondition, message));
                 }
-                let task = Task { run_at_ms: Some(self.time_ms), attempt: 1, ..task };
+                let task = Task { run_at_ms: Some(self.time_ms()), attempt: 1, ..task };
                 record_task_write(self.source.get_overlay()?, key, Some(task));
                 Ok(Payload::NULL)
             }

@@ -171,8 +171,10 @@ impl<'a> Transaction<'a> {
 
     /// Returns the cluster time, which is constant during the transaction.
     pub fn time_ms(&self) -> u64 {
-        if let Source::Version(_, Some(tracker)) = self.source {
-            tracker.add_time();
+        match &self.source {
+            Source::Version(_, Some(tracker)) => tracker.add_time(),
+            Source::Version(_, None) => {}
+            Source::Overlay(overlay) => overlay.store.track_time_read(),
         }
         self.time_ms
     }
@@ -215,7 +217,7 @@ impl<'a> Transaction<'a> {
 
     /// Adds the record of the task's attempt. If the result is an error, the record holds only the
     /// task's retry or failure. If the attempt would grow the data past the size limit, it adds no record
-    /// and returns the last one: the attempt stays due, and the overlay skips it for a while.
+    /// and returns the last one: the attempt stays due.
     ///
     /// # Panics
     /// If the transaction is not from [`Overlay::begin_task`].
@@ -236,10 +238,7 @@ impl<'a> Transaction<'a> {
             if result.is_ok() && !overlay.has_capacity_for_record(self.revocation_bytes) {
                 match &origin {
                     Origin::Call(call) if self.is_admin && is_exempt_command(call) => {}
-                    Origin::Task(occurrence) => {
-                        overlay.block_task(&occurrence.key, self.time_ms);
-                        return overlay.last_seq();
-                    }
+                    Origin::Task(_) => return overlay.last_seq(),
                     _ => result = Err(overlay.size_limit.create_error()),
                 }
             }

@@ -90,6 +90,7 @@ pub(super) fn record_failure(
 ) {
     let task = read_occurring_task(overlay, occurrence, time_ms);
     let schema = overlay.base().catalog().get_task_by_id(task.handler).expect("a stored task is declared");
+    overlay.store.track_time_read();
     let mut task = task.record_failure(error, time_ms, schema.retry);
     record_task_write(overlay, occurrence.key.clone(), Some(task.clone()));
     // A failure cannot be refused, so it takes no further space at the size limit. Its record still has the error.
@@ -106,6 +107,9 @@ impl Transaction<'_> {
     pub(crate) fn consume_occurrence(&mut self, occurrence: &TaskOccurrence) {
         let overlay = self.source.get_overlay().expect("a task's transaction is writable");
         let next = read_occurring_task(overlay, occurrence, self.time_ms).advance_occurrence(self.time_ms);
+        if next.is_some() {
+            overlay.store.track_time_read();
+        }
         record_task_write(overlay, occurrence.key.clone(), next);
         self.occurrence = Some(occurrence.clone());
     }
@@ -123,16 +127,17 @@ impl Transaction<'_> {
         })?;
         let arguments = check_payload(&schema.args, arguments, Dialect::Native)
             .map_err(|error| convert_type_error(error.in_field(&schema.name)))?;
+        overlay.store.track_time_read();
         let (due_ms, recurrence) = options.resolve_times(self.time_ms)?;
         let index = self.usage.get_count(Resource::TaskChanges) as u32;
         let create_key = || Ok(TaskKey::Unkeyed { seq: overlay.last_seq().next(), index });
         let key = options.key.map_or_else(create_key, check_key)?;
         self.usage
             .charge_output(Resource::TaskChanges, options.key.map_or(0, str::len) + arguments.0.len())?;
-        // A time in the past queues behind the tasks that are already due, or a task that keeps
-        // rescheduling itself there would starve them. A task's successor also waits for the next
-        // millisecond, or a chain of them would fill the log as fast as the executor runs.
-        let run_at_ms = Some(due_ms.max(self.time_ms + u64::from(self.occurrence.is_some())));
+        // A task's successor queues behind the tasks that are already due, or a task that keeps rescheduling
+        // itself in the past would starve them. It also waits for the next millisecond, or a chain of them
+        // would fill the log as fast as the executor runs.
+        let run_at_ms = Some(if self.occurrence.is_some() { due_ms.max(self.time_ms + 1) } else { due_ms });
         let task = Task { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error: None };
         record_task_write(overlay, key, Some(task));
         Ok(())

@@ -111,3 +111,22 @@ fn allow_drop_does_not_cover_a_field_of_the_table_that_is_renamed_to_its_table()
     let error = fixture.deploy(manifest, &["obsolete", "obsolete.text"]).unwrap_err();
     assert!(error.message.ends_with("--allow-drop notes.text"), "{error}");
 }
+
+#[test]
+fn a_rollback_of_a_rename_keeps_the_task_paused() {
+    let mut renaming = create_manifest();
+    (renaming["tasks"][0]["name"], renaming["tasks"][0]["renamedFrom"]) = (json!("renamed"), json!("expire"));
+    for paused_name in ["expire", "renamed"] {
+        let mut fixture = Fixture::new();
+        for (name, manifest) in [("expire", renaming.clone()), ("renamed", create_manifest())] {
+            if name == paused_name {
+                let arguments = curlew_types::Payload::from_value(&json!({ "name": name })).unwrap();
+                fixture.execute(|transaction| transaction.run_builtin("$pause", &arguments)).unwrap();
+            }
+            fixture.deploy(manifest, &[]).unwrap();
+        }
+        let version = fixture.drain();
+        let are_paused = ["expire", "renamed"].map(|name| version.begin(0).check_not_paused(name).is_err());
+        assert_eq!(are_paused, [true, false], "{paused_name} was paused");
+    }
+}

@@ -88,38 +88,26 @@ fn pending_records_and_speculations_never_pass_the_limit() {
 }
 
 #[test]
-fn blocked_task_stays_due_and_lets_later_tasks_run() {
+fn blocked_task_stays_due_and_leaves_no_record() {
     let mut fixture = Fixture::new();
     fixture.execute(|transaction| {
         put_job(transaction, 0, &"x".repeat(400));
         schedule_task(transaction, KEYED).unwrap();
-        schedule_task(transaction, ScheduleOptions { key: Some("later"), delay_ms: Some(5), ..KEYED })
-            .unwrap();
     });
     fixture.set_free_bytes(0);
-    // Returns the keys of the tasks that ran. Only the first task grows the data.
-    let run_due_tasks = |fixture: &mut Fixture, offset_ms: u64| {
-        let mut keys = Vec::new();
-        while let Some(task) = fixture.overlay.get_due_task(START_MS + offset_ms) {
-            let mut transaction = fixture.overlay.begin_task(START_MS + offset_ms, &task);
-            keys.push(task.occurrence.key.as_str().unwrap().to_owned());
-            if task.occurrence.key.as_str() == KEYED.key {
-                put_job(&mut transaction, 1, &"x".repeat(300));
-            }
-            transaction.commit_task(Ok(Payload::NULL));
-        }
-        keys
+    let run_growing_task = |fixture: &mut Fixture| {
+        let task = fixture.overlay.get_due_task(START_MS).unwrap();
+        let mut transaction = fixture.overlay.begin_task(START_MS, &task);
+        put_job(&mut transaction, 1, &"x".repeat(300));
+        transaction.commit_task(Ok(Payload::NULL));
     };
     let stored_task = fixture.get_committed_task();
-    assert_eq!(run_due_tasks(&mut fixture, 10), ["key", "later"]);
-    assert_eq!(fixture.overlay.get_next_task_time_ms(), Some(START_MS + 1_010));
-    assert!(run_due_tasks(&mut fixture, 1_009).is_empty());
-    assert_eq!(run_due_tasks(&mut fixture, 1_010), ["key"]);
-    assert_eq!(fixture.apply_all().len(), 1, "a blocked attempt has no record");
+    (0..2).for_each(|_| run_growing_task(&mut fixture));
+    assert!(fixture.apply_all().is_empty(), "a blocked attempt has no record");
     assert_eq!(fixture.get_committed_task(), stored_task);
 
     fixture.execute(|transaction| delete_job(transaction, 0));
-    assert_eq!(run_due_tasks(&mut fixture, 2_010), ["key"]);
+    run_growing_task(&mut fixture);
     assert_eq!(fixture.get_committed_task(), None);
     assert_eq!(fixture.overlay.get_next_task_time_ms(), None);
 }
