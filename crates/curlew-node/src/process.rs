@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 use curlew_gateway::{
     CertificateError, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology,
 };
-use curlew_replica::{
-    BootError, Inspector, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
-};
+use curlew_replica::{BootError, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk};
 use curlew_types::{ClusterSecret, NodeName};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -34,7 +32,7 @@ use crate::shared_machine::spawn_shared_machine;
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
-use crate::workers::spawn_workers;
+use crate::workers::{spawn_inspector, spawn_workers};
 use crate::{GatewayOptions, NodeOptions};
 
 /// A gateway's pools get the process's memory divided by these. A node needs most of it for its data.
@@ -126,7 +124,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let dispatcher =
         Arc::new(Dispatcher::new(config.name.clone(), &metrics, router.get_receiver(), LinkPoller::new()?));
     spawn_shared_machine("router", router, |dispatcher| &dispatcher.router, &dispatcher);
-    spawn_machine("inspector", Inspector::new(run_parallel), |mailboxes| &mailboxes.inspector, &dispatcher);
+    spawn_inspector(&dispatcher, run_parallel);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     let (reserve_owner, memory_bytes) = (Arc::clone(&dispatcher), options.read_memory_bytes().unwrap_or(0));

@@ -7,12 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use curlew_replica::{
-    Executor, LogGate, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker,
+    Executor, Inspector, LogGate, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker,
 };
 use curlew_script::{Host, Interpreter, LogLevel, read_running_time};
+use curlew_types::parallel::RunParallel;
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::{run_machine, spawn_thread};
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_thread};
 
 /// One step can take a call's whole time limit. The next must take all that arrived meanwhile, or the
 /// mailbox would grow without bound, and a change of permit would wait behind it.
@@ -54,6 +55,14 @@ pub(crate) fn spawn_workers(
             run_machine(worker, &dispatcher.mailboxes.speculation_workers, 1, dispatcher);
         });
     }
+}
+
+/// Starts the inspector, which hashes on the threads of `run_parallel`.
+pub(crate) fn spawn_inspector(dispatcher: &Arc<Dispatcher>, run_parallel: RunParallel) {
+    spawn_worker("inspector", dispatcher, move |dispatcher| {
+        let inspector = Inspector::new(run_parallel, create_interpreter(None, None));
+        run_machine(inspector, &dispatcher.mailboxes.inspector, MAX_INPUTS_PER_STEP, dispatcher);
+    });
 }
 
 fn spawn_worker(name: &str, dispatcher: &Arc<Dispatcher>, run: impl FnOnce(&Dispatcher) + Send + 'static) {

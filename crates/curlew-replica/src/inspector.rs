@@ -11,7 +11,7 @@ use curlew_types::{CallError, Payload, Seq, SystemCode};
 use crate::executor::BlamedWork;
 use crate::export::Exports;
 use crate::import::check_import;
-use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, StateMachine, WorkId};
+use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine, WorkId};
 
 /// An input of the [`Inspector`].
 pub enum InspectorInput {
@@ -48,14 +48,16 @@ pub enum InspectorInput {
 /// The state machine that does admins' slow reads.
 pub struct Inspector {
     run_parallel: RunParallel,
+    /// Runs the `publish` functions in an import's check.
+    interpreter: SharedInterpreter,
     exports: Exports,
     blamed_work: BlamedWork,
 }
 
 impl Inspector {
     /// Creates an inspector that hashes on the threads of `run_parallel`.
-    pub fn new(run_parallel: RunParallel) -> Self {
-        Self { run_parallel, exports: Exports::new(), blamed_work: BlamedWork::default() }
+    pub fn new(run_parallel: RunParallel, interpreter: SharedInterpreter) -> Self {
+        Self { run_parallel, interpreter, exports: Exports::new(), blamed_work: BlamedWork::default() }
     }
 }
 
@@ -139,7 +141,8 @@ impl StateMachine for Inspector {
                 }
                 TableRequest::CheckImport { arguments, tables } => {
                     let work_id = WorkId::from_hash(("import", &arguments.0));
-                    let run_check = || check_import(version, &Payload(arguments.0), &tables);
+                    let interpreter = &mut *self.interpreter.borrow_mut();
+                    let run_check = || check_import(interpreter, version, &Payload(arguments.0), &tables);
                     outbox.finish_admin(address, self.blamed_work.run_unless_blamed(work_id, run_check));
                 }
             },

@@ -17,7 +17,7 @@ pub(crate) fn is_safe_integer(value: i64) -> bool {
 
 /// Returns the float that the integer literal `digits` stands for, unless parsing rounds it. The
 /// literal may be the float's exact value, or the shortest form in which JavaScript prints it.
-pub(crate) fn parse_exact_float(digits: &str) -> Option<f64> {
+pub fn parse_exact_float(digits: &str) -> Option<f64> {
     let value: f64 = digits.parse().ok()?;
     (format!("{value}") == digits || format!("{value:.0}") == digits).then_some(value)
 }

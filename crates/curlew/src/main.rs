@@ -10,6 +10,7 @@ mod local;
 mod local_interpreter;
 mod output;
 mod progress;
+mod stop_signals;
 mod table_snapshot;
 
 use std::process::ExitCode;

@@ -5,7 +5,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use curlew_types::{Seq, TableId};
+use curlew_types::{IndexId, Seq, TableId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The built-in, admin-only mutation that writes rows. It takes [`ImportArguments`]. If a row is
@@ -142,7 +142,7 @@ pub enum TableRequest {
     },
     /// Unpins the version. Responds `{}`.
     Close(BulkSessionId),
-    /// Runs [`IMPORT_PROCEDURE`] and discards its writes. Responds a list of [`RequiredRow`].
+    /// Runs [`IMPORT_PROCEDURE`] after a read barrier, and discards its writes. Responds a list of [`RequiredRow`].
     CheckImport {
         /// [`ImportArguments`], as MessagePack.
         arguments: Binary,
@@ -183,16 +183,18 @@ pub struct RowPage {
     pub next_key: Option<Binary>,
 }
 
-/// A row of an imported table that must exist before a checked call can commit.
+/// A row that the import must write no later than a checked call commits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct RequiredRow {
-    /// The index of the call's row that refers to it.
+    /// The index of the call's row that depends on it.
     pub row_index: usize,
     /// Its table.
     pub table: TableId,
     /// Its encoded primary key.
     pub key: Binary,
+    /// The unique index in which it is stored with the fields of the call's row. `None` for the target of a reference.
+    pub unique_index: Option<IndexId>,
 }
 
 /// The arguments of [`IMPORT_PROCEDURE`].

@@ -20,7 +20,8 @@ impl BulkRequest {
     pub fn needs_barrier(&self) -> bool {
         matches!(
             self,
-            Self::Backup(BackupRequest::Begin {}) | Self::Table(TableRequest::Open { local: false, .. })
+            Self::Backup(BackupRequest::Begin {})
+                | Self::Table(TableRequest::Open { local: false, .. } | TableRequest::CheckImport { .. })
         )
     }
 }

@@ -1,21 +1,24 @@
 //! Admins' reads in which a node has crashed fail on the other nodes, without running.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_protocol::admin::{BulkSessionId, LogPage, TableRequest};
 use curlew_protocol::link::LinkResponse;
+use curlew_script::Interpreter;
 use curlew_state::{BatchId, Overlay};
 use curlew_types::parallel::run_serially;
 use curlew_types::{CallError, Seq};
 
-use super::{EPOCH, START_MS, create_now, create_state};
+use super::{EPOCH, START_MS, TestHost, create_now, create_state};
 use crate::{
     BLAME_RETENTION, Inspector, InspectorInput, LinkId, Outbox, Output, ReplyAddress, StateMachine, WorkId,
 };
 
 /// Returns the answer to `input` at `now`, of an inspector that was told at time 0 to blame `id`.
 fn read_after_blame(id: WorkId, now: Duration, input: InspectorInput) -> Result<String, CallError> {
-    let (mut inspector, mut outbox) = (Inspector::new(run_serially), Outbox::new("n1".into()));
+    let interpreter = Rc::new(Interpreter::new(TestHost(|_: &str| {})).into());
+    let (mut inspector, mut outbox) = (Inspector::new(run_serially, interpreter), Outbox::new("n1".into()));
     inspector.handle_input(create_now(Duration::ZERO), InspectorInput::Blame(id), &mut outbox);
     inspector.handle_input(create_now(now), input, &mut outbox);
     let Some(Output::Link(_, LinkResponse::Admin { result, .. })) = outbox.drain().next() else {

@@ -150,7 +150,7 @@ impl World {
             log_writer: Slot::new(None),
             log_maintainer: Slot::new(Some(LogMaintainer::default())),
             checkpointer: Slot::new(None),
-            inspector: Slot::new(Some(Inspector::new(run_serially))),
+            inspector: Slot::new(Some(Inspector::new(run_serially, get_interpreter()))),
             outbox: Outbox::new(config.name.clone()),
             peers: BTreeSet::new(),
             links: BTreeMap::new(),

@@ -2,14 +2,16 @@
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::msgpack::MAX_SAFE_INTEGER;
-use curlew_types::{CallError, Catalog, Dialect, ScanOrder, ScanRange, SystemCode, TableId, TableSchema};
+use curlew_types::{
+    CallError, Catalog, Dialect, IndexId, IndexSchema, ScanOrder, ScanRange, SystemCode, TableId, TableSchema,
+};
 
 use super::{
     Buffers, Resource, Source, Transaction, Usage, create_invalid_value_error, create_private_error,
 };
 use crate::rows::{get_index_tree, get_table_tree, read_row, read_serial, write_row, write_serial};
 use crate::store::{KeyList, ReadStore};
-use crate::{Effect, Overlay};
+use crate::{Effect, Overlay, Version};
 
 /// The rows that a scan or a count covers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +36,41 @@ fn create_key_error(code: SystemCode, message: String, schema: &TableSchema, key
     create_private_error(code, message, detail)
 }
 
+fn create_duplicate_error(schema: &TableSchema, index: &IndexSchema, other_key: &[u8]) -> CallError {
+    let message =
+        format!("another row has the same fields in the unique index {}.{}", schema.name, index.name);
+    create_key_error(SystemCode::DuplicateKey, message, schema, other_key)
+}
+
+/// Returns each unique index in which a row of `store` has the fields of `row` but not its `key`, and that row's key.
+fn list_duplicates<'s>(
+    store: &impl ReadStore,
+    schema: &'s TableSchema,
+    (key, row): (&[u8], &[u8]),
+) -> Vec<(&'s IndexSchema, Vec<u8>)> {
+    let find_duplicate = |index: &'s IndexSchema| {
+        let mut prefix = Vec::new();
+        let layout =
+            schema.write_index_key(index, row, &mut prefix).ok().filter(|layout| !layout.has_null)?;
+        prefix.truncate(layout.fields_length);
+        let mut cursor =
+            store.range(get_index_tree(index.id), KeyRange::starting_at(&prefix), Direction::Ascending);
+        if cursor.get_entry()?.0.strip_prefix(&prefix[..])? == key {
+            cursor.advance();
+        }
+        Some((index, cursor.get_entry()?.0.strip_prefix(&prefix[..])?.to_vec()))
+    };
+    schema.indexes.iter().filter(|index| index.is_unique).filter_map(find_duplicate).collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum WriteMode {
+    Insert,
+    Upsert,
+    /// An upsert that does not check the unique indexes.
+    UncheckedUpsert,
+}
+
 /// Raises the highest serial key of `table` from `old_serial` to `serial`.
 fn record_serial_advance(overlay: &mut Overlay, table: TableId, old_serial: i64, serial: i64) {
     write_serial(&mut overlay.store, table, serial);
@@ -47,6 +84,12 @@ impl Buffers {
         schema.encode_key(key, &mut self.key).map_err(|error| usage.convert_table_error(error))
     }
 
+    /// Fails if `index_changes` would repeat another row's fields in a unique index.
+    fn check_index_changes(&self, overlay: &Overlay, schema: &TableSchema) -> Result<(), CallError> {
+        let conflict = self.index_changes.find_conflict(&overlay.store, schema);
+        conflict.map_or(Ok(()), |(index, other_key)| Err(create_duplicate_error(schema, index, &other_key)))
+    }
+
     /// Sets the row at `self.key` to `self.value`, or deletes it. `index_changes` is computed already.
     fn record_row_write(
         &mut self,
@@ -55,11 +98,6 @@ impl Buffers {
         is_deletion: bool,
         usage: &mut Usage,
     ) -> Result<(), CallError> {
-        if let Some((index, other_key)) = self.index_changes.find_conflict(&overlay.store, schema) {
-            let message =
-                format!("another row has the same fields in the unique index {}.{}", schema.name, index.name);
-            return Err(create_key_error(SystemCode::DuplicateKey, message, schema, &other_key));
-        }
         let row = (!is_deletion).then_some(self.value.as_slice());
         usage.charge_output(Resource::RowsWritten, self.key.len() + row.map_or(0, <[u8]>::len))?;
         usage.charge(
@@ -86,12 +124,42 @@ impl Transaction<'_> {
 
     /// Adds `object` as a new row, and returns the row. A missing serial key is assigned.
     pub fn insert(&mut self, table: TableId, object: &[u8]) -> Result<&[u8], CallError> {
-        self.put_object(table, object, false)
+        self.put_object(table, object, WriteMode::Insert)
     }
 
     /// Adds `object` as a row, or replaces the row with its primary key. Returns the row.
     pub fn upsert(&mut self, table: TableId, object: &[u8]) -> Result<&[u8], CallError> {
-        self.put_object(table, object, true)
+        self.put_object(table, object, WriteMode::Upsert)
+    }
+
+    /// Like [`Self::upsert`], but the row may repeat unique fields that a later write releases. Returns its encoded
+    /// primary key, which must pass [`Self::check_unique_fields`] before the transaction commits.
+    pub fn upsert_unchecked(&mut self, table: TableId, object: &[u8]) -> Result<Vec<u8>, CallError> {
+        self.put_object(table, object, WriteMode::UncheckedUpsert)?;
+        Ok(self.buffers.key.clone())
+    }
+
+    /// Fails if another row has the fields of the row with the encoded primary key `key` in a unique index.
+    pub fn check_unique_fields(&self, table: TableId, key: &[u8]) -> Result<(), CallError> {
+        let schema = find_table(&self.catalog, table)?;
+        let Some(row) = read_row(&self.source, table, key) else { return Ok(()) };
+        let duplicates = list_duplicates(&self.source, schema, (key, row));
+        duplicates
+            .first()
+            .map_or(Ok(()), |(index, other_key)| Err(create_duplicate_error(schema, index, other_key)))
+    }
+
+    /// Returns the other rows that have, in `version`, unique fields of this transaction's row with the encoded primary
+    /// key `key`. Each is the unique index and the encoded primary key.
+    pub fn list_displaced_rows(
+        &self,
+        version: &Version,
+        table: TableId,
+        key: &[u8],
+    ) -> Vec<(IndexId, Vec<u8>)> {
+        let row = self.catalog.get_table_by_id(table).zip(read_row(&self.source, table, key));
+        let duplicates = row.map(|(schema, row)| list_duplicates(version.store(), schema, (key, row)));
+        duplicates.into_iter().flatten().map(|(index, other_key)| (index.id, other_key)).collect()
     }
 
     /// Makes every serial key that `table` assigns from now on greater than `serial`.
@@ -124,6 +192,7 @@ impl Transaction<'_> {
             .patch_row(old_row, patch, Dialect::Native, &mut buffers.value)
             .and_then(|()| buffers.index_changes.compute(schema, Some(old_row), Some(&buffers.value)))
             .map_err(|error| usage.convert_table_error(error))?;
+        buffers.check_index_changes(overlay, schema)?;
         buffers.record_row_write(overlay, schema, false, usage)?;
         Ok(&buffers.value)
     }
@@ -211,7 +280,7 @@ impl Transaction<'_> {
         Ok((source, row_count))
     }
 
-    fn put_object(&mut self, table: TableId, object: &[u8], may_replace: bool) -> Result<&[u8], CallError> {
+    fn put_object(&mut self, table: TableId, object: &[u8], mode: WriteMode) -> Result<&[u8], CallError> {
         let Self { source, catalog, usage, buffers, .. } = self;
         let (overlay, schema) = (source.get_overlay()?, find_table(catalog, table)?);
         let highest_serial = if schema.has_serial_key() { read_serial(&overlay.store, table) } else { 0 };
@@ -222,12 +291,15 @@ impl Transaction<'_> {
             .and_then(|()| schema.write_primary_key(&buffers.value, &mut buffers.key))
             .map_err(|error| usage.convert_table_error(error))?;
         let old_row = read_row(&overlay.store, table, &buffers.key);
-        if old_row.is_some() && !may_replace {
+        if old_row.is_some() && mode == WriteMode::Insert {
             let message = format!("the inserted row already exists in {}", schema.name);
             return Err(create_key_error(SystemCode::DuplicateKey, message, schema, &buffers.key));
         }
         let result = buffers.index_changes.compute(schema, old_row, Some(&buffers.value));
         result.map_err(|error| usage.convert_table_error(error))?;
+        if mode != WriteMode::UncheckedUpsert {
+            buffers.check_index_changes(overlay, schema)?;
+        }
         buffers.record_row_write(overlay, schema, false, usage)?;
         if let Some(serial) = schema.read_serial(&buffers.value).filter(|serial| *serial > highest_serial) {
             record_serial_advance(overlay, table, highest_serial, serial);

@@ -1,25 +1,28 @@
 //! `curlew export`: writes tables as JSON Lines. The node sends stored rows, and this process formats them.
 
+use std::fs::DirEntry;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use curlew_protocol::admin::{AdminRequest, Binary, BulkSessionId, RowPage, TableRequest};
 use curlew_protocol::codec::take_link_message;
 use curlew_types::TableSchema;
 use curlew_types::inline::Inline;
 use futures_util::{TryStreamExt, stream};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::admin_session::AdminSession;
 use crate::connection::ConnectionOptions;
 use crate::output::{print_notice, write_result};
 use crate::progress::create_row_bar;
+use crate::stop_signals::StopSignals;
 use crate::table_snapshot::{Snapshot, SnapshotTable, close_snapshot, format_file_stem, open_snapshot};
 
 const PARALLEL_PAGE_COUNT: usize = 8;
+const TEMPORARY_FILE_PREFIX: &str = ".curlew-export-";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -45,14 +48,28 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
     );
     let mut session = AdminSession::new(options.connection.resolve()?)?;
     let snapshot = open_snapshot(&mut session, options.tables, options.local).await?;
-    let result = match &options.output_directory {
-        Some(directory) => (write_directory(&session, &snapshot, directory).await)
-            .with_context(|| format!("cannot export to {}", directory.display())),
-        None => write_table(&session, snapshot.id, &snapshot.tables[0], write_result).await,
-    };
-    close_snapshot(&session, snapshot.id).await;
+    match &options.output_directory {
+        Some(directory) => {
+            let mut signals = StopSignals::register()?;
+            let result = tokio::select! {
+                result = write_directory(&session, &snapshot, directory) => result,
+                signal = signals.wait_for_signal() => Err(anyhow!("it received {signal}")),
+            };
+            tokio::select! {
+                () = close_snapshot(&session, snapshot.id) => {}
+                _ = signals.wait_for_signal() => {}
+            }
+            result.with_context(|| format!("nothing was exported to {}", directory.display()))?;
+        }
+        None => {
+            let result = write_table(&session, snapshot.id, &snapshot.tables[0], write_result).await;
+            close_snapshot(&session, snapshot.id).await;
+            result?;
+        }
+    }
     let row_count: u64 = snapshot.tables.iter().map(|table| table.row_count).sum();
-    result.inspect(|()| print_notice(format_args!("exported {row_count} rows at seq {}", snapshot.seq)))
+    print_notice(format_args!("exported {row_count} rows at seq {}", snapshot.seq));
+    Ok(())
 }
 
 /// The files get their names only when all are complete, so that a failed export leaves nothing to import.
@@ -61,19 +78,34 @@ async fn write_directory(
     snapshot: &Snapshot,
     directory: &Path,
 ) -> anyhow::Result<()> {
-    std::fs::create_dir_all(directory)?;
-    ensure!(directory.read_dir()?.next().is_none(), "the directory is not empty");
+    prepare_directory(directory)?;
     let mut temporary_paths = Vec::new();
     for table in &snapshot.tables {
-        let mut file = NamedTempFile::new_in(directory)?;
+        let mut file = NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)?;
         write_table(session, snapshot.id, table, |text| Ok(file.write_all(text)?)).await?;
         file.as_file().sync_all()?;
         temporary_paths.push(file.into_temp_path());
     }
-    for (path, table) in temporary_paths.into_iter().zip(&snapshot.tables) {
-        path.persist_noclobber(directory.join(format_file_stem(&table.schema.name) + ".jsonl"))?;
+    // Until the last step has succeeded, dropping these paths removes the named files.
+    let mut named_paths = Vec::new();
+    for (temporary_path, table) in temporary_paths.into_iter().zip(&snapshot.tables) {
+        let path = std::path::absolute(directory.join(format_file_stem(&table.schema.name) + ".jsonl"))?;
+        temporary_path.persist_noclobber(&path)?;
+        named_paths.push(TempPath::try_from_path(path)?);
     }
-    Ok(std::fs::File::open(directory)?.sync_all()?)
+    std::fs::File::open(directory)?.sync_all()?;
+    named_paths.iter_mut().for_each(|path| path.disable_cleanup(true));
+    Ok(())
+}
+
+/// Creates `directory`, or removes the temporary files of a killed export if it holds nothing else.
+fn prepare_directory(directory: &Path) -> anyhow::Result<()> {
+    std::fs::create_dir_all(directory)?;
+    let entries: Vec<_> = directory.read_dir()?.collect::<Result<_, _>>()?;
+    let is_temporary =
+        |entry: &DirEntry| entry.file_name().to_string_lossy().starts_with(TEMPORARY_FILE_PREFIX);
+    ensure!(entries.iter().all(is_temporary), "the directory is not empty");
+    Ok(entries.iter().try_for_each(|entry| std::fs::remove_file(entry.path()))?)
 }
 
 async fn write_table(
@@ -95,7 +127,10 @@ async fn write_table(
     });
     let mut texts = pin!(texts.try_buffered(PARALLEL_PAGE_COUNT));
     let bar = create_row_bar("exporting", table.row_count);
-    while let Some((text, row_count)) = texts.try_next().await? {
+    let describe_stop = || {
+        format!("the export stopped after {} of {} rows of {}", bar.position(), table.row_count, schema.name)
+    };
+    while let Some((text, row_count)) = texts.try_next().await.with_context(describe_stop)? {
         bar.suspend(|| write_text(&text))?;
         bar.inc(row_count);
     }

@@ -9,19 +9,19 @@ use tempfile::TempDir;
 use crate::deploys::deploy_source;
 use crate::support::*;
 
-struct Importer {
-    cluster: LocalCluster,
-    admin: Caller,
-    directory: TempDir,
+pub struct Importer {
+    pub cluster: LocalCluster,
+    pub admin: Caller,
+    pub directory: TempDir,
 }
 
 impl Importer {
-    fn start(node_count: usize) -> Self {
+    pub fn start(node_count: usize) -> Self {
         let (cluster, admin) = start_cluster(node_count);
         Self { cluster, admin, directory: TempDir::new().unwrap() }
     }
 
-    fn start_with_source(source: &str) -> Self {
+    pub fn start_with_source(source: &str) -> Self {
         let cluster = start_empty_cluster(1);
         let admin = create_caller(&cluster, "admin", "admin");
         deploy_source(&cluster, source, &[]).unwrap();
@@ -29,24 +29,28 @@ impl Importer {
     }
 
     fn create_command(&self, arguments: &[&str]) -> Command {
+        self.create_command_for_url(&self.cluster.urls().join(","), arguments)
+    }
+
+    pub fn create_command_for_url(&self, url: &str, arguments: &[&str]) -> Command {
         let mut command = self.cluster.create_command();
-        command.args(arguments).args(["--url", &self.cluster.urls().join(",")]);
+        command.args(arguments).args(["--url", url]);
         command.arg("--secret-file").arg(self.cluster.secret_file());
         command
     }
 
-    fn create_import(&self, table: &str, file_name: &str, text: &str) -> Command {
+    pub fn create_import(&self, table: &str, file_name: &str, text: &str) -> Command {
         let path = self.directory.path().join(file_name);
         std::fs::write(&path, text).unwrap();
         self.create_command(&["import", table, path.to_str().unwrap()])
     }
 
-    fn export_table(&self, table: &str) -> String {
+    pub fn export_table(&self, table: &str) -> String {
         run_successful(&mut self.create_command(&["export", table]))
     }
 }
 
-fn create_job_lines(ids: std::ops::RangeInclusive<u32>) -> String {
+pub fn create_job_lines(ids: std::ops::RangeInclusive<u32>) -> String {
     ids.map(|id| format!("{{\"id\":{id},\"zone\":{},\"state\":\"open\",\"code\":\"c{id}\"}}\n", id % 7))
         .collect()
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use curlew_protocol::admin::ImportArguments;
 use curlew_protocol::codec::{decode_link_message, encode_link_message};
-use curlew_types::msgpack::{self, PendingHeader};
+use curlew_types::msgpack::{self, PendingHeader, Reader};
 use curlew_types::{CallError, Dialect, Payload, TableId, Type};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use super::keys::{KeyKind, RowKey};
 use super::source::{Chunk, RowText};
 
 /// One call takes the executor about a millisecond, and other calls run in between.
-pub const MAX_BATCH_ROW_COUNT: usize = 500;
+const MAX_BATCH_ROW_COUNT: usize = 500;
 const TARGET_BATCH_BYTES: usize = 128 << 10;
 pub const TEMPORARY_FILE_CONTEXT: &str =
     "cannot use a temporary file; set TMPDIR to a directory with free space";
@@ -29,17 +29,62 @@ pub struct Batch {
     pub arguments: Payload,
     /// The location of each row. There is at least one.
     pub locations: Vec<Location>,
+    /// The sorted indexes of the rows that must commit in one record with the row before them.
+    joined_indexes: Vec<usize>,
 }
 
 impl Batch {
     /// Names the line of the row that a node refused.
     pub fn describe_error(&self, error: &CallError, inputs: &Inputs) -> String {
-        let row_index = error.data.as_ref().and_then(|data| data.to_value::<usize>().ok());
+        let data = error.data.as_ref().filter(|_| error.system_code().is_some());
+        let row_index = data.and_then(|data| data.to_value::<usize>().ok());
         let message = error.admin_message.as_ref().unwrap_or(&error.message);
-        match row_index.and_then(|index| self.locations.get(index)) {
-            Some(location) => format!("{}: {message}", inputs.describe_location(*location)),
-            None => format!("{}: {message}", inputs.describe_locations(&self.locations)),
+        let first_line = inputs.describe_location(self.locations[0]);
+        match (row_index.and_then(|index| self.locations.get(index)), self.locations.len()) {
+            (Some(location), _) => format!("{}: {message}", inputs.describe_location(*location)),
+            (None, 1) => format!("{first_line}: {message}"),
+            (None, row_count) => format!("{first_line}, in a record of {row_count} rows: {message}"),
         }
+    }
+
+    /// Calls `visit_row` with the location and the MessagePack object of each row.
+    pub fn visit_rows(
+        &self,
+        mut visit_row: impl FnMut(Location, &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut locations = self.locations.iter();
+        for (_, rows) in self.arguments.to_value::<ImportArguments>()?.tables {
+            let mut reader = Reader::new(&rows);
+            while !reader.is_empty() {
+                visit_row(*locations.next().expect("each row has a location"), reader.skip_value()?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns its rows as two batches of similar row counts, or `None` if all must commit in one record.
+    pub fn split_rows(&self, inputs: &Inputs) -> anyhow::Result<Option<[Self; 2]>> {
+        let is_joined = |index: &usize| self.joined_indexes.binary_search(index).is_ok();
+        let row_count = self.locations.len();
+        let split_indexes = (1..row_count).filter(|index| !is_joined(index));
+        let Some(split_index) = split_indexes.min_by_key(|index| index.abs_diff(row_count / 2)) else {
+            return Ok(None);
+        };
+        let ImportArguments { deferred_targets, .. } = self.arguments.to_value()?;
+        let mut builders = [deferred_targets.clone(), deferred_targets]
+            .map(|deferred_targets| BatchBuilder { deferred_targets, ..BatchBuilder::default() });
+        let mut index = 0;
+        self.visit_rows(|location, object| {
+            let builder = &mut builders[usize::from(index >= split_index)];
+            if is_joined(&index) {
+                builder.join_next_row();
+            }
+            builder.add_row(inputs, location, object);
+            index += 1;
+            Ok(())
+        })?;
+        let [first, second] = builders.map(|mut builder| builder.take_batch(inputs.replace));
+        Ok(first?.zip(second?).map(<[Self; 2]>::from))
     }
 }
 
@@ -48,6 +93,7 @@ impl Batch {
 pub struct BatchBuilder {
     tables: Vec<(String, Vec<u8>)>,
     locations: Vec<Location>,
+    joined_indexes: Vec<usize>,
     deferred_targets: Vec<(TableId, Bytes)>,
     size_bytes: usize,
 }
@@ -63,6 +109,11 @@ impl BatchBuilder {
         self.size_bytes += object.len();
     }
 
+    /// Keeps the next row in one record with the previous one.
+    pub fn join_next_row(&mut self) {
+        self.joined_indexes.push(self.locations.len());
+    }
+
     pub fn defer_target(&mut self, table: TableId, key: Vec<u8>) {
         self.size_bytes += key.len();
         self.deferred_targets.push((table, key.into()));
@@ -75,7 +126,7 @@ impl BatchBuilder {
 
     /// Returns the batch unless it is empty, and starts the next one.
     pub fn take_batch(&mut self, replace: bool) -> anyhow::Result<Option<Batch>> {
-        let Self { tables, locations, deferred_targets, .. } = std::mem::take(self);
+        let Self { tables, locations, joined_indexes, deferred_targets, .. } = std::mem::take(self);
         if locations.is_empty() {
             return Ok(None);
         }
@@ -86,7 +137,7 @@ impl BatchBuilder {
             deferred_targets,
             ..Default::default()
         })?;
-        Ok(Some(Batch { arguments, locations }))
+        Ok(Some(Batch { arguments, locations, joined_indexes }))
     }
 }
 
@@ -208,12 +259,14 @@ pub struct Spool {
     file: BufWriter<File>,
     batch_count: u64,
     pub row_count: u64,
+    /// Whether the order of its rows may differ from the reading order.
+    pub is_reordered: bool,
 }
 
 impl Spool {
-    pub fn create() -> anyhow::Result<Self> {
+    pub fn create(is_reordered: bool) -> anyhow::Result<Self> {
         let file = BufWriter::new(tempfile::tempfile().context(TEMPORARY_FILE_CONTEXT)?);
-        Ok(Self { file, batch_count: 0, row_count: 0 })
+        Ok(Self { file, batch_count: 0, row_count: 0, is_reordered })
     }
 
     pub fn append(&mut self, batch: &Batch) -> anyhow::Result<()> {

@@ -1,8 +1,11 @@
 //! Reads a CSV cell as its field's type. It never guesses what a separator in a number means.
 
-use anyhow::{anyhow, bail};
+use std::borrow::Cow;
+
+use anyhow::{anyhow, bail, ensure};
 use curlew_types::limits::MAX_QUOTED_BYTES;
-use curlew_types::{Payload, Type, msgpack};
+use curlew_types::msgpack::{self, MAX_SAFE_INTEGER};
+use curlew_types::{Payload, Type, parse_exact_float};
 
 pub fn quote_cell(cell: &str) -> String {
     format!("{:?}", &cell[..cell.floor_char_boundary(MAX_QUOTED_BYTES)])
@@ -53,15 +56,35 @@ fn parse_integer(text: &str) -> anyhow::Result<i64> {
 }
 
 fn parse_float(text: &str, has_decimal_comma: bool) -> anyhow::Result<f64> {
-    let (value, hint) = if has_decimal_comma {
-        ((!text.contains('.')).then(|| text.replace(',', ".").parse().ok()).flatten(), "")
+    let (literal, hint) = if has_decimal_comma {
+        ((!text.contains('.')).then(|| Cow::from(text.replace(',', "."))), "")
     } else {
         (
-            text.parse().ok(),
+            Some(Cow::from(text)),
             if text.contains(',') { "; pass --decimal-comma if the comma is a decimal point" } else { "" },
         )
     };
-    (value.filter(|value: &f64| value.is_finite())).ok_or_else(|| {
-        anyhow!("expected a number without thousands separators or units, got {}{hint}", quote_cell(text))
-    })
+    let value = literal.as_ref().and_then(|literal| literal.parse().ok());
+    let Some((value, literal)) = value.filter(|value: &f64| value.is_finite()).zip(literal) else {
+        bail!("expected a number without thousands separators or units, got {}{hint}", quote_cell(text))
+    };
+    ensure!(
+        !loses_value(&literal, value),
+        "a float cannot hold {}, and would round it to {value}; use a bigint or a string field",
+        quote_cell(text)
+    );
+    Ok(value)
+}
+
+/// Returns whether parsing `literal` as `value` has rounded an integer, or has rounded any number to zero.
+fn loses_value(literal: &str, value: f64) -> bool {
+    let digits = literal.trim_start_matches(['+', '-', '0']);
+    if value == 0.0 {
+        return digits.trim_start_matches(['.', '0']).starts_with(|digit: char| digit.is_ascii_digit());
+    }
+    let (integer, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    value.abs() > MAX_SAFE_INTEGER as f64
+        && !integer.contains(['e', 'E'])
+        && fraction.bytes().all(|digit| digit == b'0')
+        && parse_exact_float(integer).is_none()
 }

@@ -4,26 +4,25 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{anyhow, bail};
+use anyhow::bail;
 use curlew_client::HttpError;
 use curlew_protocol::admin::{AdminRequest, Binary, RequiredRow, TableRequest};
-use curlew_types::TableId;
+use curlew_types::{CallError, ErrorOutcome, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::batch::{Batch, BatchEncoder, EncodedChunk, Spool};
 use super::inputs::{Inputs, Location};
-use super::keys::{KeyChecker, KeyKind, RowKey};
-use super::order::order_by_references;
+use super::keys::{KeyChecker, RowKey};
+use super::order::RowOrder;
 use super::source::RowSource;
 use crate::admin_session::AdminSession;
+use crate::output::print_notice;
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
 
 /// Valid batches, in an order in which they can commit.
 pub struct CheckedRows {
     pub spool: Spool,
-    /// Whether that differs from the reading order.
-    pub is_reordered: bool,
     /// The highest serial key that the rows give, by table name.
     pub highest_serials: BTreeMap<String, i64>,
 }
@@ -41,7 +40,7 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn create(inputs: Arc<Inputs>, session: Option<&'a AdminSession>) -> anyhow::Result<Self> {
-        let (spool, key_checker) = (Spool::create()?, KeyChecker::default());
+        let (spool, key_checker) = (Spool::create(false)?, KeyChecker::default());
         Ok(Self {
             inputs,
             session,
@@ -54,7 +53,7 @@ impl<'a> Checker<'a> {
 
     pub async fn check_file(&mut self, file_index: usize, mut source: RowSource) -> anyhow::Result<()> {
         let (inputs, file) = (&self.inputs, &self.inputs.files[file_index]);
-        let session = self.session.filter(|_| file.has_stored_rows || !file.schema.references.is_empty());
+        let session = self.session.filter(|_| file.has_stored_rows || file.schema.is_tracked());
         let encoder =
             Arc::new(BatchEncoder { inputs: Arc::clone(inputs), file_index, header: source.get_header() });
         let chunks = stream::iter(std::iter::from_fn(|| source.read_chunk().transpose())).map(|chunk| {
@@ -63,9 +62,15 @@ impl<'a> Checker<'a> {
                 let mut encoded =
                     tokio::task::spawn_blocking(move || encoder.encode_chunk(&chunk?)).await??;
                 if let Some(session) = session {
-                    for batch in &encoded.batches {
-                        encoded.keys.extend(check_on_node(session, inputs, batch).await?);
+                    let mut checked = CheckedBatch::default();
+                    encoded.batches.reverse();
+                    if let Some((batch, error)) =
+                        checked.check_batches(session, inputs, &mut encoded.batches).await?
+                    {
+                        bail!(batch.describe_error(&error, inputs));
                     }
+                    encoded.batches = checked.batches;
+                    encoded.keys.extend(checked.keys);
                 }
                 anyhow::Ok(encoded)
             }
@@ -98,33 +103,96 @@ impl<'a> Checker<'a> {
     pub async fn finish(mut self) -> anyhow::Result<CheckedRows> {
         let (inputs, highest_serials) = (&self.inputs, self.highest_serials);
         let Some(references) = self.key_checker.check_keys(inputs)? else {
-            return Ok(CheckedRows { spool: self.spool, is_reordered: false, highest_serials });
+            return Ok(CheckedRows { spool: self.spool, highest_serials });
         };
-        let mut spool = order_by_references(inputs, &mut self.spool, references)?;
-        // A replacing row may take a unique value only after the stored row that has it was replaced.
-        if let Some(session) = self.session.filter(|_| inputs.replace) {
-            let checks = stream::iter(spool.read_batches()?)
-                .map(|batch| async move { check_on_node(session, inputs, &batch?).await });
-            checks.buffered(PARALLEL_CHUNK_COUNT).try_for_each(async |_| Ok(())).await?;
+        let mut order = RowOrder::create(&mut self.spool, references)?;
+        loop {
+            let (mut spool, split_row_count) = order.write_batches(inputs, &mut self.spool)?;
+            if let Some(session) = self.session {
+                let Some(checked_spool) =
+                    check_ordered_batches(session, inputs, &mut spool, &mut order).await?
+                else {
+                    continue;
+                };
+                spool = checked_spool;
+            }
+            if split_row_count > 0 {
+                print_notice(format_args!(
+                    "{split_row_count} rows form cycles of references that are too large for one record, so they \
+                     refer to missing rows until the import completes"
+                ));
+            }
+            return Ok(CheckedRows { spool, highest_serials });
         }
-        Ok(CheckedRows { spool, is_reordered: true, highest_serials })
     }
 }
 
-/// Checks `batch` against the stored rows, and returns the keys that other batches must supply.
-async fn check_on_node(
+/// Returns the batches of `spool`, split until each is within the limits of a call. With `None`, it has split
+/// components of `order`, which must write the batches again.
+async fn check_ordered_batches(
     session: &AdminSession,
     inputs: &Inputs,
-    batch: &Batch,
-) -> anyhow::Result<Vec<RowKey>> {
-    let tables = inputs.files.iter().map(|file| file.schema.id).collect();
-    let request = TableRequest::CheckImport { arguments: Binary(batch.arguments.0.clone()), tables };
-    let required_rows: Vec<RequiredRow> = match session.send(AdminRequest::Table(request)).await {
-        Err(HttpError::Refused(error)) => return Err(anyhow!(batch.describe_error(&error, inputs))),
-        result => result?,
-    };
-    let convert_row = |row: &RequiredRow| {
-        RowKey::new(KeyKind::RequiredReference, row.table.0, &row.key.0, batch.locations[row.row_index])
-    };
-    Ok(required_rows.iter().map(convert_row).collect())
+    spool: &mut Spool,
+    order: &mut RowOrder,
+) -> anyhow::Result<Option<Spool>> {
+    let checks = stream::iter(spool.read_batches()?).map(|batch| async move {
+        let (mut checked, mut remaining, mut rejections) =
+            (CheckedBatch::default(), vec![batch?], Vec::new());
+        while let Some(rejection) = checked.check_batches(session, inputs, &mut remaining).await? {
+            rejections.push(rejection);
+        }
+        anyhow::Ok((checked.batches, rejections))
+    });
+    let mut checks = pin!(checks.buffered(PARALLEL_CHUNK_COUNT));
+    let (mut checked_spool, mut is_complete) = (Spool::create(true)?, true);
+    while let Some((batches, rejections)) = checks.try_next().await? {
+        for (batch, error) in rejections {
+            if batch.locations.len() == 1 || order.is_split(batch.locations[0]) {
+                bail!(batch.describe_error(&error, inputs));
+            }
+            order.split_component(&batch.locations);
+            is_complete = false;
+        }
+        batches.iter().try_for_each(|batch| checked_spool.append(batch))?;
+    }
+    Ok(is_complete.then_some(checked_spool))
+}
+
+/// The parts of a batch that a node has accepted.
+#[derive(Default)]
+struct CheckedBatch {
+    batches: Vec<Batch>,
+    /// The keys that other batches must supply.
+    keys: Vec<RowKey>,
+}
+
+impl CheckedBatch {
+    /// Runs the batches of the stack `remaining` on a node, and splits each rejected one: its halves may be within the
+    /// limits of a call, and a `publish` function's error names no row. Stops at a rejected batch that cannot be split.
+    async fn check_batches(
+        &mut self,
+        session: &AdminSession,
+        inputs: &Inputs,
+        remaining: &mut Vec<Batch>,
+    ) -> anyhow::Result<Option<(Batch, CallError)>> {
+        while let Some(batch) = remaining.pop() {
+            let tables = inputs.files.iter().map(|file| file.schema.id).collect();
+            let request = TableRequest::CheckImport { arguments: Binary(batch.arguments.0.clone()), tables };
+            match session.send::<Vec<RequiredRow>>(AdminRequest::Table(request)).await {
+                Err(HttpError::Refused(error)) if error.outcome == ErrorOutcome::Rejected => {
+                    let Some([first, second]) = batch.split_rows(inputs)? else {
+                        return Ok(Some((batch, error)));
+                    };
+                    remaining.extend([second, first]);
+                }
+                result => {
+                    let convert_row =
+                        |row: &RequiredRow| RowKey::from_required_row(row, batch.locations[row.row_index]);
+                    self.keys.extend(result?.iter().map(convert_row));
+                    self.batches.push(batch);
+                }
+            }
+        }
+        Ok(None)
+    }
 }

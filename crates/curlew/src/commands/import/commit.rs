@@ -8,8 +8,11 @@ use curlew_types::{ErrorOutcome, Payload};
 
 use super::batch::Spool;
 use super::inputs::Inputs;
+use super::report::{BatchOutcome, Report, create_report};
 use crate::connection::Connection;
+use crate::output::print_notice;
 use crate::progress::create_row_bar;
+use crate::stop_signals::StopSignals;
 
 /// Enough to keep every stage of a commit busy. Another caller's record waits behind at most this many.
 const MAX_PENDING_BATCHES: usize = 8;
@@ -30,52 +33,84 @@ pub async fn reserve_serials(
     reply.result.map(drop).context("nothing was imported: cannot reserve the serial keys")
 }
 
-/// `is_reordered` says whether the referenced rows were moved to the start of `spool`.
+/// Commits `spool`, or stops at the first failure or signal and reports the outcome of every line.
 pub async fn commit_batches(
     connection: &Connection,
     inputs: &Inputs,
     mut spool: Spool,
-    is_reordered: bool,
 ) -> anyhow::Result<()> {
-    let client = connection.create_websocket_client();
+    let (outcomes, stop_reason) = send_batches(connection, inputs, &mut spool).await?;
+    let Some(stop_reason) = stop_reason else { return Ok(()) };
+    let stop_reason = format!("the import stopped: {stop_reason}");
+    let Some(Report { ranges, summary }) =
+        create_report(inputs, &mut spool, &outcomes).context(stop_reason.clone())?
+    else {
+        return Ok(());
+    };
+    ranges.iter().for_each(print_notice);
+    let advice = if outcomes.contains(&BatchOutcome::Unknown) {
+        ", and those of the uncertain lines that the table lacks"
+    } else {
+        ""
+    };
+    bail!(
+        "{stop_reason}\n{summary}\nto complete the import, run it again with only the lines that were not \
+         imported{advice}"
+    )
+}
+
+/// Returns the outcome of each batch that it sent, and why it stopped.
+async fn send_batches(
+    connection: &Connection,
+    inputs: &Inputs,
+    spool: &mut Spool,
+) -> anyhow::Result<(Vec<BatchOutcome>, Option<String>)> {
+    let (client, mut signals) = (connection.create_websocket_client(), StopSignals::register()?);
     let bar = create_row_bar("importing", spool.row_count);
-    let (mut batches, mut pending, mut report) = (spool.read_batches()?, VecDeque::new(), Vec::new());
+    let (mut batches, mut pending) = (spool.read_batches()?, VecDeque::new());
+    let (mut outcomes, mut stop_reason) = (Vec::new(), None);
     loop {
-        while report.is_empty()
-            && pending.len() < MAX_PENDING_BATCHES
-            && let Some(batch) = batches.next().transpose()?
-        {
-            pending.push_back((client.mutate(IMPORT_PROCEDURE, batch.arguments.clone()), batch));
-        }
-        let Some((reply, batch)) = pending.pop_front() else { break };
-        let lines = || inputs.describe_locations(&batch.locations);
-        match reply.await.result {
-            Ok(_) if report.is_empty() => bar.inc(batch.locations.len() as u64),
-            Ok(_) => report.push(format!("{} were imported", lines())),
-            Err(error) => {
-                if report.is_empty() {
-                    report.push(format!("the import stopped: {}", batch.describe_error(&error, inputs)));
-                    let location = inputs.describe_location(batch.locations[0]);
-                    report.push(format!("the {} rows before {location} were imported", bar.position()));
+        while stop_reason.is_none() && pending.len() < MAX_PENDING_BATCHES {
+            match batches.next() {
+                Some(Ok(batch)) => {
+                    pending.push_back((
+                        Box::pin(client.mutate(IMPORT_PROCEDURE, batch.arguments.clone())),
+                        batch,
+                    ));
                 }
-                let verb = if error.outcome == ErrorOutcome::Unknown { "may have been" } else { "were not" };
-                report.push(format!("{} {verb} imported", lines()));
+                Some(Err(error)) => stop_reason = Some(format!("cannot read the temporary file: {error:#}")),
+                None => break,
             }
         }
+        let Some((reply, batch)) = pending.front_mut() else { break };
+        let result = tokio::select! {
+            biased;
+            signal = signals.wait_for_signal() => {
+                if stop_reason.is_some() {
+                    break;
+                }
+                stop_reason = Some(format!("it received {signal}"));
+                bar.suspend(|| print_notice("waiting for the rows that were sent; another signal ends the wait"));
+                continue;
+            }
+            reply = reply => reply.result,
+        };
+        outcomes.push(match result {
+            Ok(_) => {
+                bar.inc(batch.locations.len() as u64);
+                BatchOutcome::Imported
+            }
+            Err(error) => {
+                stop_reason.get_or_insert_with(|| batch.describe_error(&error, inputs));
+                if error.outcome == ErrorOutcome::Unknown {
+                    BatchOutcome::Unknown
+                } else {
+                    BatchOutcome::NotImported
+                }
+            }
+        });
+        pending.pop_front();
     }
-    if !report.is_empty() {
-        report.push("no later line was imported".into());
-        if inputs.files.len() > 1 {
-            let names: Vec<_> = inputs.files.iter().map(|file| file.path.display().to_string()).collect();
-            report.push(format!("the order of the files was {}", names.join(", ")));
-        }
-        if is_reordered {
-            report.push("the rows that other rows refer to were ordered before all others".into());
-        }
-        bail!(
-            "{}\nto complete the import, run it again with only the lines that were not imported",
-            report.join("\n")
-        );
-    }
-    Ok(())
+    outcomes.extend(pending.iter().map(|_| BatchOutcome::Unknown));
+    Ok((outcomes, stop_reason))
 }

@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use curlew_types::limits::MAX_ROW_TEXT_BYTES;
 
-use super::source::decode_text;
+use super::encoding::decode_text;
 
 /// The unquoted cells of one row.
 #[derive(Clone, PartialEq)]
@@ -17,12 +17,35 @@ pub struct Record {
     pub padded_count: usize,
     /// The delimiters that the text of an unquoted cell follows directly.
     pub unpadded_count: usize,
+    /// The line of the first closing quote that does not end its cell.
+    pub stray_quote_line: Option<u64>,
+}
+
+/// The position in a cell. `csv_core` accepts text after a closing quote, and does not report it.
+#[derive(Clone, Copy, PartialEq)]
+enum QuoteState {
+    CellStart,
+    Unquoted,
+    Quoted,
+    /// After a quote in a quoted cell, which closes the cell unless another quote follows.
+    AfterQuote,
 }
 
 impl Record {
     pub fn iter_cells(&self) -> impl ExactSizeIterator<Item = &str> + Clone {
         let get_start = |index: usize| index.checked_sub(1).map_or(0, |previous| self.cell_ends[previous]);
         (0..self.cell_ends.len()).map(move |index| &self.text[get_start(index)..self.cell_ends[index]])
+    }
+
+    /// Returns whether it has several lines, and each has `cell_count` cells if quotes are read as text.
+    pub fn has_row_on_each_line(&self, delimiter: u8, cell_count: usize) -> bool {
+        if !self.text.contains(['\r', '\n']) {
+            return false;
+        }
+        let delimiter = char::from(delimiter);
+        let text = self.iter_cells().collect::<Vec<_>>().join(&delimiter.to_string());
+        let mut lines = text.split(['\r', '\n']).filter(|line| !line.is_empty());
+        lines.clone().count() > 1 && lines.all(|line| line.split(delimiter).count() == cell_count)
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -39,6 +62,8 @@ pub struct CsvReader<Input> {
     is_padded: bool,
     line: u64,
     previous_byte: u8,
+    quote_state: QuoteState,
+    stray_quote_line: Option<u64>,
     text: Vec<u8>,
 }
 
@@ -51,6 +76,8 @@ impl<Input: BufRead> CsvReader<Input> {
             is_padded,
             line: 1,
             previous_byte: 0,
+            quote_state: QuoteState::CellStart,
+            stray_quote_line: None,
             text: vec![0; 1 << 10],
         }
     }
@@ -95,6 +122,7 @@ impl<Input: BufRead> CsvReader<Input> {
                         Some(b' ') => {
                             padded_count += 1;
                             self.consume_input(usize::from(self.is_padded))?;
+                            self.quote_state = QuoteState::CellStart;
                         }
                         Some(byte) if ![self.delimiter, b'"', b'\r', b'\n'].contains(byte) => {
                             unpadded_count += 1
@@ -111,12 +139,31 @@ impl<Input: BufRead> CsvReader<Input> {
             cell_ends.iter().all(|&end| text.is_char_boundary(end)),
             "line {line}: the text is not UTF-8"
         );
-        Ok(Record { text, cell_ends, padded_count, unpadded_count })
+        Ok(Record {
+            text,
+            cell_ends,
+            padded_count,
+            unpadded_count,
+            stray_quote_line: self.stray_quote_line.take(),
+        })
     }
 
     /// A line ends in LF, CRLF or CR.
     fn consume_input(&mut self, byte_count: usize) -> std::io::Result<()> {
         for &byte in &self.input.fill_buf()?[..byte_count] {
+            self.quote_state = match (self.quote_state, byte) {
+                (QuoteState::Quoted, b'"') => QuoteState::AfterQuote,
+                (QuoteState::Quoted, _) | (QuoteState::CellStart | QuoteState::AfterQuote, b'"') => {
+                    QuoteState::Quoted
+                }
+                _ if [self.delimiter, b'\r', b'\n'].contains(&byte) => QuoteState::CellStart,
+                (state, _) => {
+                    if state == QuoteState::AfterQuote {
+                        self.stray_quote_line.get_or_insert(self.line);
+                    }
+                    QuoteState::Unquoted
+                }
+            };
             self.line += u64::from(byte == b'\r' || (byte == b'\n' && self.previous_byte != b'\r'));
             self.previous_byte = byte;
         }

@@ -10,6 +10,8 @@ use super::csv::{CsvReader, Record};
 use super::time::parse_time_ms;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The delimiters of tools that quote no cell, such as `psql` and `mysql --batch`.
+const UNQUOTED_FILE_DELIMITERS: [u8; 2] = *b"\t|";
 /// The rows that may stand above the header.
 const MAX_TITLE_ROW_COUNT: usize = 30;
 
@@ -192,9 +194,28 @@ impl Header {
         }
     }
 
+    /// Refuses a cell whose first quote may be text. Reading it as quoted would drop quotes or merge rows.
+    fn check_quotes(&self, record: &Record) -> anyhow::Result<()> {
+        const ADVICE: &str = "if a cell's text starts with a double quote, put the cell in double quotes and write \
+                              each quote in it twice";
+        if let Some(line) = record.stray_quote_line {
+            bail!(
+                "a cell starts with a double quote, but text follows the closing quote in line {line}; {ADVICE}"
+            );
+        }
+        ensure!(
+            !UNQUOTED_FILE_DELIMITERS.contains(&self.delimiter)
+                || !record.has_row_on_each_line(self.delimiter, self.headings.len()),
+            "a quoted cell has several lines, and each of them could be a row; {ADVICE}, and otherwise save the file \
+             with commas as delimiters"
+        );
+        Ok(())
+    }
+
     /// Appends `record` as a MessagePack object in the JSON dialect.
     pub fn write_object(&self, record: &Record, output: &mut Vec<u8>) -> anyhow::Result<()> {
         ensure!(*record != self.record, "it repeats the header of line {}", self.line);
+        self.check_quotes(record)?;
         let cell_count = record.iter_cells().len();
         let create_count_error = || {
             let (expected_count, delimiter) = (self.headings.len(), char::from(self.delimiter));

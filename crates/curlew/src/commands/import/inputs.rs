@@ -24,7 +24,7 @@ impl Location {
         Self((file_index as u64) << LINE_BITS | line)
     }
 
-    fn get_file_index(self) -> usize {
+    pub fn get_file_index(self) -> usize {
         (self.0 >> LINE_BITS) as usize
     }
 
@@ -97,12 +97,9 @@ impl Inputs {
         format!("line {}{}", location.get_line(), self.describe_file(location))
     }
 
-    /// Names the first and the last of `locations`, which is not empty.
-    pub fn describe_locations(&self, locations: &[Location]) -> String {
-        let (first, last) = (locations[0], locations[locations.len() - 1]);
-        let (first_file, last_file) = (self.describe_file(first), self.describe_file(last));
-        let first_file = if first_file == last_file { "" } else { &first_file };
-        format!("lines {}{first_file} to {}{last_file}", first.get_line(), last.get_line())
+    /// Names the lines from `first` to `last`, which are in one file.
+    pub fn describe_range(&self, first: Location, last: Location) -> String {
+        format!("lines {} to {}{}", first.get_line(), last.get_line(), self.describe_file(last))
     }
 
     fn describe_file(&self, location: Location) -> String {

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io::{BufWriter, Read, Seek, Write};
 
 use anyhow::{Context, bail};
+use curlew_protocol::admin::RequiredRow;
 use curlew_types::{IndexId, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -25,6 +26,8 @@ pub enum KeyKind {
     Reference,
     /// The same again, if that row is neither stored nor in this row's batch.
     RequiredReference,
+    /// The primary key of a stored row whose unique fields this row takes.
+    Displaced,
 }
 
 /// The fields are in sorting order.
@@ -33,13 +36,22 @@ pub struct RowKey {
     hash: [u8; HASH_BYTES],
     kind: KeyKind,
     location: Location,
-    /// The id of a unique key's index, and otherwise of the key's table. No index has a table's id.
+    /// The id of the unique index for `Unique` and `Displaced`, and otherwise of the key's table. No index has a table's id.
     owner_id: u32,
 }
 
 impl RowKey {
     pub fn new(kind: KeyKind, owner_id: u32, key: &[u8], location: Location) -> Self {
         Self { hash: xxh3_128_with_seed(key, owner_id.into()).to_ne_bytes(), kind, location, owner_id }
+    }
+
+    /// Creates the key of a row that the row at `location` depends on.
+    pub fn from_required_row(row: &RequiredRow, location: Location) -> Self {
+        let key = Self::new(KeyKind::RequiredReference, row.table.0, &row.key.0, location);
+        match row.unique_index {
+            Some(index) => Self { kind: KeyKind::Displaced, owner_id: index.0, ..key },
+            None => key,
+        }
     }
 
     fn write_to(&self, file: &mut impl Write) -> std::io::Result<()> {
@@ -49,7 +61,13 @@ impl RowKey {
     }
 
     fn decode(bytes: &[u8; KEY_BYTES]) -> Self {
-        let kinds = [KeyKind::Unique, KeyKind::Primary, KeyKind::Reference, KeyKind::RequiredReference];
+        let kinds = [
+            KeyKind::Unique,
+            KeyKind::Primary,
+            KeyKind::Reference,
+            KeyKind::RequiredReference,
+            KeyKind::Displaced,
+        ];
         Self {
             hash: bytes.as_chunks().0[0],
             kind: kinds[usize::from(bytes[HASH_BYTES])],
@@ -59,11 +77,13 @@ impl RowKey {
     }
 }
 
-/// A reference between two imported rows.
+/// The imported row `source` must not commit before the imported row `target`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RowReference {
     pub source: Location,
     pub target: Location,
+    /// Whether `source` takes unique fields from `target`, instead of referring to it.
+    pub is_displacement: bool,
 }
 
 pub struct KeyChecker([Option<BufWriter<File>>; PARTITION_COUNT]);
@@ -83,7 +103,7 @@ impl KeyChecker {
         key.write_to(file).context(TEMPORARY_FILE_CONTEXT)
     }
 
-    /// Fails with the first row that repeats a key or lacks its target. If a batch needs a row of a later
+    /// Fails with the first row that repeats a key or lacks its target. If a batch may need a row of a later
     /// batch, returns all references between the imported rows.
     pub fn check_keys(&mut self, inputs: &Inputs) -> anyhow::Result<Option<Vec<RowReference>>> {
         let (mut first_violation, mut needs_later_row) = (None::<[RowKey; 2]>, false);
@@ -93,7 +113,7 @@ impl KeyChecker {
                 let is_violation = match key.kind {
                     KeyKind::Unique | KeyKind::Primary => index > 0,
                     KeyKind::Reference => false,
-                    KeyKind::RequiredReference => {
+                    KeyKind::RequiredReference | KeyKind::Displaced => {
                         needs_later_row |= key.location < first.location;
                         first.kind != KeyKind::Primary
                     }
@@ -111,11 +131,15 @@ impl KeyChecker {
         }
         let mut references = Vec::new();
         self.visit_groups(|group| {
-            let keys = group
-                .iter()
-                .filter(|key| key.kind == KeyKind::Reference && group[0].kind == KeyKind::Primary);
-            references
-                .extend(keys.map(|key| RowReference { source: key.location, target: group[0].location }));
+            let keys = group.iter().filter(|key| {
+                matches!(key.kind, KeyKind::Reference | KeyKind::Displaced)
+                    && group[0].kind == KeyKind::Primary
+            });
+            references.extend(keys.map(|key| RowReference {
+                source: key.location,
+                target: group[0].location,
+                is_displacement: key.kind == KeyKind::Displaced,
+            }));
         })?;
         Ok(Some(references))
     }
@@ -138,12 +162,14 @@ impl KeyChecker {
 /// `first` is the first of the keys that equal `key`.
 fn describe_violation(inputs: &Inputs, key: RowKey, first: RowKey) -> String {
     let other_row = inputs.describe_location(first.location);
+    // A deploy during the check can add an index that the schema lacks.
+    let index = inputs.get_schema(key.location).get_index_by_id(IndexId(key.owner_id));
+    let index_name = index.map_or("of a later deploy", |index| &index.name);
     match key.kind {
-        KeyKind::Unique => {
-            let index = inputs.get_schema(key.location).get_index_by_id(IndexId(key.owner_id));
-            let name = &index.expect("the key is from an index of the row's table").name;
-            format!("{other_row} has the same fields in the unique index {name}")
-        }
+        KeyKind::Unique => format!("{other_row} has the same fields in the unique index {index_name}"),
+        KeyKind::Displaced => format!(
+            "another row has the same fields in the unique index {index_name}, and the import does not replace it"
+        ),
         KeyKind::Primary => format!("{other_row} has the same primary key"),
         KeyKind::Reference | KeyKind::RequiredReference => {
             let table =

@@ -7,10 +7,12 @@ mod cell;
 mod check;
 mod commit;
 mod csv;
+mod encoding;
 mod header;
 mod inputs;
 mod keys;
 mod order;
+mod report;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -52,10 +54,12 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let mut session = AdminSession::new(options.connection.resolve()?)?;
-    let inputs =
-        Arc::new(Inputs::resolve(&mut session, &options.sources, options.format, options.replace).await?);
-    let CheckedRows { spool, is_reordered, highest_serials } =
+    let session = AdminSession::new(options.connection.resolve()?)?;
+    // Only the snapshot is pinned to a node. Any node can check a batch.
+    let inputs = Arc::new(
+        Inputs::resolve(&mut session.clone(), &options.sources, options.format, options.replace).await?,
+    );
+    let CheckedRows { spool, highest_serials } =
         check_files(&session, &inputs, &options.csv).await.with_context(|| match &inputs.files[..] {
             [file] => format!("nothing was imported from {}", file.path.display()),
             _ => "nothing was imported".into(),
@@ -65,7 +69,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         return print_result(format_args!("{row_count} rows are valid, and none was imported"));
     }
     commit::reserve_serials(&session.connection, highest_serials).await?;
-    commit::commit_batches(&session.connection, &inputs, spool, is_reordered).await?;
+    commit::commit_batches(&session.connection, &inputs, spool).await?;
     print_result(format_args!("imported {row_count} rows"))
 }
 

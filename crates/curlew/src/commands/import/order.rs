@@ -1,23 +1,23 @@
-//! Orders the rows of an import so that none commits before the rows that it refers to.
+//! Orders the rows of an import so that none commits before the rows that it refers to, or whose unique fields it
+//! takes. Both count as references here.
 //!
 //! The referenced rows come first, as strongly connected components in topological order, and a component
 //! commits in one batch. The other rows follow in reading order, which assigns their serial keys.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::FileExt;
 
-use anyhow::Context;
-use curlew_protocol::admin::ImportArguments;
+use anyhow::{Context, ensure};
 use curlew_types::Dialect;
-use curlew_types::msgpack::Reader;
+use curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
 
-use super::batch::{BatchBuilder, MAX_BATCH_ROW_COUNT, Spool, TEMPORARY_FILE_CONTEXT};
+use super::batch::{BatchBuilder, Spool, TEMPORARY_FILE_CONTEXT};
 use super::inputs::{Inputs, Location};
 use super::keys::RowReference;
-use crate::output::print_notice;
 
 /// With the rows before it, and in base64, a component of this size fits in one request.
 const MAX_COMPONENT_BYTES: u64 = 2_500_000;
@@ -48,6 +48,20 @@ impl TargetRows {
 
     fn find_node(&self, location: Location) -> Option<NodeIndex> {
         self.locations.binary_search(&location).ok().map(NodeIndex::new)
+    }
+
+    /// Returns the graph of those `references` whose sources are referenced too.
+    fn create_graph<'a>(&self, references: impl Iterator<Item = &'a RowReference>) -> DiGraph<(), ()> {
+        let mut graph = DiGraph::new();
+        for _ in &self.locations {
+            graph.add_node(());
+        }
+        graph.extend_with_edges(
+            references.filter_map(|reference| {
+                self.find_node(reference.source).zip(self.find_node(reference.target))
+            }),
+        );
+        graph
     }
 
     fn get_size_bytes(&self, node: NodeIndex) -> u64 {
@@ -87,76 +101,102 @@ impl BatchWriter<'_> {
     }
 }
 
-/// Returns the rows of `spool` in new batches. `references` holds all references between those rows.
-pub fn order_by_references(
-    inputs: &Inputs,
-    spool: &mut Spool,
-    references: Vec<RowReference>,
-) -> anyhow::Result<Spool> {
-    let mut locations: Vec<Location> = references.iter().map(|reference| reference.target).collect();
-    locations.sort_unstable();
-    locations.dedup();
-    locations.shrink_to_fit();
-    let targets = TargetRows::collect(spool, locations)?;
-    let mut graph = DiGraph::<(), ()>::new();
-    for _ in &targets.locations {
-        graph.add_node(());
-    }
-    graph.extend_with_edges(references.into_iter().filter_map(|reference| {
-        targets.find_node(reference.source).zip(targets.find_node(reference.target))
-    }));
+/// The dependencies between the referenced rows.
+pub struct RowOrder {
+    targets: TargetRows,
+    graph: DiGraph<(), ()>,
+    /// The position of each node's component in the topological order of the displacements alone. Rows with equal
+    /// ranks exchange unique fields, so they cannot commit in separate records.
+    displacement_ranks: Vec<u32>,
+    /// Rows whose component has passed a limit of one call.
+    oversized_rows: BTreeSet<Location>,
+}
 
-    let mut writer = BatchWriter { inputs, builder: BatchBuilder::default(), spool: Spool::create()? };
-    let (mut is_written, mut split_row_count) = (vec![false; graph.node_count()], 0);
-    // Unlike `tarjan_scc`, it does not recurse, so a long chain of references needs no stack.
-    for component in kosaraju_scc(&graph) {
-        let size_bytes: u64 = component.iter().map(|node| targets.get_size_bytes(*node)).sum();
-        let is_split = component.len() > MAX_BATCH_ROW_COUNT || size_bytes > MAX_COMPONENT_BYTES;
-        writer.reserve_rows(component.len())?;
-        for node in component {
-            is_written[node.index()] = true;
-            if is_split {
-                split_row_count += 1;
-                writer.reserve_rows(1)?;
-                for target in graph.neighbors(node).filter(|target| !is_written[target.index()]) {
-                    writer.defer_target(targets.read_row(target)?)?;
+impl RowOrder {
+    /// `references` holds all references between the rows of `spool`.
+    pub fn create(spool: &mut Spool, references: Vec<RowReference>) -> anyhow::Result<Self> {
+        let mut locations: Vec<Location> = references.iter().map(|reference| reference.target).collect();
+        locations.sort_unstable();
+        locations.dedup();
+        locations.shrink_to_fit();
+        let targets = TargetRows::collect(spool, locations)?;
+        let displacements =
+            targets.create_graph(references.iter().filter(|reference| reference.is_displacement));
+        let mut displacement_ranks = vec![0; displacements.node_count()];
+        for (rank, component) in (0..).zip(kosaraju_scc(&displacements)) {
+            component.iter().for_each(|node| displacement_ranks[node.index()] = rank);
+        }
+        drop(displacements);
+        let graph = targets.create_graph(references.iter());
+        Ok(Self { targets, graph, displacement_ranks, oversized_rows: BTreeSet::new() })
+    }
+
+    /// Makes the next [`Self::write_batches`] spread the component of `locations` over several records.
+    pub fn split_component(&mut self, locations: &[Location]) {
+        self.oversized_rows.extend(locations);
+    }
+
+    /// Returns whether [`Self::split_component`] was called for the row at `location`.
+    pub fn is_split(&self, location: Location) -> bool {
+        self.oversized_rows.contains(&location)
+    }
+
+    fn fits_one_record(&self, nodes: &[NodeIndex]) -> bool {
+        let size_bytes: u64 = nodes.iter().map(|node| self.targets.get_size_bytes(*node)).sum();
+        nodes.len() == 1 || (nodes.len() <= MAX_ROWS_WRITTEN_PER_CALL && size_bytes <= MAX_COMPONENT_BYTES)
+    }
+
+    /// Returns the rows of `spool` in new batches, and the row count of the components that take several records.
+    pub fn write_batches(&self, inputs: &Inputs, spool: &mut Spool) -> anyhow::Result<(Spool, usize)> {
+        let Self { targets, graph, .. } = self;
+        let mut writer =
+            BatchWriter { inputs, builder: BatchBuilder::default(), spool: Spool::create(true)? };
+        let (mut is_written, mut split_row_count) = (vec![false; graph.node_count()], 0);
+        let get_rank = |node: &NodeIndex| self.displacement_ranks[node.index()];
+        // Unlike `tarjan_scc`, it does not recurse, so a long chain of references needs no stack.
+        for mut component in kosaraju_scc(graph) {
+            let is_split = !self.fits_one_record(&component)
+                || component.iter().any(|node| self.is_split(targets.locations[node.index()]));
+            split_row_count += if is_split { component.len() } else { 0 };
+            component.sort_by_key(get_rank);
+            for group in component.chunk_by(|left, right| !is_split || get_rank(left) == get_rank(right)) {
+                ensure!(
+                    self.fits_one_record(group),
+                    "{}: it is one of {} rows that exchange unique fields in a cycle, which is too large for one \
+                     record; import one of them with unused values first",
+                    inputs.describe_location(targets.locations[group[0].index()]),
+                    group.len()
+                );
+                writer.reserve_rows(group.len())?;
+                group.iter().for_each(|node| is_written[node.index()] = true);
+                for (index, &node) in group.iter().enumerate() {
+                    for target in graph.neighbors(node).filter(|target| !is_written[target.index()]) {
+                        writer.defer_target(targets.read_row(target)?)?;
+                    }
+                    if index > 0 {
+                        writer.builder.join_next_row();
+                    }
+                    let (location, object) = targets.read_row(node)?;
+                    writer.builder.add_row(inputs, location, &object);
                 }
             }
-            let (location, object) = targets.read_row(node)?;
-            writer.builder.add_row(inputs, location, &object);
         }
+        writer.end_batch()?;
+        visit_rows(spool, |location, object| {
+            if targets.find_node(location).is_none() {
+                writer.reserve_rows(1)?;
+                writer.builder.add_row(inputs, location, object);
+            }
+            Ok(())
+        })?;
+        writer.end_batch()?;
+        Ok((writer.spool, split_row_count))
     }
-    writer.end_batch()?;
-    visit_rows(spool, |location, object| {
-        if targets.find_node(location).is_none() {
-            writer.reserve_rows(1)?;
-            writer.builder.add_row(inputs, location, object);
-        }
-        Ok(())
-    })?;
-    writer.end_batch()?;
-    if split_row_count > 0 {
-        print_notice(format_args!(
-            "{split_row_count} rows form cycles of references that are too large for one record, so they refer \
-             to missing rows until the import completes"
-        ));
-    }
-    Ok(writer.spool)
 }
 
 fn visit_rows(
     spool: &mut Spool,
     mut visit_row: impl FnMut(Location, &[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    for batch in spool.read_batches()? {
-        let batch = batch?;
-        let mut locations = batch.locations.into_iter();
-        for (_, rows) in batch.arguments.to_value::<ImportArguments>()?.tables {
-            let mut reader = Reader::new(&rows);
-            while !reader.is_empty() {
-                visit_row(locations.next().expect("each row has a location"), reader.skip_value()?)?;
-            }
-        }
-    }
-    Ok(())
+    spool.read_batches()?.try_for_each(|batch| batch?.visit_rows(&mut visit_row))
 }

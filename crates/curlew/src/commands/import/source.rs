@@ -1,14 +1,14 @@
 //! Splits a file into rows that know their line numbers.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, Read};
 use std::path::Path;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{bail, ensure};
 use curlew_types::TableSchema;
 use curlew_types::limits::MAX_ROW_TEXT_BYTES;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::csv::{CsvReader, Record};
+use super::encoding::{decode_text, open_text};
 use super::header::{CsvOptions, Header};
 
 /// The text that one thread encodes at a time.
@@ -48,11 +48,6 @@ pub enum RowSource {
     Csv { reader: Box<CsvReader<Box<dyn BufRead>>>, header: Header },
 }
 
-pub fn decode_text(bytes: Vec<u8>, line: u64) -> anyhow::Result<String> {
-    String::from_utf8(bytes)
-        .map_err(|_| anyhow!("line {line}: the text is not UTF-8; save the file as UTF-8"))
-}
-
 impl RowSource {
     pub fn open(
         file: impl Read + 'static,
@@ -60,10 +55,9 @@ impl RowSource {
         schema: &TableSchema,
         csv_options: &CsvOptions,
     ) -> anyhow::Result<Self> {
-        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-        let mut input = BufReader::with_capacity(1 << 16, text);
+        let mut input = open_text(file)?;
         if let Format::Jsonl = format {
-            return Ok(Self::Jsonl { input: Box::new(input), line_count: 0 });
+            return Ok(Self::Jsonl { input, line_count: 0 });
         }
         let mut start = Vec::new();
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut start)?;

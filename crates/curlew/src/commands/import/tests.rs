@@ -144,6 +144,59 @@ async fn an_ambiguous_file_is_refused_with_its_line_and_cause() {
 }
 
 #[tokio::test]
+async fn a_quote_that_may_be_text_is_refused() {
+    let create_file = |names: [&str; 3]| {
+        let rows = names.iter().enumerate().map(|(id, name)| format!("{id}\t{name}\t1\t1\n"));
+        format!("id\tdriverName\trate\tisActive\n{}", rows.collect::<String>())
+    };
+    let stray_quote = "a cell starts with a double quote, but text follows the closing quote";
+    for (names, expected) in [
+        (["Ann", "\"Red\" Bob", "Cy"], format!("line 3: {stray_quote} in line 3")),
+        (["\"Ann", "Bob", "6\" Cy"], format!("line 2: {stray_quote} in line 4")),
+        (["\"Ann", "Bob", "Cy 6\""], "line 2: a quoted cell has several lines, and each of them".into()),
+    ] {
+        let error = read_rows(create_file(names), Format::Csv, false).await.unwrap_err();
+        assert!(error.starts_with(&expected), "expected {expected:?}, got {error:?}");
+    }
+    let text = format!("\"Red\" team\n{}", create_file(["Ann 6\"", "\"\"\"Red\"\" Bob\"", "\"C\n\ty\""]));
+    let rows = read_rows(text, Format::Csv, false).await.unwrap();
+    let parse_name =
+        |row: &String| serde_json::from_str::<serde_json::Value>(row).unwrap()["driverName"].take();
+    assert_eq!(rows.iter().map(parse_name).collect::<Vec<_>>(), ["Ann 6\"", "\"Red\" Bob", "C\n\ty"]);
+}
+
+#[tokio::test]
+async fn a_float_cell_is_refused_if_parsing_loses_its_value() {
+    let read_rate = async |rate| read_rows(CLEAN_CSV.replace("1.5", rate), Format::Csv, false).await;
+    for rate in ["9007199254740993", "-09007199254740993.0", "1e-400", "0.01E-400"] {
+        let error = read_rate(rate).await.unwrap_err();
+        assert!(error.starts_with("line 2: rate: a float cannot hold"), "{rate}: {error}");
+    }
+    for rate in ["9007199254740994", "1e21", "1.0E21", "-0.0", "0e5", "5e-324", "0.10000000000000001"] {
+        read_rate(rate).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn invalid_utf16_is_refused_with_its_line() {
+    let encode_file = |name: &[u16]| -> Vec<u8> {
+        let (start, end) = CLEAN_CSV.split_once("Zoë").unwrap();
+        let units = [0xfeff].into_iter().chain(start.encode_utf16()).chain(name.iter().copied());
+        units.chain(end.encode_utf16()).flat_map(u16::to_be_bytes).collect()
+    };
+    // The name spans several of the reader's buffers.
+    let name = "é🚲".repeat(50_000);
+    let rows = read_rows(encode_file(&name.encode_utf16().collect::<Vec<_>>()), Format::Csv, false).await;
+    assert!(rows.unwrap()[0].contains(&name));
+    let truncated_file = [encode_file(&[0x41]), vec![0]].concat();
+    for (file, line) in [(encode_file(&[0xd83d]), 2), (encode_file(&[0xde00, 0x41]), 2), (truncated_file, 4)]
+    {
+        let error = read_rows(file, Format::Csv, false).await.unwrap_err();
+        assert!(error.starts_with(&format!("line {line}: the text has an incomplete UTF-16")), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn mutated_files_give_valid_rows_or_name_a_line() {
     let mut random = StdRng::seed_from_u64(1);
     for (text, format) in [(CLEAN_CSV, Format::Csv), (CLEAN_ROWS, Format::Jsonl)].repeat(500) {

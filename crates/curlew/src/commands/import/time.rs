@@ -1,35 +1,56 @@
 //! Reads a CSV cell as a point in time. It guesses neither the order of day and month, nor a time zone.
 
 use anyhow::{Context, anyhow, ensure};
-use jiff::Timestamp;
-use jiff::civil::DateTime;
+use curlew_types::find_time_zone;
+use jiff::fmt::temporal::{Pieces, PiecesOffset, TimeZoneAnnotationKind};
 use jiff::tz::TimeZone;
 
 use super::cell::quote_cell;
 
-/// Returns the Unix milliseconds of the ISO 8601 `text`. `time_zone` applies unless it has a UTC offset.
+/// Returns the Unix milliseconds of the ISO 8601 `text`. `time_zone` applies unless it has a UTC offset or a zone.
 pub fn parse_time_ms(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result<i64> {
-    let timestamp = text.parse::<Timestamp>().or_else(|_| parse_local_time(text, time_zone))?;
-    let is_exact = timestamp.subsec_nanosecond() % 1_000_000 == 0;
-    ensure!(is_exact, "{} has a fraction of a millisecond", quote_cell(text));
-    Ok(timestamp.as_millisecond())
-}
-
-fn parse_local_time(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result<Timestamp> {
-    let quoted = quote_cell(text);
+    let quoted = || quote_cell(text);
     // Spreadsheets write the hours before 10 with one digit.
     let padded = match text.split_once(' ') {
         Some((date, time)) if time.find(':') == Some(1) => format!("{date} 0{time}"),
         _ => text.to_owned(),
     };
     // ISO 8601 also allows a date without hyphens, which could be any other number.
-    let time = (padded.parse::<DateTime>().ok().filter(|_| text.contains('-'))).ok_or_else(|| {
-        anyhow!("expected a time such as 2030-01-31, 2030-01-31 09:30 or 2030-01-31T09:30:00Z, got {quoted}")
+    let pieces = Pieces::parse(&padded).ok().filter(|pieces| text.contains('-') || pieces.offset().is_some());
+    let pieces = pieces.with_context(|| {
+        format!(
+            "expected a time such as 2030-01-31, 2030-01-31 09:30 or 2030-01-31T09:30:00Z, got {}",
+            quoted()
+        )
     })?;
-    let time_zone = time_zone.with_context(|| format!("{quoted} has no UTC offset; pass --time-zone"))?;
-    (time_zone.to_ambiguous_timestamp(time).unambiguous()).map_err(|_| {
-        anyhow!("{quoted} is not exactly one time in --time-zone; add its UTC offset, such as +01:00")
-    })
+    // The parser reads second 60 as 59.
+    ensure!(!text.contains(":60"), "{} is a leap second, which Unix time does not have", quoted());
+    let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+    let cell_zone = match pieces.time_zone_annotation().map(|annotation| annotation.kind()) {
+        None => None,
+        Some(TimeZoneAnnotationKind::Offset(offset)) => Some(TimeZone::fixed(*offset)),
+        Some(TimeZoneAnnotationKind::Named(name)) => Some(find_time_zone(name.as_str())?),
+        Some(_) => return Err(anyhow!("{} has an unknown kind of time zone", quoted())),
+    };
+    let timestamp = if let Some(offset) = pieces.offset() {
+        let timestamp = offset.to_numeric_offset().to_timestamp(time)?;
+        let is_consistent = offset == PiecesOffset::Zulu
+            || cell_zone.is_none_or(|zone| zone.to_offset(timestamp) == offset.to_numeric_offset());
+        ensure!(is_consistent, "the UTC offset of {} is not that of its time zone", quoted());
+        timestamp
+    } else {
+        let time_zone = cell_zone.as_ref().or(time_zone);
+        let time_zone =
+            time_zone.with_context(|| format!("{} has no UTC offset; pass --time-zone", quoted()))?;
+        (time_zone.to_ambiguous_timestamp(time).unambiguous()).map_err(|_| {
+            anyhow!(
+                "{} is not exactly one time in its time zone; add its UTC offset, such as +01:00",
+                quoted()
+            )
+        })?
+    };
+    ensure!(timestamp.subsec_nanosecond() % 1_000_000 == 0, "{} has a fraction of a millisecond", quoted());
+    Ok(timestamp.as_millisecond())
 }
 
 #[cfg(test)]
@@ -45,6 +66,11 @@ mod tests {
             ("2030-01-01 01:00", 1_893_456_000_000),
             ("2030-01-01 1:00:00", 1_893_456_000_000),
             ("2030-01-01", 1_893_452_400_000),
+            ("2030-01-01 5:00+05:00", 1_893_456_000_000),
+            ("2030-01-01 0:00Z", 1_893_456_000_000),
+            ("2029-12-31T19:00[America/New_York]", 1_893_456_000_000),
+            ("2029-12-31T19:00-05:00[America/New_York]", 1_893_456_000_000),
+            ("2030-01-01T05:00[+05:00]", 1_893_456_000_000),
             ("1969-12-31T23:59:59.999Z", -1),
         ] {
             assert_eq!(parse_time_ms(text, Some(&berlin)).unwrap(), expected_ms, "{text}");
@@ -57,6 +83,9 @@ mod tests {
             ("2030-01-01 1:00 PM", Some(&berlin), "expected a time"),
             ("2030-03-31 02:30", Some(&berlin), "not exactly one time"),
             ("2030-10-27 02:30", Some(&berlin), "not exactly one time"),
+            ("2030-01-01T09:30+01:00[America/New_York]", None, "is not that of its time zone"),
+            ("2030-01-01T09:30[Mars/Olympus]", Some(&berlin), "Mars/Olympus"),
+            ("2016-12-31T23:59:60Z", None, "leap second"),
             ("2030-01-01T00:00:00.0001Z", None, "fraction of a millisecond"),
         ] {
             let error = parse_time_ms(text, time_zone).unwrap_err().to_string();

@@ -67,8 +67,12 @@ impl BackgroundCommand {
         self.child.wait().unwrap()
     }
 
-    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+    pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.send_signal(signal);
         self.wait_for_exit()
     }
 }

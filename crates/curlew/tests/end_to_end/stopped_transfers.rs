@@ -1,0 +1,191 @@
+//! An import or export that is stopped says what it wrote.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::import_checks::{format_lines, parse_lines};
+use crate::imports::Importer;
+use crate::support::*;
+
+const PEOPLE_TABLE: &str = "
+    export const people = table({ id: t.int(), manager: t.nullable(t.ref(() => people)) }, { primaryKey: 'id' });
+    export const addPerson = mutation({ args: { id: t.int() }, handler: (ctx, { id }) => ctx.db.insert(people, { id }) });";
+const ROW_COUNT: u32 = 20_000;
+
+/// A TCP proxy that blocks a connection once the bytes of its client meet a condition.
+struct BlockingProxy {
+    url: String,
+    has_blocked: Arc<AtomicBool>,
+    is_released: Arc<AtomicBool>,
+}
+
+impl BlockingProxy {
+    fn start(importer: &Importer, is_blocked: fn(&[u8]) -> bool) -> Self {
+        let (listener, address) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), importer.cluster.nodes()[0].address());
+        let flags: [Arc<AtomicBool>; 2] = Default::default();
+        let [has_blocked, is_released] = flags.clone();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                let Ok(mut server) = TcpStream::connect(address) else { return };
+                let mut responses = (server.try_clone().unwrap(), client.try_clone().unwrap());
+                std::thread::spawn(move || std::io::copy(&mut responses.0, &mut responses.1));
+                let [has_blocked, is_released] = flags.clone();
+                std::thread::spawn(move || {
+                    let (mut sent, mut buffer) = (Vec::new(), [0; 1024]);
+                    while let Ok(length @ 1..) = client.read(&mut buffer) {
+                        sent.extend_from_slice(&buffer[..length]);
+                        if is_blocked(&sent) {
+                            has_blocked.store(true, Ordering::SeqCst);
+                            wait_until("the proxy is released", || is_released.load(Ordering::SeqCst));
+                        }
+                        server.write_all(&buffer[..length])?;
+                    }
+                    server.shutdown(Shutdown::Both)
+                });
+            }
+        });
+        Self { url, has_blocked, is_released }
+    }
+
+    /// Starts `command`, and waits until one of its connections is blocked.
+    fn spawn_until_blocked(&self, mut command: Command) -> BackgroundCommand {
+        let command = BackgroundCommand::spawn(&mut command);
+        wait_until("a connection is blocked", || self.has_blocked.load(Ordering::SeqCst));
+        command
+    }
+
+    fn release_connections(&self) {
+        self.is_released.store(true, Ordering::SeqCst);
+    }
+}
+
+/// Starts an import of rows whose keys are their lines, and blocks it when its first batches have committed.
+fn start_blocked_import(
+    importer: &Importer,
+    row_count: u32,
+    get_manager: impl Fn(u32) -> Option<u32>,
+) -> (BlockingProxy, BackgroundCommand) {
+    // Only the WebSocket, which carries the commits, starts with `GET`.
+    let proxy = BlockingProxy::start(importer, |sent| sent.starts_with(b"GET") && sent.len() > 30_000);
+    let path = importer.directory.path().join("people.jsonl");
+    std::fs::write(&path, format_lines(row_count, |id| json!({ "id": id, "manager": get_manager(id) })))
+        .unwrap();
+    let command = importer.create_command_for_url(&proxy.url, &["import", "people", path.to_str().unwrap()]);
+    let import = proxy.spawn_until_blocked(command);
+    (proxy, import)
+}
+
+/// Returns the lines that were imported, that may have been, and that were not. It asserts that each is named once.
+fn read_report(import: &BackgroundCommand) -> [BTreeSet<u64>; 3] {
+    let (mut lines, mut next_line) = (<[BTreeSet<u64>; 3]>::default(), 1);
+    while next_line <= u64::from(ROW_COUNT) {
+        let range = import.wait_for_notice("lines ");
+        let [first, _, last, verb] = range.splitn(4, ' ').collect::<Vec<_>>()[..] else { panic!("{range}") };
+        assert_eq!(first, next_line.to_string());
+        let verbs = ["were imported", "may have been imported", "were not imported"];
+        let last: u64 = last.parse().unwrap();
+        lines[verbs.iter().position(|other| *other == verb).unwrap()].extend(next_line..=last);
+        next_line = last + 1;
+    }
+    lines
+}
+
+fn export_ids(importer: &Importer) -> BTreeSet<u64> {
+    parse_lines(&importer.export_table("people")).iter().map(|row| row["id"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_stopped_import_of_reordered_rows_names_the_outcome_of_every_line() {
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    let (proxy, mut import) =
+        start_blocked_import(&importer, ROW_COUNT, |id| (id % 20 != 0).then(|| ROW_COUNT - id / 20 * 20));
+    importer.admin.call("addPerson", json!({ "id": 9001 }));
+    proxy.release_connections();
+    let [mut imported, unknown, _] = read_report(&import);
+    assert_contains(
+        import.wait_for_notice("the import stopped: "),
+        "line 9001: the inserted row already exists",
+    );
+    assert_eq!((import.wait_for_exit().code(), unknown.len()), (Some(1), 0));
+    assert!(imported.insert(9001) && imported == export_ids(&importer));
+}
+
+#[test]
+fn an_import_waits_for_its_sent_rows_after_a_signal_and_reports_them() {
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    let (proxy, mut import) = start_blocked_import(&importer, ROW_COUNT, |_| None);
+    import.send_signal(Signal::TERM);
+    import.wait_for_notice("waiting for the rows that were sent");
+    proxy.release_connections();
+    let [imported, unknown, remaining] = read_report(&import);
+    assert_eq!((import.wait_for_exit().code(), unknown.len()), (Some(1), 0));
+    assert!(!remaining.is_empty() && imported == export_ids(&importer));
+}
+
+#[test]
+fn a_second_signal_reports_the_sent_rows_as_uncertain() {
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    let (proxy, mut import) = start_blocked_import(&importer, ROW_COUNT, |_| None);
+    import.send_signal(Signal::INT);
+    import.wait_for_notice("waiting for the rows that were sent");
+    assert_eq!(import.stop(Signal::INT).code(), Some(1));
+    proxy.release_connections();
+    let ([imported, unknown, remaining], ids) = (read_report(&import), export_ids(&importer));
+    assert!(!unknown.is_empty() && imported.is_subset(&ids) && remaining.is_disjoint(&ids));
+}
+
+#[test]
+fn an_export_can_be_repeated_after_a_signal() {
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    for signal in [Signal::TERM, Signal::KILL] {
+        let proxy =
+            BlockingProxy::start(&importer, |sent| String::from_utf8_lossy(sent).contains("readRows"));
+        let directory = importer.directory.path().join(signal.as_raw().to_string());
+        let arguments = ["export", "--output-directory", directory.to_str().unwrap()];
+        let list_files =
+            || directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>();
+        let mut export = proxy.spawn_until_blocked(importer.create_command_for_url(&proxy.url, &arguments));
+        assert!(!export.stop(signal).success());
+        proxy.release_connections();
+        if signal == Signal::TERM {
+            assert_contains(export.wait_for_notice("nothing was exported"), "it received SIGTERM");
+            assert!(list_files().is_empty());
+        }
+        run_successful(&mut importer.create_command_for_url(&proxy.url, &arguments));
+        assert_eq!(list_files(), ["people.jsonl"]);
+    }
+}
+
+/// Returns the count of rows without their manager when the import of one cycle of `row_count` rows is killed.
+fn count_dangling_references(row_count: u32) -> usize {
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    let (proxy, mut import) = start_blocked_import(&importer, row_count, |id| Some(id % row_count + 1));
+    let is_split = row_count as usize > curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
+    wait_until("a split cycle's first record commits", || !is_split || !export_ids(&importer).is_empty());
+    import.stop(Signal::KILL);
+    let rows = parse_lines(&importer.export_table("people"));
+    proxy.release_connections();
+    let ids: BTreeSet<_> = rows.iter().map(|row| row["id"].as_u64()).collect();
+    rows.iter().filter(|row: &&Value| !ids.contains(&row["manager"].as_u64())).count()
+}
+
+#[test]
+fn a_cycle_within_the_limits_of_a_call_commits_in_one_record() {
+    assert_eq!(count_dangling_references(4000), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cycle of references that passes the limits of a call")]
+fn a_larger_cycle_leaves_no_dangling_reference() {
+    let dangling_count = count_dangling_references(4001);
+    assert_eq!(dangling_count, 0, "known issue: a cycle of references that passes the limits of a call");
+}
