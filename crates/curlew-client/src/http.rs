@@ -203,19 +203,26 @@ impl HttpClient {
 
     /// Sends an administrative request. `T` is its documented response, or `serde_json::Value`.
     pub async fn send_admin<T: DeserializeOwned>(&self, request: &AdminRequest) -> Result<T, HttpError> {
+        let is_short_read = matches!(
+            request,
+            AdminRequest::ReadLog { .. } | AdminRequest::Backup(_) | AdminRequest::Table(_)
+        );
+        let mut attempt_timeout = self.timeout;
+        if !self.is_pinned && self.endpoints.urls().len() > 1 {
+            if is_short_read {
+                attempt_timeout = CALL_ATTEMPT_TIMEOUT.min(self.timeout / 2);
+            } else {
+                // The request may take all of `timeout` or must not be resent, so it has one attempt in effect.
+                self.select_responsive_endpoint().await;
+            }
+        }
         let request = Request {
             method: Method::POST,
             path: &["v1", "admin"],
             headers: HeaderMap::new(),
             body: serde_json::to_vec(request).expect("an admin request is valid JSON").into(),
-            attempt_timeout: self.timeout,
-            is_idempotent: matches!(
-                request,
-                AdminRequest::Verify {}
-                    | AdminRequest::ReadLog { .. }
-                    | AdminRequest::Backup(_)
-                    | AdminRequest::Table(_)
-            ),
+            attempt_timeout,
+            is_idempotent: is_short_read || matches!(request, AdminRequest::Verify {}),
         };
         let response = self.send_with_retries(&request).await?;
         decode_response(self.get_current_url(), response)
@@ -248,6 +255,17 @@ impl HttpClient {
         };
         let response = self.send_attempt(index, &request, request.attempt_timeout).await?;
         decode_response(&self.endpoints.urls()[index], response)
+    }
+
+    /// Moves to the first endpoint, from the current one on, that answers a status request. Without one, it stays.
+    async fn select_responsive_endpoint(&self) {
+        let (first_index, endpoint_count) =
+            (self.endpoint_index.load(Ordering::Relaxed), self.endpoints.urls().len());
+        for index in (0..endpoint_count).map(|offset| (first_index + offset) % endpoint_count) {
+            if let Ok(_) | Err(HttpError::Refused(_)) = self.get_endpoint_status(index).await {
+                return self.endpoint_index.store(index, Ordering::Relaxed);
+            }
+        }
     }
 
     fn get_current_url(&self) -> &Url {

@@ -24,6 +24,8 @@ enum Behaviour {
     /// Answers with status 401 and the outcome `unknown`.
     RefuseRetry,
     DropConnection,
+    /// Answers nothing, like a paused process.
+    Freeze,
 }
 
 fn format_response(behaviour: Behaviour) -> Vec<u8> {
@@ -40,7 +42,7 @@ fn format_response(behaviour: Behaviour) -> Vec<u8> {
         Behaviour::RefuseRetry => {
             (Err(CallError::system(SystemCode::TokenExpired, "scripted").into_unknown()), None)
         }
-        Behaviour::DropConnection => return Vec::new(),
+        Behaviour::DropConnection | Behaviour::Freeze => return Vec::new(),
     };
     let status = result.as_ref().map_or_else(CallError::http_status, |_| 200);
     let mut response = format!("HTTP/1.1 {status} Scripted\r\nconnection: close\r\n\r\n").into_bytes();
@@ -57,6 +59,16 @@ async fn start_servers(behaviours: &[Behaviour]) -> (HttpClient, Arc<Mutex<Vec<S
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 let (mut stream, mut request) = (BufReader::new(stream), Vec::new());
+                if let Behaviour::Freeze = behaviour {
+                    return std::future::pending().await;
+                }
+                if stream.fill_buf().await.unwrap().starts_with(b"GET /v1/status") {
+                    stream
+                        .write_all(&format_response(Behaviour::Refuse(SystemCode::Unavailable)))
+                        .await
+                        .unwrap();
+                    continue;
+                }
                 stream.read_until(b'}', &mut request).await.unwrap();
                 let lines =
                     str::from_utf8(&request).unwrap().lines().filter(|line| !line.starts_with("host:"));
@@ -127,6 +139,20 @@ async fn admin_change_is_not_resent_after_a_lost_response() {
     assert!(matches!(result, Err(HttpError::NoResponse { .. })), "{result:?}");
     assert_eq!(requests.lock().unwrap().len(), 1);
     client.send_admin::<serde_json::Value>(&AdminRequest::Verify {}).await.unwrap();
+}
+
+#[tokio::test]
+async fn admin_request_passes_over_a_frozen_endpoint() {
+    let send_request = async |request| {
+        let (client, requests) = start_servers(&[Behaviour::Freeze, Behaviour::Succeed]).await;
+        client.with_timeout(Duration::from_secs(8)).send_admin::<serde_json::Value>(&request).await.unwrap();
+        assert_eq!(requests.lock().unwrap().len(), 1);
+    };
+    tokio::join!(
+        send_request(AdminRequest::ReadLog { from: None }),
+        send_request(AdminRequest::Verify {}),
+        send_request(AdminRequest::Recover {})
+    );
 }
 
 #[tokio::test]

@@ -70,7 +70,8 @@ fn a_row_that_cannot_be_published_names_its_line_and_nothing_is_imported() {
 
 #[test]
 fn batches_are_split_until_their_events_fit_in_a_record() {
-    let partner_functions: [(fn(u32) -> Option<u32>, bool); 3] =
+    type GetPartner = fn(u32) -> Option<u32>;
+    let partner_functions: [(GetPartner, bool); 3] =
         [(|_| None, false), (|id| Some(1201 - id), false), (|id| Some(id % 1200 + 1), true)];
     for (get_partner, is_cycle_split) in partner_functions {
         let importer = Importer::start_with_source(PUBLISHED_TABLE);

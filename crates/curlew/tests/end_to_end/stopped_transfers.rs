@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::import_checks::{format_lines, parse_lines};
 use crate::imports::Importer;
@@ -165,27 +165,24 @@ fn an_export_can_be_repeated_after_a_signal() {
     }
 }
 
-/// Returns the count of rows without their manager when the import of one cycle of `row_count` rows is killed.
-fn count_dangling_references(row_count: u32) -> usize {
-    let importer = Importer::start_with_source(PEOPLE_TABLE);
-    let (proxy, mut import) = start_blocked_import(&importer, row_count, |id| Some(id % row_count + 1));
-    let is_split = row_count as usize > curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
-    wait_until("a split cycle's first record commits", || !is_split || !export_ids(&importer).is_empty());
-    import.stop(Signal::KILL);
-    let rows = parse_lines(&importer.export_table("people"));
-    proxy.release_connections();
-    let ids: BTreeSet<_> = rows.iter().map(|row| row["id"].as_u64()).collect();
-    rows.iter().filter(|row: &&Value| !ids.contains(&row["manager"].as_u64())).count()
-}
-
 #[test]
 fn a_cycle_within_the_limits_of_a_call_commits_in_one_record() {
-    assert_eq!(count_dangling_references(4000), 0);
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    let text = format_lines(4000, |id| json!({ "id": id, "manager": id % 4000 + 1 }));
+    run_successful(&mut importer.create_import("people", "people.jsonl", &text));
+    assert_eq!(importer.cluster.run_admin_command(["log"]).unwrap().matches("$import").count(), 1);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a cycle of references that passes the limits of a call")]
 fn a_larger_cycle_leaves_no_dangling_reference() {
-    let dangling_count = count_dangling_references(4001);
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    let (proxy, mut import) = start_blocked_import(&importer, 4001, |id| Some(id % 4001 + 1));
+    wait_until("the first record commits", || !export_ids(&importer).is_empty());
+    import.stop(Signal::KILL);
+    let rows = parse_lines(&importer.export_table("people"));
+    proxy.release_connections();
+    let ids: BTreeSet<_> = rows.iter().map(|row| row["id"].as_u64()).collect();
+    let dangling_count = rows.iter().filter(|row| !ids.contains(&row["manager"].as_u64())).count();
     assert_eq!(dangling_count, 0, "known issue: a cycle of references that passes the limits of a call");
 }
