@@ -40,9 +40,8 @@ pub(super) async fn open_log_stream(
     query: &str,
     identity: Identity,
 ) -> Result<Response<Bytes>, CallError> {
-    let (from, is_followed) = parse_query(query)?;
-    let mut log =
-        LogStream { mailbox, tokens, reader: LogReader::new(from, is_followed), identity, is_followed };
+    let (reader, is_followed) = parse_query(query)?;
+    let mut log = LogStream { mailbox, tokens, reader, identity, is_followed };
     let mut response = create_json_response(StatusCode::OK, log.read_page().await?);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
     if is_followed {
@@ -90,18 +89,23 @@ pub(super) fn create_response_body(
 }
 
 /// An unknown parameter is refused, because ignoring a misspelled `from` would repeat records.
-fn parse_query(query: &str) -> Result<(Option<Seq>, bool), CallError> {
-    let (mut from, mut follow) = (None, false);
+fn parse_query(query: &str) -> Result<(LogReader, bool), CallError> {
+    let (mut from, mut after, mut follow) = (None, None, false);
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-        let create_error = || create_malformed_error("the parameters are from=SEQ and follow=true or false");
+        let create_error = || {
+            create_malformed_error(
+                "the parameters are either from=SEQ or after=CURSOR, and follow=true or false",
+            )
+        };
         match (&*name, &*value) {
-            ("from", seq) => from = Some(Seq(seq.parse().map_err(|_| create_error())?)),
+            ("after", cursor) if from.is_none() => after = Some(cursor.parse().map_err(|_| create_error())?),
+            ("from", seq) if after.is_none() => from = Some(Seq(seq.parse().map_err(|_| create_error())?)),
             ("follow", "" | "1" | "true") => follow = true,
             ("follow", "0" | "false") => follow = false,
             _ => return Err(create_error()),
         }
     }
-    Ok((from, follow))
+    Ok((after.map_or(LogReader::new(from, follow), |cursor| LogReader::resume_after(cursor, follow)), follow))
 }
 
 impl LogStream {

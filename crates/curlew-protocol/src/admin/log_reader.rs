@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_types::{CallError, Epoch, Seq, SystemCode};
+use curlew_types::{CallError, Cursor, Epoch, Seq, SystemCode};
 
 use super::{AdminRequest, LogPage};
 
@@ -14,8 +14,10 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 pub struct LogReader {
     next: Option<Seq>,
     follow: bool,
-    /// The first page's epoch and last applied record.
-    start: Option<(Epoch, Seq)>,
+    /// The epoch of the records that were read so far.
+    epoch: Option<Epoch>,
+    /// The first page's last applied record.
+    initial_applied_seq: Option<Seq>,
     delay: Option<Duration>,
 }
 
@@ -23,7 +25,13 @@ impl LogReader {
     /// Starts at `from`, or at the oldest retained record. Without `follow`, it ends with the page that reaches
     /// the log's end at the start, however fast the log grows.
     pub fn new(from: Option<Seq>, follow: bool) -> Self {
-        Self { next: from, follow, start: None, delay: Some(Duration::ZERO) }
+        Self { next: from, follow, epoch: None, initial_applied_seq: None, delay: Some(Duration::ZERO) }
+    }
+
+    /// Like [`Self::new`], but continues after the record of `cursor`, and only in that cursor's epoch.
+    pub fn resume_after(cursor: Cursor, follow: bool) -> Self {
+        let from = Seq(cursor.position.seq.0.saturating_add(1));
+        Self { epoch: Some(cursor.epoch), ..Self::new(Some(from), follow) }
     }
 
     /// Returns how long to wait before the next request, or `None` at the end.
@@ -39,11 +47,19 @@ impl LogReader {
     /// Advances past `page`, and returns its records as JSON Lines.
     ///
     /// # Errors
-    /// `failed_precondition` once a restore or a forced recovery has reassigned the sequence numbers.
+    /// `failed_precondition` once a restore or a forced recovery has reassigned the sequence numbers, or if
+    /// the reader starts past the log's end, which a reader of this history never does.
     pub fn accept_page(&mut self, page: LogPage) -> Result<String, CallError> {
-        let (epoch, initial_applied_seq) = *self.start.get_or_insert((page.epoch, page.applied_seq));
-        if page.epoch != epoch {
+        let initial_applied_seq = *self.initial_applied_seq.get_or_insert(page.applied_seq);
+        if page.epoch != *self.epoch.get_or_insert(page.epoch) {
             let message = "the cluster was restored or recovered, so the records read so far may be lost";
+            return Err(CallError::system(SystemCode::FailedPrecondition, message));
+        }
+        if page.next > page.applied_seq.next() {
+            let message = format!(
+                "cannot start at record {}, because the log ends at record {}; the cluster may have been restored or recovered",
+                page.next, page.applied_seq
+            );
             return Err(CallError::system(SystemCode::FailedPrecondition, message));
         }
         self.next = Some(page.next);

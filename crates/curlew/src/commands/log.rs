@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use curlew_protocol::admin::LogReader;
-use curlew_types::Seq;
+use curlew_types::{Cursor, Seq};
 
 use crate::connection::{ConnectionOptions, MINTED_TOKEN_TTL};
 use crate::output::write_result;
@@ -13,6 +13,9 @@ pub struct Options {
     /// The first record to print [default: the oldest retained one]
     #[arg(long, value_name = "SEQ")]
     from: Option<u64>,
+    /// Continue after the record with this cursor, and fail if the cluster was restored or recovered since
+    #[arg(long, value_name = "CURSOR", conflicts_with = "from")]
+    after: Option<Cursor>,
     /// Keep printing records as they commit
     #[arg(long)]
     follow: bool,
@@ -23,7 +26,10 @@ pub struct Options {
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let connection = options.connection.resolve()?;
     let (mut client, mut client_created_at) = (connection.create_http_client()?, Instant::now());
-    let mut reader = LogReader::new(options.from.map(Seq), options.follow);
+    let mut reader = match options.after {
+        Some(cursor) => LogReader::resume_after(cursor, options.follow),
+        None => LogReader::new(options.from.map(Seq), options.follow),
+    };
     while let Some(delay) = reader.get_delay() {
         tokio::time::sleep(delay).await;
         if client_created_at.elapsed() > MINTED_TOKEN_TTL / 2 {

@@ -71,6 +71,41 @@ fn a_backup_under_load_restores_every_acknowledged_write_on_other_nodes() {
 }
 
 #[test]
+fn a_log_reader_that_continues_after_a_restore_is_refused() {
+    let (source, admin) = start_cluster(1);
+    let (directory, _) = take_backup(&source);
+    let lost = [(); 20].map(|()| admin.send("createJob", json!({ "zone": 1 })).body);
+    let cursor = lost[0]["cursor"].as_str().unwrap();
+    let read_log = |cluster: &LocalCluster, query: String| {
+        let request = create_http_client().get(format!("{}/v1/log?{query}", cluster.urls()[0]));
+        let text = request.bearer_auth(cluster.mint_admin_token().unwrap()).send().unwrap().text().unwrap();
+        text.lines().next().unwrap().parse::<Value>().unwrap()
+    };
+    assert_eq!(read_log(&source, format!("after={cursor}"))["seq"], lost[0]["seq"].as_u64().unwrap() + 1);
+
+    let cluster = start_uninitialized_cluster(1);
+    run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    assert_eq!(
+        read_log(&cluster, format!("from={}", lost[19]["seq"]))["error"]["code"],
+        "failed_precondition"
+    );
+    let admin = create_caller(&cluster, "admin", "admin");
+    (0..25).for_each(|_| drop(admin.call("createJob", json!({ "zone": 1 }))));
+    assert_eq!(read_log(&cluster, format!("after={cursor}"))["error"]["code"], "failed_precondition");
+    let mut command = cluster.create_command();
+    command.args([
+        "log",
+        "--after",
+        cursor,
+        "--url",
+        &cluster.urls()[0],
+        "--token",
+        &cluster.mint_admin_token().unwrap(),
+    ]);
+    assert_contains(run_failing(&mut command), "restored or recovered");
+}
+
+#[test]
 fn a_cursor_from_before_a_restore_gets_a_gap_notice() {
     let (source, admin) = start_cluster(1);
     let restored = admin.send("createJob", json!({ "zone": 1 })).body;
