@@ -2,6 +2,8 @@
 //!
 //! A write costs several times what a shard spends on assembling it. So few shards, with few links and large batches,
 //! can serve a load that needs many cores. These threads sleep until a shard has used up its [CPU budget](super::cpu_budget).
+//!
+//! They have the shards' priority. A lent socket is not read, so a starved thread would also starve its clients' calls.
 
 use std::io;
 use std::num::NonZero;
@@ -57,11 +59,7 @@ impl WriteThreads {
 }
 
 fn run_jobs(jobs: &Receiver<Job>, kind: WriteThread, allows_io_uring: bool) {
-    let is_hot = kind == WriteThread::HotRoom;
-    if is_hot && let Err(error) = lower_priority() {
-        tracing::debug!(%error, "cannot lower the priority of a hot room's thread");
-    }
-    let chunk_size = if is_hot { HOT_CHUNK_WRITE_COUNT } else { MAX_SEND_COUNT };
+    let chunk_size = if kind == WriteThread::HotRoom { HOT_CHUNK_WRITE_COUNT } else { MAX_SEND_COUNT };
     // A thread that never writes holds no descriptor.
     let mut ring = None;
     for (mut batch, mailbox) in jobs {
@@ -71,18 +69,21 @@ fn run_jobs(jobs: &Receiver<Job>, kind: WriteThread, allows_io_uring: bool) {
     }
 }
 
-/// Lets every ordinary thread preempt the calling one. A high nice value would let it finish its time slice.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "rustix has no sched_setscheduler")]
-fn lower_priority() -> io::Result<()> {
-    let priority: libc::c_int = 0;
-    // SAFETY: The kernel's `sched_param` is one `int`, which the call only reads. Thread id 0 is the caller.
-    let status =
-        unsafe { libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_IDLE, &raw const priority) };
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
 
-#[cfg(not(target_os = "linux"))]
-fn lower_priority() -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
+    /// Returns the nice value and the scheduling policy of the calling thread.
+    fn read_scheduling() -> [String; 2] {
+        let text = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        let fields = Vec::from_iter(text.rsplit_once(") ").unwrap().1.split(' '));
+        [19, 41].map(|field_number| fields[field_number - 3].to_owned())
+    }
+
+    #[test]
+    fn a_thread_that_holds_sockets_keeps_the_priority_of_the_shards() {
+        let (expected_scheduling, (_, jobs)) = (read_scheduling(), crossbeam_channel::unbounded());
+        run_jobs(&jobs, WriteThread::HotRoom, false);
+        assert_eq!(read_scheduling(), expected_scheduling);
+    }
 }
