@@ -17,6 +17,8 @@ mod poller;
 mod record;
 mod sender;
 mod sessions;
+#[cfg(test)]
+pub(crate) mod test_node;
 
 use std::io;
 use std::net::TcpStream;
