@@ -8,6 +8,8 @@ use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
 
 use crate::{CertificateStore, OriginPattern, TokenVerifier};
 
+/// The default of [`GatewayConfig::link_window_bytes`]. With the largest request, it is well within a link's queue.
+pub const DEFAULT_LINK_WINDOW_BYTES: u64 = 8 << 20;
 /// A result of the largest size fits, even as JSON with an escape for each byte.
 const MIN_POOL_BYTES: usize = 8 * MAX_OUTPUT_BYTES_PER_CALL;
 const MIN_SHARD_POOL_BYTES: usize = 2 * MAX_OUTPUT_BYTES_PER_CALL;
@@ -79,6 +81,8 @@ pub struct GatewayConfig {
     /// The size of each of these pools: unanswered requests, partly received or queued requests, and output
     /// that sockets have not accepted. HTTP has its own pools for the last two.
     pub queue_bytes: usize,
+    /// The bytes of requests that one link carries ahead of its node's confirmation.
+    pub link_window_bytes: u64,
     /// Each caller's calls and joins per second. The shards share it.
     pub rate_limits: crate::RateLimits,
     /// Counts the connections of all shards, so no other gateway may use it.
@@ -116,6 +120,7 @@ impl GatewayConfig {
             history_bytes_per_s: 128 << 20,
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,
+            link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             rate_limits: crate::RateLimits::default(),
             connections: Arc::default(),
             metrics: crate::Metrics::default(),

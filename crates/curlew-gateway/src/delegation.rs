@@ -84,6 +84,7 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
         | LinkRequest::Probe { .. }
         | LinkRequest::ReportLoad(_)
         | LinkRequest::Echo
+        | LinkRequest::ConfirmReceipt { .. }
         | LinkRequest::StartStream { .. }
         | LinkRequest::Acknowledge { .. }
         | LinkRequest::Access(AccessRequest::Release(_)) => Ok(()),

@@ -28,7 +28,7 @@ mod websocket;
 mod wire;
 
 pub use certificate::{CertificateError, CertificateStore};
-pub use config::{GatewayConfig, Topology};
+pub use config::{DEFAULT_LINK_WINDOW_BYTES, GatewayConfig, Topology};
 pub use connector::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkSink, LinkTarget};
 pub use cors::OriginPattern;
 pub use descriptors::DescriptorRange;

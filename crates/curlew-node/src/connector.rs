@@ -20,7 +20,7 @@ use crate::transport::{Connection, MessageSender, PolledConnection, TransportCon
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 12;
+const LINK_VERSION: u8 = 13;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -151,9 +151,18 @@ impl LinkReader for RemoteReader {
 }
 
 pub(crate) fn send_messages<Message: Serialize>(sender: &MessageSender, messages: &[Message]) {
+    encode_and_send_messages(sender, messages, |message, bytes| encode_link_message(message, bytes));
+}
+
+/// Like [`send_messages`]. `encode` appends one message to the bytes that have yet to be sent.
+pub(crate) fn encode_and_send_messages<Message>(
+    sender: &MessageSender,
+    messages: &[Message],
+    mut encode: impl FnMut(&Message, &mut Vec<u8>),
+) {
     let mut bytes = vec![LINK_VERSION];
     for (index, message) in messages.iter().enumerate() {
-        encode_link_message(message, &mut bytes);
+        encode(message, &mut bytes);
         let is_last = index + 1 == messages.len();
         // A failed send closes the connection, which its reader reports.
         if (is_last || bytes.len() >= TARGET_MESSAGE_BYTES)

@@ -19,6 +19,7 @@ mod metrics;
 mod options;
 mod peer_loop;
 mod process;
+mod remote_sink;
 mod secret_file;
 mod shared_machine;
 mod tls;

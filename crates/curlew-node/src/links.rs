@@ -5,15 +5,16 @@ use std::sync::{Arc, OnceLock};
 use curlew_gateway::delegation::{Refusal, check_request};
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_gateway::{LinkSender, LinkSink, TokenVerifier};
-use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_protocol::link::LinkRequest;
 use curlew_replica::{LinkId, Outbox, Output, RouterInput};
 use parking_lot::Mutex;
 
 use crate::connector::{RequestSender, receive_messages, send_messages};
 use crate::dispatcher::Dispatcher;
 use crate::link_identities::IdentityDecoder;
+use crate::remote_sink::RemoteSink;
 use crate::token_checks::serve_token_checks;
-use crate::transport::{Connection, MessageSender, Purpose, TransportConfig, dial_relayed_link};
+use crate::transport::{Connection, Purpose, TransportConfig, dial_relayed_link};
 
 /// Where a link's responses go, and its requests if this node only relays it.
 pub(crate) struct LinkEnds {
@@ -117,7 +118,7 @@ pub(crate) fn serve_remote_link(
     connection: Connection,
 ) {
     let sender = connection.get_sender();
-    let sink = Arc::new(RemoteSink(sender.clone()));
+    let sink = Arc::new(RemoteSink::new(sender.clone()));
     match connection.get_purpose() {
         Purpose::TokenChecks => serve_token_checks(tokens, connection),
         Purpose::GatewayLink | Purpose::RelayedLink => {
@@ -144,17 +145,5 @@ pub(crate) fn serve_remote_link(
                 link.send(requests);
             });
         }
-    }
-}
-
-struct RemoteSink(MessageSender);
-
-impl LinkSink for RemoteSink {
-    fn deliver(&self, responses: Vec<LinkResponse>) {
-        send_messages(&self.0, &responses);
-    }
-
-    fn close(&self) {
-        self.0.close();
     }
 }

@@ -13,7 +13,7 @@ use curlew_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::access::{AccessRequest, AccessResponse};
+use crate::access::{AccessRequest, AccessResponse, AccessVerdict};
 use crate::admin::{AdminRequest, IMPORT_PROCEDURE};
 
 /// How often a node sends [`LinkResponse::Status`].
@@ -22,7 +22,7 @@ pub const STATUS_INTERVAL_MS: u64 = 100;
 /// How often a gateway's shard sends [`LinkRequest::ReportLoad`].
 pub const LOAD_REPORT_INTERVAL_MS: u64 = 1_000;
 
-/// The bytes of event data that a node sends ahead of [`LinkRequest::Acknowledge`]. Past it the
+/// The bytes of events and revocations that a node sends ahead of [`LinkRequest::Acknowledge`]. Past it the
 /// stream pauses, and later continues from the history.
 pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
 
@@ -122,6 +122,11 @@ pub enum LinkRequest {
     },
     /// Answered by `Echo` at once, even if the node does not serve. Its round trip shows the network's queues.
     Echo,
+    /// Answered by `ReceiptConfirmed` at once, even if the node does not serve. A gateway paces its requests by it.
+    ConfirmReceipt {
+        /// Echoed in the response.
+        sent_bytes: u64,
+    },
 }
 
 /// A procedure call.
@@ -209,7 +214,7 @@ pub enum LinkResponse {
         events: Vec<Event>,
         /// The new frontier.
         frontier: Position,
-        /// What to return in `Acknowledge`, unless it is 0.
+        /// What to return in `Acknowledge`, unless it is 0. It includes the preceding `Revoked`.
         window_bytes: u64,
     },
     /// Every `Events` after this message includes the rooms.
@@ -294,6 +299,40 @@ pub enum LinkResponse {
     },
     /// Answers `Echo`.
     Echo,
+    /// Answers `ConfirmReceipt`.
+    ReceiptConfirmed {
+        /// The request's value.
+        sent_bytes: u64,
+    },
+    /// Replaces a `Reply`, an `Authorized` or a `History` for which the link's queue had no capacity. The request
+    /// has run.
+    AnswerDiscarded {
+        /// The request's id.
+        id: RequestId,
+    },
+    /// The next part of the text of a large `Admin` result. `Admin` carries the last part.
+    AdminPart(String),
+}
+
+impl LinkResponse {
+    /// Returns the small message that a node may send instead of this one while the link is congested, if the
+    /// gateway can ask again. The event stream has none: its window bounds it.
+    pub fn create_substitute(&self) -> Option<Self> {
+        match self {
+            Self::Reply { id, .. } | Self::Authorized { id, .. } | Self::History { id, .. } => {
+                Some(Self::AnswerDiscarded { id: *id })
+            }
+            Self::Access(AccessResponse::Checked { id, verdicts }) => {
+                let postpone_refusal = |verdict: &AccessVerdict| match verdict {
+                    AccessVerdict::Refused(..) => AccessVerdict::Postponed,
+                    verdict => verdict.clone(),
+                };
+                let verdicts = verdicts.iter().map(postpone_refusal).collect();
+                Some(Self::Access(AccessResponse::Checked { id: *id, verdicts }))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The result of [`LinkRequest::Authorize`].

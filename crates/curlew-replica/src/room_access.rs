@@ -14,6 +14,9 @@ use crate::executor::BlamedWork;
 use crate::failure_log::FailureLog;
 use crate::{Outbox, ReplyAddress, WorkId};
 
+/// The errors of one answer stay whole until they have this size together.
+const MAX_REFUSAL_BYTES: usize = 1 << 20;
+
 /// Evaluates access rules on one version.
 pub(crate) struct RuleEvaluator<'a> {
     pub version: &'a Version,
@@ -25,16 +28,28 @@ pub(crate) struct RuleEvaluator<'a> {
 
 impl RuleEvaluator<'_> {
     /// Returns the `rooms` that refuse `auth`, and whether the verdict of any other has dependencies.
+    /// Past [`MAX_REFUSAL_BYTES`], an error keeps only its code.
     pub fn check_rooms(
         &mut self,
         auth: &Auth,
         rooms: &[RoomAddress],
     ) -> (Vec<(RoomAddress, CallError)>, bool) {
-        let (mut refused, mut has_dependencies) = (Vec::new(), false);
+        let (mut refused, mut has_dependencies, mut refusal_bytes) = (Vec::new(), false, 0);
         for room in rooms {
             match self.check_room(auth, room) {
                 Ok(dependencies) => has_dependencies |= !dependencies.is_empty(),
-                Err(error) => refused.push((room.clone(), error)),
+                Err(error) if refusal_bytes < MAX_REFUSAL_BYTES => {
+                    refusal_bytes += error.size_bytes();
+                    refused.push((room.clone(), error));
+                }
+                Err(error) => {
+                    let message =
+                        "the room was refused; join it alone for the error's message and data".into();
+                    refused.push((
+                        room.clone(),
+                        CallError { message, data: None, admin_message: None, ..error },
+                    ));
+                }
             }
         }
         (refused, has_dependencies)
@@ -93,15 +108,16 @@ impl AccessJob {
     ) -> AccessResults {
         let (cursor, time_ms) =
             (evaluator.version.cursor(), evaluator.time_ms.max(evaluator.version.time_ms()));
-        let mut has_timed_out = false;
+        let (mut has_timed_out, mut refusal_bytes) = (false, 0);
         let mut run_check = |AccessCheck { auth, room, .. }: &AccessCheck| {
-            // A job has little more than one time limit.
-            if has_timed_out {
+            // A job has little more than one time limit, and its answer is bounded.
+            if has_timed_out || refusal_bytes >= MAX_REFUSAL_BYTES {
                 return Err(AccessVerdict::Postponed);
             }
             evaluator.check_room(auth, room).map_err(|error| {
                 failure_log.log_call_failure(time_ms, room, &error);
                 has_timed_out = is_timeout(&error);
+                refusal_bytes += error.size_bytes();
                 if has_timed_out {
                     AccessVerdict::Failed
                 } else {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_consensus::Timeouts;
+use curlew_gateway::DEFAULT_LINK_WINDOW_BYTES;
 use curlew_replica::SpeculationConfig;
 use curlew_state::StateConfig;
 use curlew_storage::{CheckpointConfig, WalConfig};
@@ -60,6 +61,9 @@ pub(crate) struct Config {
     /// Whether gateways may treat small rooms as hot, and are often short of CPU.
     pub has_hot_rooms: bool,
     pub history_bytes_per_s: u64,
+    pub link_window_bytes: u64,
+    /// The chance that a link between hosts has no capacity for an answer.
+    pub answer_discard_probability: f64,
     pub max_requests_per_s: u32,
     pub token_lifetime: Duration,
     pub call_timeout: Duration,
@@ -132,6 +136,8 @@ impl Config {
             load_duration: random.draw_millis(2000, 7000),
             min_connection_surplus: random.draw_item(&[0, 32]),
             has_hot_rooms: false,
+            link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
+            answer_discard_probability: 0.0,
         };
         match random.random_range(0..8) {
             0 => {
@@ -142,6 +148,10 @@ impl Config {
             _ => {}
         }
         config.has_hot_rooms = random.random_bool(0.5);
+        // The runs with the smallest buffers also have congested links.
+        if config.room_buffer_bytes < 1 << 10 {
+            (config.link_window_bytes, config.answer_discard_probability) = (1 << 10, 0.03);
+        }
         config
     }
 

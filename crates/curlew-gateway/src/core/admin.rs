@@ -21,6 +21,8 @@ pub(super) struct AdminLink {
     heard_at: Duration,
     /// The request, until the node's first status shows its cluster.
     unsent: Option<LinkRequest>,
+    /// The parts of the result that have arrived.
+    received_text: String,
 }
 
 impl Core {
@@ -54,7 +56,8 @@ impl Core {
                 if let Some(request) = unsent.take_if(|_| is_local) {
                     self.outputs.push(Output::Send { link, requests: vec![request] });
                 }
-                self.admin_links.insert(link, AdminLink { request, heard_at: now, unsent });
+                self.admin_links
+                    .insert(link, AdminLink { request, heard_at: now, unsent, received_text: String::new() });
                 return request;
             }
             Some(_) => CallError::system(SystemCode::Overloaded, "too many admin requests are in progress"),
@@ -74,6 +77,9 @@ impl Core {
                 matches!(&response, LinkResponse::Status(status) if self.upstream.accepts_node(status));
             if let Some(request) = admin_link.unsent.take_if(|_| is_accepted) {
                 self.outputs.push(Output::Send { link, requests: vec![request] });
+            }
+            if let LinkResponse::AdminPart(text) = &response {
+                admin_link.received_text.push_str(text);
             }
             if admin_link.unsent.is_none() {
                 admin_link.heard_at = self.now;
@@ -106,7 +112,9 @@ impl Core {
     }
 
     fn finish_admin_request(&mut self, link: LinkId, result: Result<String, CallError>) {
-        if let Some(AdminLink { request, .. }) = self.admin_links.remove(&link) {
+        if let Some(AdminLink { request, received_text, .. }) = self.admin_links.remove(&link) {
+            let result =
+                result.map(|text| if received_text.is_empty() { text } else { received_text + &text });
             self.outputs.push(Output::Disconnect { link });
             self.outputs.push(Output::AdminReply { request, result });
         }

@@ -24,6 +24,7 @@ mod moves;
 mod operations;
 mod output;
 mod replies;
+mod request_windows;
 mod requests;
 mod revocations;
 mod room_buffer;
@@ -58,6 +59,7 @@ use self::moves::Moves;
 pub(crate) use self::output::DisconnectReason;
 use self::output::OutputQueue;
 pub use self::output::{LinkId, Output};
+use self::request_windows::RequestWindows;
 use self::requests::{RequestTable, Requester};
 use self::rooms::{RoomKey, RoomTable};
 use self::schedule::FlushQueue;
@@ -103,6 +105,8 @@ pub struct Core {
     stream_link: Option<LinkId>,
     /// Whether `stream_link` has started its stream.
     is_streaming: bool,
+    /// Since when a node has served the shard without starting its stream. It outlives a link.
+    stream_awaited_since: Option<Duration>,
     /// The part of `stream_link`'s window that has arrived and is not yet acknowledged.
     unacknowledged_bytes: u64,
     /// Whether new requests are sent at once rather than held.
@@ -116,6 +120,7 @@ pub struct Core {
     frontier: Option<Cursor>,
     requests: RequestTable,
     calls: CallTable,
+    request_windows: RequestWindows,
     moderation: Moderation,
     /// The rooms of each unanswered `Subscribe`.
     subscriptions: BTreeMap<RequestId, Vec<RoomKey>>,
@@ -155,6 +160,7 @@ impl Core {
             upstream: Upstream::new(now, &config.topology, &mut rng),
             stream_link: None,
             is_streaming: false,
+            stream_awaited_since: None,
             unacknowledged_bytes: 0,
             is_forwarding: false,
             call_refusal: None,
@@ -162,6 +168,7 @@ impl Core {
             frontier: None,
             requests: RequestTable::default(),
             calls: CallTable::default(),
+            request_windows: RequestWindows::new(config.link_window_bytes),
             moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
             admin_links: BTreeMap::new(),
@@ -219,6 +226,10 @@ impl Core {
             LinkResponse::Redirect { id, may_have_run } => {
                 self.calls.handle_redirect(now, link, id, may_have_run)
             }
+            LinkResponse::ReceiptConfirmed { sent_bytes } => {
+                self.request_windows.confirm_receipt(link, sent_bytes)
+            }
+            LinkResponse::AnswerDiscarded { id } => self.handle_discarded_answer(link, id),
             LinkResponse::Loads(summary) => self.handle_load_summary(summary),
             LinkResponse::Echo => self.flush_queue.hot_window.handle_probe_answer(now, link),
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
@@ -258,7 +269,7 @@ impl Core {
             LinkResponse::History { id, gaps, events, through } => {
                 self.handle_history_page(id, &gaps, events, through);
             }
-            LinkResponse::Admin { .. } => {}
+            LinkResponse::Admin { .. } | LinkResponse::AdminPart(_) => {}
         }
     }
 
@@ -292,6 +303,7 @@ impl Core {
             }
             self.update_moves();
             self.expire_requests();
+            self.request_windows.remove_abandoned(|id| self.calls.contains(id) || self.requests.contains(id));
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);
         }
@@ -327,6 +339,15 @@ impl Core {
 
     /// Returns the next action for the caller.
     pub fn poll_output(&mut self) -> Option<Output> {
+        while let Some(output) = self.take_unpaced_output() {
+            if let Some(output) = self.request_windows.admit_output(output) {
+                return Some(output);
+            }
+        }
+        self.request_windows.release_requests()
+    }
+
+    fn take_unpaced_output(&mut self) -> Option<Output> {
         self.outputs.pop().or_else(|| {
             self.unsubscribe_released_rooms();
             self.send_access_requests();
@@ -366,6 +387,9 @@ impl Core {
         } else if reported_status.is_none_or(|(_, is_recent)| !is_recent) {
             (status.ready, status.detail) = (false, Some("waiting for the node to report".to_owned()));
         }
+        if status.ready && self.is_stream_overdue(now) {
+            (status.ready, status.detail) = (false, Some("waiting for the event stream to start".to_owned()));
+        }
         if self.is_draining {
             (status.ready, status.detail) = (false, Some("shutting down".to_owned()));
         }
@@ -397,6 +421,7 @@ impl Core {
             self.forward_held_requests();
         }
         self.update_routes();
+        self.check_stream_start();
         let listener_refusal = refusals.listeners.filter(|_| !self.is_forwarding);
         if let Some(reason) = listener_refusal.filter(|_| !self.has_refused_listeners) {
             self.disconnect_all(reason);

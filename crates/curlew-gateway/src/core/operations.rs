@@ -231,6 +231,13 @@ impl Core {
             return self.refuse_operation(id, &kind, error);
         }
 
+        // A refused operation must not queue a subscription behind the backlog that refuses it.
+        if let Err(error) = self.check_request_capacity()
+            && !matches!(kind, OperationKind::Recheck)
+        {
+            return self.refuse_operation(id, &kind, error);
+        }
+
         // The version includes the hold: through `after`, or through the barrier that its absence causes.
         let hold = listener.position.max(frontier.position);
         let after = after.filter(|after| after.epoch == frontier.epoch);

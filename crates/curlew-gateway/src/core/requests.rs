@@ -7,7 +7,7 @@ use curlew_protocol::link::{LinkRequest, RequestId};
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, RoomAddress, SystemCode};
 
-use super::output::DisconnectReason;
+use super::output::{DisconnectReason, LinkId};
 use super::{ConnectionId, Core};
 
 /// Longer than a node's own timeout, whose error is more specific.
@@ -64,6 +64,10 @@ impl RequestTable {
         self.last_id
     }
 
+    pub fn contains(&self, id: RequestId) -> bool {
+        self.pending.contains_key(&id)
+    }
+
     pub fn count_pending(&self) -> usize {
         self.pending.len()
     }
@@ -94,7 +98,8 @@ impl Core {
         if let Some(reason) = self.call_refusal {
             return Err(reason.to_error());
         }
-        if self.requests.size_bytes + self.calls.get_size().1 >= self.queue_limit_bytes {
+        let pending_bytes = self.requests.size_bytes + self.calls.get_size().1;
+        if pending_bytes.max(self.request_windows.get_held_bytes()) >= self.queue_limit_bytes {
             return Err(CallError::system(
                 SystemCode::Overloaded,
                 "too many requests await an answer; retry",
@@ -169,16 +174,32 @@ impl Core {
         }
     }
 
+    /// Handles a node's statement that `link` had no capacity for the answer to request `id`.
+    pub(super) fn handle_discarded_answer(&mut self, link: LinkId, id: RequestId) {
+        let error = CallError::system(
+            SystemCode::Overloaded,
+            "the link to the node has no capacity for the result; retry",
+        );
+        if self.calls.contains(id) {
+            self.calls.handle_discarded_reply(self.now, link, id, error);
+            self.deliver_answers();
+        } else if self.stream_link == Some(link) {
+            self.fail_request_with_error(id, DisconnectReason::Overloaded, error);
+        }
+    }
+
     fn fail_request(&mut self, id: RequestId, reason: DisconnectReason) {
+        self.fail_request_with_error(id, reason, reason.to_error());
+    }
+
+    fn fail_request_with_error(&mut self, id: RequestId, reason: DisconnectReason, error: CallError) {
         let Some(pending) = self.requests.remove(id) else { return };
         match pending.requester {
             Requester::Hello(connection) if self.connections.contains_key(connection) => {
                 self.disconnect(connection, reason)
             }
             Requester::Hello(_) => {}
-            Requester::Operation(connection) => {
-                self.handle_authorization(connection, id, Err(reason.to_error()))
-            }
+            Requester::Operation(connection) => self.handle_authorization(connection, id, Err(error)),
             Requester::HistoryReader(connection) => self.retry_history_page(connection, id),
         }
     }

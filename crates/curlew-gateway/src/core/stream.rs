@@ -1,5 +1,7 @@
 //! Consumes the active link's event stream, and carries it over to the next link.
 
+use std::time::Duration;
+
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::{LinkRequest, RequestId, STREAM_WINDOW_BYTES};
 use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
@@ -12,6 +14,10 @@ use super::{ConnectionId, Core};
 
 /// An acknowledgement costs a write here and a wake-up on the node, so each covers this much of the window.
 const ACKNOWLEDGEMENT_BYTES: u64 = STREAM_WINDOW_BYTES / 64;
+/// How long a stream may take to start before the gateway is not ready.
+const START_GRACE: Duration = Duration::from_millis(1500);
+/// The same before its listeners are told to go elsewhere. Subscribing to a million rooms again takes seconds.
+const START_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Core {
     /// Continues the stream on a newly activated link, from the frontier of the previous one.
@@ -31,6 +37,21 @@ impl Core {
             after: self.frontier,
             is_movable: !self.upstream.is_embedded(),
         });
+    }
+
+    /// Ends the connections if nodes serve, but none has started the stream within [`START_TIMEOUT`].
+    pub(super) fn check_stream_start(&mut self) {
+        if self.is_streaming || self.call_refusal.is_some() {
+            self.stream_awaited_since = None;
+        } else if self.is_forwarding
+            && self.now >= *self.stream_awaited_since.get_or_insert(self.now) + START_TIMEOUT
+        {
+            self.disconnect_all(DisconnectReason::Unreachable);
+        }
+    }
+
+    pub(super) fn is_stream_overdue(&self, now: Duration) -> bool {
+        self.stream_awaited_since.is_some_and(|since| now >= since + START_GRACE)
     }
 
     /// Drops everything that refers to the previous epoch. Its calls are never resent.
@@ -69,6 +90,10 @@ impl Core {
     }
 
     pub(super) fn handle_subscribed(&mut self, id: RequestId) {
+        // `StartStream` waits behind the subscriptions, and a move to another node would repeat them all.
+        if let Some(link) = self.stream_link.filter(|_| !self.is_streaming) {
+            self.upstream.record_partial_response(self.now, link);
+        }
         let (Some(keys), Some(frontier)) = (self.subscriptions.remove(&id), self.frontier) else { return };
         for key in keys {
             self.rooms.confirm_subscription(key, frontier.position);

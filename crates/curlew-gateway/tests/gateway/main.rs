@@ -5,6 +5,7 @@ mod client;
 mod hot_rooms;
 mod http_responses;
 mod limits;
+mod links;
 mod loopback;
 mod model;
 mod operations;

@@ -267,6 +267,9 @@ impl NodeLink {
                 self.responses
                     .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });
             }
+            LinkRequest::ConfirmReceipt { sent_bytes } => {
+                self.responses.push(LinkResponse::ReceiptConfirmed { sent_bytes })
+            }
             LinkRequest::Echo => self.responses.push(LinkResponse::Echo),
             LinkRequest::CheckRevocation { id, auth } => {
                 let result = cluster.check_revocation(&auth);

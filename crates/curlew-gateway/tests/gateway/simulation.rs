@@ -6,6 +6,7 @@ use std::time::Duration;
 use curlew_gateway::GatewayConfig;
 use curlew_gateway::core::{ConnectionId, Core, LinkId, Output, WriteResult, WriteThread};
 use curlew_protocol::Encoding;
+use curlew_protocol::codec::encode_link_message;
 use curlew_protocol::frame::{ClientFrame, Features, JoinQuery, PROTOCOL_VERSION};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_types::{Payload, RoomAddress, SessionId};
@@ -38,6 +39,10 @@ pub struct Simulation {
     /// The chance that a node advances a link's stream in one step.
     pub stream_probability: f64,
     pub stream_start_count: usize,
+    /// The most encoded bytes of requests that one link has held at once.
+    pub max_queued_request_bytes: usize,
+    /// Returns what the gateway gets for each response of a node.
+    pub map_response: Box<dyn FnMut(LinkResponse) -> Vec<LinkResponse>>,
     /// The answers to HTTP calls and admin requests.
     pub http_replies: Vec<Output>,
     /// The chance that a hot room's thread, and that an overflow thread, makes a waiting write in one step.
@@ -61,6 +66,8 @@ impl Simulation {
             max_link_delay_ms: 0,
             stream_probability: 1.0,
             stream_start_count: 0,
+            max_queued_request_bytes: 0,
+            map_response: Box::new(|response| vec![response]),
             http_replies: Vec::new(),
             write_probabilities: (1.0, 1.0),
             network_bytes_per_ms: None,
@@ -153,7 +160,8 @@ impl Simulation {
                     link.node_link.handle_request(&mut self.cluster, request);
                 }
                 let should_stream = self.rng.random_bool(self.stream_probability);
-                for response in link.node_link.poll_responses(&self.cluster, now, should_stream) {
+                let responses = link.node_link.poll_responses(&self.cluster, now, should_stream);
+                for response in responses.into_iter().flat_map(&mut self.map_response) {
                     let delay = Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
                     link.responses.push_back((now + delay, response));
                 }
@@ -181,6 +189,9 @@ impl Simulation {
                         + Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
                     let queue = &mut self.links.get_mut(&link).unwrap().requests;
                     queue.extend(requests.into_iter().map(|request| (due_at, request)));
+                    let mut bytes = Vec::new();
+                    queue.iter().for_each(|(_, request)| encode_link_message(request, &mut bytes));
+                    self.max_queued_request_bytes = self.max_queued_request_bytes.max(bytes.len());
                 }
                 Output::Disconnect { link } => assert!(self.links.remove(&link).is_some()),
                 Output::Close { connection, is_graceful } => {

@@ -63,6 +63,8 @@ struct SharedSender {
     state: Mutex<SenderState>,
     /// Wakes the writer thread.
     has_work: Condvar,
+    /// Wakes the threads that wait until the queue is empty.
+    has_drained: Condvar,
 }
 
 struct SenderState {
@@ -91,8 +93,13 @@ impl MessageSender {
             close_reason: None,
         });
         let max_queue_bytes = config.max_queue_bytes;
-        let sender =
-            Self(Arc::new(SharedSender { socket, max_queue_bytes, state, has_work: Condvar::new() }));
+        let sender = Self(Arc::new(SharedSender {
+            socket,
+            max_queue_bytes,
+            state,
+            has_work: Condvar::new(),
+            has_drained: Condvar::new(),
+        }));
         let (writer, keepalive_interval) = (sender.clone(), config.keepalive_interval);
         spawn_thread("net-writer", move || {
             if let Err(error) = writer.run_writer(keepalive_interval) {
@@ -127,6 +134,16 @@ impl MessageSender {
         self.0.state.lock().queued_bytes
     }
 
+    /// Returns the limit of [`Self::get_queued_bytes`].
+    pub fn get_max_queue_bytes(&self) -> usize {
+        self.0.max_queue_bytes
+    }
+
+    /// Blocks until no message is queued, which also holds once the connection has ended.
+    pub fn wait_until_drained(&self) {
+        self.0.has_drained.wait_while(&mut self.0.state.lock(), |state| !state.queue.is_empty());
+    }
+
     /// Closes the connection and drops its queued messages.
     pub fn close(&self) {
         self.close_with_reason(TransportError::Closed);
@@ -158,6 +175,7 @@ impl MessageSender {
             // This wakes a blocked reader and writer. It fails only if the socket is already dead.
             let _ = self.0.socket.shutdown(Shutdown::Both);
             self.0.has_work.notify_one();
+            self.0.has_drained.notify_all();
         }
     }
 
@@ -227,6 +245,9 @@ impl MessageSender {
             {
                 state.queued_bytes -= message.len() + QUEUE_OVERHEAD_BYTES;
                 batch.push(message);
+            }
+            if state.queue.is_empty() {
+                self.0.has_drained.notify_all();
             }
             MutexGuard::unlocked(&mut state, || self.write_batch(&mut encoder, &mut batch))?;
             state.encoder = Some(encoder);

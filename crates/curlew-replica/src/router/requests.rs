@@ -80,6 +80,9 @@ impl Router {
                 }
                 return self.handle_admin_request(now, ReplyAddress::new(link, id), request, outbox);
             }
+            LinkRequest::ConfirmReceipt { sent_bytes } => {
+                return outbox.respond(link, LinkResponse::ReceiptConfirmed { sent_bytes });
+            }
             LinkRequest::Echo => return outbox.respond(link, LinkResponse::Echo),
             LinkRequest::CheckRevocation { id, auth } => {
                 let result = self.version.check_revocation(&auth);

@@ -5,10 +5,11 @@
 //! node, a full window, a checkpoint install, a spell without a majority) it is behind, and reads
 //! the history until it is live again. So no state besides the frontier says which mode it is in.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use curlew_protocol::link::{LinkResponse, RequestId, STREAM_WINDOW_BYTES};
 use curlew_state::Version;
+use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
 use curlew_types::{Cursor, Event, Gap, Position, Revocation, RoomAddress, Seq};
 
 use crate::message::{LinkId, Outbox};
@@ -19,6 +20,10 @@ const MAX_PAGE_BYTES: usize = 256 << 10;
 const MAX_EXAMINED_EVENTS: usize = 2048;
 /// What an event counts against the window besides its room, name and data.
 const EVENT_OVERHEAD_BYTES: u64 = 64;
+/// What a revocation counts against the window besides its subject.
+const REVOCATION_OVERHEAD_BYTES: u64 = 32;
+/// A live stream stops inside a version at this size. The margin lets it finish any one call's events.
+const MAX_UNACKNOWLEDGED_BYTES: u64 = STREAM_WINDOW_BYTES + MAX_OUTPUT_BYTES_PER_CALL as u64 + (1 << 20);
 
 #[derive(Default)]
 pub(super) struct Streams {
@@ -35,8 +40,10 @@ struct Stream {
     events: Vec<Event>,
     /// The unsent revocations before record `next_revocation_seq`. They may be ahead of the frontier.
     revocations: Vec<Revocation>,
+    /// Those that follow them, and wait for the window. The window is full meanwhile, so the frontier stays.
+    waiting_revocations: VecDeque<Revocation>,
     next_revocation_seq: Seq,
-    /// Counts the unsent events too, which bounds the size of one message.
+    /// Counts `events` and `revocations` too, which bounds the size of one message.
     unacknowledged_bytes: u64,
     /// Whether the events that are being dispatched continue this stream.
     is_live: bool,
@@ -129,6 +136,11 @@ impl Streams {
                 if stream.is_live {
                     stream.unacknowledged_bytes += measure_event(event);
                     stream.events.push(event.clone());
+                    if stream.unacknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES
+                        && let Phase::Started { frontier, .. } = &mut stream.phase
+                    {
+                        (frontier.position, stream.is_live) = (event.position, false);
+                    }
                 }
             }
         }
@@ -206,6 +218,10 @@ fn measure_event(event: &Event) -> u64 {
     (event.room.len() + event.name.len() + event.data.0.len()) as u64 + EVENT_OVERHEAD_BYTES
 }
 
+fn measure_revocation(revocation: &Revocation) -> u64 {
+    revocation.subject.len() as u64 + REVOCATION_OVERHEAD_BYTES
+}
+
 fn remove_subscriber(subscribers: &mut HashMap<RoomAddress, Vec<LinkId>>, room: &RoomAddress, link: LinkId) {
     let links = subscribers.get_mut(room).expect("a subscribed room has subscribers");
     links.retain(|subscriber| *subscriber != link);
@@ -231,6 +247,7 @@ impl Stream {
         self.phase = Phase::Started { frontier, sent_frontier: frontier.position };
         // The gateway's previous link may have ended between a record's events and its revocations.
         self.next_revocation_seq = frontier.position.seq;
+        self.waiting_revocations.clear();
         outbox.respond(link, LinkResponse::StreamStarted { frontier });
     }
 
@@ -238,8 +255,14 @@ impl Stream {
         if matches!(self.phase, Phase::Started { frontier, .. } if frontier.epoch == version.epoch())
             && self.next_revocation_seq <= version.seq()
         {
-            self.revocations.extend(version.list_revocations(self.next_revocation_seq));
+            self.waiting_revocations.extend(version.list_revocations(self.next_revocation_seq));
             self.next_revocation_seq = version.seq().next();
+        }
+        while self.unacknowledged_bytes < STREAM_WINDOW_BYTES
+            && let Some(revocation) = self.waiting_revocations.pop_front()
+        {
+            self.unacknowledged_bytes += measure_revocation(&revocation);
+            self.revocations.push(revocation);
         }
     }
 
@@ -272,47 +295,53 @@ impl Stream {
 
     fn send_frontier(&mut self, link: LinkId, outbox: &mut Outbox) {
         let Phase::Started { frontier, .. } = self.phase else { return };
+        let revocation_bytes = self.revocations.iter().map(measure_revocation).sum();
         // The first revocation follows the events of its own record. Any others take effect early, with it,
         // because the gateway searches all of its connections for each message.
         if let Some(seq) = self.revocations.iter().map(|revocation| revocation.seq).min() {
             let end = Position::end_of(seq).min(frontier.position);
             let later_events =
                 self.events.split_off(self.events.partition_point(|event| event.position <= end));
-            self.send_events_through(link, end, outbox);
+            self.send_events_through(link, end, 0, outbox);
             self.events = later_events;
             outbox.respond(link, LinkResponse::Revoked(std::mem::take(&mut self.revocations)));
         }
-        self.send_events_through(link, frontier.position, outbox);
+        self.send_events_through(link, frontier.position, revocation_bytes, outbox);
     }
 
-    fn send_events_through(&mut self, link: LinkId, end: Position, outbox: &mut Outbox) {
+    /// The gateway acknowledges the preceding `revocation_bytes` together with the events.
+    fn send_events_through(
+        &mut self,
+        link: LinkId,
+        end: Position,
+        revocation_bytes: u64,
+        outbox: &mut Outbox,
+    ) {
         let Phase::Started { sent_frontier, .. } = &mut self.phase else { return };
-        if *sent_frontier >= end && self.gaps.is_empty() {
+        if *sent_frontier >= end && self.gaps.is_empty() && revocation_bytes == 0 {
             return;
         }
         *sent_frontier = end.max(*sent_frontier);
         let (gaps, events) = (std::mem::take(&mut self.gaps), std::mem::take(&mut self.events));
-        let window_bytes = events.iter().map(measure_event).sum();
+        let window_bytes = revocation_bytes + events.iter().map(measure_event).sum::<u64>();
         outbox.respond(link, LinkResponse::Events { gaps, events, frontier: *sent_frontier, window_bytes });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use curlew_state::State;
-    use curlew_types::{Epoch, Payload};
+    use curlew_protocol::link::{Call, CallMode};
+    use curlew_state::{BatchId, CallOrigin, Overlay, State};
+    use curlew_types::{Arguments, Auth, CallId, Dialect, Epoch, Payload};
 
     use super::*;
-    use crate::Output;
+    use crate::{Mutation, Output};
 
     /// A router that was delayed takes many versions in one step, and sends their events together.
     #[test]
     fn one_message_holds_no_more_than_the_window_and_one_version() {
-        let (mut streams, mut outbox, link) = (Streams::default(), Outbox::new("n1".into()), LinkId(1));
-        streams.open(link);
-        streams.subscribe(link, 1, vec!["room".into()], &mut outbox);
-        streams.request_start(link, None);
-        streams.advance(&State::new().publish(), true, &mut outbox);
+        let mut outbox = Outbox::new("n1".into());
+        let mut streams = start_stream(&mut State::new(), &mut outbox);
         let data = Payload(vec![0; 1 << 20].into());
         for seq in 1..=100 {
             let [previous, next] = [seq - 1, seq].map(|seq| Cursor::end_of(Epoch::default(), Seq(seq)));
@@ -329,5 +358,92 @@ mod tests {
             (events.len() as u64, frontier.seq),
             (STREAM_WINDOW_BYTES >> 20, Seq(STREAM_WINDOW_BYTES >> 20))
         );
+    }
+
+    fn create_origin() -> CallOrigin {
+        let mode = CallMode::Any {
+            call_id: CallId::Generated(1),
+            fingerprint: 0,
+            after: None,
+            epoch: Epoch::default(),
+            sent_ms: 1,
+        };
+        let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
+        let call =
+            Call { auth: Auth::ANONYMOUS.into(), name: "revoke".into(), arguments, mode, refusal: None };
+        Mutation::from_call(call).to_origin()
+    }
+
+    fn start_stream(state: &mut State, outbox: &mut Outbox) -> Streams {
+        let mut streams = Streams::default();
+        streams.open(LinkId(1));
+        streams.subscribe(LinkId(1), 1, vec!["room".into()], outbox);
+        streams.request_start(LinkId(1), None);
+        streams.advance(&state.publish(), true, outbox);
+        streams
+    }
+
+    #[test]
+    fn a_live_stream_stops_inside_a_version_that_exceeds_the_window() {
+        let mut outbox = Outbox::new("n1".into());
+        let mut streams = start_stream(&mut State::new(), &mut outbox);
+        let data = Payload(vec![0; 1 << 20].into());
+        let events = Vec::from_iter((1..=100).map(|seq| Event {
+            position: Position { seq: Seq(seq), index: 0 },
+            room: "room".into(),
+            name: "a".into(),
+            data: data.clone(),
+        }));
+        let [previous, next] = [0, 100].map(|seq| Cursor::end_of(Epoch::default(), Seq(seq)));
+        streams.dispatch(previous, next, events.iter());
+        streams.send_events(&mut outbox);
+        let Some(Output::Link(_, LinkResponse::Events { events, frontier, .. })) = outbox.drain().last()
+        else {
+            panic!("the last output is not an Events message");
+        };
+        assert_eq!(
+            (events.len() as u64, frontier),
+            (MAX_UNACKNOWLEDGED_BYTES >> 20, events.last().unwrap().position)
+        );
+    }
+
+    #[test]
+    fn revocations_wait_for_the_window_and_the_frontier_waits_for_them() {
+        const SUBJECT_COUNT: usize = 1_000;
+        const FREE_BYTES: u64 = 5_000;
+        let (mut state, mut outbox) = (State::new(), Outbox::new("n1".into()));
+        let mut streams = start_stream(&mut state, &mut outbox);
+        streams.streams.get_mut(&LinkId(1)).unwrap().unacknowledged_bytes = STREAM_WINDOW_BYTES - FREE_BYTES;
+        let mut overlay = Overlay::new(state.publish());
+        let mut transaction = overlay.begin(1);
+        for index in 0..SUBJECT_COUNT {
+            transaction.revoke_subject(&format!("user{index}"), &Auth::ANONYMOUS).unwrap();
+        }
+        let seq = transaction.commit_call(create_origin(), Ok(Payload::NULL));
+        state
+            .apply_batch(&overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap().bytes)
+            .unwrap();
+        let (version, mut revocation_count, mut last_seq) = (state.publish(), 0, Seq(0));
+        for _ in 0..20 {
+            streams.advance(&version, true, &mut outbox);
+            streams.send_frontier(LinkId(1), &mut outbox);
+            for output in outbox.drain() {
+                match output {
+                    Output::Link(_, LinkResponse::Revoked(revocations)) => {
+                        assert!(
+                            revocations.iter().skip(1).map(measure_revocation).sum::<u64>() <= 2 * FREE_BYTES
+                        );
+                        revocation_count += revocations.len();
+                    }
+                    Output::Link(link, LinkResponse::Events { frontier, window_bytes, .. }) => {
+                        last_seq = frontier.seq;
+                        streams.acknowledge(link, window_bytes);
+                    }
+                    _ => {}
+                }
+            }
+            assert!(last_seq < seq || revocation_count == SUBJECT_COUNT);
+        }
+        assert_eq!((revocation_count, last_seq), (SUBJECT_COUNT, seq));
     }
 }

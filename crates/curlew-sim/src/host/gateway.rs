@@ -102,6 +102,7 @@ impl World {
             min_connection_surplus: self.config.min_connection_surplus,
             history_bytes_per_s: self.config.history_bytes_per_s,
             rate_limits: RateLimits::new(self.config.max_requests_per_s, self.config.max_requests_per_s),
+            link_window_bytes: self.config.link_window_bytes,
             room_buffer_bytes: self.config.room_buffer_bytes,
             ..GatewayConfig::new(
                 self.servers[host].name.clone(),
@@ -343,6 +344,11 @@ impl World {
                 }
             });
         }
+        let probability = self.config.answer_discard_probability;
+        let substitute = response
+            .create_substitute()
+            .filter(|_| node != host && probability > 0.0 && self.random.random_bool(probability));
+        let response = substitute.unwrap_or(response);
         if self.is_tracing && !matches!(response, LinkResponse::Status(_)) {
             tracing::debug!("{:?} n{node} -> gateway {host}: {:.600}", self.now, format!("{response:?}"));
         }

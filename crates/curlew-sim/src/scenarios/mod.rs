@@ -78,6 +78,8 @@ fn create_calm_config(member_count: usize, seed: u64) -> Config {
         preemption_probability: 0.0,
         min_connection_surplus: 32,
         has_hot_rooms: false,
+        link_window_bytes: curlew_gateway::DEFAULT_LINK_WINDOW_BYTES,
+        answer_discard_probability: 0.0,
         faults: Vec::new(),
         ..drawn
     }

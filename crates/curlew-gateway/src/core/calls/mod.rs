@@ -115,6 +115,10 @@ impl CallTable {
         (self.pending.len(), self.size_bytes)
     }
 
+    pub fn contains(&self, id: RequestId) -> bool {
+        self.pending.contains_key(&id)
+    }
+
     /// Sets the least time between two batches on `link`.
     pub fn set_link_interval(&mut self, link: LinkId, interval: Duration) {
         self.batches.set_interval(link, interval);
@@ -315,6 +319,19 @@ impl CallTable {
         } else {
             self.route_call(now, id, false);
         }
+    }
+
+    /// Handles a node's statement that call `id` has run, but `link` had no capacity for its reply. A query fails
+    /// with `error`. Any other call may have committed, so it is sent again for its stored outcome.
+    pub fn handle_discarded_reply(&mut self, now: Duration, link: LinkId, id: RequestId, error: CallError) {
+        if !self.is_sent_on(id, link) {
+            return;
+        }
+        if matches!(self.pending[&id].call.mode, CallMode::Query { .. }) {
+            return self.answer_call(id, Err(error), None, None);
+        }
+        self.end_attempt(id, true);
+        self.resend_at.get_or_insert(now + REDIRECT_DELAY);
     }
 
     /// Frees the credit of call `id`, which may wait at the leader for seconds without causing any load.
