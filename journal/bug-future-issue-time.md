@@ -20,7 +20,7 @@ gets `unavailable` if the time is further ahead. An issue time after `exp` is `i
 ## What remains
 
 A token that was issued within the issuer's lead before the revocation, and not yet used, has the same claims as one that a correct issuer made just after it.
-No check can tell them apart. Cluster time can also trail a gateway's clock by some milliseconds.
+No check can tell them apart, and `a_revocation_covers_an_unused_token_from_a_fast_clock` is expected to fail. Cluster time can also trail a gateway's clock by some milliseconds.
 
 ## Cost
 

@@ -195,3 +195,19 @@ fn a_restore_keeps_the_revocations_made_after_its_backup() {
     let response = Caller::new(&cluster.urls()[0]).with_token(Some(&token)).send("getCount", "{}");
     assert!(response.status == 401, "known issue: a restore undoes the revocations made after its backup");
 }
+
+#[test]
+#[should_panic(expected = "known issue: an unused token from a fast clock survives a revocation")]
+fn a_revocation_covers_an_unused_token_from_a_fast_clock() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (key, admin) = (TokenKey::new(&read_secret(&cluster)), create_caller(&cluster, "root", "admin"));
+    let mut token = String::new();
+    wait_until("a revocation has committed within the clock's lead", || {
+        let issue_time_ms = read_unix_time_ms() + 2_000;
+        token = key.mint("ann", &["admin".into()], issue_time_ms, Duration::from_secs(3600)).unwrap();
+        admin.call("revokeSubject", r#"{"subject": "ann"}"#);
+        read_unix_time_ms() + 500 < issue_time_ms
+    });
+    let response = Caller::new(&cluster.urls()[0]).with_token(Some(&token)).send("getCount", "{}");
+    assert!(response.status == 401, "known issue: an unused token from a fast clock survives a revocation");
+}
