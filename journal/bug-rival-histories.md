@@ -47,5 +47,6 @@ leader writes one checkpoint. Reports have two more fields, so the peer protocol
 ## Tests
 
 In `consensus`: `rival_minority_stops_serving_and_neither_side_deletes_data`, `rival_without_writes_of_its_own_rejoins_the_majority`,
+`superseded_log_does_not_continue_a_replacement_that_ends_at_one_of_its_positions`,
 `two_rival_minorities_both_stop_until_one_is_given_up`, `recovery_from_before_the_committed_configuration_replaces_nothing` and
 `superseded_node_keeps_its_data_until_it_holds_the_replacement`. In `sim`: `the_returning_minority_keeps_its_data_and_replaces_nothing`.

@@ -3,9 +3,9 @@
 use super::administration::add_member;
 use super::cluster::{Cluster, Route, milliseconds, seconds};
 use super::disk_faults::{get_reason, move_to_new_disk, start_cluster, wipe};
-use super::node::Image;
+use super::node::{Checkpoint, Image};
 use crate::Consensus;
-use crate::message::GroupMessage;
+use crate::message::{Condition, GroupMessage};
 
 /// Returns a cluster that grew from n0 to three nodes, and n0's directory from when it was alone.
 pub(super) fn grow_from_one_node() -> (Cluster, Image) {
@@ -184,6 +184,27 @@ fn superseded_node_keeps_its_data_until_it_holds_the_replacement() {
         assert!(cluster.get_status(leader).commit_index > kept_index);
     }
     assert!((1..60).contains(&replaced_count), "the founder was lost before and after the replacement");
+}
+
+#[test]
+fn superseded_log_does_not_continue_a_replacement_that_ends_at_one_of_its_positions() {
+    let (mut cluster, [leader, founder, lost]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(10);
+    let mut applied = cluster.get_process(leader).state.applied.clone();
+    [leader, lost].into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, founder);
+    // The manifest is committed, and the power fails before a new log replaces the old one.
+    let mut state = cluster.get_process(founder).state.clone();
+    (applied.index.0, applied.membership) = (applied.index.0 - 3, state.applied.membership);
+    state.applied = applied;
+    let index = state.applied.index;
+    cluster.nodes[leader].checkpoint = Checkpoint::Intact(state);
+    cluster.restart(leader);
+    assert_eq!(
+        (cluster.get_condition(leader), cluster.get_status(leader).commit_index),
+        (Condition::Damaged, index)
+    );
 }
 
 #[test]
