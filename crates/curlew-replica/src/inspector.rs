@@ -13,6 +13,9 @@ use crate::export::Exports;
 use crate::import::check_import;
 use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, StateMachine, WorkId};
 
+/// A page of the log ends with the line that takes it past this size. A line can be a hundred times its record.
+const TARGET_LOG_PAGE_BYTES: usize = 4 << 20;
+
 /// An input of the [`Inspector`].
 pub enum InspectorInput {
     /// Hashes a version for the router.
@@ -85,8 +88,12 @@ fn format_log_page(
     }
     let mut formatter = LogFormatter::new(version);
     let selected = records.iter().filter(|record| (from..=version.seq()).contains(&record.seq));
-    let mut lines = Vec::new();
+    let (mut lines, mut page_bytes) = (Vec::new(), 0);
     for record in selected {
+        page_bytes += lines.last().map_or(0, String::len);
+        if page_bytes >= TARGET_LOG_PAGE_BYTES {
+            break;
+        }
         let id = WorkId::from_hash(("log", version.epoch(), record.seq));
         match (blamed_work.contains(|| id), lines.is_empty()) {
             (false, _) => lines.push(id.run_work(|| formatter.format_record(record))?),

@@ -113,7 +113,7 @@ pub enum WriteThread {
     Shard,
     /// One that helps a busy shard with replies and quiet rooms' events.
     Overflow,
-    /// One of a lower priority, which writes only to hot rooms' listeners.
+    /// One of a separate pool, which writes only to hot rooms' listeners.
     HotRoom,
 }
 
@@ -226,7 +226,7 @@ impl FlushQueue {
         if is_overflowing { self.urgent.len() - self.max_shard_write_count / 2 } else { 0 }
     }
 
-    /// Returns the thread for hot rooms' listeners. While they are few, none depends on a low priority.
+    /// Returns the thread for hot rooms' listeners. While they are few, none depends on another thread.
     pub fn choose_hot_thread(&self) -> WriteThread {
         let listener_count = self.paced.len() + self.hot_backlog.len() + self.hot_lent_count;
         if self.is_shard_busy && listener_count > self.max_shard_write_count {

@@ -1,6 +1,7 @@
 //! Links with little capacity, and streams that do not start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_gateway::GatewayConfig;
 use curlew_gateway::core::Output;
@@ -52,6 +53,17 @@ fn a_backlog_of_calls_is_sent_and_resent_within_the_window() {
         "{}",
         simulation.max_queued_request_bytes
     );
+}
+
+#[test]
+fn a_backlog_of_calls_that_have_timed_out_is_not_sent_after_the_congestion() {
+    let mut simulation = start_simulation(1);
+    simulation.network_idle_at = simulation.now + Duration::from_secs(12);
+    (0..200).for_each(|_| simulation.call_emit(0, &"x".repeat(2_000)));
+    assert_eq!(simulation.read_transcript(0, 13_000), ["error outcome_unknown"; 200]);
+    assert!(simulation.cluster.outcomes.len() <= WINDOW_BYTES / 2_000);
+    simulation.call_emit(0, "a");
+    assert!(simulation.read_transcript(0, 20)[0].starts_with("result"));
 }
 
 #[test]

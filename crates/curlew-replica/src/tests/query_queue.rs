@@ -1,16 +1,22 @@
-//! The order in which query workers get their jobs, and when their answers are written.
+//! The order in which query workers get their jobs, when their answers are written, and how large those are.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
 use curlew_queue::Share;
+use curlew_script::Interpreter;
 use curlew_state::State;
 use curlew_types::Auth;
 use curlew_types::limits::MAX_QUERY_WAIT_MS;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
+use super::{START_MS, TestHost};
+use crate::executor::BlamedWork;
 use crate::query_queue::{Job, QueryQueue};
 use crate::query_worker::{QueryRequest, QueryWork};
+use crate::room_access::RuleEvaluator;
 use crate::{LinkId, Outbox, Output, ReplyAddress};
 
 fn submit_jobs(queue: &QueryQueue, now: Duration, subject: &str, job_count: usize) {
@@ -88,4 +94,19 @@ fn jobs_that_have_waited_too_long_are_refused() {
     submit_jobs(&queue, Duration::from_millis(1), "ann", 7);
     queue.tick(Duration::from_millis(MAX_QUERY_WAIT_MS), &mut outbox);
     assert_eq!(count_answers(&mut outbox), 5);
+}
+
+#[test]
+fn the_refusals_of_one_authorization_keep_only_their_codes_past_a_size() {
+    let mut evaluator = RuleEvaluator {
+        version: &State::new().publish(),
+        time_ms: START_MS,
+        interpreter: &mut Interpreter::new(TestHost(|_: &str| {})),
+        random: &mut ChaCha8Rng::seed_from_u64(1),
+        blamed_work: &BlamedWork::default(),
+    };
+    let (refused, _) = evaluator.check_rooms(&Auth::ANONYMOUS, &vec!["missing".into(); 100_000]);
+    let [first, last] = [0, 99_999].map(|index| &refused[index].1);
+    assert_eq!(first.code, last.code);
+    assert!(first.message.contains("missing") && last.message.contains("join it alone"), "{first}, {last}");
 }

@@ -178,3 +178,29 @@ fn a_caller_without_a_token_leaves_outcome_storage_to_other_addresses() {
     assert!([200, 507].contains(&status), "{status}");
     assert_eq!(status, 200, "known issue: callers without a token have one share of the stored outcomes");
 }
+
+#[test]
+fn a_page_of_the_log_is_sized_by_its_text_and_crosses_a_link_in_parts() {
+    let application = create_application(
+        r#"const names = Array.from({ length: 250 }, (_, index) => `field${index}`.padEnd(64, "x"));
+        const fields = Object.fromEntries(names.map((name) => [name, t.nullable(t.bool())]));
+        export const forms = table({ id: t.serial(), ...fields }, { primaryKey: "id" });
+        export const addForms = mutation({
+          args: {},
+          handler(ctx) { for (let index = 0; index < 300; index++) ctx.db.insert(forms, {}); },
+        });"#,
+    );
+    let mut cluster = start_empty_cluster(1);
+    cluster.deploy(application.path()).unwrap();
+    cluster.add_gateway(Vec::new()).unwrap();
+    cluster.wait_until_ready().unwrap();
+    let url = cluster.gateways()[0].url();
+    let admin = create_caller(&cluster, "admin", "admin").with_url(&url);
+    let [from, ..] = [(); 3].map(|()| admin.send("addForms", "{}").body["seq"].as_u64().unwrap());
+    let request =
+        create_http_client().post(format!("{url}/v1/admin")).bearer_auth(cluster.mint_admin_token().unwrap());
+    let response = request.body(json!({ "readLog": { "from": from } }).to_string()).send().unwrap();
+    let page: serde_json::Value = serde_json::from_reader(std::io::BufReader::new(response)).unwrap();
+    assert_eq!(page["next"], from + 1, "a page ends with its first large line");
+    assert!(page["lines"][0].as_str().unwrap().len() > 5_000_000);
+}
