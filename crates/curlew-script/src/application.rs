@@ -11,7 +11,7 @@ use curlew_types::{
     Access, CallError, CallResult, Catalog, Dialect, Manifest, Payload, SystemCode, Type, check_payload, json,
 };
 
-use crate::bindings::{Bindings, Prelude};
+use crate::bindings::{Bindings, Globals, Prelude};
 use crate::call::Call;
 use crate::convert::{RESULT_NAME, encode_value};
 use crate::database::{Buffers, Database};
@@ -74,7 +74,7 @@ impl Application {
         evaluated: Option<EvaluatedBundle>,
     ) -> Result<Self, CallError> {
         let deadline = host.read_clock() + LOAD_TIMEOUT;
-        let evaluate = || EvaluatedBundle::evaluate(host, &bundle.code, &bundle.source_map, deadline);
+        let evaluate = || EvaluatedBundle::evaluate_stored(host, bundle, deadline);
         let mut evaluated = evaluated.map_or_else(evaluate, Ok)?;
         let bindings = evaluated.inspect(&**host, &bundle.source_map, deadline, |scope, application| {
             let bindings = Bindings::new(scope, &application.get_property("declarations")?, catalog)?;
@@ -206,20 +206,22 @@ pub(crate) fn describe_bundle(
     source_map: &str,
     deadline: Duration,
 ) -> Result<(Manifest, EvaluatedBundle), CallError> {
-    let result = EvaluatedBundle::evaluate(host, code, source_map, deadline).and_then(|mut evaluated| {
-        let manifest = evaluated.inspect(&**host, source_map, deadline, |scope, application| {
-            let mut bytes = Vec::new();
-            encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
-            // Loading collects garbage too, and a bundle that crashes the collector must be refused now.
-            scope.collect_garbage()?;
-            // A manifest's defaults are in the JSON dialect.
-            Payload(bytes.into())
-                .to_json()
-                .and_then(|text| json::from_slice(text.as_bytes()))
-                .map_err(Failure::from_bug)
-        })?;
-        Ok((manifest, evaluated))
-    });
+    let result = EvaluatedBundle::evaluate(host, Globals::Current, code, source_map, deadline).and_then(
+        |mut evaluated| {
+            let manifest = evaluated.inspect(&**host, source_map, deadline, |scope, application| {
+                let mut bytes = Vec::new();
+                encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
+                // Loading collects garbage too, and a bundle that crashes the collector must be refused now.
+                scope.collect_garbage()?;
+                // A manifest's defaults are in the JSON dialect.
+                Payload(bytes.into())
+                    .to_json()
+                    .and_then(|text| json::from_slice(text.as_bytes()))
+                    .map_err(Failure::from_bug)
+            })?;
+            Ok((manifest, evaluated))
+        },
+    );
     result.map_err(|error| match error.outcome {
         curlew_types::ErrorOutcome::NotExecuted => error,
         _ => CallError::system(SystemCode::InvalidDeploy, get_detail(&error)),
@@ -235,8 +237,19 @@ pub(crate) struct EvaluatedBundle {
 }
 
 impl EvaluatedBundle {
+    /// A top level is deterministic and succeeded at its deploy, so one that throws was deployed with other globals.
+    /// An error that depends on the node must not select those, or nodes would run the bundle differently.
+    fn evaluate_stored(host: &Rc<dyn Host>, bundle: &Bundle, deadline: Duration) -> Result<Self, CallError> {
+        let evaluate = |globals| Self::evaluate(host, globals, &bundle.code, &bundle.source_map, deadline);
+        evaluate(Globals::Current).or_else(|error| match error.system_code() {
+            Some(SystemCode::TimeLimitExceeded | SystemCode::Unavailable) => Err(error),
+            _ => evaluate(Globals::FirstRelease).map_err(|_| error),
+        })
+    }
+
     fn evaluate(
         host: &Rc<dyn Host>,
+        globals: Globals,
         code: &str,
         source_map: &str,
         deadline: Duration,
@@ -244,7 +257,7 @@ impl EvaluatedBundle {
         let mut runtime = Runtime::new(host.clone()).map_err(convert_memory_error)?;
         let call = Call::new(&**host, TOP_LEVEL_NAME, None);
         let (prelude, application) = enter_top_level(&mut runtime, &call, source_map, deadline, |scope| {
-            let (prelude, prelude_object) = Prelude::install(scope)?;
+            let (prelude, prelude_object) = Prelude::install(scope, globals)?;
             call.set_prelude(prelude);
             scope.evaluate(code, BUNDLE_FILE_NAME)?;
             // A callback that waited in the snapshot would fail every call.

@@ -23,6 +23,18 @@ const GLOBAL_SCRIPTS: [(&str, &CStr); 5] = [
     (include_str!("prelude/intl.js"), c"intl.js"),
 ];
 
+/// The globals of the release that wrote stored format 001.
+const FIRST_RELEASE_GLOBAL_SCRIPT: (&str, &CStr) =
+    ("(natives) => ({ crypto: { randomUUID: natives.getRandomUuid } })", c"crypto.js");
+
+/// The web platform's globals that a bundle sees.
+#[derive(Clone, Copy)]
+pub(crate) enum Globals {
+    Current,
+    /// For a stored bundle that detects a newer global, and then uses a part of it that is not supported.
+    FirstRelease,
+}
+
 /// The values of `prelude/context.js`.
 #[derive(Clone, Copy)]
 pub(crate) struct Prelude {
@@ -33,7 +45,7 @@ pub(crate) struct Prelude {
 
 impl Prelude {
     /// Runs the prelude's scripts in a new runtime. It also returns the object of `prelude/context.js`.
-    pub(crate) fn install(scope: Scope<'_>) -> Result<(Self, Value<'_>), Thrown> {
+    pub(crate) fn install(scope: Scope<'_>, globals: Globals) -> Result<(Self, Value<'_>), Thrown> {
         let natives = scope.create_object()?;
         for (id, (_, name)) in Native::ALL.iter().enumerate() {
             natives.define_property(&name.to_string_lossy(), scope.create_native(id, name)?)?;
@@ -41,7 +53,11 @@ impl Prelude {
         natives.define_property("checkStack", scope.create_stack_check()?)?;
         let define_globals =
             scope.evaluate(include_str!("prelude/builtins.js"), c"builtins.js")?.call([&natives])?;
-        for (code, file_name) in GLOBAL_SCRIPTS {
+        let scripts = match globals {
+            Globals::Current => &GLOBAL_SCRIPTS[..],
+            Globals::FirstRelease => &[FIRST_RELEASE_GLOBAL_SCRIPT],
+        };
+        for (code, file_name) in scripts {
             define_globals.call([&scope.evaluate(code, file_name)?.call([&natives])?])?;
         }
         let object = scope.evaluate(include_str!("prelude/context.js"), c"context.js")?.call([&natives])?;

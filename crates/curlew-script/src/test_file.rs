@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_types::Payload;
 
 use crate::Host;
-use crate::bindings::Prelude;
+use crate::bindings::{Globals, Prelude};
 use crate::call::{Call, Native};
 use crate::convert::encode_value;
 use crate::decode::decode_value;
@@ -80,7 +80,7 @@ impl TestFile<'_> {
         let natives = TestNatives { call, backend: RefCell::new(backend), prelude: Default::default() };
         runtime.enter(&natives, self.host.read_clock() + self.timeout, |scope| {
             let run_bundle = || {
-                let (prelude, prelude_object) = Prelude::install(scope)?;
+                let (prelude, prelude_object) = Prelude::install(scope, Globals::Current)?;
                 natives.call.set_prelude(*natives.prelude.get_or_init(|| prelude));
                 scope.evaluate(self.code, BUNDLE_FILE_NAME)?;
                 inspect(scope, &prelude_object.get_property("application")?)

@@ -89,7 +89,8 @@ impl Runner {
         Ok(error)
     }
 
-    /// Like [`Self::run_call`], but it returns any error of the attempt, and refuses nothing.
+    /// Like [`Self::run_call`], but it returns any error of the attempt, and refuses nothing. If the application does
+    /// not load, it adds no record, so that the task is blocked and keeps its attempts.
     pub fn run_task(
         &mut self,
         overlay: &mut Overlay,
@@ -97,6 +98,9 @@ impl Runner {
         task: &DueTask,
         time_limit: Option<Duration>,
     ) -> Result<Option<CallError>, Unrecorded> {
+        if let Err(error) = self.interpreter.borrow_mut().load_bundle(overlay.base()) {
+            return Ok(Some(error));
+        }
         let mut transaction = overlay.begin_task(inputs.time_ms, task);
         let run_handler =
             |interpreter: &mut Interpreter| interpreter.run_task(&mut transaction, task, inputs.random_seed);

@@ -69,7 +69,7 @@ impl Leader {
         self.progress_report_count += outbox.drain().filter(is_report).count();
     }
 
-    fn send_call(&mut self, name: &str, id: u128) {
+    pub fn send_call(&mut self, name: &str, id: u128) {
         self.send_input(ExecutorInput::Calls(vec![receive_call(self.now, create_call(name, id))]));
     }
 

@@ -3,6 +3,7 @@
 mod blamed_reads;
 mod executor;
 mod export;
+mod load_failures;
 mod query_queue;
 mod router;
 mod slow_calls;
@@ -178,18 +179,24 @@ fn create_state() -> State {
 }
 
 fn deploy_application(mut state: State) -> State {
+    state.set_epoch(EPOCH, StateConfig::default());
+    deploy_with_prefix(state, "", 0)
+}
+
+/// Deploys `APPLICATION` in the call `call_id`. Its stored code starts with `code_prefix`, which the deploy does not run.
+fn deploy_with_prefix(mut state: State, code_prefix: &str, call_id: u64) -> State {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), APPLICATION).unwrap();
     let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
     let mut interpreter = Interpreter::new(TestHost(|_: &str| {}));
     let manifest = interpreter.describe_bundle(&bundle.code, &bundle.source_map).unwrap();
 
-    state.set_epoch(EPOCH, StateConfig::default());
+    let code = format!("{code_prefix}{}", bundle.code);
     let mut overlay = Overlay::new(state.publish());
     let deploy = overlay.prepare_deploy(manifest, &[]).unwrap();
-    let origin = create_call("$deploy", 0).to_origin();
-    overlay.commit_deploy(START_MS, origin, &deploy, &bundle.code, &bundle.source_map, Payload::NULL);
-    let batch = overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap();
+    let origin = create_call("$deploy", call_id.into()).to_origin();
+    overlay.commit_deploy(START_MS, origin, &deploy, &code, &bundle.source_map, Payload::NULL);
+    let batch = overlay.take_batch(BatchId { number: call_id + 1, ..BatchId::default() }).unwrap();
     state.apply_batch(&batch.bytes).unwrap();
     state
 }

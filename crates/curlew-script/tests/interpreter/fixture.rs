@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_script::{CallContext, Host, Interpreter, LogLevel};
 use curlew_state::{BatchId, CallOrigin, Overlay, State};
 use curlew_types::{
-    Auth, CallError, CallId, CallResult, Dialect, Event, Payload, ProcedureKind, check_payload,
+    Auth, CallError, CallId, CallResult, Dialect, Event, Manifest, Payload, ProcedureKind, check_payload,
 };
 
 /// 2023-11-14T22:13:20Z.
@@ -83,16 +83,19 @@ impl Fixture {
     pub fn deploy_directory(&mut self, directory: &Path) -> Result<(), CallError> {
         let bundle = curlew_bundler::bundle_application(directory).unwrap_or_else(|error| panic!("{error}"));
         let manifest = self.interpreter.describe_bundle(&bundle.code, &bundle.source_map)?;
+        self.store_bundle(manifest, &bundle.code, &bundle.source_map)
+    }
+
+    /// Deploys `code` without running its top level first, like a release with other globals, and then loads it.
+    pub fn store_bundle(
+        &mut self,
+        manifest: Manifest,
+        code: &str,
+        source_map: &str,
+    ) -> Result<(), CallError> {
         let deploy = self.overlay.prepare_deploy(manifest, &[])?;
         let origin = self.create_origin("$deploy");
-        self.overlay.commit_deploy(
-            self.time_ms,
-            origin,
-            &deploy,
-            &bundle.code,
-            &bundle.source_map,
-            Payload::NULL,
-        );
+        self.overlay.commit_deploy(self.time_ms, origin, &deploy, code, source_map, Payload::NULL);
         self.apply_batches();
         self.interpreter.load_bundle(self.overlay.base())
     }

@@ -10,6 +10,7 @@ mod isolation;
 mod limits;
 mod result_use;
 mod schema;
+mod stored_bundles;
 mod values;
 mod web;
 
