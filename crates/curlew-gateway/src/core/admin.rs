@@ -9,6 +9,7 @@ use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{Auth, CallError, SystemCode};
 
 use super::Core;
+use super::bulk_targets::SessionStep;
 use super::output::{DisconnectReason, LinkId, Output};
 use crate::LinkTarget;
 
@@ -23,6 +24,8 @@ pub(super) struct AdminLink {
     unsent: Option<LinkRequest>,
     /// The parts of the result that have arrived.
     received_text: String,
+    target: LinkTarget,
+    step: Option<SessionStep>,
 }
 
 impl Core {
@@ -33,31 +36,36 @@ impl Core {
         auth: Arc<Auth>,
         admin_request: AdminRequest,
     ) -> RequestId {
-        self.send_on_admin_link(now, |id| LinkRequest::Admin { id, auth, request: admin_request })
+        let step = SessionStep::from_request(&admin_request);
+        self.send_on_admin_link(now, step, |id| LinkRequest::Admin { id, auth, request: admin_request })
     }
 
     /// Asks whether the token of `auth` was revoked, even of a node that does not serve.
     /// [`Output::AdminReply`] answers it, without text.
     pub fn start_revocation_check(&mut self, now: Duration, auth: Arc<Auth>) -> RequestId {
-        self.send_on_admin_link(now, |id| LinkRequest::CheckRevocation { id, auth })
+        self.send_on_admin_link(now, None, |id| LinkRequest::CheckRevocation { id, auth })
     }
 
     fn send_on_admin_link(
         &mut self,
         now: Duration,
+        step: Option<SessionStep>,
         create_request: impl FnOnce(RequestId) -> LinkRequest,
     ) -> RequestId {
         self.now = now;
         let request = self.requests.allocate_id();
-        let error = match self.upstream.get_admin_target(now) {
+        let session_target = step.and_then(|step| self.bulk_targets.renew_target(now, step));
+        let error = match session_target.or_else(|| self.upstream.get_admin_target(now)) {
             Some(target) if self.admin_links.len() < MAX_ADMIN_LINKS => {
                 let (is_local, mut unsent) = (target == LinkTarget::Local, Some(create_request(request)));
-                let link = self.outputs.open_link(target);
+                let link = self.outputs.open_link(target.clone());
                 if let Some(request) = unsent.take_if(|_| is_local) {
                     self.outputs.push(Output::Send { link, requests: vec![request] });
                 }
-                self.admin_links
-                    .insert(link, AdminLink { request, heard_at: now, unsent, received_text: String::new() });
+                self.admin_links.insert(
+                    link,
+                    AdminLink { request, heard_at: now, unsent, received_text: String::new(), target, step },
+                );
                 return request;
             }
             Some(_) => CallError::system(SystemCode::Overloaded, "too many admin requests are in progress"),
@@ -112,9 +120,12 @@ impl Core {
     }
 
     fn finish_admin_request(&mut self, link: LinkId, result: Result<String, CallError>) {
-        if let Some(AdminLink { request, received_text, .. }) = self.admin_links.remove(&link) {
+        if let Some(AdminLink { request, received_text, target, step, .. }) = self.admin_links.remove(&link) {
             let result =
                 result.map(|text| if received_text.is_empty() { text } else { received_text + &text });
+            if let (Some(step), Ok(response)) = (step, &result) {
+                self.bulk_targets.record_response(self.now, step, target, response);
+            }
             self.outputs.push(Output::Disconnect { link });
             self.outputs.push(Output::AdminReply { request, result });
         }

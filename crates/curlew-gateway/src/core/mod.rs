@@ -10,6 +10,7 @@ mod access;
 mod admin;
 mod balance;
 mod batch;
+mod bulk_targets;
 mod byte_queue;
 mod calls;
 mod connection;
@@ -46,6 +47,8 @@ use slotmap::{SlotMap, new_key_type};
 use self::admin::AdminLink;
 pub use self::balance::ConnectionCounter;
 use self::batch::Batch;
+use self::bulk_targets::BulkTargets;
+pub(crate) use self::bulk_targets::SessionStep;
 use self::calls::CallTable;
 use self::connection::Connection;
 pub use self::connection::EventStreamRequest;
@@ -125,6 +128,7 @@ pub struct Core {
     /// The rooms of each unanswered `Subscribe`.
     subscriptions: BTreeMap<RequestId, Vec<RoomKey>>,
     admin_links: BTreeMap<LinkId, AdminLink>,
+    bulk_targets: BulkTargets,
 
     rooms: RoomTable,
     grants: Grants,
@@ -172,6 +176,7 @@ impl Core {
             moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
             admin_links: BTreeMap::new(),
+            bulk_targets: BulkTargets::default(),
             rooms: RoomTable::new(config.hot_delivery_count),
             grants: Grants::new(shard_count),
             connections: SlotMap::default(),

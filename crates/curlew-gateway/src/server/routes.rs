@@ -24,7 +24,7 @@ use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
 use crate::core::DisconnectReason;
-use crate::core::EventStreamRequest;
+use crate::core::{EventStreamRequest, SessionStep};
 use crate::fingerprint::compute_fingerprint;
 use crate::input_pool::InputPool;
 use crate::query_string::EventStreamQuery;
@@ -333,16 +333,13 @@ impl Router {
         let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES, None).await?;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
-        Ok(
-            match self
-                .get_mailbox(client)
-                .request(|responder| ShardMessage::Admin(auth, request, responder))
-                .await
-            {
-                Ok(text) => create_json_response(StatusCode::OK, text),
-                Err(error) => create_call_response(Err(error), None, true),
-            },
-        )
+        // A session has several connections, and only the shard that began it knows its node.
+        let is_session_step = SessionStep::from_request(&request).is_some();
+        let mailbox = if is_session_step { &self.mailboxes[0] } else { self.get_mailbox(client) };
+        Ok(match mailbox.request(|responder| ShardMessage::Admin(auth, request, responder)).await {
+            Ok(text) => create_json_response(StatusCode::OK, text),
+            Err(error) => create_call_response(Err(error), None, true),
+        })
     }
 
     async fn scrape_metrics(

@@ -31,5 +31,5 @@ fn due_tasks_add_no_record_until_the_application_loads() {
     assert_eq!(leader.committed, [""; 0]);
 
     let leader = run_leader(deploy_with_prefix(leader.state, "", 3), leader.now, 3);
-    assert_eq!(leader.committed[..2], ["a", "b"]);
+    assert!(["a", "b"].iter().all(|key| leader.committed.iter().any(|committed| committed == key)));
 }

@@ -6,6 +6,9 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
+use curlew_protocol::admin::TableSnapshot;
+use curlew_protocol::codec::decode_link_message;
+use curlew_types::TableSchema;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -259,5 +262,34 @@ fn one_of_several_concurrent_restores_founds_the_cluster() {
         let statuses = restores.iter_mut().map(BackgroundCommand::wait_for_exit);
         assert_eq!(statuses.filter(|status| status.success()).count(), 1);
         cluster.wait_until_ready().unwrap();
+    }
+}
+
+#[test]
+fn every_connection_to_a_gateway_reaches_the_node_of_a_session() {
+    let (mut cluster, _) = start_cluster(3);
+    cluster.add_gateway(vec!["--gateway-threads".into(), "8".into()]).unwrap();
+    cluster.wait_until_ready().unwrap();
+    let (url, token) =
+        (format!("{}/v1/admin", cluster.gateways()[0].url()), cluster.mint_admin_token().unwrap());
+    // Each request has a new connection, which any of the gateway's threads may serve.
+    let send_request = |request: Value| {
+        let response =
+            create_http_client().post(&url).bearer_auth(&token).body(request.to_string()).send().unwrap();
+        let (status, text) = (response.status(), response.text().unwrap());
+        assert!(status.is_success(), "{request}: {text}");
+        serde_json::from_str::<Value>(&text).unwrap()
+    };
+    let backup_id = send_request(json!({ "backup": { "begin": {} } }));
+    let snapshot = send_request(json!({ "table": { "open": { "tables": ["jobs"], "local": false } } }));
+    let TableSnapshot { id: export_id, tables, .. } = serde_json::from_value(snapshot).unwrap();
+    let table_id = decode_link_message::<TableSchema>(&tables[0].schema.0).unwrap().id;
+    for _ in 0..16 {
+        send_request(json!({ "backup": { "getStatus": backup_id } }));
+    }
+    for _ in 0..16 {
+        send_request(
+            json!({ "table": { "readRows": { "id": export_id, "table": table_id, "startKey": "" } } }),
+        );
     }
 }
