@@ -2,7 +2,7 @@
 
 use curlew_protocol::link::{Call, CallMode};
 use curlew_state::Version;
-use curlew_types::{CallError, CallId, Cursor, ProcedureKind};
+use curlew_types::{Auth, CallError, CallId, Cursor, ProcedureKind, RoomAddress, SystemCode};
 
 pub(crate) enum Route {
     /// Answer it from the version.
@@ -19,16 +19,32 @@ pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed
     let end = version.cursor();
     let after = after.filter(|after| after.epoch == end.epoch);
     let has_applied = after.is_some_and(|after| after.position <= end.position);
-    if passed_barrier || has_applied { Route::Read } else { Route::Wait(after) }
+    match after {
+        _ if has_applied => Route::Read,
+        _ if !passed_barrier => Route::Wait(after),
+        None => Route::Read,
+        Some(after) => {
+            let message = format!("the cursor {after} is past the last record, {}", end.position.seq);
+            Route::Refuse(CallError::system(SystemCode::MalformedRequest, message))
+        }
+    }
+}
+
+/// As [`choose_read_route`], for a read that names something in the catalog. A name that this node does not know
+/// may come from a deploy that it has not applied, so only a barrier decides.
+fn choose_named_read_route(
+    version: &Version,
+    after: Option<Cursor>,
+    is_known: bool,
+    passed_barrier: bool,
+) -> Route {
+    choose_read_route(version, after.filter(|_| is_known || passed_barrier), passed_barrier)
 }
 
 pub(crate) fn choose_call_route(version: &Version, call: &Call, passed_barrier: bool) -> Route {
-    let is_query = || {
-        version.catalog().get_procedure(&call.name).is_some_and(|found| found.kind == ProcedureKind::Query)
-    };
+    let is_query = || has_query(version, &call.name);
     let route = match &call.mode {
-        // A procedure that this node does not know may come from a deploy that it has not applied.
-        CallMode::Query { after } => choose_read_route(version, after.filter(|_| is_query()), passed_barrier),
+        CallMode::Query { after } => choose_named_read_route(version, *after, is_query(), passed_barrier),
         CallMode::Any { call_id, after, .. } if call.refusal.is_none() && is_query() => {
             // The name may have been a mutation's when this key was first used.
             let has_outcome = || version.get_outcome(call.auth.subject.as_deref(), call_id).is_some();
@@ -37,9 +53,30 @@ pub(crate) fn choose_call_route(version: &Version, call: &Call, passed_barrier: 
         }
         CallMode::Any { .. } | CallMode::Session { .. } => Route::Mutate,
     };
+    refuse_revoked_read(version, &call.auth, route)
+}
+
+pub(crate) fn choose_join_route(
+    version: &Version,
+    auth: &Auth,
+    rooms: &[RoomAddress],
+    query_name: Option<&str>,
+    after: Option<Cursor>,
+    passed_barrier: bool,
+) -> Route {
+    let is_known = query_name.is_none_or(|name| has_query(version, name))
+        && rooms.iter().all(|room| version.catalog().parse_room_address(room).is_ok());
+    refuse_revoked_read(version, auth, choose_named_read_route(version, after, is_known, passed_barrier))
+}
+
+fn has_query(version: &Version, name: &str) -> bool {
+    version.catalog().get_procedure(name).is_some_and(|found| found.kind == ProcedureKind::Query)
+}
+
+/// A read is checked on the version that it reads.
+fn refuse_revoked_read(version: &Version, auth: &Auth, route: Route) -> Route {
     match route {
-        // A read is checked on the version that it reads.
-        Route::Read => version.check_revocation(&call.auth).map_or_else(Route::Refuse, |()| route),
+        Route::Read => version.check_revocation(auth).map_or_else(Route::Refuse, |()| route),
         _ => route,
     }
 }

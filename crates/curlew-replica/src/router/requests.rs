@@ -16,7 +16,7 @@ use super::streams::HistoryRequest;
 use super::{Router, describe_reason};
 use crate::driver::AdminOperation;
 use crate::query_worker::{QueryRequest, QueryWork};
-use crate::route::{Route, choose_call_route, choose_read_route};
+use crate::route::{Route, choose_call_route, choose_join_route, choose_read_route};
 use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress};
 
 /// The requests that may wait for a read barrier.
@@ -216,13 +216,9 @@ impl Router {
     fn choose_route(&self, request: &Request, passed_barrier: bool) -> Route {
         match &request.kind {
             RequestKind::Call(call) => choose_call_route(&self.version, call, passed_barrier),
-            RequestKind::Authorize { auth, after, .. } => {
-                match choose_read_route(&self.version, *after, passed_barrier) {
-                    Route::Read => {
-                        self.version.check_revocation(auth).map_or_else(Route::Refuse, |()| Route::Read)
-                    }
-                    route => route,
-                }
+            RequestKind::Authorize { auth, rooms, query, after } => {
+                let query_name = query.as_ref().map(|(name, _)| &**name);
+                choose_join_route(&self.version, auth, rooms, query_name, *after, passed_barrier)
             }
             RequestKind::ReadLog { .. } | RequestKind::Bulk(_) | RequestKind::Refusal(_) => {
                 choose_read_route(&self.version, None, passed_barrier)

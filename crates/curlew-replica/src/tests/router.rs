@@ -8,7 +8,7 @@ use curlew_protocol::link::{LinkRequest, MemberStatus, Role};
 use curlew_state::StateConfig;
 use curlew_types::{Auth, Epoch, LogIndex, NodeName, Term};
 
-use super::{create_now, create_state};
+use super::{create_call, create_now, create_state};
 use crate::router::ConsensusView;
 use crate::{
     DriverInput, ExecutorInput, LinkId, Outbox, Output, ReplicaConfig, Router, RouterInput, StateMachine,
@@ -96,4 +96,19 @@ fn a_barrier_of_the_previous_history_holds_no_read_after_a_recovery() {
     let outputs = answer_barrier(&mut router, outputs, 2);
     let reads = outputs.iter().filter(|output| matches!(output, Output::Driver(DriverInput::ReadLog(..))));
     assert_eq!(reads.count(), 2);
+}
+
+#[test]
+fn a_join_that_names_an_unknown_room_or_query_waits_for_a_barrier() {
+    let after = Some(create_state().publish().cursor());
+    for (room, query, expects_barrier) in
+        [("$deploys", None, false), ("newRoom", None, true), ("$deploys", Some("newQuery"), true)]
+    {
+        let query = query.map(|name| (name.into(), create_call(name, 1).arguments));
+        let auth = Arc::new(Auth::ANONYMOUS);
+        let join = LinkRequest::Authorize { id: 1, auth, rooms: vec![room.into()], query, after };
+        let outputs = run_router(&mut start_router(), NOW, vec![RouterInput::LinkRequests(LINK, vec![join])]);
+        let is_barrier = |output: &Output| matches!(output, Output::Driver(DriverInput::RequestBarrier(_)));
+        assert_eq!(outputs.iter().any(is_barrier), expects_barrier, "{room}");
+    }
 }

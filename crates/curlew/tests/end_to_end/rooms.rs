@@ -1,4 +1,4 @@
-//! Rooms over Server-Sent Events.
+//! Rooms over Server-Sent Events, and cursors.
 
 use serde_json::json;
 
@@ -59,4 +59,14 @@ fn a_node_without_a_majority_tells_its_listeners_and_refuses_writes() {
     assert_eq!(request.header("Content-Type", "application/json").body("{}").send().unwrap().status(), 503);
     cluster.start_all().unwrap();
     assert_eq!(admin.call("getCount", "{}"), 0);
+}
+
+#[test]
+fn a_query_whose_cursor_is_past_the_last_record_is_refused() {
+    let (_cluster, admin) = start_cluster(1);
+    let written = admin.send("increment", "{}").body;
+    let (epoch, _) = written["cursor"].as_str().unwrap().split_once('-').unwrap();
+    let cursor = format!("{epoch}-{}", written["seq"].as_u64().unwrap() + 1_000_000);
+    let response = admin.send_with_headers("getCount", "{}", &[("Curlew-After", &cursor)]);
+    assert_contains(response.expect_error(400, "malformed_request", "not_executed"), "past the last record");
 }

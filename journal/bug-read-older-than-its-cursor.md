@@ -1,0 +1,12 @@
+# A read was older than its cursor, or than a finished deploy (K6, L14)
+
+K6 was a caveat of the documents, and an independent model tester of the clients found L14.
+
+**K6.** A query with a cursor at 1003 was answered at 3. A read barrier released the request whatever its cursor. After a barrier, a cursor of the
+current epoch that is still past the end was never issued by this history, so queries and joins now get `malformed_request`. A transient error
+would only be retried until the timeout. A cursor of another epoch still counts as none, because its `seq` is not comparable.
+Test: `a_query_whose_cursor_is_past_the_last_record_is_refused`.
+
+**L14.** After `curlew deploy` had returned, a follower refused a join of the new room as `unknown_room`, which no client retries. A query with an
+unknown name waited for a barrier, but a join was judged at the client's older cursor. A join with an unknown room or query now waits too, which
+covers every client. Only such joins pay the round trip. Test: `a_join_that_names_an_unknown_room_or_query_waits_for_a_barrier`.
