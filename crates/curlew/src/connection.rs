@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use curlew_client::{Client, ClientOptions, CoreConfig, Endpoints, HttpClient, TokenSource};
+use curlew_client::{Client, ClientOptions, CoreConfig, Driver, Endpoints, HttpClient, TokenSource};
 use curlew_gateway::token::{TokenKey, read_unix_time_ms};
 use curlew_types::{ADMIN_ROLE, ClusterSecret};
 
@@ -151,10 +151,17 @@ impl Connection {
 
     /// Creates a client that starts with the first endpoint.
     pub fn create_websocket_client(&self) -> Client {
-        let core =
-            CoreConfig { first_endpoint_index: Some(0), call_timeout: self.timeout, ..CoreConfig::default() };
-        let options = ClientOptions { token: self.create_token_source(), core, ..ClientOptions::default() };
-        Client::new(self.endpoints.clone(), options)
+        let (token, core) = (self.create_token_source(), self.create_core_config());
+        Client::new(self.endpoints.clone(), ClientOptions { token, core, ..ClientOptions::default() })
+    }
+
+    /// As [`Self::create_websocket_client`], but it reads its socket only while it is polled.
+    pub fn create_websocket_driver(&self) -> Driver {
+        Driver::new(self.endpoints.clone(), self.create_token_source(), self.create_core_config())
+    }
+
+    fn create_core_config(&self) -> CoreConfig {
+        CoreConfig { first_endpoint_index: Some(0), call_timeout: self.timeout, ..CoreConfig::default() }
     }
 
     /// Returns the tokens for a WebSocket client. With a secret file, they never run out.

@@ -1,6 +1,7 @@
 //! The client commands: their results, errors and exit statuses.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use curlew_launcher::{ClusterConfig, LocalCluster, ReservedPort};
 use serde_json::{Value, json};
@@ -110,6 +111,37 @@ fn listen_continues_on_another_node() {
     }
     assert!(listen.wait_for_exit().success());
     assert_contains(run_failing(&mut create_admin_command(&cluster, &["listen", "city:1"])), "unknown_room");
+}
+
+#[test]
+fn listen_prints_a_backlog_that_arrives_while_its_output_is_blocked() {
+    const CALL_COUNT: usize = 25;
+    const EVENT_COUNT: usize = CALL_COUNT * 4_000;
+    let cluster = start_empty_cluster(1);
+    let application = create_application(
+        r#"export const feed = room({ key: null, access: "public", events: { counted: t.int() } });
+        export const emitEvents = mutation({
+          args: { start: t.int() },
+          access: "public",
+          handler(ctx, { start }) {
+            for (let index = 0; index < 4000; index++) ctx.emit(feed, null, "counted", start + index);
+          },
+        });"#,
+    );
+    cluster.run_admin_command(["deploy", application.path().to_str().unwrap()]).unwrap();
+    let mut command =
+        create_admin_command(&cluster, &["listen", "feed", "--count", &EVENT_COUNT.to_string()]);
+    let mut listen = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notices = BufReader::new(listen.stderr.take().unwrap()).lines();
+    assert!(notices.any(|line| line.unwrap().contains("joined")));
+    let caller = Caller::new(&cluster.urls()[0]);
+    for start in (0..EVENT_COUNT).step_by(EVENT_COUNT / CALL_COUNT) {
+        caller.call("emitEvents", json!({ "start": start }));
+    }
+    let output = listen.wait_with_output().unwrap();
+    let values = str::from_utf8(&output.stdout).unwrap().lines().map(|line| parse_json(line)["data"].take());
+    assert!(values.eq(0..EVENT_COUNT), "{:?}", Vec::from_iter(notices));
+    assert!(output.status.success());
 }
 
 #[test]
