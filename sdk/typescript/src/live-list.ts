@@ -17,6 +17,8 @@ const DEPLOYS_ROOM = "$deploys";
  * so with the cost of its query.
  */
 const RELOAD_WINDOW = { minMs: 500, perRowMs: 5, maxMs: 5_000 };
+/** How long a list may wait for a query in place of a change, before it is `reloading`. */
+const MAX_LIVE_FREEZE_MS = 250;
 
 type Change<Row> = Pick<RowChange<Row>, "key" | "row">;
 
@@ -43,7 +45,7 @@ export interface LiveListOptions<Row, Events = AnyEvents> extends RowOrder<Row> 
 
 /** `rows` is always what the query returned, or would have returned, at the end of record `seq`. */
 export interface LiveListSnapshot<Row> {
-  /** While it is `reloading` after a gap or a deploy, and once it has `failed`, `rows` does not change. */
+  /** While it is `reloading`, and once it has `failed`, `rows` does not change. */
   readonly status: "loading" | "live" | "reloading" | "failed";
   readonly rows: readonly Row[];
   /** The record of the last load or change. */
@@ -74,7 +76,10 @@ export class LiveList<Row, Events = AnyEvents> {
   private readonly stagedRows = new Map<string, Row | null>();
   /** Whether changes cannot make `rows` equal the query, so that it stays as it is until the next load. */
   private isFrozen = false;
+  /** Whether a change since the last deploy contradicted the options, so that only the query knows the rows. */
+  private hasContradiction = false;
   private readonly reloadTimer = new Timer();
+  private readonly freezeTimer = new Timer();
 
   constructor(
     private readonly client: CurlewClient,
@@ -98,7 +103,9 @@ export class LiveList<Row, Events = AnyEvents> {
     this.listeners.add(entry);
     if (this.listeners.size === 1) this.reload();
     return () => {
-      if (this.listeners.delete(entry) && this.listeners.size === 0) this.leaveRooms();
+      if (!this.listeners.delete(entry) || this.listeners.size > 0) return;
+      this.leaveRooms();
+      if (this.state.status === "live") this.markReloading();
     };
   };
 
@@ -168,10 +175,14 @@ export class LiveList<Row, Events = AnyEvents> {
     [this.leaveCurrent, this.leavePending] = [this.leavePending, undefined];
     if (!Array.isArray(rows)) throw new TypeError(`${this.options.query.name} must return an array of rows`);
     this.rows.replaceRows(rows, fieldTypes);
+    // Several rooms may each have a view of one row.
+    if (this.rows.items.length < rows.length && [this.options.rooms].flat().length === 1)
+      throw new TypeError(`${this.options.query.name} returned several rows with the same primaryKey`);
     this.boundary = undefined;
     this.isFrozen = false;
     this.stagedRows.clear();
     this.reloadTimer.cancel();
+    this.freezeTimer.cancel();
     this.enforceLimit();
     this.setState({ status: "live", seq });
   }
@@ -180,6 +191,7 @@ export class LiveList<Row, Events = AnyEvents> {
     const changes: [Change<Row>, RoomEvent<Events>][] = [];
     for (const event of this.recordEvents.splice(0)) {
       if (event.name === DEPLOY_EVENT) {
+        this.hasContradiction = false;
         this.scheduleReload();
         continue;
       }
@@ -191,11 +203,33 @@ export class LiveList<Row, Events = AnyEvents> {
         continue;
       }
       const { key, row } = change;
-      this.stagedRows.set(encodeKey(key), row !== null && this.isIncluded(row) ? row : null);
+      const includedRow = row !== null && this.isIncluded(row) ? row : null;
+      if (change === event.data) this.checkChange(key, includedRow, row === null);
+      if (this.hasContradiction) this.scheduleReload();
+      this.stagedRows.set(encodeKey(key), includedRow);
       changes.push([change, event]);
     }
     if (changes.length > 0 && !this.isFrozen) this.applyStagedRows(seq);
     for (const [change, event] of changes) this.options.onChange?.(change, event);
+  }
+
+  /** Reports a published change that contradicts `primaryKey` or the query. `row` is `null` unless it is included. */
+  private checkChange(key: unknown, row: Row | null, isRemoval: boolean): void {
+    if (this.hasContradiction || this.isFrozen) return;
+    const { table, query, filter } = this.options;
+    const encodedKey = encodeKey(key);
+    const hasAllRows = filter === undefined && this.boundary === undefined;
+    let cause: string;
+    if (!this.rows.matchesKey(key, row)) {
+      cause = "does not match primaryKey";
+    } else if (isRemoval && hasAllRows && !this.stagedRows.has(encodedKey) && !this.rows.getRow(encodedKey)) {
+      cause = `removes a row that ${query.name} did not return; check primaryKey, filter and limit`;
+    } else {
+      return;
+    }
+    this.hasContradiction = true;
+    const message = `the change of ${table} with the key ${encodedKey} ${cause}. The list now reloads at each change`;
+    this.client.runListener(() => Promise.reject(new TypeError(message)));
   }
 
   private convertEvent(event: RoomEvent<Events>): Change<Row> | undefined {
@@ -218,6 +252,7 @@ export class LiveList<Row, Events = AnyEvents> {
     }
     this.isFrozen ||= this.boundary !== undefined && rowCount < this.limit;
     if (this.isFrozen) {
+      this.freezeTimer.start(MAX_LIVE_FREEZE_MS, () => this.markReloading());
       this.joinRooms();
       return;
     }
@@ -256,6 +291,7 @@ export class LiveList<Row, Events = AnyEvents> {
     this.leaveCurrent = this.leavePending = undefined;
     this.recordEvents = [];
     this.reloadTimer.cancel();
+    this.freezeTimer.cancel();
   }
 
   private failWith(error: unknown): void {

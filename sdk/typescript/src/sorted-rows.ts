@@ -101,6 +101,12 @@ export class SortedRows<Row> {
     return encodeKey(this.keyFields.map((field) => row[field]));
   }
 
+  /** Returns whether a change's `key` fits `primaryKey`, and is that of its `row` if it has one. */
+  matchesKey(key: unknown, row: Row | null): boolean {
+    if (row === null) return [key].flat().length === this.keyFields.length;
+    return encodeKey(key) === this.encodeRowKey(this.checkRow(row));
+  }
+
   getRow(encodedKey: string): Row | undefined {
     return this.rowsByKey.get(encodedKey);
   }

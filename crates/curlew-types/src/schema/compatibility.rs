@@ -32,6 +32,12 @@ pub(super) fn list_breaking_changes(old: &Catalog, new: &Catalog) -> Vec<String>
         if table.is_published && !new_table.is_some_and(|new| new.is_published && new.name == table.name) {
             changes.push(format!("table {} is no longer published under that name", table.name));
         }
+        if let Some(new_table) = new_table.filter(|new| table.is_published && new.is_published)
+            && let [old_key, new_key] = [table, new_table].map(describe_primary_key)
+            && old_key != new_key
+        {
+            changes.push(format!("the primary key of {} changes from {old_key} to {new_key}", table.name));
+        }
         // Procedures without `returns` may return any row.
         if let Some(new_table) = new_table {
             let path = format!("rows of {}", table.name);
@@ -39,6 +45,11 @@ pub(super) fn list_breaking_changes(old: &Catalog, new: &Catalog) -> Vec<String>
         }
     }
     changes
+}
+
+fn describe_primary_key(table: &TableSchema) -> String {
+    let names = Vec::from_iter(table.primary_key().iter().map(|&id| &*table.get_column(id).name)).join(", ");
+    if table.has_tuple_key { format!("[{names}]") } else { names }
 }
 
 fn list_fields(table: &TableSchema) -> Vec<Field> {

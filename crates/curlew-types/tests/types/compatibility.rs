@@ -54,3 +54,12 @@ fn only_changes_that_an_old_client_can_notice_are_listed() {
         assert!(changes.iter().all(|change| change.starts_with(expected)), "{pointer}: {changes:?}");
     }
 }
+
+#[test]
+fn another_primary_key_of_a_published_table_is_listed() {
+    let current = plan_manifest(&Catalog::default(), create_manifest(), &[]).unwrap().catalog;
+    let mut manifest = create_manifest();
+    manifest["tables"][0]["primaryKey"] = json!({ "tuple": ["state", "id"] });
+    let changes = plan_manifest(&current, manifest, &["jobs"]).unwrap().breaking_changes;
+    assert_eq!(changes, ["the primary key of jobs changes from id to [state, id]"]);
+}

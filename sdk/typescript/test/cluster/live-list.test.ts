@@ -42,3 +42,17 @@ test("lists equal their queries through inserts, moves, deletes and a failover",
     }
   }
 });
+
+test.fails("known issue: a list whose room does not get its rows' changes is not live", async () => {
+  const { client } = await startOrderCluster(1);
+  const [misroutedList, list] = ["shop:1", "shop:0"].map((rooms) => {
+    const list = new LiveList(client, { rooms, query: listOrders({ shop: 0 }), table: "orders" });
+    list.subscribe(() => {});
+    return list;
+  });
+  for (const each of [misroutedList, list])
+    await vi.waitUntil(() => each?.getSnapshot().status === "live", WAIT_OPTIONS);
+  await client.mutate(saveOrder({ id: 1, shop: 0, title: "a" }));
+  await vi.waitUntil(() => list?.getRow(1), WAIT_OPTIONS);
+  expect(misroutedList?.getSnapshot()).not.toMatchObject({ status: "live", rows: [] });
+});

@@ -3,15 +3,26 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { LiveList, type LiveListOptions } from "../../src/index.ts";
 import type { ServerFrame } from "../../src/protocol.ts";
-import { CLUSTER_TIME_MS, createPosition, Harness } from "./harness.ts";
+import { CLUSTER_TIME_MS, createPosition, type FakeSocket, Harness } from "./harness.ts";
 
 interface Row {
   id: number;
   isOpen?: boolean;
 }
 
+function deliverKeyedChange(
+  socket: FakeSocket,
+  seq: number,
+  key: unknown,
+  row: Row | null,
+  table = "jobs",
+): void {
+  socket.deliverFrame({ events: { room: "a", items: [[seq, 0, "$change", { table, key, row }]] } });
+}
+
 async function openList(options: Partial<LiveListOptions<Row>> = {}) {
-  const harness = new Harness();
+  const onListenerError = vi.fn();
+  const harness = new Harness({ onListenerError });
   const socket = await harness.acceptConnection();
   const list = new LiveList<Row>(harness.client, {
     rooms: "a",
@@ -28,8 +39,8 @@ async function openList(options: Partial<LiveListOptions<Row>> = {}) {
     await vi.advanceTimersByTimeAsync(0);
   };
   const deliverChange = (seq: number, row: Row, table = "jobs") =>
-    socket.deliverFrame({ events: { room: "a", items: [[seq, 0, "$change", { table, key: row.id, row }]] } });
-  return { harness, socket, list, listener, unsubscribe, answerJoin, deliverChange };
+    deliverKeyedChange(socket, seq, row.id, row, table);
+  return { harness, socket, list, listener, onListenerError, unsubscribe, answerJoin, deliverChange };
 }
 
 test("gaps cause one reload, after which each change applies once", async () => {
@@ -159,4 +170,67 @@ test("a table that was never published loads, reloads upon other changes, and is
   await deliverDeploy("$deploys:jobs", 4);
   await refuseJoin();
   expect(list.getSnapshot()).toMatchObject({ status: "failed", error: { code: "unknown_room" } });
+});
+
+test("a full list that waits for the query after a removal does not stay live", async () => {
+  const { socket, list, answerJoin } = await openList({ limit: 2 });
+  await answerJoin(1, [{ id: 1 }, { id: 2 }]);
+  deliverKeyedChange(socket, 2, 1, null);
+  await vi.advanceTimersByTimeAsync(250);
+  expect(list.getSnapshot()).toEqual({ status: "reloading", seq: 1, rows: [{ id: 1 }, { id: 2 }] });
+  await answerJoin(2, [{ id: 2 }, { id: 3 }]);
+  deliverKeyedChange(socket, 3, 2, null);
+  await answerJoin(3, [{ id: 3 }]);
+  await vi.advanceTimersByTimeAsync(250);
+  expect(list.getSnapshot()).toEqual({ status: "live", seq: 3, rows: [{ id: 3 }] });
+});
+
+test("a list without a listener is not live", async () => {
+  const { list, unsubscribe, answerJoin } = await openList();
+  await answerJoin(1, [{ id: 1 }]);
+  unsubscribe();
+  expect(list.getSnapshot().status).toBe("reloading");
+});
+
+test.each([
+  ["a removal with a tuple key", ["north", 1], null, "does not match primaryKey"],
+  ["a row with another key", "code-2", { id: 2 }, "does not match primaryKey"],
+  ["a removal of a row that the query omitted", 5, null, "removes a row that list did not return"],
+])("after %s, the list reports it once and takes its rows from the query", async (_, key, row, cause) => {
+  const { socket, list, onListenerError, answerJoin, deliverChange } = await openList();
+  await answerJoin(1, [{ id: 1 }]);
+  for (const [seq, deliver] of [
+    [2, () => deliverKeyedChange(socket, 2, key, row)],
+    [3, () => deliverChange(3, { id: 9 })],
+  ] as const) {
+    deliver();
+    expect(list.getSnapshot().status).toBe("reloading");
+    await vi.advanceTimersByTimeAsync(505);
+    await answerJoin(seq, [{ id: seq }]);
+    expect(list.getSnapshot()).toEqual({ status: "live", seq, rows: [{ id: seq }] });
+  }
+  expect(onListenerError.mock.calls).toEqual([
+    [expect.objectContaining({ message: expect.stringContaining(cause) })],
+  ]);
+});
+
+test.each([{ filter: () => true }, { limit: 1 }])(
+  "a list with %o ignores a removal of another row",
+  async (options) => {
+    const { socket, list, onListenerError, answerJoin } = await openList(options);
+    await answerJoin(1, [{ id: 1 }]);
+    deliverKeyedChange(socket, 2, 5, null);
+    await vi.advanceTimersByTimeAsync(0);
+    expect(list.getSnapshot()).toEqual({ status: "live", seq: 2, rows: [{ id: 1 }] });
+    expect(onListenerError).not.toHaveBeenCalled();
+  },
+);
+
+test("a query that returns two rows with one key fails the list", async () => {
+  const { list, answerJoin } = await openList();
+  await answerJoin(1, [
+    { id: 1, isOpen: true },
+    { id: 1, isOpen: false },
+  ]);
+  expect(String(list.getSnapshot().error)).toContain("several rows with the same primaryKey");
 });
