@@ -129,7 +129,11 @@ pub enum ClientFrame {
         rooms: Vec<RoomAddress>,
     },
     /// Proves that the client is alive. Answered by `heartbeat`.
-    Ping {},
+    Ping {
+        /// Returned as the answer's `ping_id`, by which the client measures the delay of its stream.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        id: Option<u64>,
+    },
     /// Answers a `move` that the client could not follow.
     Stay {},
 }
@@ -240,9 +244,12 @@ pub enum ServerFrame {
         cursor: Option<Cursor>,
         /// Cluster time.
         time_ms: u64,
-        /// Whether the stream is delayed: the gateway's node is catching up, or the listener is served from the history.
+        /// Whether the stream is delayed: the gateway's node is catching up, or the listener's events are overdue.
         #[serde(default, skip_serializing_if = "Not::not")]
         behind: bool,
+        /// The `id` of the `ping` that it answers.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ping_id: Option<u64>,
     },
     /// The next `count` messages, joined, are one frame. See [`Features::progress`].
     Parts {

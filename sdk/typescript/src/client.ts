@@ -124,8 +124,9 @@ export class CurlewClient {
   /** The last resume of the connection, until one is accepted. */
   private resume: { id: number; failureCount: number } | undefined;
   private readonly resumeTimer = new Timer();
-  /** The callbacks of `probeConnection` that wait for this connection's next heartbeat. */
-  private readonly probeCallbacks: ((isBehind: boolean) => void)[] = [];
+  /** The callbacks of `probeConnection` that wait for this connection's heartbeats, by the id of their ping. */
+  private readonly probeCallbacks = new Map<number, (isBehind: boolean) => void>();
+  private lastPingId = 0;
 
   /** Starts connecting. Requests may be made at once. */
   constructor(private readonly options: ClientOptions) {
@@ -164,7 +165,7 @@ export class CurlewClient {
         isListening: () => !this.rooms.isEmpty,
         onRefused: (error) => this.closeWith(error),
         isAnswerOwed: () =>
-          this.requests.unansweredCount > 0 || this.rooms.hasPins || this.probeCallbacks.length > 0,
+          this.requests.unansweredCount > 0 || this.rooms.hasPins || this.probeCallbacks.size > 0,
       },
     );
     if (options.persistence && savedState) {
@@ -223,11 +224,12 @@ export class CurlewClient {
     return this.submitRequest({ kind: "join", call, rooms: addresses, listener }, options);
   }
 
-  /** Pings the node, which then calls `onAnswer` or counts as dead. For this package only. */
+  /** Pings the node, unless the rooms are not resumed. The answer calls `onAnswer`. For this package only. */
   probeConnection(onAnswer: (isBehind: boolean) => void): void {
-    if (!this.transport.isOpen) return;
-    this.probeCallbacks.push(onAnswer);
-    this.transport.sendRequest({ ping: {} });
+    if (!this.transport.isOpen || this.resume !== undefined) return;
+    const id = ++this.lastPingId;
+    this.probeCallbacks.set(id, onAnswer);
+    this.transport.sendRequest({ ping: { id } });
   }
 
   /** Stops permanently. Pending requests fail, and subscriptions lose their rooms. */
@@ -448,7 +450,7 @@ export class CurlewClient {
   }
 
   private resetConnection(): void {
-    this.probeCallbacks.length = 0;
+    this.probeCallbacks.clear();
     this.resume = undefined;
     this.resumeTimer.cancel();
     this.requests.resetConnection();
@@ -460,7 +462,11 @@ export class CurlewClient {
     { reply, joined, events, gap, left, heartbeat }: ServerFrame,
     messageLength: number,
   ): void {
-    if (heartbeat) for (const onAnswer of this.probeCallbacks.splice(0)) onAnswer(heartbeat.behind === true);
+    if (heartbeat?.pingId !== undefined) {
+      const onAnswer = this.probeCallbacks.get(heartbeat.pingId);
+      this.probeCallbacks.delete(heartbeat.pingId);
+      onAnswer?.(heartbeat.behind === true);
+    }
     if (events) {
       this.records.addFrame(events);
     } else if (reply) {

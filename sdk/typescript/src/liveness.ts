@@ -18,6 +18,11 @@ const SILENCE_REASON = "the node sent nothing for two heartbeat intervals";
 interface LivenessListener {
   isAnswerOwed(): boolean;
   isListening(): boolean;
+  /**
+   * Each failed probe doubles the ping's timeout: on a slow link the ping queues behind a request or an event,
+   * which a fixed timeout would never let through.
+   */
+  getFailedProbeCount(): number;
   sendPing(): void;
   /** A ping is overdue, so the client should try to move. */
   onSuspect(): void;
@@ -29,11 +34,6 @@ export interface LivenessOptions {
   heartbeatMs: number;
   /** The client's option `heartbeatMs`. */
   idleProbeDelayMs: number | undefined;
-  /**
-   * Each one doubles the ping's timeout: on a slow link the ping queues behind a large request, which a
-   * fixed timeout would never let through.
-   */
-  failedProbeCount: number;
   /** It measures both the link and the node's load, and scales the probe. */
   handshakeMs: number;
   /** Without another URL to leave for, only a client with a short heartbeat scales its probe. */
@@ -122,7 +122,8 @@ export class Liveness {
 
   /** Returns the delay and the timeout of the ping that follows an unanswered request. */
   private getProbeTimes(): { delayMs: number; timeoutMs: number } {
-    const { failedProbeCount, handshakeMs, hasOtherUrl } = this.options;
+    const { handshakeMs, hasOtherUrl } = this.options;
+    const failedProbeCount = this.listener.getFailedProbeCount();
     if (failedProbeCount > 0 || !(hasOtherUrl || this.hasShortHeartbeat))
       return { delayMs: PROBE_DELAY_MS, timeoutMs: PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5) };
     const delayMs = Math.min(Math.max(2 * handshakeMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS);
@@ -155,12 +156,12 @@ export class Liveness {
     if (nowMs >= this.lastReceivedMs + 2 * this.heartbeatMs) {
       this.listener.onDead(SILENCE_REASON, false);
     } else if (dueStage === "overdue") {
-      this.listener.onDead("the node did not answer a ping", isAnswerOwed);
+      this.listener.onDead("the node did not answer a ping", true);
     } else {
       if (dueStage !== undefined) {
-        const isBehindRequest = dueStage === "unsent" && isAnswerOwed;
+        const mayQueue = dueStage === "unsent" && (isAnswerOwed || this.listener.getFailedProbeCount() > 0);
         this.probeStage = dueStage === "unsent" ? "sent" : "overdue";
-        this.probeAtMs = nowMs + (isBehindRequest ? this.getProbeTimes().timeoutMs : this.roundTripTimeoutMs);
+        this.probeAtMs = nowMs + (mayQueue ? this.getProbeTimes().timeoutMs : this.roundTripTimeoutMs);
       }
       if (dueStage === "unsent" || nowMs >= this.lastSentMs + this.heartbeatMs) this.sendPing();
       this.armTimer();

@@ -34,7 +34,7 @@ export type ClientFrame =
   | { join: { id: number; rooms: string[]; query: Call | null; after: string | null } }
   | { resume: { id: number; rooms: string[]; cursor: string } }
   | { leave: { rooms: string[] } }
-  | { ping: Record<string, never> }
+  | { ping: { id?: number } }
   | { stay: Record<string, never> };
 
 /** A cursor is opaque, so `seq` is what orders two of one epoch. */
@@ -74,7 +74,7 @@ export interface ServerFrame {
   events?: EventsFrame;
   gap?: { rooms: string[]; reason: string; seq: number };
   left?: { room: string; error: ErrorBody };
-  heartbeat?: OptionalPosition & { timeMs: number; behind?: boolean };
+  heartbeat?: OptionalPosition & { timeMs: number; behind?: boolean; pingId?: number };
   parts?: { count: number };
   progress?: Record<string, never>;
   move?: { reason: string; urgent?: boolean; maxConnections?: number };

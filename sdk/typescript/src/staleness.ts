@@ -3,10 +3,12 @@
 import type { CurlewClient } from "./client.ts";
 import { describeError } from "./errors.ts";
 import type { LiveListSnapshot } from "./live-list.ts";
-import { Timer } from "./platform.ts";
+import { getMonotonicMs, Timer } from "./platform.ts";
 
 /** The interval at which the connection is probed and failed lists are reloaded. */
 const PROBE_INTERVAL_MS = 1_000;
+/** A probe's answer follows the events that were sent before it, so a later one shows that they are as late. */
+const MAX_ANSWER_DELAY_MS = 1_500;
 
 export interface Staleness {
   /** The device's time at which the lists were last known to be live, or `undefined` if they never were. */
@@ -21,15 +23,18 @@ export interface MonitoredList {
   reload(): void;
 }
 
-/** It pings the node, so that a frozen one is noticed within seconds instead of two heartbeat intervals. */
+/** It pings the node, and takes an answer as proof that the stream was current when that ping was sent. */
 export class StalenessMonitor {
   private readonly lists = new Set<MonitoredList>();
   private readonly timer = new Timer();
   private readonly unsubscribeFromClient: () => void;
   private staleness: Staleness | undefined = { sinceMs: undefined, reason: "connecting" };
   private lastLiveMs: number | undefined;
-  /** Whether the last answer to a probe said that the stream is delayed. */
+  /** Whether the stream may be delayed. Only a timely answer to a probe that is not `behind` ends that. */
   private isBehind = false;
+  /** When each probe after the last answered one was sent, until the first is overdue. */
+  private probeTimesMs: number[] = [];
+  private readonly answerTimer = new Timer();
   private isStopped = false;
 
   /** Calls `onChange` with the first state and at each change. Its argument is `undefined` while all is live. */
@@ -37,7 +42,12 @@ export class StalenessMonitor {
     private readonly client: CurlewClient,
     private readonly onChange: (staleness: Staleness | undefined) => void,
   ) {
-    this.unsubscribeFromClient = client.onStateChange(() => this.updateStaleness());
+    this.unsubscribeFromClient = client.onStateChange(({ status }) => {
+      // The next connection starts with the events that were missed.
+      this.isBehind ||= status === "reconnecting";
+      this.updateStaleness();
+      if (status === "connected" && (this.isBehind || this.probeTimesMs.length > 0)) this.sendProbe();
+    });
     client.runListener(() => onChange(this.staleness));
     this.timer.start(0, () => this.runProbe());
   }
@@ -62,6 +72,7 @@ export class StalenessMonitor {
   stop(): void {
     this.isStopped = true;
     this.timer.cancel();
+    this.answerTimer.cancel();
     this.unsubscribeFromClient();
   }
 
@@ -70,10 +81,32 @@ export class StalenessMonitor {
     this.updateStaleness();
     if (this.isStopped) return;
     for (const list of this.lists) if (list.getSnapshot().status === "failed") list.reload();
+    this.sendProbe();
+  }
+
+  private sendProbe(): void {
+    if (this.isStopped || this.client.state.status !== "connected") return;
+    const [sentMs, sentWallMs] = [getMonotonicMs(), Date.now()];
+    this.probeTimesMs.push(sentMs);
+    this.armAnswerTimer();
     this.client.probeConnection((isBehind) => {
-      this.isBehind = isBehind;
+      if (this.isStopped) return;
+      this.probeTimesMs = this.probeTimesMs.filter((timeMs) => timeMs > sentMs);
+      this.armAnswerTimer();
+      this.isBehind = isBehind || getMonotonicMs() - sentMs >= MAX_ANSWER_DELAY_MS;
       this.updateStaleness();
-      if (this.staleness === undefined) this.lastLiveMs = Date.now();
+      if (this.staleness === undefined) this.lastLiveMs = sentWallMs;
+    });
+  }
+
+  private armAnswerTimer(): void {
+    const [firstSentMs] = this.probeTimesMs;
+    this.answerTimer.cancel();
+    if (firstSentMs === undefined) return;
+    this.answerTimer.start(firstSentMs + MAX_ANSWER_DELAY_MS - getMonotonicMs(), () => {
+      this.probeTimesMs = [];
+      this.isBehind = true;
+      this.updateStaleness();
     });
   }
 

@@ -103,7 +103,7 @@ export class Transport {
   private backoffEndMs: number | undefined;
   /** The connections in a row that failed before they were stable. */
   private failureCount = 0;
-  /** The connections since the last answer that were dropped for an unanswered ping. */
+  /** The connections that were dropped for an unanswered ping, since the last answer on a stable one. */
   private failedProbeCount = 0;
 
   constructor(
@@ -277,10 +277,8 @@ export class Transport {
   private tryFinishMove(): void {
     const { standby } = this;
     if (standby?.welcome === undefined) return;
-    if (this.listener.isAnswerOwed()) {
-      if (standby.cause === "advice") return;
-      if (standby.cause === "silence") this.failedProbeCount++;
-    }
+    if (standby.cause === "advice" && this.listener.isAnswerOwed()) return;
+    if (standby.cause === "silence") this.failedProbeCount++;
     this.promoteStandby(standby, () => this.listener.onMoved());
   }
 
@@ -323,7 +321,7 @@ export class Transport {
       if (frame.heartbeat) connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();
       else connection.activeAtMs = getMonotonicMs();
       if (frame.authenticated) this.scheduleTokenRefresh(frame.authenticated.tokenExpiresMs);
-      if (frame.reply || frame.joined) this.failedProbeCount = 0;
+      if (this.failedProbeCount > 0 && this.isLinkClear(connection, frame)) this.failedProbeCount = 0;
       // Before the listener, whose callbacks may call `checkForSuspension`.
       connection.liveness.recordReceived();
       if (frame.move)
@@ -333,18 +331,27 @@ export class Transport {
     }
   }
 
+  /**
+   * Returns whether `frame` shows that the message which delayed the last ping has passed. A connection's first
+   * answers do not, because they can precede the events of its resume.
+   */
+  private isLinkClear({ openedAtMs }: Connection, { reply, joined, heartbeat }: ServerFrame): boolean {
+    const isAnswer = heartbeat ? !heartbeat.behind && !this.listener.hasRequests() : Boolean(reply ?? joined);
+    return isAnswer && getMonotonicMs() >= openedAtMs + STABLE_CONNECTION_AGE_MS;
+  }
+
   private handleWelcome(welcome: WelcomeFrame, receivedAtMs: number): void {
     this.connectTimer.cancel();
     const options = {
       heartbeatMs: welcome.heartbeatMs,
       idleProbeDelayMs: this.options.heartbeatMs,
-      failedProbeCount: this.failedProbeCount,
       handshakeMs: receivedAtMs - (this.socket as NodeSocket).startedAtMs,
       hasOtherUrl: this.socketUrls.length > 1,
     };
     const liveness = new Liveness(options, {
       isAnswerOwed: () => this.listener.isAnswerOwed(),
       isListening: () => this.listener.isListening(),
+      getFailedProbeCount: () => this.failedProbeCount,
       onSuspect: () => this.startMove("silence"),
       sendPing: () => this.sendFrame({ ping: {} }),
       onDead: (reason, isProbeFailure) => {

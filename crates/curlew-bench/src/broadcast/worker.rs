@@ -382,7 +382,7 @@ impl ListenWorker {
             }
             // A stalled listener keeps pinging, so that only its full socket gives it away.
             Action::Ping(connection_count) => {
-                let ping = self.checker.get_protocol().encode_frame(&ClientFrame::Ping {});
+                let ping = self.checker.get_protocol().encode_frame(&ClientFrame::Ping { id: None });
                 let socket =
                     listener.socket.as_mut().filter(|_| listener.connection_count == connection_count);
                 if socket.is_some_and(|socket| socket.send_bytes(&ping).is_ok()) {

@@ -14,7 +14,8 @@ use super::liveness::Liveness;
 use super::requests::Body;
 use super::standby::MoveCause;
 use super::{
-    ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, SubscriptionItem,
+    ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, STABLE_CONNECTION_AGE,
+    SubscriptionItem,
 };
 use crate::failure::{choose_backoff, convert_error_body, draw_backoff, is_transient, read_retry_hint};
 
@@ -25,6 +26,7 @@ impl ClientCore {
     /// Reports a frame from the open WebSocket.
     pub fn handle_frame(&mut self, now: Duration, frame: ServerFrame) {
         let is_heartbeat = matches!(frame, ServerFrame::Heartbeat { .. });
+        self.clear_failed_probes(now, &frame);
         match (&mut self.phase, frame) {
             (Phase::Waiting { .. } | Phase::Closed(_), _) => return,
             (_, ServerFrame::Unavailable { reason }) => {
@@ -79,6 +81,22 @@ impl ClientCore {
             }
         }
         self.flush_requests(now);
+    }
+
+    /// Shortens the probe again if `frame` shows that the message which delayed the last ping has passed. A
+    /// connection's first answers do not, because they can precede the events of its resume.
+    fn clear_failed_probes(&mut self, now: Duration, frame: &ServerFrame) {
+        let is_answer = match frame {
+            ServerFrame::Heartbeat { behind, .. } => !behind && self.requests.pending_count() == 0,
+            _ => matches!(frame, ServerFrame::Reply { .. } | ServerFrame::Joined { .. }),
+        };
+        if let Phase::Open(connection) = &mut self.phase
+            && is_answer
+            && now >= connection.opened_at + STABLE_CONNECTION_AGE
+        {
+            self.failed_probe_count = 0;
+            connection.liveness.clear_failed_probes();
+        }
     }
 
     /// Opens the connection whose `welcome` arrived at `received_at`.
@@ -249,7 +267,6 @@ impl ClientCore {
     /// Frees what the answered frame held. Returns its earlier failures if it was the resume.
     fn record_answer(&mut self, id: RequestId, is_joined: bool) -> Option<u32> {
         let Phase::Open(connection) = &mut self.phase else { return None };
-        self.failed_probe_count = 0;
         let resume = connection.resume;
         if let Some(rooms) = connection.unanswered_joins.remove(&id) {
             let rooms_to_leave = self.rooms.unpin_rooms(&rooms, is_joined);

@@ -41,8 +41,9 @@ enum Probe {
 /// The timers of one open connection.
 pub(super) struct Liveness {
     heartbeat_interval: Duration,
-    probe_delay: Duration,
-    probe_timeout: Duration,
+    /// The probe's delay while none has failed, if it follows the handshake's time.
+    scaled_probe_delay: Option<Duration>,
+    failed_probe_count: u32,
     /// See [`CoreConfig::heartbeat_interval`].
     idle_probe_delay: Option<Duration>,
     /// The time that a ping or a handshake may take while no request is ahead of it.
@@ -56,7 +57,7 @@ pub(super) struct Liveness {
 
 impl Liveness {
     /// Each of `failed_probe_count` doubles the ping's timeout: on a slow link the ping queues
-    /// behind a large request, which a fixed timeout would never let through.
+    /// behind a request or an event, which a fixed timeout would never let through.
     ///
     /// `handshake_time` measures both the link and the node's load, and scales the probe, unless the
     /// client has no other endpoint to leave for and has not asked for a short heartbeat.
@@ -69,18 +70,12 @@ impl Liveness {
         config: &CoreConfig,
     ) -> Self {
         let round_trip_timeout = (handshake_time * 4).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT);
-        let is_scaled =
-            failed_probe_count == 0 && (has_other_endpoint || config.heartbeat_interval.is_some());
-        let (probe_delay, probe_timeout) = if is_scaled {
-            ((handshake_time * 2).clamp(MIN_PROBE_DELAY, PROBE_DELAY), round_trip_timeout)
-        } else {
-            (PROBE_DELAY, PROBE_TIMEOUT * (1 << failed_probe_count.min(5)))
-        };
+        let is_scaled = has_other_endpoint || config.heartbeat_interval.is_some();
         let [min_interval, max_interval] = [MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS].map(Duration::from_millis);
         Self {
             heartbeat_interval: Duration::from_millis(heartbeat_ms).clamp(min_interval, max_interval),
-            probe_delay,
-            probe_timeout,
+            scaled_probe_delay: is_scaled.then(|| (handshake_time * 2).clamp(MIN_PROBE_DELAY, PROBE_DELAY)),
+            failed_probe_count,
             idle_probe_delay: config
                 .heartbeat_interval
                 .map(|interval| interval.clamp(min_interval, max_interval)),
@@ -92,10 +87,14 @@ impl Liveness {
         }
     }
 
+    pub(super) fn clear_failed_probes(&mut self) {
+        self.failed_probe_count = 0;
+    }
+
     pub(super) fn record_request(&mut self, now: Duration) {
         self.last_sent = now;
         if let Probe::Idle = self.probe {
-            self.probe = Probe::DueAt((now + self.probe_delay).min(self.get_idle_probe_time()));
+            self.probe = Probe::DueAt((now + self.get_probe_delay()).min(self.get_idle_probe_time()));
         }
     }
 
@@ -106,7 +105,7 @@ impl Liveness {
         (self.last_received, self.is_transferring) = (now, true);
         if !matches!(self.probe, Probe::Idle) || self.idle_probe_delay.is_some() {
             // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
-            self.probe = Probe::DueAt(now + self.probe_delay + PROBE_DELAY);
+            self.probe = Probe::DueAt(now + self.get_probe_delay() + PROBE_DELAY);
         }
         elapsed.min(MAX_TRANSFER_PAUSE)
     }
@@ -114,7 +113,7 @@ impl Liveness {
     pub(super) fn record_received(&mut self, now: Duration, is_answer_owed: bool) {
         self.is_transferring = false;
         self.last_received = now;
-        self.probe = if is_answer_owed { Probe::DueAt(now + self.probe_delay) } else { Probe::Idle };
+        self.probe = if is_answer_owed { Probe::DueAt(now + self.get_probe_delay()) } else { Probe::Idle };
     }
 
     pub(super) fn next_timeout(&self) -> Duration {
@@ -133,15 +132,34 @@ impl Liveness {
                 self.probe = Probe::ExpiresAt(now + self.round_trip_timeout);
                 return Verdict::Suspect;
             }
-            Probe::DueAt(time) if now >= time => self.probe = Probe::OverdueAt(now + self.probe_timeout),
+            Probe::DueAt(time) if now >= time => {
+                self.probe = Probe::OverdueAt(now + self.get_probe_timeout())
+            }
             Probe::Idle if now >= self.get_idle_probe_time() => {
-                self.probe = Probe::OverdueAt(now + self.round_trip_timeout);
+                let timeout = if self.failed_probe_count > 0 {
+                    self.get_probe_timeout()
+                } else {
+                    self.round_trip_timeout
+                };
+                self.probe = Probe::OverdueAt(now + timeout);
             }
             _ if now >= self.ping_at() => {}
             _ => return Verdict::Healthy,
         }
         self.last_sent = now;
         Verdict::SendPing
+    }
+
+    fn get_probe_delay(&self) -> Duration {
+        self.scaled_probe_delay.filter(|_| self.failed_probe_count == 0).unwrap_or(PROBE_DELAY)
+    }
+
+    fn get_probe_timeout(&self) -> Duration {
+        if self.scaled_probe_delay.is_some() && self.failed_probe_count == 0 {
+            self.round_trip_timeout
+        } else {
+            PROBE_TIMEOUT * (1 << self.failed_probe_count.min(5))
+        }
     }
 
     fn get_idle_probe_time(&self) -> Duration {

@@ -99,7 +99,7 @@ pub struct ClientCore {
     standby: Option<Box<Standby>>,
     /// The connections in a row that failed before they were stable.
     failure_count: u32,
-    /// The connections since the last answer that were dropped for an unanswered ping.
+    /// The connections that were dropped for an unanswered ping, since the last answer on a stable one.
     failed_probe_count: u32,
     token: Token,
     /// The subject to which every request belongs, once it is known. An anonymous client has `Some(None)`.
@@ -490,14 +490,15 @@ impl ClientCore {
                 let resume = connection.resume;
                 match connection.liveness.check_timers(now) {
                     Verdict::Healthy => {}
-                    Verdict::SendPing => self.commands.push_back(Command::Send(ClientFrame::Ping {})),
+                    Verdict::SendPing => {
+                        self.commands.push_back(Command::Send(ClientFrame::Ping { id: None }))
+                    }
                     Verdict::Silent => {
                         self.handle_disconnected(now, "the node sent nothing for two heartbeat intervals");
                     }
                     Verdict::Suspect => self.start_move(now, MoveCause::Silence),
                     Verdict::Unresponsive => {
-                        self.failed_probe_count =
-                            self.failed_probe_count.saturating_add(self.is_answer_owed().into());
+                        self.failed_probe_count = self.failed_probe_count.saturating_add(1);
                         self.handle_disconnected(now, "the node did not answer a ping");
                     }
                 }

@@ -102,12 +102,10 @@ impl ClientCore {
             return true;
         };
         let (cause, endpoint_index) = (standby.cause, standby.endpoint_index);
-        if self.is_answer_owed() {
-            match cause {
-                MoveCause::Advice { .. } => return false,
-                MoveCause::UrgentAdvice => {}
-                MoveCause::Silence => self.failed_probe_count = self.failed_probe_count.saturating_add(1),
-            }
+        match cause {
+            MoveCause::Advice { .. } if self.is_answer_owed() => return false,
+            MoveCause::Advice { .. } | MoveCause::UrgentAdvice => {}
+            MoveCause::Silence => self.failed_probe_count = self.failed_probe_count.saturating_add(1),
         }
         self.reset_connection();
         self.notifications.push_back(Notification::Moved { endpoint_index });

@@ -8,7 +8,7 @@ use curlew_types::SystemCode;
 
 use crate::harness::*;
 
-const PING: Command = Command::Send(ClientFrame::Ping {});
+const PING: Command = Command::Send(ClientFrame::Ping { id: None });
 
 fn create_closed(code: SystemCode) -> ServerFrame {
     ServerFrame::Closed { error: create_error_body(code) }

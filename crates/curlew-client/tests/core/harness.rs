@@ -49,6 +49,7 @@ pub fn create_heartbeat(seq: Option<u64>) -> ServerFrame {
         cursor: seq.map(create_cursor),
         time_ms: CLUSTER_TIME_MS,
         behind: false,
+        ping_id: None,
     }
 }
 

@@ -124,7 +124,7 @@ fn short_heartbeat_leaves_a_frozen_node_within_a_second_unless_it_answers_first(
         let commands = harness.take_commands();
         assert!(matches!(
             commands[..],
-            [Command::Send(ClientFrame::Ping {}), Command::ConnectStandby { .. }]
+            [Command::Send(ClientFrame::Ping { id: None }), Command::ConnectStandby { .. }]
         ));
         if !is_frozen {
             harness.deliver_frame(create_heartbeat(None));
@@ -156,7 +156,7 @@ fn short_heartbeat_keeps_its_node_for_half_an_hour_on_a_100_ms_link_with_1_perce
         while harness.now < Duration::from_secs(1800) {
             harness.take_commands();
             harness.run_next_timeout();
-            assert_eq!(harness.take_commands(), [Command::Send(ClientFrame::Ping {})]);
+            assert_eq!(harness.take_commands(), [Command::Send(ClientFrame::Ping { id: None })]);
             let round_trip_ms = draw_lossy_round_trip_ms(&mut rng);
             harness.advance_time(round_trip_ms);
             // A standby takes three round trips to be welcomed, so it starts at 1,000 ms and wins at 1,300 ms.

@@ -229,6 +229,14 @@ impl Core {
     }
 
     pub(super) fn send_heartbeat(&mut self, id: ConnectionId) {
+        self.answer_ping(id, None);
+    }
+
+    /// Sends a heartbeat. A client that gives a `ping_id` measures its stream's age, so the shard does too.
+    pub(super) fn answer_ping(&mut self, id: ConnectionId, ping_id: Option<u64>) {
+        if ping_id.is_some() {
+            self.upstream.probe_stream(self.now);
+        }
         let connection = &self.connections[id];
         // The limit and the lag cost time in proportion to the rooms, and a client may ping without reading.
         // A blocked socket's heartbeats therefore reuse those of the queued one.
@@ -255,11 +263,18 @@ impl Core {
         let cursor = has_cursor.then_some(Cursor { position: listener.position, ..limit });
         connection.has_open_record &= !has_cursor;
         let time_ms = self.upstream.get_cluster_time_ms(self.now);
-        let behind = !self.upstream.is_serving(self.now)
-            || queued_is_behind.unwrap_or_else(|| self.rooms.needs_history(&connection.listener));
+        // A heartbeat overtakes the events that wait for a hot room's turn, a join or an access check.
+        let has_overdue_events = || {
+            let overdue_position = self.upstream.get_overdue_position(self.now);
+            self.rooms.needs_history(&connection.listener)
+                || overdue_position
+                    .is_some_and(|end| self.rooms.has_unread_through(&connection.listener, end))
+        };
+        let behind =
+            !self.upstream.is_stream_current(self.now) || queued_is_behind.unwrap_or_else(has_overdue_events);
         let seq = cursor.map(|cursor| cursor.position.seq);
         connection.queued_heartbeat_is_behind = Some(behind);
-        self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, time_ms, behind });
+        self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, time_ms, behind, ping_id });
     }
 
     /// Moves the timer of connection `id` forward to its earliest deadline. A timer whose deadline has

@@ -115,8 +115,9 @@ impl Core {
             return;
         }
         // A client whose ping waited for a slow token refresh would abandon the connection.
-        let is_ping =
-            || bytes.len() <= MAX_PING_BYTES && matches!(encoding.decode(bytes), Ok(ClientFrame::Ping {}));
+        let is_ping = || {
+            bytes.len() <= MAX_PING_BYTES && matches!(encoding.decode(bytes), Ok(ClientFrame::Ping { .. }))
+        };
         if connection.is_deferring_messages() && !(connection.phase == Phase::Open && is_ping()) {
             return self.defer_message(id, encoding, bytes);
         }
@@ -206,7 +207,7 @@ impl Core {
                 validate_rooms(&rooms)?;
                 self.enqueue_operation(id, Operation { kind: OperationKind::Leave, rooms })
             }
-            ClientFrame::Ping {} => self.send_heartbeat(id),
+            ClientFrame::Ping { id: ping_id } => self.answer_ping(id, ping_id),
             ClientFrame::Stay {} => self.handle_stay(id),
         }
         Ok(())

@@ -280,6 +280,12 @@ impl RoomTable {
         self.iterate_unread_rooms(listener).any(|key| self.rooms[key].has_evicted_after(listener.position))
     }
 
+    /// Returns whether the buffers hold an event through `end` that the listener has not been sent.
+    pub fn has_unread_through(&self, listener: &Listener, end: Position) -> bool {
+        let mut buffers = self.iterate_buffered_rooms(listener).map(|key| self.get_buffer(key));
+        buffers.any(|buffer| buffer.count_through(end) > buffer.count_through(listener.position))
+    }
+
     /// Returns the listener's unread rooms that have buffered events. One may have none, if the listener is
     /// ahead of the frontier and was woken by an event that has since been evicted.
     pub fn iterate_buffered_rooms(&self, listener: &Listener) -> impl Iterator<Item = RoomKey> {

@@ -56,7 +56,7 @@ fn starved_threads_delay_only_the_hot_room_s_events() {
     simulation.run_for_ms(200);
     check_hot_event_count(&mut simulation, 0);
     // The threads hold only some of the sockets. A listener that waits for them gets its answers at once.
-    HOT_CLIENTS.for_each(|index| simulation.send(index, ClientFrame::Ping {}));
+    HOT_CLIENTS.for_each(|index| simulation.send(index, ClientFrame::Ping { id: None }));
     simulation.run_for_ms(1);
     let is_heartbeat = |frame: &ServerFrame| matches!(frame, ServerFrame::Heartbeat { .. });
     let answered =

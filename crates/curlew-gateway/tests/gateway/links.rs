@@ -130,7 +130,7 @@ fn a_gateway_whose_stream_does_not_start_is_not_ready_and_ends_its_connections()
     assert!(!simulation.core.get_status(simulation.now).ready);
     for _ in 0..4 {
         simulation.run_for_ms(5_000);
-        simulation.send(0, ClientFrame::Ping {});
+        simulation.send(0, ClientFrame::Ping { id: None });
     }
     assert!(simulation.clients[0].take_transcript().contains(&"unavailable unreachable".to_owned()));
     simulation.cluster.nodes.iter_mut().for_each(|node| node.is_busy = false);

@@ -2,6 +2,7 @@
 //! loopback.
 
 mod client;
+mod freshness;
 mod hot_rooms;
 mod http_responses;
 mod limits;

@@ -93,7 +93,7 @@ fn frames_of_a_stalled_listener_cost_nothing_for_its_refused_rooms() {
     let deadline = Instant::now() + Duration::from_secs(10);
     for _ in 0..50_000 {
         simulation.send(0, ClientFrame::Leave { rooms: Vec::new() });
-        simulation.send(0, ClientFrame::Ping {});
+        simulation.send(0, ClientFrame::Ping { id: None });
         assert!(Instant::now() < deadline, "each frame takes time in proportion to the rooms");
     }
     simulation.set_capacity(0, usize::MAX);

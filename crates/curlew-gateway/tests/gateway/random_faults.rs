@@ -34,7 +34,7 @@ fn act_as_client(simulation: &mut Simulation) {
         }
         4..8 if simulation.clients[index].joins.is_empty() => simulation.leave(index, room),
         8..12 => simulation.call_emit(index, room),
-        12..18 => simulation.send(index, ClientFrame::Ping {}),
+        12..18 => simulation.send(index, ClientFrame::Ping { id: None }),
         18..20 => simulation.set_capacity(index, 0),
         20..23 => {
             let capacity_bytes = simulation.rng.random_range(1..3_000);
@@ -113,7 +113,7 @@ fn check_recovery(simulation: &mut Simulation, has_heartbeats: bool) {
                 simulation.reconnect(index, None);
             }
             if has_heartbeats {
-                simulation.send(index, ClientFrame::Ping {});
+                simulation.send(index, ClientFrame::Ping { id: None });
             }
         }
         simulation.run_for_ms(100);

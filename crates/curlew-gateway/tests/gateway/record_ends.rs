@@ -73,7 +73,7 @@ fn a_heartbeat_inside_a_record_has_no_cursor() {
     simulation.set_capacity(UNMARKED, 1);
     simulation.cluster.commit(&["a", "b"], &json!(null));
     simulation.run_for_ms(5);
-    simulation.send(UNMARKED, ClientFrame::Ping {});
+    simulation.send(UNMARKED, ClientFrame::Ping { id: None });
     simulation.set_capacity(UNMARKED, usize::MAX);
     simulation.run_for_ms(5);
     let frames = &simulation.clients[UNMARKED].frames;

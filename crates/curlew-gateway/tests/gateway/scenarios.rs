@@ -248,7 +248,7 @@ fn heartbeats_say_that_the_stream_is_behind_while_a_lone_node_catches_up() {
         simulation.cluster.nodes[0].unavailable = unavailable;
         simulation.run_for_ms(300);
         simulation.clients[0].frames.clear();
-        simulation.send(0, ClientFrame::Ping {});
+        simulation.send(0, ClientFrame::Ping { id: None });
         simulation.run_for_ms(10);
         let frames = &simulation.clients[0].frames;
         assert!(
@@ -503,7 +503,7 @@ fn replies_to_a_hot_room_s_listeners_do_not_add_to_their_later_writes() {
     let mut simulation = start_hot_room(config);
     for step in 0..900 {
         if step < 400 && step % 25 == 0 {
-            simulation.send(1, ClientFrame::Ping {});
+            simulation.send(1, ClientFrame::Ping { id: None });
         }
         if step == 450 {
             simulation.clients[1].write_count = 0;
@@ -557,7 +557,7 @@ fn client_that_reads_no_replies_is_reset_when_the_output_pool_is_full() {
     simulation.set_capacity(0, 0);
     for _ in 0..3 {
         assert!(!simulation.core.is_idle());
-        (0..700).for_each(|_| simulation.send(0, ClientFrame::Ping {}));
+        (0..700).for_each(|_| simulation.send(0, ClientFrame::Ping { id: None }));
         simulation.run_for_ms(1);
     }
     assert!(simulation.core.is_idle());

@@ -127,7 +127,7 @@ fn calls_wait_for_the_check_of_a_new_token_and_pings_do_not() {
         simulation
             .send(0, ClientFrame::Authenticate { token: mint_token("ann", &["admin"], OLD_TIME_MS, HOUR) });
         simulation.call_emit(0, "b");
-        simulation.send(0, ClientFrame::Ping {});
+        simulation.send(0, ClientFrame::Ping { id: None });
         simulation.run_for_ms(100);
         assert!(simulation.cluster.outcomes.is_empty(), "the call ran under an unchecked token");
         assert!(matches!(simulation.clients[0].frames[..], [ServerFrame::Heartbeat { .. }]));

@@ -27,9 +27,6 @@ class LivenessOptions:
     heartbeat_s: float
     # The client's option `heartbeat_s`.
     idle_probe_delay_s: float
-    # Each one doubles the ping's timeout: on a slow link the ping queues behind a large request, which a fixed
-    # timeout would never let through.
-    failed_probe_count: int
     # It measures both the link and the node's load, and scales the probe.
     handshake_s: float
     # Without another URL to leave for, only a client with a short heartbeat scales its probe.
@@ -43,6 +40,7 @@ class Liveness:
         self,
         options: LivenessOptions,
         is_answer_owed: Callable[[], bool],
+        get_failed_probe_count: Callable[[], int],
         send_ping: Callable[[], None],
         on_suspect: Callable[[], None],
         on_dead: Callable[[str], None],
@@ -50,17 +48,16 @@ class Liveness:
         self._heartbeat_s = options.heartbeat_s
         self._idle_probe_delay_s = options.idle_probe_delay_s
         self._is_answer_owed = is_answer_owed
+        # Each failed probe doubles the ping's timeout: on a slow link the ping queues behind a request or an event,
+        # which a fixed timeout would never let through.
+        self._get_failed_probe_count = get_failed_probe_count
         self._on_ping_due = send_ping
         self._on_suspect = on_suspect
         self._on_dead = on_dead
         # The time that a ping or a handshake may take while no request is ahead of it.
         self._round_trip_timeout_s = min(max(4 * options.handshake_s, MIN_PROBE_TIMEOUT_S), PROBE_TIMEOUT_S)
-        if options.failed_probe_count == 0 and (options.has_other_url or options.idle_probe_delay_s < math.inf):
-            self._probe_delay_s = min(max(2 * options.handshake_s, MIN_PROBE_DELAY_S), PROBE_DELAY_S)
-            self._probe_timeout_s = self._round_trip_timeout_s
-        else:
-            self._probe_delay_s = PROBE_DELAY_S
-            self._probe_timeout_s = PROBE_TIMEOUT_S * 2.0 ** min(options.failed_probe_count, 5)
+        self._scaled_delay_s = min(max(2 * options.handshake_s, MIN_PROBE_DELAY_S), PROBE_DELAY_S)
+        self._can_scale = options.has_other_url or options.idle_probe_delay_s < math.inf
         self._last_sent_s = self._last_received_s = get_monotonic_s()
         self._last_received_wall_s = time.time()
         # When the probe enters its next stage.
@@ -107,6 +104,20 @@ class Liveness:
     def stop_timer(self) -> None:
         self._timer.cancel()
 
+    @property
+    def _is_scaled(self) -> bool:
+        return self._can_scale and self._get_failed_probe_count() == 0
+
+    @property
+    def _probe_delay_s(self) -> float:
+        return self._scaled_delay_s if self._is_scaled else PROBE_DELAY_S
+
+    @property
+    def _probe_timeout_s(self) -> float:
+        if self._is_scaled:
+            return self._round_trip_timeout_s
+        return PROBE_TIMEOUT_S * 2.0 ** min(self._get_failed_probe_count(), 5)
+
     def _get_probe_time_s(self) -> float:
         if self._probe_at_s < math.inf:
             return self._probe_at_s
@@ -131,9 +142,9 @@ class Liveness:
             self._on_dead(PROBE_REASON)
         else:
             if due_stage is not None:
-                is_behind_request = due_stage == "unsent" and is_answer_owed
+                may_queue = due_stage == "unsent" and (is_answer_owed or self._get_failed_probe_count() > 0)
                 self._probe_stage = "sent" if due_stage == "unsent" else "overdue"
-                self._probe_at_s = now_s + (self._probe_timeout_s if is_behind_request else self._round_trip_timeout_s)
+                self._probe_at_s = now_s + (self._probe_timeout_s if may_queue else self._round_trip_timeout_s)
             if due_stage == "unsent" or now_s >= self._last_sent_s + self._heartbeat_s:
                 self._last_sent_s = now_s
                 self._on_ping_due()

@@ -119,7 +119,7 @@ class Transport:
         self._clock_offset_ms = 0.0
         # The connections in a row that failed before they were stable.
         self._failure_count = 0
-        # The connections since the last answer that were dropped for an unanswered ping.
+        # The connections that were dropped for an unanswered ping, since the last answer on a stable one.
         self._failed_probe_count = 0
         # When the backoff would end, while an idle client waits longer.
         self._backoff_end_s: float | None = None
@@ -232,7 +232,7 @@ class Transport:
     def _reconnect(self, reason: str, *, is_token_expired: bool = False) -> None:
         if self._connection and get_monotonic_s() - self._connection.opened_at_s >= STABLE_CONNECTION_AGE_S:
             self._failure_count = 0
-        if reason == PROBE_REASON and self._listener.is_answer_owed():
+        if reason == PROBE_REASON:
             self._failed_probe_count += 1
         if is_token_expired:
             # The standby has the same token.
@@ -283,11 +283,10 @@ class Transport:
         standby = self._standby
         if standby is None or standby.welcome is None:
             return
-        if self._listener.is_answer_owed():
-            if standby.cause == "advice":
-                return
-            if standby.cause == "silence":
-                self._failed_probe_count += 1
+        if standby.cause == "advice" and self._listener.is_answer_owed():
+            return
+        if standby.cause == "silence":
+            self._failed_probe_count += 1
         self._promote_standby(standby, self._listener.reset_connection)
 
     def _promote_standby(self, standby: Standby, report_loss: Callable[[], None]) -> None:
@@ -339,7 +338,7 @@ class Transport:
                 self._clock_offset_ms = fields["timeMs"] - get_monotonic_s() * 1000
             elif name == "authenticated":
                 self._schedule_token_refresh(fields.get("tokenExpiresMs"))
-            elif name in ("reply", "joined"):
+            if self._failed_probe_count > 0 and self._is_link_clear(connection, name, fields):
                 self._failed_probe_count = 0
             if name != "heartbeat":
                 connection.active_at_s = get_monotonic_s()
@@ -350,18 +349,29 @@ class Transport:
                 self._listener.handle_frame(name, fields)
             self._try_finish_move()
 
+    def _is_link_clear(self, connection: Connection, name: str, fields: Fields) -> bool:
+        """Returns whether the frame shows that the message which delayed the last ping has passed.
+
+        A connection's first answers do not, because they can precede the events of its resume.
+        """
+        if name == "heartbeat":
+            is_answer = not fields.get("behind") and not self._listener.has_requests()
+        else:
+            is_answer = name in ("reply", "joined")
+        return is_answer and get_monotonic_s() >= connection.opened_at_s + STABLE_CONNECTION_AGE_S
+
     def _handle_welcome(self, socket: Socket, welcome: Fields, received_at_s: float) -> None:
         self._connect_timer.cancel()
         options = LivenessOptions(
             heartbeat_s=welcome["heartbeatMs"] / 1000,
             idle_probe_delay_s=self._heartbeat_s,
-            failed_probe_count=self._failed_probe_count,
             handshake_s=received_at_s - socket.started_at_s,
             has_other_url=len(self._urls) > 1,
         )
         liveness = Liveness(
             options,
             is_answer_owed=self._listener.is_answer_owed,
+            get_failed_probe_count=lambda: self._failed_probe_count,
             send_ping=lambda: self.send_frame("ping", {}),
             on_suspect=lambda: self._start_move("silence"),
             on_dead=self._reconnect,

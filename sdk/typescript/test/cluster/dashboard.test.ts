@@ -76,6 +76,42 @@ test("the board says since when it is not live while a majority is down, and rec
   expect(pageErrors).toEqual([]);
 });
 
+test("the board says that it is not live while its messages keep arriving late", async () => {
+  const delayedMessages: (() => void)[] = [];
+  let isLinkSlow = false;
+  const { page, pageErrors } = await openDashboard((page) =>
+    page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+      let remainingPartCount = 0;
+      socket.connectToServer().onMessage((message) => {
+        if (isLinkSlow && remainingPartCount === 0) {
+          delayedMessages.push(() => socket.send(message));
+        } else {
+          remainingPartCount =
+            remainingPartCount > 0
+              ? remainingPartCount - 1
+              : (JSON.parse(message as string).parts?.count ?? 0);
+          socket.send(message);
+        }
+      });
+      // These frames keep the connection alive, as the events of a backlog do.
+      const timer = setInterval(
+        () => isLinkSlow && remainingPartCount === 0 && socket.send('{"progress":{}}'),
+        100,
+      );
+      onTestFinished(() => clearInterval(timer));
+    }),
+  );
+  await getConnectedNode(page);
+  isLinkSlow = true;
+  await pollTexts(page, "#staleness").toEqual([expect.stringContaining("catching up")]);
+  expect(await page.locator("#connection").innerText()).toMatch(/^Not live since \d/);
+  isLinkSlow = false;
+  for (const sendMessage of delayedMessages) sendMessage();
+  await getConnectedNode(page);
+  await waitForAssignments(page, 2);
+  expect(pageErrors).toEqual([]);
+});
+
 test("a gap notice reloads the board, and stored markup is shown as text", async () => {
   const markup = "<img src=x>";
   let injectGap: (() => void) | undefined;

@@ -1,5 +1,6 @@
 // How each client moves to another node: on `move`, and when its node falls silent.
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { describe, expect, type TestContext, test, vi } from "vitest";
 import {
   LEDGER_APP_DIRECTORY,
@@ -12,6 +13,8 @@ import { ScriptedNode } from "./scripted-node.ts";
 import { TestedClient } from "./tested-client.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
+
+const STABLE_CONNECTION_AGE_MS = 1_000;
 
 /** Returns a client that listens to a room on `oldNode`, and also knows `newNode`. */
 async function startScenario(
@@ -112,6 +115,30 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     const frozenAtMs = performance.now();
     expect(await newNode.receiveFrame("resume")).toMatchObject({ cursor: "e-1" });
     expect(performance.now() - frozenAtMs).toBeLessThan(30_000);
+  });
+
+  test("answers on a stable connection restore the short probe after a frozen node", async (context) => {
+    const { client, oldNode, newNode } = await startScenario(name, context);
+    oldNode.answersPing = false;
+    const firstResult = client.listValues();
+    newNode.sendFrame({ joined: { id: (await newNode.receiveFrame("resume")).id, seq: 1, cursor: "e-1" } });
+    const firstCall = await newNode.receiveCall();
+    let answeredAtMs = performance.now();
+    newNode.answerCall(firstCall);
+    await firstResult;
+    await sleep(STABLE_CONNECTION_AGE_MS);
+    // The long probe pings 2 s after an answer, so one earlier ping proves the short one, however slow others are.
+    await vi.waitUntil(async () => {
+      // The last call is still pending when the client stops.
+      const result = client.listValues().catch(() => {});
+      const call = await newNode.receiveCall();
+      await newNode.receiveFrame("ping");
+      if (performance.now() - answeredAtMs < 1_900) return true;
+      answeredAtMs = performance.now();
+      newNode.answerCall(call);
+      await result;
+      return false;
+    }, WAIT_OPTIONS);
   });
 });
 

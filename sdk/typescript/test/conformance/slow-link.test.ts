@@ -91,6 +91,40 @@ test.concurrent.for(DRIVER_NAMES)(
   },
 );
 
+test.concurrent.for(DRIVER_NAMES)(
+  "%s: an event without parts arrives although it outlasts the probe of a short heartbeat",
+  async (name, context) => {
+    const client = await TestedClient.start(name, cluster, context, { bytesPerS: 4_000, heartbeatMs: 500 });
+    const items: object[] = [];
+    const request = { name: "listValues", args: { key: client.key } };
+    await client.sendRequest({ op: "join", rooms: [`textFeed:${client.key}`], ...request }, (item) =>
+      items.push(item),
+    );
+    await client.callDirectly("emitText", { text: "x", count: 11_900 });
+    await vi.waitUntil(() => items.length > 0, WAIT_OPTIONS);
+    expect(items).toEqual([{ event: "x".repeat(11_900) }]);
+  },
+);
+
+// `authenticate` queues behind the upload, so each connection ends with `token_expired` first.
+test.fails("known issue: an upload that outlasts each token arrives", async (context) => {
+  const fetchToken = () => cluster.mintToken("3s");
+  const client = await TestedClient.start("typescript-json", cluster, context, {
+    bytesPerS: BYTES_PER_S,
+    fetchToken,
+  });
+  await client.waitForStatus("connected");
+  let hasCommitted = false;
+  const args = { key: client.key, text: LARGE_TEXT.repeat(2), count: 0 };
+  client.sendRequest({ op: "mutate", name: "emitText", args }).then(
+    () => (hasCommitted = true),
+    () => {},
+  );
+  const countLosses = () => client.states.filter(({ status }) => status === "reconnecting").length;
+  await vi.waitUntil(() => hasCommitted || countLosses() >= 2, WAIT_OPTIONS);
+  expect(hasCommitted).toBe(true);
+});
+
 test("a browser sends and receives a large message without a reconnect or a timeout", async (context) => {
   const proxy = new NodeProxy(cluster.urls[0] as string);
   proxy.bytesPerS = BYTES_PER_S;

@@ -2,7 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { LiveList, type Staleness, StalenessMonitor } from "../../src/index.ts";
-import { CLUSTER_TIME_MS, createPosition, Harness } from "./harness.ts";
+import { CLUSTER_TIME_MS, createPosition, type FakeSocket, Harness } from "./harness.ts";
 
 function createMonitor() {
   const harness = new Harness();
@@ -14,19 +14,29 @@ function createMonitor() {
   };
 }
 
+/** Answers the pings that `socket` has been sent. */
+function answerPings(socket: FakeSocket, behind = false): void {
+  for (const { id } of socket.takeFrames("ping"))
+    socket.deliverFrame({
+      heartbeat: { timeMs: CLUSTER_TIME_MS, behind, ...(id === undefined ? {} : { pingId: id }) },
+    });
+}
+
 test("a silent node is reported with the time of its last answer, which later attempts keep", async () => {
   const { harness, reports } = createMonitor();
   const socket = await harness.acceptConnection();
   expect(reports.at(-1)).toBeUndefined();
-  while (socket.takeFrames("ping").length === 0) await vi.advanceTimersToNextTimerAsync();
-  socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
+  await vi.advanceTimersByTimeAsync(1_000);
+  answerPings(socket);
   const answeredMs = Date.now();
 
   await vi.advanceTimersByTimeAsync(4_000);
   expect(reports.at(-1)).toMatchObject({ sinceMs: answeredMs });
   await vi.advanceTimersByTimeAsync(60_000);
   expect(reports.at(-1)).toMatchObject({ sinceMs: answeredMs });
-  await harness.acceptConnection();
+  const nextSocket = await harness.acceptConnection();
+  expect(reports.at(-1)).toEqual({ sinceMs: answeredMs, reason: "catching up" });
+  answerPings(nextSocket);
   expect(reports.at(-1)).toBeUndefined();
 });
 
@@ -34,8 +44,8 @@ test("a stream that is behind is reported with the time at which it was last cur
   const { harness, reports } = createMonitor();
   const socket = await harness.acceptConnection();
   const answerProbe = async (behind: boolean) => {
-    while (socket.takeFrames("ping").length === 0) await vi.advanceTimersToNextTimerAsync();
-    socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, behind } });
+    await vi.advanceTimersByTimeAsync(1_000);
+    answerPings(socket, behind);
   };
   await answerProbe(false);
   const currentMs = Date.now();
@@ -69,4 +79,48 @@ test("a failed list is reported and reloaded, and closing the client ends the mo
   harness.client.close();
   expect(reports.at(-1)?.reason).toContain("closed");
   expect(vi.getTimerCount()).toBe(0);
+});
+
+test("a stream that keeps arriving 5 s late is reported, whatever its heartbeats say", async () => {
+  const { harness, reports } = createMonitor();
+  const socket = await harness.acceptConnection();
+  await vi.advanceTimersByTimeAsync(1_000);
+  answerPings(socket);
+  const currentMs = Date.now();
+  for (let seq = 1; seq < 200; seq++) {
+    await vi.advanceTimersByTimeAsync(100);
+    socket.deliverEvent("a", seq);
+    for (const { id = 0 } of socket.takeFrames("ping"))
+      setTimeout(() => socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, pingId: id } }), 5_000);
+    expect(reports.at(-1)).toEqual(seq < 25 ? undefined : { sinceMs: currentMs, reason: "catching up" });
+  }
+  await vi.advanceTimersByTimeAsync(100);
+  answerPings(socket);
+  expect(reports.at(-1)).toBeUndefined();
+});
+
+test("a move is reported only if the next node does not resume the rooms", async () => {
+  const { harness, reports } = createMonitor();
+  let socket = await harness.acceptConnection();
+  harness.joinRooms(["a"]);
+  socket.deliverFrame({ joined: { id: socket.takeFrames("join")[0]?.id ?? 0, ...createPosition(1) } });
+  for (const delayMs of [100, 3_000]) {
+    reports.length = 0;
+    answerPings(socket);
+    socket.deliverFrame({ move: { reason: "shutting_down", urgent: true } });
+    socket = await harness.waitForSocket();
+    socket.onopen?.();
+    socket.deliverFrame({
+      welcome: { name: "n2", epoch: "e1", timeMs: CLUSTER_TIME_MS, heartbeatMs: 10_000 },
+    });
+    for (let elapsedMs = 0; elapsedMs < delayMs; elapsedMs += 100) {
+      await vi.advanceTimersByTimeAsync(100);
+      answerPings(socket);
+    }
+    socket.deliverFrame({ joined: { id: socket.takeFrames("resume")[0]?.id ?? 0, ...createPosition(1) } });
+    answerPings(socket);
+    expect(reports.map((staleness) => staleness?.reason)).toEqual(
+      delayMs > 100 ? ["catching up", undefined] : [],
+    );
+  }
 });

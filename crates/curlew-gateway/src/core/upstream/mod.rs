@@ -6,6 +6,7 @@
 
 mod availability;
 mod binding;
+mod freshness;
 mod leader;
 mod link;
 mod standby;
@@ -15,11 +16,12 @@ use std::time::Duration;
 
 use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Cursor, NodeName, Seq};
+use curlew_types::{Cursor, NodeName, Position, Seq};
 use rand_chacha::ChaCha8Rng;
 
 use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
 use self::binding::ClusterBinding;
+use self::freshness::StreamFreshness;
 use self::leader::LeaderRoute;
 use self::link::Link;
 use self::standby::StandbyLinks;
@@ -64,6 +66,7 @@ pub(super) struct Upstream {
     majority_heard_at: Option<Duration>,
     leader_route: LeaderRoute,
     watchdog: StreamWatchdog,
+    freshness: StreamFreshness,
     availability: Availability,
     /// The node whose active link closed last. Its standby link is probably about to close too.
     failed_target: Option<LinkTarget>,
@@ -89,6 +92,7 @@ impl Upstream {
             majority_heard_at: None,
             leader_route: LeaderRoute::default(),
             watchdog: StreamWatchdog::default(),
+            freshness: StreamFreshness::default(),
             availability: Availability::new(now),
             failed_target: None,
             survey: None,
@@ -116,6 +120,23 @@ impl Upstream {
 
     pub fn is_serving(&self, now: Duration) -> bool {
         self.active.as_ref().is_some_and(|link| link.is_serving(now))
+    }
+
+    /// Returns whether the stream has what its node had applied a moment ago.
+    pub fn is_stream_current(&self, now: Duration) -> bool {
+        self.is_serving(now) && !self.freshness.is_late(now)
+    }
+
+    /// Returns the position through which every listener should have been sent its events.
+    pub fn get_overdue_position(&self, now: Duration) -> Option<Position> {
+        self.freshness.get_overdue_position(now)
+    }
+
+    /// Starts a measurement for [`Self::is_stream_current`], unless one is recent.
+    pub fn probe_stream(&mut self, now: Duration) {
+        if let Some(id) = self.freshness.start_probe(now, || self.watchdog.allocate_probe_id()) {
+            self.send(LinkRequest::Probe { id });
+        }
     }
 
     pub fn is_healthy(&self, now: Duration) -> bool {
@@ -238,7 +259,17 @@ impl Upstream {
 
     /// Notes that link `id` has delivered `response`, and returns whether it is one of these links.
     pub fn record_response(&mut self, now: Duration, id: LinkId, response: &LinkResponse) -> bool {
-        match (response, self.get_active_id() == Some(id)) {
+        let is_active = self.get_active_id() == Some(id);
+        match *response {
+            _ if !is_active => {}
+            LinkResponse::StreamStarted { frontier } => {
+                self.freshness.record_stream_start(now, frontier.position)
+            }
+            LinkResponse::Events { frontier, .. } => self.freshness.record_frontier(now, frontier),
+            LinkResponse::Probed { id, applied_seq } => self.freshness.record_answer(now, id, applied_seq),
+            _ => {}
+        }
+        match (response, is_active) {
             (LinkResponse::Events { .. } | LinkResponse::StreamStarted { .. }, true) => {
                 self.watchdog.record_progress(now)
             }
