@@ -103,6 +103,19 @@ fn a_discarded_answer_refuses_a_query_or_a_join_and_repeats_a_mutation() {
 }
 
 #[test]
+fn the_leaders_link_stays_open_while_a_large_reply_arrives() {
+    let mut simulation = start_simulation(1);
+    let link = simulation.list_links(0)[0];
+    simulation.call_emit(0, "a");
+    simulation.cluster.nodes[0].is_silent = true;
+    for _ in 0..30 {
+        simulation.run_for_ms(100);
+        simulation.core.handle_partial_response(simulation.now, link);
+    }
+    assert_eq!(simulation.list_links(0), [link]);
+}
+
+#[test]
 fn the_parts_of_an_admin_result_are_joined() {
     let mut simulation = start_simulation(0);
     simulation.map_response = Box::new(|response| match response {

@@ -88,6 +88,11 @@ impl Simulation {
         link.responses.push_back((self.now, LinkResponse::MoveStream(name.into())));
     }
 
+    /// Returns the links to `node`.
+    pub fn list_links(&self, node: usize) -> Vec<LinkId> {
+        self.links.iter().filter(|(_, link)| link.node_link.node == node).map(|(&id, _)| id).collect()
+    }
+
     pub fn get_link_count(&self) -> usize {
         self.links.len()
     }

@@ -287,8 +287,10 @@ impl Upstream {
 
     /// Notes that link `id` has delivered a part of a large message, behind which a probe's answer would wait.
     pub fn record_partial_response(&mut self, now: Duration, id: LinkId) {
-        if let Some(link) = self.active.as_mut().filter(|link| link.id == id) {
+        if let Some(link) = self.find_link(id) {
             link.heard_at = now;
+        }
+        if self.get_active_id() == Some(id) {
             self.watchdog.record_progress(now);
         }
     }
