@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use curlew_client::{Endpoints, HttpClient};
-use curlew_protocol::admin::{AdminRequest, Binary, ImportArguments, RequiredRow, TableRequest};
+use curlew_client::{Client, ClientOptions, Endpoints, HttpClient, TokenSource};
+use curlew_protocol::admin::{
+    AdminRequest, Binary, IMPORT_PROCEDURE, ImportArguments, RequiredRow, TableRequest,
+};
 use curlew_types::Payload;
 use serde_json::{Value, json};
 
-use crate::imports::Importer;
+use crate::imports::{Importer, create_job_lines};
 use crate::support::*;
 
 const PUBLISHED_TABLE: &str = "
@@ -120,4 +122,34 @@ fn rows_exchange_unique_fields_in_a_cycle_of_references_that_takes_several_recor
     replace_table(&importer, "seats", &format_ring(|id| 4201 - id));
     let mut import = importer.create_import("seats", "rows.jsonl", &format_ring(|id| 4200 - id % 4200));
     assert_contains(run_failing(import.arg("--replace")), "4200 rows that exchange unique fields in a cycle");
+}
+
+#[test]
+fn the_commit_refuses_a_repeated_unique_field_that_no_check_has_seen() {
+    let importer = Importer::start(3);
+    run_successful(&mut importer.create_import("jobs", "jobs.jsonl", &create_job_lines(1..=3)));
+    let endpoints = Endpoints::parse(importer.cluster.urls()).unwrap();
+    let token = importer.cluster.mint_admin_token().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let options = ClientOptions { token: TokenSource::Fixed(token), ..ClientOptions::default() };
+    let client = runtime.block_on(async { Client::new(endpoints, options) });
+    let replace_codes = |codes: &[(u32, &str)]| {
+        let encode_row =
+            |(id, code)| Payload::from_value(&json!({ "id": id, "zone": 1, "code": code })).unwrap().0;
+        let rows: Vec<u8> = codes.iter().copied().flat_map(encode_row).collect();
+        let arguments = ImportArguments {
+            replace: true,
+            tables: vec![("jobs".into(), rows.into())],
+            ..Default::default()
+        };
+        runtime.block_on(client.mutate(IMPORT_PROCEDURE, Payload::from_value(&arguments).unwrap())).result
+    };
+    // The other row sorts after the written one, before it, and is in the same call.
+    for codes in [&[(1, "c3")][..], &[(3, "c1")], &[(1, "new"), (2, "new")]] {
+        assert_eq!(&*replace_codes(codes).unwrap_err().code, "duplicate_key");
+    }
+    replace_codes(&[(1, "c3"), (3, "c1")]).unwrap();
+    let options = json!({ "options": { "index": "byCode" } });
+    assert_eq!(importer.admin.call("scanJobs", options), json!([3, 2, 1]));
+    importer.cluster.run_admin_command(["verify"]).unwrap();
 }
