@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_gateway::core::Output;
 use curlew_gateway::{GatewayConfig, Topology};
-use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::admin::{AdminRequest, Binary, RestoreRequest};
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_protocol::link::{Call, CallMode, Role, UnavailableReason};
 use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_ROOMS_PER_CONNECTION};
@@ -342,6 +342,28 @@ fn standalone_gateway_reports_itself_and_sends_admin_requests_to_an_unready_node
     simulation.cluster.nodes[0].unavailable = None;
     simulation.run_for_ms(100);
     assert!(simulation.core.get_status(simulation.now).ready);
+}
+
+#[test]
+fn bulk_session_stays_on_its_node_when_the_gateway_moves() {
+    let mut simulation = start_simulation(create_config(create_standalone_topology()), None);
+    let find_answering_node = |simulation: &mut Simulation, request| {
+        simulation.core.start_admin_request(simulation.now, Auth::ANONYMOUS.into(), request);
+        simulation.run_for_ms(100);
+        let Some(Output::AdminReply { result, .. }) = simulation.http_replies.pop() else {
+            panic!("no reply")
+        };
+        serde_json::from_str::<serde_json::Value>(&result.unwrap()).unwrap()["node"].as_u64().unwrap()
+            as usize
+    };
+    let begin = AdminRequest::Restore(RestoreRequest::Begin { manifest: Binary::default() });
+    let node_index = find_answering_node(&mut simulation, begin.clone());
+    simulation.cluster.nodes[node_index].unavailable = Some(UnavailableReason::Uninitialized);
+    simulation.run_for_ms(3_000);
+    assert_ne!(find_answering_node(&mut simulation, AdminRequest::Verify {}), node_index);
+    let chunk = RestoreRequest::WriteChunk { range_index: 0, offset: 0, data: Binary::default() };
+    assert_eq!(find_answering_node(&mut simulation, AdminRequest::Restore(chunk)), node_index);
+    assert_ne!(find_answering_node(&mut simulation, begin), node_index);
 }
 
 #[test]
