@@ -259,6 +259,9 @@ pub enum AdminError {
          if the error is permanent, delete the unreadable files before the restart"
     )]
     ReadError(String),
+    /// `recover` found members that are running, and whose reports it cannot read.
+    #[error("another release is running on {0}; stop all nodes, and start them with one release")]
+    OtherRelease(String),
     /// `recover` found nothing to start from.
     #[error("no reachable member holds a readable log or checkpoint")]
     NothingToRecover,

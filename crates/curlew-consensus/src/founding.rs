@@ -80,6 +80,9 @@ impl Consensus {
         if has_quorum_in(newest, views, Condition::has_valid_id) {
             return Err(AdminError::RecoveryNotNeeded);
         }
+        if let names @ [_, ..] = self.list_incompatible_names().as_slice() {
+            return Err(AdminError::OtherRelease(names.join(", ")));
+        }
         let unreadable = views.iter().filter(|(name, view)| {
             view.report.has_read_error && (newest.is_empty() || newest.members.contains_key(*name))
         });

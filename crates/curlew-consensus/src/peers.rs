@@ -34,6 +34,8 @@ pub(crate) struct Peers {
     /// The addresses of nodes that probed this one without being known, and when they last did.
     non_members: BTreeMap<NodeName, (String, Duration)>,
     addresses: BTreeMap<NodeName, String>,
+    /// When each peer last sent a message of another release.
+    incompatible_at: BTreeMap<NodeName, Duration>,
     pub sync_records: BTreeMap<RaftId, SyncRecord>,
     next_probe_at: Duration,
     next_reply_probe_at: Duration,
@@ -73,6 +75,23 @@ impl Peers {
 }
 
 impl Consensus {
+    /// Notes that `peer` sent a message that only another release can read.
+    pub fn handle_incompatible_peer(&mut self, now: Duration, peer: NodeName) {
+        self.advance_time(now);
+        self.peers.incompatible_at.retain(|_, heard_at| self.now < *heard_at + MAX_REPORT_AGE);
+        self.peers.incompatible_at.insert(peer, self.now);
+    }
+
+    /// Returns the members that are running another release.
+    pub(crate) fn list_incompatible_names(&self) -> Vec<NodeName> {
+        (self.peers.incompatible_at.iter())
+            .filter(|(name, heard_at)| {
+                self.now < **heard_at + MAX_REPORT_AGE && self.newest_membership.members.contains_key(*name)
+            })
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
     /// Records the sync count of a running boot, and returns whether its disk went backwards.
     pub(crate) fn record_sync_count(&mut self, from: &NodeName, sender: Sender) -> bool {
         let is_owner = self.newest_membership.find_name(sender.id) == Some(from);

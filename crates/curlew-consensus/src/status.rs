@@ -153,7 +153,7 @@ impl Consensus {
         let foreign_names = self.list_foreign_names().join(", ");
         match self.choose_recovery_founder(&views) {
             Err(AdminError::RecoveryNotNeeded) => "waiting for a leader".to_owned(),
-            Err(error @ AdminError::ReadError(_)) => error.to_string(),
+            Err(error @ (AdminError::ReadError(_) | AdminError::OtherRelease(_))) => error.to_string(),
             _ if !foreign_names.is_empty() => format!(
                 "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
                  give each node its own data directory, or empty those of the cluster that is not needed"

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::TokenVerifier;
-use curlew_replica::{DriverInput, Output, PeerMessage};
+use curlew_replica::{DriverInput, Output, PeerMessage, PeerMessageError};
 use curlew_types::NodeName;
 
 use crate::dispatcher::{Dispatcher, PendingSteps};
@@ -59,7 +59,10 @@ impl PeerLoop {
             Ok(message) => self.dispatcher.deliver_input(message.route(peer.clone())),
             Err(error) => {
                 tracing::warn!(%peer, %error, "dropped a peer's message");
-                PendingSteps::default()
+                if matches!(error, PeerMessageError::Malformed(_)) {
+                    return PendingSteps::default();
+                }
+                self.dispatcher.deliver_input(Output::Driver(DriverInput::PeerIncompatible(peer.clone())))
             }
         }
     }

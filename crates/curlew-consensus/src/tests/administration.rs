@@ -338,3 +338,20 @@ fn empty_nodes_forget_a_cluster_whose_members_are_all_empty() {
     }
     assert!((0..3).all(|index| cluster.get_status(index).role == Role::Uninitialized));
 }
+
+#[test]
+fn recovery_is_neither_advised_nor_allowed_while_members_run_another_release() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.isolate(&[0]);
+    cluster.run_for(seconds(2));
+    let id = cluster.start_admin(0, Consensus::recover);
+    for _ in 0..12 {
+        cluster.call(0, |consensus, now| consensus.handle_incompatible_peer(now, get_name(1)));
+        cluster.run_for(milliseconds(250));
+    }
+    let error = AdminError::OtherRelease("n1".into());
+    assert_eq!(cluster.get_status(0).not_ready_reason, Some(error.to_string()));
+    assert_eq!(cluster.wait_for_admin(id), Err(error));
+    cluster.run_for(seconds(2));
+    assert!(cluster.get_status(0).not_ready_reason.unwrap().contains("curlew recover"));
+}

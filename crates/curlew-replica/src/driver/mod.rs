@@ -41,6 +41,8 @@ pub enum DriverInput {
     Peer(NodeName, Message),
     /// The connection to a peer has closed.
     PeerDisconnected(NodeName),
+    /// A peer has sent a message of another release.
+    PeerIncompatible(NodeName),
     /// The executor's next batch.
     Propose {
         /// The permit under which it was executed.
@@ -320,6 +322,7 @@ impl StateMachine for Driver {
         match input {
             DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
             DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
+            DriverInput::PeerIncompatible(peer) => consensus.handle_incompatible_peer(now, peer),
             DriverInput::Propose { generation, batch } => self.propose(now, generation, batch),
             DriverInput::OverlayLost => {
                 let next =
