@@ -3,6 +3,7 @@
 //!
 //! See `journal/credits.md`.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use curlew_protocol::link::RequestId;
@@ -22,6 +23,10 @@ const SHED_INTERVAL: Duration = Duration::from_millis(5);
 const COUNT_HALF_LIFE: Duration = Duration::from_millis(250);
 /// Refusals and their backoffs empty the queues for moments. Only a pause this long ends an overload.
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
+/// A caller with at most this many waiting calls may only be pipelining them, and would then never lengthen the queue.
+const MAX_PIPELINED_COUNT: usize = 8;
+/// If such callers together have more waiting calls, they are an overload themselves.
+const MAX_TOTAL_PIPELINED_COUNT: usize = 64;
 
 struct WaitingCall {
     id: RequestId,
@@ -59,6 +64,8 @@ pub(super) struct CreditWindow {
     refused_count: u32,
     next_halving_at: Duration,
     demand: CallerDemand,
+    /// The value of `backlog_since` when `MAX_TOTAL_PIPELINED_COUNT` was last passed.
+    shared_overload_since: Option<Duration>,
 }
 
 impl CreditWindow {
@@ -76,6 +83,7 @@ impl CreditWindow {
             refused_count: 0,
             next_halving_at: now,
             demand: CallerDemand::new(now),
+            shared_overload_since: None,
         }
     }
 
@@ -168,6 +176,21 @@ impl CreditWindow {
         (!self.waiting.is_empty()).then(|| self.next_shed_at.max(self.backlog_since + GRACE))
     }
 
+    /// Returns the callers with few waiting calls, each with their number, unless they cause this backlog together.
+    fn find_pipelining_callers(&mut self) -> HashMap<Caller, usize> {
+        // Only its sum and its keys are used, so the map's order cannot affect behaviour.
+        let mut counts = HashMap::new();
+        if self.shared_overload_since != Some(self.backlog_since) {
+            self.waiting.visit_items(|call| *counts.entry(call.caller.clone()).or_default() += 1);
+            counts.retain(|_, count| *count <= MAX_PIPELINED_COUNT);
+        }
+        if counts.values().sum::<usize>() > MAX_TOTAL_PIPELINED_COUNT {
+            self.shared_overload_since = Some(self.backlog_since);
+            counts.clear();
+        }
+        counts
+    }
+
     /// Removes the calls that are to be refused.
     pub fn take_excess(&mut self, now: Duration) -> Vec<RequestId> {
         if now >= self.next_halving_at {
@@ -183,9 +206,11 @@ impl CreditWindow {
         let is_overdrawn = self.in_flight_count as f32 > 2.0 * self.credit_count.max(1.0);
         let timeout = if is_overdrawn { Duration::ZERO } else { TARGET_DELAY };
         // An overload by heavy callers is only a burst to the light ones, whose turn comes with one of the next credits.
+        let pipelining_callers = self.find_pipelining_callers();
+        let is_light =
+            |caller: &Caller| self.demand.is_light(caller) || pipelining_callers.contains_key(caller);
         let excess = self.waiting.take_expired(|call| {
-            now >= call.queued_at + timeout
-                && (now >= call.queued_at + GRACE || !self.demand.is_light(&call.caller))
+            now >= call.queued_at + timeout && (now >= call.queued_at + GRACE || !is_light(&call.caller))
         });
         if !excess.is_empty() {
             (self.congested_at, self.refused_at) = (now, Some(now));
@@ -305,6 +330,81 @@ mod tests {
             assert!(!refused.contains(&LIGHT_ID), "{heavy_caller_count} heavy callers");
             assert_eq!(light_sent_count, 24);
             assert!(refused.len() > 3_800, "{}", refused.len());
+        }
+    }
+
+    /// Runs a node with one call every 3 ms for 5 s. Each of five callers keeps `pipelined_count` calls unanswered, and
+    /// one more sends `flood_count` calls every millisecond. Returns the refusals of the five, and of that one.
+    fn count_refusals_beside_flood(pipelined_count: u64, flood_count: u64) -> (usize, usize) {
+        const FLOOD_ID: RequestId = 100;
+        let mut window = CreditWindow::new(Duration::ZERO, 0);
+        let mut answered = Vec::from_iter((0..5 * pipelined_count).map(|index| index % 5));
+        let mut refusal_counts = (0, 0);
+        for elapsed_ms in 1..=5_000 {
+            let now = Duration::from_millis(elapsed_ms);
+            for id in answered.drain(..).chain((0..flood_count).map(|_| FLOOD_ID)) {
+                window.push_call(now, id, Some(id.to_string().into()));
+            }
+            if elapsed_ms % 3 == 0 {
+                answered.extend(window.pop_call().filter(|id| *id != FLOOD_ID));
+                window.take_credit();
+                window.return_credit();
+            }
+            for id in window.take_excess(now) {
+                *if id == FLOOD_ID { &mut refusal_counts.1 } else { &mut refusal_counts.0 } += 1;
+                answered.extend((id != FLOOD_ID).then_some(id));
+            }
+        }
+        refusal_counts
+    }
+
+    /// One caller keeps 700 calls of 7 ms unanswered. Another sends `burst_count` short ones every 700 ms.
+    fn check_light_caller(burst_count: usize) {
+        const LIGHT_ID: RequestId = 0;
+        let (mut window, mut heavy_count) = (CreditWindow::new(Duration::ZERO, 0), 0);
+        let (mut light_count, mut refused_count) = (0, 0);
+        for step in 0..2_000 {
+            let now = Duration::from_millis(7 * step);
+            (heavy_count..700).for_each(|_| window.push_call(now, 1, Some("heavy".into())));
+            if step % 100 == 0 {
+                (0..burst_count).for_each(|_| window.push_call(now, LIGHT_ID, Some("light".into())));
+            }
+            while let Some(id) = window.pop_call() {
+                window.take_credit();
+                window.return_credit();
+                if id != LIGHT_ID {
+                    break;
+                }
+                light_count += 1;
+            }
+            let refused = window.take_excess(now);
+            assert!(!refused.contains(&LIGHT_ID), "at {now:?}");
+            (heavy_count, refused_count) = (699 - refused.len(), refused_count + refused.len());
+        }
+        assert!(
+            refused_count > 1_000 && light_count == 20 * burst_count,
+            "{refused_count} and {light_count}"
+        );
+    }
+
+    #[test]
+    fn one_callers_backlog_refuses_no_other_caller_from_its_onset() {
+        check_light_caller(1);
+    }
+
+    #[test]
+    fn one_callers_backlog_refuses_no_other_callers_pipelined_calls() {
+        check_light_caller(60);
+    }
+
+    /// Without `flood_count`, the flood reaches the node through another shard.
+    #[test]
+    fn a_flood_refuses_no_pipelined_call_of_other_callers() {
+        for (pipelined_count, flood_count) in [(1, 1), (6, 0), (6, 1), (8, 20)] {
+            let (refused_count, refused_flood_count) =
+                count_refusals_beside_flood(pipelined_count, flood_count);
+            assert_eq!(refused_count, 0, "{pipelined_count} calls beside {flood_count} each millisecond");
+            assert!(refused_flood_count as u64 >= 4_500 * flood_count, "{refused_flood_count}");
         }
     }
 
