@@ -36,6 +36,8 @@ pub(super) struct Containment {
     /// The innermost jump point if the thread is running the engine's code, and otherwise null.
     jump_point: AtomicPtr<()>,
     is_abandoned: Cell<bool>,
+    /// Whether the code has crashed, which may have damaged more than restoring the snapshot repairs.
+    has_crashed: Cell<bool>,
 }
 
 impl Containment {
@@ -48,11 +50,16 @@ impl Containment {
             return Err(io::Error::last_os_error());
         }
         let (jump_point, is_abandoned) = (AtomicPtr::default(), Cell::new(false));
-        Ok((Self { stack_base, stack_limit, jump_point, is_abandoned }, stack))
+        Ok((Self { stack_base, stack_limit, jump_point, is_abandoned, has_crashed: Cell::new(false) }, stack))
     }
 
     pub(super) fn is_abandoned(&self) -> bool {
         self.is_abandoned.get()
+    }
+
+    /// Lets the engine run again if it was abandoned without a crash. The caller must then restore the snapshot.
+    pub(super) fn clear_timeout(&self) {
+        self.is_abandoned.set(self.has_crashed.get());
     }
 
     /// Returns whether the thread is running the engine's code, and so may be abandoned.
@@ -132,6 +139,7 @@ impl Engine {
         let jump_point = self.containment.jump_point.load(Ordering::Relaxed);
         self.containment.set_jump_point(ptr::null_mut());
         self.containment.is_abandoned.set(true);
+        self.containment.has_crashed.set(self.containment.has_crashed.get() || limit != Limit::Time);
         self.budget.record_limit(limit, 0);
         // SAFETY: a jump point is set only while its `catch_long_jump` runs.
         unsafe { JumpPoint::from_raw(jump_point) }

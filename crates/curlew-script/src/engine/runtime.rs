@@ -172,7 +172,7 @@ impl Runtime {
         Ok(runtime)
     }
 
-    /// Returns whether the engine's code was abandoned. The runtime then runs nothing more, and must be replaced.
+    /// Returns whether the engine's code was abandoned for good. The runtime then runs nothing more, and must be replaced.
     pub(crate) fn is_abandoned(&self) -> bool {
         self.engine.containment.is_abandoned()
     }
@@ -214,6 +214,10 @@ impl Runtime {
         let engine = &*self.engine;
         engine.natives.set(None);
 
+        // A timeout only interrupts the engine's writes to its own memory, which the restore undoes.
+        if engine.has_snapshot.get() && engine.budget.get_exceeded_limit() == Some(Limit::Time) {
+            engine.containment.clear_timeout();
+        }
         if engine.has_snapshot.get() && !self.is_abandoned() {
             // SAFETY: `T` cannot hold a value of the scope, and pinned values and atoms are in the snapshot.
             unsafe {

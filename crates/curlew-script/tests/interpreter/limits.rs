@@ -120,6 +120,23 @@ fn an_abandoned_call_keeps_none_of_its_writes() {
 }
 
 #[test]
+fn the_top_level_runs_again_after_a_crash_but_not_after_a_timeout() {
+    let cases = [
+        ("hang()", "!time_limit"),
+        ("{ const chain = createWeakChain(); chain.head = null }", "!stack_limit"),
+    ];
+    let mut fixture = deploy_cases(&format!("{DECLARATIONS} console.log('loaded');"), &cases);
+    for (index, expected_load_count) in [(0, 0), (0, 0), (1, 1)] {
+        check_result(fixture.call("countCalls", "{}"), "1", "before");
+        fixture.host.log.borrow_mut().clear();
+        check_result(fixture.call(&format!("case{index}"), "{}"), cases[index].1, cases[index].0);
+        check_result(fixture.call("countCalls", "{}"), "1", "after");
+        let load_count = fixture.host.log.borrow().iter().filter(|line| line.ends_with("loaded")).count();
+        assert_eq!(load_count, expected_load_count, "{}", cases[index].0);
+    }
+}
+
+#[test]
 fn a_top_level_that_crashes_or_hangs_is_refused() {
     let cases = [
         ("const chain = createWeakChain(); chain.head = null;", "bytes of stack"),
