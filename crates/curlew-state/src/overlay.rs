@@ -84,6 +84,8 @@ pub struct Overlay {
     oldest_speculation_seq: Option<Seq>,
     /// What a speculator's overlay holds instead of a record.
     pub(crate) speculation: Option<Speculation>,
+    /// See [`Prediction::name_tasks_after_run`](crate::Prediction::name_tasks_after_run).
+    pub(crate) run_number: Option<u64>,
     /// Scratch space for the encoding of that record.
     pub(crate) record_body: Vec<u8>,
 }
@@ -112,6 +114,7 @@ impl Overlay {
             backfill_pace: BackfillPace::default(),
             oldest_speculation_seq: None,
             speculation: None,
+            run_number: None,
             record_body: Vec::new(),
         }
     }

@@ -4,7 +4,7 @@
 //! has written to any key or range that it read, then running it on the overlay would repeat its effects.
 
 use curlew_btree::prefetch_value;
-use curlew_types::limits::MAX_SMALL_RESULT_BYTES;
+use curlew_types::limits::{MAX_SMALL_RESULT_BYTES, MAX_TASK_CHANGES_PER_CALL};
 use curlew_types::msgpack::MAX_SAFE_INTEGER;
 use curlew_types::{CallError, CallResult, Seq, TableId};
 use smallvec::SmallVec;
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::encoding::encode_value;
 use crate::rows::read_serial;
 use crate::store::{Footprint, SERIALS_TREE};
-use crate::{CallOrigin, Origin, Overlay, Version};
+use crate::{CallOrigin, Origin, Overlay, Reservation, TaskKey, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,6 +44,15 @@ pub struct Prediction {
     seq: Seq,
     /// The highest serial keys before it.
     highest_serials: SerialCounts,
+    run_number: Option<u64>,
+}
+
+impl Prediction {
+    /// Names the transaction's unkeyed tasks after its version and `run_number`, in place of its record, so that it may
+    /// get any number. Of the runs on one version that may commit, each needs its own `run_number`, within a million.
+    pub fn name_tasks_after_run(self, run_number: u64) -> Self {
+        Self { run_number: Some(run_number), ..self }
+    }
 }
 
 /// A transaction that has run and is not yet in the order.
@@ -66,6 +75,16 @@ impl Speculation {
     /// Returns the time that its record must have, if its effects or its result depend on that.
     pub fn get_required_time_ms(&self) -> Option<u64> {
         self.has_read_time.then_some(self.time_ms)
+    }
+
+    /// Returns what it has read.
+    pub fn create_reservation(&self) -> Reservation {
+        Reservation::new(&self.footprint)
+    }
+
+    /// Returns whether it writes to `reservation`.
+    pub fn has_written_to(&self, reservation: &Reservation) -> bool {
+        reservation.covers_footprint(&self.footprint)
     }
 
     /// Returns the encoded size of its record.
@@ -97,6 +116,7 @@ impl Speculator {
         execute: impl FnOnce(&mut Overlay),
     ) -> Option<Speculation> {
         self.0.store.begin_speculation(prediction.seq);
+        self.0.run_number = prediction.run_number;
         for (table, serial) in prediction.highest_serials.list_counts() {
             self.0.store.predict_value(SERIALS_TREE, &table.0.to_be_bytes(), &encode_value(&serial));
         }
@@ -129,7 +149,22 @@ impl Overlay {
                 highest_serials.add_count(table, serial);
             }
         }
-        Prediction { seq: Seq(self.last_seq().0 + earlier_record_count as u64 + 1), highest_serials }
+        Prediction {
+            seq: Seq(self.last_seq().0 + earlier_record_count as u64 + 1),
+            highest_serials,
+            run_number: None,
+        }
+    }
+
+    /// Returns the key of the unkeyed task that is change `index` of the open record.
+    pub(crate) fn create_task_key(&self, index: u32) -> TaskKey {
+        const INDEX_COUNT: u32 = (MAX_TASK_CHANGES_PER_CALL as u32 + 1).next_power_of_two();
+        let Some(run_number) = self.run_number else {
+            return TaskKey::Unkeyed { seq: self.last_seq().next(), index };
+        };
+        // The first range of indexes is that of the version's own last record.
+        let range_index = 1 + (run_number % u64::from(u32::MAX / INDEX_COUNT)) as u32;
+        TaskKey::Unkeyed { seq: self.base().seq(), index: range_index * INDEX_COUNT + index }
     }
 
     /// Sets the open record of a speculator's overlay aside, and returns the number that it expects.
@@ -172,7 +207,9 @@ impl Overlay {
         time_ms: u64,
     ) -> bool {
         let required_time_ms = speculation.get_required_time_ms();
-        if required_time_ms.is_some_and(|time_ms| time_ms < self.time_ms()) || self.has_conflict(speculation)
+        if required_time_ms.is_some_and(|time_ms| time_ms < self.time_ms())
+            || self.has_conflict(speculation)
+            || !self.is_within_limits(speculation)
         {
             return false;
         }
@@ -185,16 +222,18 @@ impl Overlay {
         true
     }
 
-    /// Returns whether anything but its time keeps `speculation` from being committed now.
+    /// Returns whether a record since the version of `speculation` has changed what it read.
     pub fn has_conflict(&self, speculation: &Speculation) -> bool {
-        let Speculation { base_seq, required_seq, footprint, growth_bytes, large_result, .. } = speculation;
+        speculation.required_seq.is_some_and(|seq| seq != self.last_seq().next())
+            || !self.store.is_unchanged_since(speculation.base_seq, &speculation.footprint)
+    }
+
+    /// Returns whether the size limit and the budget for large results have capacity for `speculation`.
+    pub fn is_within_limits(&self, speculation: &Speculation) -> bool {
         let is_within_budget = |(origin, result): &(Origin, CallResult)| {
             self.base().check_result_budget(origin, result, false).is_ok()
         };
-        let is_valid = required_seq.is_none_or(|seq| seq == self.last_seq().next())
-            && self.has_capacity_for_growth(*growth_bytes)
-            && large_result.as_deref().is_none_or(is_within_budget)
-            && self.store.is_unchanged_since(*base_seq, footprint);
-        !is_valid
+        self.has_capacity_for_growth(speculation.growth_bytes)
+            && speculation.large_result.as_deref().is_none_or(is_within_budget)
     }
 }

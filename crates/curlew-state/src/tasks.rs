@@ -23,9 +23,9 @@ pub enum TaskKey {
     Named(Arc<str>),
     /// A task without a key, named after the change that scheduled it.
     Unkeyed {
-        /// The record that scheduled it.
+        /// The record that scheduled it, or the last one that the slow call which did so had seen.
         seq: Seq,
-        /// The index among that record's task changes.
+        /// The index among that record's task changes. A slow call's indexes follow all of those.
         index: u32,
     },
     /// The one task of a declaration with `cron`, which deploys schedule.

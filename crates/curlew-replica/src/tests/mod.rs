@@ -91,6 +91,22 @@ const APPLICATION: &str = r#"
         for (let step = 0; line && step < 100_000; step++);
       },
     });
+    export const spinAndSchedule = mutation({
+      access: "public",
+      handler(ctx) {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        [1, 2].forEach(() => ctx.tasks.schedule(work, {}, { delayMs: 60_000 }));
+      },
+    });
+    export const spinAtCursor = mutation({
+      access: "public",
+      handler(ctx) {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        ctx.db.get(counters, 100 + (ctx.db.get(counters, 0)?.count ?? 0));
+      },
+    });
     export const denySlowly = mutation({
       access() {
         console.log("slow");
@@ -121,14 +137,14 @@ const APPLICATION: &str = r#"
       handler(ctx, { name, prefix, count, atMs, perMs }) {
         for (let id = 0; id < count; id++) {
           const options = { key: prefix + id, atMs: atMs + Math.floor(id / perMs) };
-          ctx.tasks.schedule({ work, otherWork, thirdWork, resize }[name], {}, options);
+          ctx.tasks.schedule({ work, otherWork, thirdWork, resize, seedOverdue }[name], {}, options);
         }
       },
     });
-    export const scheduleOverdue = mutation({
-      access: "public",
-      handler: (ctx) => ["b", "a"].forEach((key, index) => ctx.tasks.schedule(work, {}, { key, atMs: ctx.now - 9_000 + index })),
-    });
+    const scheduleInThePast = (ctx) =>
+      ["b", "a"].forEach((key, index) => ctx.tasks.schedule(work, {}, { key, atMs: ctx.now - 9_000 + index }));
+    export const scheduleOverdue = mutation({ access: "public", handler: scheduleInThePast });
+    export const seedOverdue = task({ handler: scheduleInThePast });
     export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });
     export const schedule = mutation({
       access: "public",

@@ -215,14 +215,81 @@ fn two_attempts_of_a_slow_call_commit_once() {
 }
 
 #[test]
-fn a_slow_call_that_keeps_conflicting_runs_serially() {
+fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads() {
     let mut leader = Leader::start();
     leader.send_call(create_spin(1, 1));
     for number in [10, 11] {
         leader.send_call(create_add(number, 1));
         leader.run_job();
     }
-    assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(10, "1"), (11, "2"), (1, "3")], 0));
+    leader.send_call(create_add(12, 1));
+    leader.send_call(create_json_call("add", 3, 20, r#"{"id":2,"line":""}"#));
+    assert_eq!(leader.list_outcomes(), [(10, "1"), (11, "2"), (20, "1")]);
+    leader.run_job();
+    assert_eq!(leader.list_outcomes()[3..], [(1, "3"), (12, "4")]);
+    assert_eq!((leader.jobs.len(), leader.serial_time.get()), (0, SLOW_TIME));
+}
+
+/// Returns a leader on which a slow call has committed, although each of its runs read another row that then changed.
+fn run_call_with_moving_reads() -> Leader {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("spinAtCursor", 1, 1, "{}"));
+    // Each run reads the counter that the one with id 0 names, which its previous run has not reserved.
+    for id in 0..4 {
+        leader.send_call(create_add(10 + 2 * id, 100 + id));
+        leader.send_call(create_json_call("add", 3, 11 + 2 * id, r#"{"id":0,"line":""}"#));
+        leader.run_job();
+        for _ in 0..50 {
+            if leader.jobs.is_empty() {
+                leader.send_input(ExecutorInput::Calls(Vec::new()));
+            }
+        }
+    }
+    assert!(leader.jobs.is_empty() && leader.list_outcomes().contains(&(1, "null")), "{:?}", leader.outcomes);
+    leader
+}
+
+#[test]
+fn a_slow_call_whose_reads_keep_moving_runs_serially() {
+    assert_eq!(run_call_with_moving_reads().serial_time.get(), 2 * SLOW_TIME);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow call whose reads keep moving delays all others")]
+fn a_slow_call_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread() {
+    let serial_time = run_call_with_moving_reads().serial_time.get();
+    assert!(serial_time == SLOW_TIME, "known issue: a slow call whose reads keep moving delays all others");
+}
+
+#[test]
+fn a_reservation_ends_with_its_permit() {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    for number in [10, 11] {
+        leader.send_call(create_add(number, 1));
+        leader.run_job();
+    }
+    leader.send_call(create_add(12, 1));
+    leader.grant_permit(2);
+    leader.send_call(create_add(12, 1));
+    assert_eq!((leader.list_outcomes()[2], leader.redirect_count), ((12, "3"), 2));
+}
+
+#[test]
+fn slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record() {
+    let mut leader = Leader::start();
+    (1..=2).for_each(|number| {
+        leader.send_call(create_json_call("spinAndSchedule", 4 + u128::from(number), number, "{}"))
+    });
+    leader.send_call(create_add(10, 1));
+    // Each runs again for its time, and then waits for that.
+    for _ in 0..4 {
+        assert!(!leader.jobs.is_empty(), "{:?}", leader.outcomes);
+        leader.run_job();
+    }
+    (0..20).for_each(|_| leader.send_input(ExecutorInput::Calls(Vec::new())));
+    assert_eq!((leader.outcomes.len(), leader.jobs.len(), leader.serial_time.get()), (3, 0, 2 * SLOW_TIME));
+    assert_eq!(leader.state.publish().get_task_backlog().pending_count, 4);
 }
 
 #[test]
@@ -305,16 +372,15 @@ fn a_slow_task_that_was_cancelled_does_not_commit() {
 }
 
 #[test]
-fn a_slow_task_that_keeps_conflicting_runs_serially() {
+fn a_slow_task_that_keeps_conflicting_commits_ahead_of_the_conflicting_calls() {
     let mut leader = Leader::start();
     leader.schedule_spins(1, 1, false);
-    for number in [10, 11] {
+    for number in [10, 11, 12] {
         leader.send_call(create_add(number, 1));
         leader.run_job();
     }
-    leader.send_call(create_add(12, 1));
     assert_eq!(leader.task_outcomes, ["spin1"]);
-    assert_eq!(leader.list_outcomes()[3], (12, "4"));
+    assert_eq!((leader.list_outcomes()[3], leader.serial_time.get()), ((12, "4"), SLOW_TIME));
 }
 
 #[test]

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use curlew_state::SizeLimit;
 use curlew_types::{Arguments, Auth, Dialect, Payload};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::executor::Leader;
@@ -154,6 +156,64 @@ fn tasks_that_a_mutation_schedules_for_past_times_run_in_the_order_of_those_time
     fixture.commit_call("scheduleOverdue", json!({}));
     fixture.run_until(20);
     assert_eq!(fixture.leader.committed[1..3], ["b", "a"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a task's overdue successors run in the order of their keys")]
+fn tasks_that_a_task_schedules_for_past_times_run_in_the_order_of_those_times() {
+    let mut fixture = Fixture::start();
+    fixture.schedule_tasks("seedOverdue", "seed", 1, 0, 1);
+    fixture.run_until(20);
+    assert!(fixture.has_committed("a") && fixture.has_committed("b"));
+    let is_ordered = fixture.run_times_ms["b"] < fixture.run_times_ms["a"];
+    assert!(is_ordered, "known issue: a task's overdue successors run in the order of their keys");
+}
+
+/// Bursts exceed the queues' memory, windows go stale, and pauses and the size limit come and go.
+#[test]
+fn every_task_commits_once_under_random_operations() {
+    const NAMES: [&str; 3] = ["work", "otherWork", "resize"];
+    for seed in 0..4 {
+        let (mut fixture, mut random) = (Fixture::start(), ChaCha8Rng::seed_from_u64(seed));
+        if seed % 2 == 0 {
+            let config = SpeculationConfig { slow_worker_count: 0, ..Default::default() };
+            fixture.leader.executor.enable_speculation(config);
+        }
+        let mut expected = Vec::new();
+        for step in 0..40 {
+            let (name, now_ms) = (NAMES[random.random_range(0..3)], fixture.get_now_ms());
+            match random.random_range(0..8) {
+                0 => fixture.commit_call("$pause", json!({ "name": name })),
+                1 => fixture.commit_call("$resume", json!({ "name": name })),
+                2 => fixture.leader.now += Duration::from_millis(random.random_range(30..1_500)),
+                3 => {
+                    fixture.set_free_bytes(0);
+                    fixture.run_until(now_ms + 200);
+                    fixture.set_free_bytes(1 << 30);
+                }
+                _ => {
+                    let (prefix, count) = (format!("grow{step}."), [1, 40, 1_500][random.random_range(0..3)]);
+                    let offset_ms = now_ms as i64 + random.random_range(-1_500..100);
+                    fixture.schedule_tasks(
+                        name,
+                        &prefix,
+                        count,
+                        offset_ms,
+                        [1, 10, 1_500][random.random_range(0..3)],
+                    );
+                    expected.extend((0..count).map(|id| format!("{prefix}{id}")));
+                }
+            }
+            fixture.run_until(fixture.get_now_ms() + random.random_range(0..100));
+        }
+        NAMES.into_iter().for_each(|name| fixture.commit_call("$resume", json!({ "name": name })));
+        fixture.run_until(fixture.get_now_ms() + 2 * expected.len() as u64 + 5_000);
+        let mut committed = fixture.leader.committed;
+        committed.retain(|key| key.starts_with("grow"));
+        committed.sort();
+        expected.sort();
+        assert!(committed == expected, "seed {seed}: {} of {} tasks", committed.len(), expected.len());
+    }
 }
 
 #[test]

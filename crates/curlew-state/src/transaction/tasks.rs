@@ -130,7 +130,7 @@ impl Transaction<'_> {
         overlay.store.track_time_read();
         let (due_ms, recurrence) = options.resolve_times(self.time_ms)?;
         let index = self.usage.get_count(Resource::TaskChanges) as u32;
-        let create_key = || Ok(TaskKey::Unkeyed { seq: overlay.last_seq().next(), index });
+        let create_key = || Ok(overlay.create_task_key(index));
         let key = options.key.map_or_else(create_key, check_key)?;
         self.usage
             .charge_output(Resource::TaskChanges, options.key.map_or(0, str::len) + arguments.0.len())?;
