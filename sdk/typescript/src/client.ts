@@ -581,6 +581,8 @@ export class CurlewClient {
   }
 
   private handleGap({ rooms, reason, seq }: Gap): void {
+    // Every read after that position would be refused, the reload included.
+    if (reason === "unknown_cursor") this.newestPosition = undefined;
     const gaps = new Map<Subscriber, Gap>();
     for (const room of rooms) {
       for (const subscriber of this.rooms.listSubscribers(room)) {

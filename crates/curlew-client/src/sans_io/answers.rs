@@ -282,6 +282,10 @@ impl ClientCore {
     }
 
     fn handle_gap(&mut self, rooms: Vec<RoomAddress>, reason: GapReason, seq: Seq) {
+        if reason == GapReason::UnknownCursor {
+            // Every read after that cursor would be refused, the reload included.
+            self.newest_cursor = None;
+        }
         let mut rooms_by_subscription = BTreeMap::<RequestId, Vec<RoomAddress>>::new();
         for room in rooms {
             for &id in self.rooms.get_subscribers(&room) {

@@ -130,6 +130,9 @@ class Session:
                 self._handle_joined(fields)
                 self.schedule_flush()
             case "gap":
+                if fields["reason"] == "unknown_cursor":
+                    # Every read after that cursor would be refused, the reload included.
+                    self._newest_seq, self._newest_cursor = -1, None
                 self.rooms.deliver_gap(Gap(fields["rooms"], fields["reason"], fields["seq"]))
             case "left":
                 self.rooms.evict_rooms([fields["room"]], parse_error(fields["error"]))

@@ -117,6 +117,15 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     expect(performance.now() - frozenAtMs).toBeLessThan(30_000);
   });
 
+  test("a read after an unknown_cursor gap does not carry the unknown cursor", async (context) => {
+    const { client, oldNode, values } = await startScenario(name, context);
+    oldNode.sendFrame({ gap: { rooms: [`ledger:${client.key}`], reason: "unknown_cursor", seq: 0 } });
+    await vi.waitUntil(() => values.length > 0, WAIT_OPTIONS);
+    // The call is still pending when the client stops.
+    client.listValues().catch(() => {});
+    expect(await oldNode.receiveCall()).not.toMatchObject({ after: "e-1" });
+  });
+
   test("answers on a stable connection restore the short probe after a frozen node", async (context) => {
     const { client, oldNode, newNode } = await startScenario(name, context);
     oldNode.answersPing = false;
