@@ -11,8 +11,8 @@ pub const BUGS: &[Bug] = &[
         name: "skip-read-barrier",
         edits: &[(
             "curlew-replica/src/route.rs",
-            "if passed_barrier || has_applied",
-            "if passed_barrier || has_applied || after.is_none()",
+            "_ if has_applied =>",
+            "_ if has_applied || after.is_none() =>",
         )],
     },
     Bug {
