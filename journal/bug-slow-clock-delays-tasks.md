@@ -12,5 +12,7 @@ The first attempt took the greatest of all samples. The simulator failed it, sin
 **What is left.** A clock that is slow by less than the age of the last record gives the same two reports as a correct clock beside a fast one. Following the greater
 would run tasks early in that case, so no rule can be right in both. Tasks are then late by at most that age, until a third voter answers.
 
+The reproduction now sets the clock back after `init`. Before a cluster has a time, a node that is an hour slow refuses the admin's token as issued in the future.
+
 **Cost.** The peer message format changes. **Tests.** `replica::a_clock_that_is_behind_the_last_record_does_not_delay_cluster_time`, and the expected failure
 `a_clock_that_is_slow_by_less_than_the_outage_does_not_delay_cluster_time`.

@@ -25,7 +25,8 @@ ahead of the scanner, in a queue of its declaration, or with the scheduler, whic
 - Blocked tasks have their own queue for each declaration. A retry that is blocked again delays the next by ten times its run time, and one that succeeds delays nothing.
   A blocked attempt [counts as progress](bug-slow-results.md).
 - A mutation's task keeps a past time. A task's successor is still raised to the next millisecond, or a chain would starve the rest. Such successors therefore still run in the
-  order of their keys, which docs/tasks.md now says.
+  order of their keys, which docs/tasks.md now says, and an expected failure shows. Spreading them over the next milliseconds would only put them behind tasks that are due then,
+  so a fix needs the due time in the stored index.
 
 A stored index by declaration would be simpler still, but changes the format and the state's hash. Holding all due positions would take about as much memory as the tasks.
 
