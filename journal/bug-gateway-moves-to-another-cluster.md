@@ -21,6 +21,12 @@ of its `--peers`.
 after the restore; the script of O13 showed that. Only a member now reports a cluster. Binding by epoch alone was rejected: a gateway that misses a recovery
 and the removal of the lost nodes would wait for ever. So was falling back to a minority of `--nodes` after a timeout, which is O13 after a restart.
 
+A later sweep (seed 10137) found that the gateway of a removed node refused every call after a restart: it no longer learned the members, and its own node
+counted against the majority. The scenario `the_gateway_of_a_removed_node_serves_through_its_only_peer` shows both.
+
+An independent model tester of these fixes (TC3) found that a gateway does not start while half of `--nodes` is down, if it spells those addresses unlike `--peers`.
+That is the cost below: a silent address under another name cannot be told from the cluster's real members beside a stale address that answers. The status now says how to avoid it.
+
 **Cost.** A standalone gateway is not ready while most of `--nodes` neither answers nor appears in the member list. After a restore on other machines it needs a
 restart. An admin request through it takes one more round trip. A node that is not yet a member may refuse calls that its gateway used to pass on. The link and peer protocols changed.
 

@@ -4,7 +4,7 @@ use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{NodeStatus, Role};
 use curlew_types::{CallError, Epoch};
 
-use super::{CLIENT, accept_job, create_calm_config, ms, run_worlds};
+use super::{CLIENT, accept_job, create_calm_config, ms, run_scenario, run_worlds};
 use crate::application::USER_ROLE;
 use crate::config::Config;
 use crate::host::Exit;
@@ -179,5 +179,24 @@ fn a_node_whose_peers_are_of_another_cluster_does_not_serve() {
         assert!(reason.contains("its data directory is of another cluster"), "{reason}");
         check_no_admin_answer(world, foreign);
         empty_node(world, foreign, false);
+    });
+}
+
+#[test]
+fn the_gateway_of_a_removed_node_serves_through_its_only_peer() {
+    run_scenario(|world, [removed]| {
+        let name = world.servers[1].name.clone();
+        world.start_process(1);
+        world
+            .run_admin_request(removed, AdminRequest::AddMember { peer_address: name.to_string(), name })
+            .unwrap();
+        world.wait_until("the new member is ready", |world| world.servers[1].is_ready());
+        world.faults.members = vec![1];
+        let name = world.servers[removed].name.clone();
+        world.run_admin_request(1, AdminRequest::RemoveMember { name }).unwrap();
+        world.wait_until("the node knows of its removal", |world| world.get_node_status(removed).is_removed);
+        world.stop_process(removed, Exit::Kill);
+        world.start_process(removed);
+        world.wait_for_outcome(CLIENT, removed, accept_job(0, 1));
     });
 }

@@ -44,6 +44,8 @@ impl ClusterBinding {
         let is_in_cluster = |&(target, cluster_id): &Answer| {
             cluster_id.map_or_else(|| is_listed(target), |other_id| other_id == id)
         };
+        // The shard would be bound if its own node were a member.
+        let answers = answers.filter(|(target, _)| **target != LinkTarget::Local);
         answers.clone().filter(is_in_cluster).count() * 2 > answers.count()
     }
 

@@ -14,7 +14,9 @@ mod watchdog;
 
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId};
+use curlew_protocol::link::{
+    LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId, UnavailableReason,
+};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{Cursor, NodeName, Position, Seq};
 use rand_chacha::ChaCha8Rng;
@@ -223,7 +225,8 @@ impl Upstream {
         match (self.standbys.has_foreign_link(), self.binding.get_cluster_id()) {
             (false, _) => "waiting for a node that serves",
             (true, None) => {
-                "waiting until most addresses in --nodes are known to be of one cluster; remove the outdated ones"
+                "waiting until most addresses in --nodes are known to be of one cluster; remove outdated ones, \
+                 and write the others as the nodes' --peers does"
             }
             (true, Some(_)) => "waiting for a node that serves; the nodes of another cluster are ignored",
         }
@@ -340,9 +343,10 @@ impl Upstream {
             self.leave_other_cluster(now, cluster_id, outputs);
             self.binding.bind(cluster_id, members.iter().map(get_target));
         }
-        // A node that is no member lists those of whichever cluster it has heard of.
+        // A node that is no member lists those of whichever cluster it has heard of, unless that one removed it.
         let is_member = members.iter().any(|member| member.name == status.node.name);
-        if is_member && (is_active || (is_local && self.active.is_none())) {
+        let is_removed = is_local && status.unavailable == Some(UnavailableReason::ShuttingDown);
+        if (is_member || is_removed) && (is_active || (is_local && self.active.is_none())) {
             self.standbys.update_members(
                 now,
                 members.iter().filter(|member| is_remote(member)),
