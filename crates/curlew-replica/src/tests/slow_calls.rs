@@ -214,8 +214,8 @@ fn two_attempts_of_a_slow_call_commit_once() {
     assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(1, "1")], 0));
 }
 
-#[test]
-fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads() {
+/// Returns a leader on which slow call 1 has conflicted twice, and call 12 has written to its reservation.
+fn start_with_reservation() -> Leader {
     let mut leader = Leader::start();
     leader.send_call(create_spin(1, 1));
     for number in [10, 11] {
@@ -223,6 +223,12 @@ fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_r
         leader.run_job();
     }
     leader.send_call(create_add(12, 1));
+    leader
+}
+
+#[test]
+fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads() {
+    let mut leader = start_with_reservation();
     leader.send_call(create_json_call("add", 3, 20, r#"{"id":2,"line":""}"#));
     assert_eq!(leader.list_outcomes(), [(10, "1"), (11, "2"), (20, "1")]);
     leader.run_job();
@@ -263,13 +269,7 @@ fn a_slow_call_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_threa
 
 #[test]
 fn a_reservation_ends_with_its_permit() {
-    let mut leader = Leader::start();
-    leader.send_call(create_spin(1, 1));
-    for number in [10, 11] {
-        leader.send_call(create_add(number, 1));
-        leader.run_job();
-    }
-    leader.send_call(create_add(12, 1));
+    let mut leader = start_with_reservation();
     leader.grant_permit(2);
     leader.send_call(create_add(12, 1));
     assert_eq!((leader.list_outcomes()[2], leader.redirect_count), ((12, "3"), 2));
