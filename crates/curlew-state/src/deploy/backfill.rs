@@ -5,9 +5,13 @@
 //! conflict, the one that enters an index later therefore finds the other. A violation fails the deploy,
 //! and never the write.
 
+use std::collections::BTreeMap;
+
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::MAX_EVENT_BYTES;
-use curlew_types::{Catalog, DeployProgress, Dialect, IndexId, IndexSchema, Reference, TableId, TableSchema};
+use curlew_types::{
+    Catalog, DeployProgress, IndexId, IndexSchema, Reference, RowSize, RowSizer, TableId, TableSchema,
+};
 use serde::{Deserialize, Serialize};
 
 use super::staged::{DeployStep, StagedDeploy};
@@ -124,25 +128,28 @@ fn build_index_key(
     Ok((index.is_unique && !layout.has_null).then_some(layout.fields_length))
 }
 
-/// Fails if `row`, as `table` reads it, could not be written again or published. Returns what that form counts for.
-fn check_row_size(table: &TableSchema, (key, row): (&[u8], &[u8])) -> Result<usize, String> {
-    let describe_error = |reason: String| format!("in the row with key {}, {reason}", table.format_key(key));
-    let (object, mut rewritten) = (table.row_to_payload(row), Vec::new());
-    (table.encode_row(
-        &object.0,
-        Dialect::Native,
-        || unreachable!("a stored row has its key"),
-        &mut rewritten,
-    ))
-    .map_err(|error| describe_error(error.to_string()))?;
-    let event_bytes =
-        CHANGE_EVENT_OVERHEAD_BYTES + table.name.len() + table.key_to_payload(key).0.len() + object.0.len();
-    if table.is_published && event_bytes > MAX_EVENT_BYTES {
-        return Err(describe_error(format!(
-            "the event would have {event_bytes} bytes, expected at most {MAX_EVENT_BYTES}"
-        )));
+/// The sizers of the tables whose rows have been checked. Apply must not build a row with its new defaults: no limit
+/// of the call that wrote it has counted them.
+#[derive(Default)]
+struct RowSizers<'a>(BTreeMap<TableId, RowSizer<'a>>);
+
+impl<'a> RowSizers<'a> {
+    /// Fails if `row`, as `table` reads it, could not be written again or published.
+    fn check_row_size(&mut self, table: &'a TableSchema, (key, row): (&[u8], &[u8])) -> Result<(), String> {
+        let sizer = self.0.entry(table.id).or_insert_with(|| RowSizer::new(table));
+        let describe_error =
+            |reason: String| format!("in the row with key {}, {reason}", table.format_key(key));
+        let RowSize { row_bytes, object_bytes } = sizer.measure_row(row);
+        table.check_row_bytes(row_bytes).map_err(|error| describe_error(error.to_string()))?;
+        let event_bytes =
+            CHANGE_EVENT_OVERHEAD_BYTES + table.name.len() + table.key_to_payload(key).0.len() + object_bytes;
+        if table.is_published && event_bytes > MAX_EVENT_BYTES {
+            return Err(describe_error(format!(
+                "the event would have {event_bytes} bytes, expected at most {MAX_EVENT_BYTES}"
+            )));
+        }
+        Ok(())
     }
-    Ok(count_row(&rewritten))
 }
 
 /// Fails if the index has another row with the first `unique_length` bytes of `index_key`.
@@ -182,11 +189,12 @@ impl StagedDeploy {
         // Reading as many rows as the batch wrote ahead of the job keeps writes from prolonging it.
         let added_row_count =
             if rules == ApplyRules::Current { self.count_rows_ahead(&progress.state, records) } else { 0 };
+        let mut sizers = RowSizers::default();
         let mut is_changed = added_row_count > 0;
         for effect in records.iter().flat_map(|record| &record.effects) {
             let result = match *effect {
                 _ if matches!(progress.state, BackfillState::Failed { .. }) => break,
-                Effect::WriteRow { table, key, .. } => self.check_written_row(trees, table, key),
+                Effect::WriteRow { table, key, .. } => self.check_written_row(trees, &mut sizers, table, key),
                 Effect::DeployStep(DeployStep::Backfill { row_count }) => {
                     is_changed = true;
                     self.read_rows(trees, &mut progress, row_count as usize)
@@ -211,21 +219,23 @@ impl StagedDeploy {
     /// Counts the rows that `records` write to the part of its table that the running job has yet to read.
     fn count_rows_ahead(&self, state: &BackfillState, records: &[Record<'_>]) -> usize {
         let BackfillState::Running { job_index, next_key } = state else { return 0 };
-        let job = self.jobs[*job_index];
-        let table = get_linked_table(&self.plan.catalog, job.get_table_id());
+        let job_table = self.jobs[*job_index].get_table_id();
         let count_effect = |effect: &Effect<'_>| match *effect {
-            Effect::WriteRow { table: id, key, row: Some(row) } if id == table.id && key >= &next_key[..] => {
-                match job {
-                    BackfillJob::CheckRowSize(_) => check_row_size(table, (key, row)).unwrap_or(0),
-                    _ => count_row(row),
-                }
+            Effect::WriteRow { table, key, row: Some(row) } if table == job_table && key >= &next_key[..] => {
+                count_row(row)
             }
             _ => 0,
         };
         records.iter().flat_map(|record| &record.effects).map(count_effect).sum()
     }
 
-    fn check_written_row(&self, trees: &Trees, table: TableId, key: &[u8]) -> Result<(), String> {
+    fn check_written_row<'a>(
+        &'a self,
+        trees: &Trees,
+        sizers: &mut RowSizers<'a>,
+        table: TableId,
+        key: &[u8],
+    ) -> Result<(), String> {
         let catalog = &self.plan.catalog;
         let Some(table) = catalog.get_table_by_id(table) else { return Ok(()) };
         for &job in &self.jobs {
@@ -245,7 +255,7 @@ impl StagedDeploy {
                     .map_or(Ok(()), |dangling| Err(dangling.describe(catalog)))
                 }
                 BackfillJob::CheckRowSize(id) if id == table.id => {
-                    read_row(trees, id, key).map_or(Ok(()), |row| check_row_size(table, (key, row)).map(drop))
+                    read_row(trees, id, key).map_or(Ok(()), |row| sizers.check_row_size(table, (key, row)))
                 }
                 _ => Ok(()),
             };
@@ -262,12 +272,10 @@ impl StagedDeploy {
         let mut cursor =
             snapshot.range(get_table_tree(table.id), KeyRange::starting_at(next_key), Direction::Ascending);
         let (mut counted_rows, mut index_key, mut index_keys) = (0, Vec::new(), KeyList::default());
+        let mut sizers = RowSizers::default();
         while let Some((key, row)) = cursor.get_entry().filter(|_| counted_rows < row_count) {
-            let mut row_weight = count_row(row);
             let result = match job {
-                BackfillJob::CheckRowSize(_) => {
-                    check_row_size(table, (key, row)).map(|weight| row_weight = weight)
-                }
+                BackfillJob::CheckRowSize(_) => sizers.check_row_size(table, (key, row)),
                 BackfillJob::BuildIndex(_, index) => {
                     build_index_key((table, get_index(table, index)), (key, row), &mut index_key).map(
                         |unique_length| index_keys.push_key(get_index_tree(index), &index_key, unique_length),
@@ -279,7 +287,7 @@ impl StagedDeploy {
                 }
             };
             result.map_err(|reason| job.describe_failure(catalog, &reason))?;
-            counted_rows += row_weight;
+            counted_rows += count_row(row);
             progress.summary.read_row_count += 1;
             cursor.advance();
         }

@@ -190,6 +190,47 @@ fn a_new_nested_field_must_not_take_a_row_past_the_row_limit() {
 }
 
 #[test]
+fn the_work_of_a_nested_field_check_does_not_depend_on_the_size_of_the_default() {
+    let read_row_counts = [1, MAX_ROW_BYTES / 200].map(|default_bytes| {
+        let mut fixture = Fixture::new();
+        fixture.deploy(declare_points(json!([])), &["notes"]).unwrap();
+        (0..100).for_each(|_| insert_points(&mut fixture, 1));
+        fixture.start_deploy(declare_points(json!([declare_text_argument(default_bytes)])), &[]).unwrap();
+        fixture.apply_all();
+        insert_points(&mut fixture, 100);
+        fixture.apply_all();
+        let progress = fixture
+            .overlay
+            .base()
+            .begin(START_MS)
+            .run_builtin("$getDeployProgress", &Payload::from_value(&json!({})).unwrap());
+        progress.unwrap().to_value::<Value>().unwrap()["readRowCount"].take()
+    });
+    assert_eq!(read_row_counts, [1, 1]);
+}
+
+#[test]
+fn an_update_counts_the_added_nested_fields_of_the_other_columns() {
+    let declare_notes = |point_fields| {
+        let mut manifest = declare_points(point_fields);
+        manifest["tables"][1]["fields"].as_array_mut().unwrap().push(declare_text_argument(0));
+        manifest
+    };
+    let mut fixture = Fixture::new();
+    fixture.deploy(declare_notes(json!([])), &["notes"]).unwrap();
+    insert_points(&mut fixture, 50);
+    fixture.deploy(declare_notes(json!([declare_text_argument(MAX_ROW_BYTES / 100)])), &[]).unwrap();
+    let mut update_text = |text_bytes| {
+        let patch = encode(json!({ "text": "x".repeat(text_bytes) }));
+        fixture.execute(|transaction| {
+            transaction.update(transaction.get_table_id("notes"), &encode(json!(1)), &patch).map(drop)
+        })
+    };
+    assert_eq!(get_error_code(update_text(MAX_ROW_BYTES / 2)), SystemCode::LimitExceeded);
+    update_text(MAX_ROW_BYTES / 2 - 1_000).unwrap();
+}
+
+#[test]
 fn a_new_nested_field_must_not_take_a_published_row_past_the_event_limit() {
     for is_published in [false, true] {
         let mut fixture = Fixture::new();

@@ -8,6 +8,7 @@ mod key;
 mod ordered;
 mod reference;
 mod row;
+mod row_size;
 mod scan;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use key::IndexKeyLayout;
 pub use reference::{OnDelete, Reference};
 pub use row::RowFields;
+pub use row_size::{RowSize, RowSizer};
 pub use scan::{ScanBounds, ScanOrder, ScanRange};
 
 use crate::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};

@@ -5,13 +5,13 @@
 
 use std::borrow::Cow;
 
-use super::{Column, ColumnId, TableError, TableSchema};
+use super::{Column, ColumnId, RowSizer, TableError, TableSchema};
 use crate::limits::MAX_ROW_BYTES;
 use crate::msgpack::{self, PendingHeader, Reader, Token};
 use crate::schema::check::{Checker, append_atomically, get_missing_value, visit_fields};
 use crate::{Dialect, Payload, Type, TypeError, check_value};
 
-const VALID_ROW: &str = "a stored row matches its table's schema";
+pub(super) const VALID_ROW: &str = "a stored row matches its table's schema";
 
 /// The depth of a column's value within the row's object.
 const COLUMN_DEPTH: usize = 1;
@@ -19,7 +19,7 @@ const COLUMN_DEPTH: usize = 1;
 impl Column {
     /// Returns the native value for what a row holds in this column, or for a row that ends before it.
     #[inline]
-    fn resolve_value<'a>(&'a self, stored: Option<&'a [u8]>) -> &'a [u8] {
+    pub(super) fn resolve_value<'a>(&'a self, stored: Option<&'a [u8]>) -> &'a [u8] {
         let Some(stored) = stored else { return &self.absent_value.as_ref().expect(VALID_ROW).0 };
         if !self.enum_values.is_empty()
             && let Ok(Token::Int(ordinal)) = Reader::new(stored).read_token()
@@ -44,7 +44,7 @@ impl Column {
 
 /// Returns the next column's stored value, or `None` at the end of the row.
 #[inline(always)]
-fn read_stored_value<'a>(row: &mut Reader<'a>) -> Option<&'a [u8]> {
+pub(super) fn read_stored_value<'a>(row: &mut Reader<'a>) -> Option<&'a [u8]> {
     (!row.is_empty()).then(|| row.skip_trusted_value().expect(VALID_ROW))
 }
 
@@ -111,8 +111,37 @@ impl TableSchema {
     }
 
     /// Appends `row` with the fields of the object `patch` replaced. The patch may repeat the primary
-    /// key's fields, but not change them.
+    /// key's fields, but not change them. A row that grows must fit the limit with its added nested fields.
     pub fn patch_row(
+        &self,
+        row: &[u8],
+        patch: &[u8],
+        dialect: Dialect,
+        output: &mut Vec<u8>,
+    ) -> Result<(), TableError> {
+        append_atomically(output, |output| {
+            let start = output.len();
+            self.write_patched_columns(row, patch, dialect, output)?;
+            let patched = &output[start..];
+            // A row that an earlier release let pass the limit can still be changed, if it does not grow.
+            if patched.len() > row.len() && self.columns.iter().any(|column| column.upgrade_type.is_some()) {
+                self.check_row_bytes(RowSizer::new(self).measure_row(patched).row_bytes)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Fails if a row of `bytes` is past the limit.
+    #[inline]
+    pub fn check_row_bytes(&self, bytes: usize) -> Result<(), TableError> {
+        if bytes > MAX_ROW_BYTES {
+            return Err(TableError::RowTooLarge { table: self.name.clone(), bytes });
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn write_patched_columns(
         &self,
         row: &[u8],
         patch: &[u8],
@@ -168,12 +197,7 @@ impl TableSchema {
         append_atomically(output, |output| {
             let start = output.len();
             write_row(output).map_err(|error| self.locate_error(error))?;
-            match output.len() - start {
-                bytes if bytes > MAX_ROW_BYTES => {
-                    Err(TableError::RowTooLarge { table: self.name.clone(), bytes })
-                }
-                _ => Ok(()),
-            }
+            self.check_row_bytes(output.len() - start)
         })
     }
 

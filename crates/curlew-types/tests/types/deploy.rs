@@ -1,6 +1,6 @@
 //! Manifest validation, and what each schema change does to stored rows.
 
-use curlew_types::{Catalog, DeployError, Dialect, IndexChange};
+use curlew_types::{Catalog, DeployError, Dialect, IndexChange, RowSize, RowSizer};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -230,4 +230,40 @@ fn task_changes_are_reported_and_the_catalog_round_trips() {
     assert_eq!(decoded, plan.catalog);
     let repeated = plan_manifest(&decoded, manifest, &[]).unwrap();
     assert_eq!((repeated.catalog, repeated.descriptions), (decoded, vec![]));
+}
+
+#[test]
+fn a_measured_row_has_the_size_of_the_row_that_is_read_and_written_again() {
+    let declare_fields = |stop: Value| {
+        let stops = json!({ "array": { "nullable": declare_object(stop) } });
+        json!({ "id": "int", "stops": stops, "state": { "enum": ["open", "closed"] }, "extra": "json" })
+    };
+    let mut fields = declare_fields(json!({ "zone": "int", "gate": declare_object(json!({})) }));
+    fields["removed"] = json!("string");
+    let stops = json!([{ "zone": 2, "gate": {} }, null, { "zone": 70_000, "gate": {} }]);
+    let object =
+        json!({ "id": 1, "stops": stops, "state": "closed", "extra": { "a": [1] }, "removed": "text" });
+    let (mut catalog, row) = create_catalog_and_row(fields, object);
+    let (mut rows, table_name) = (vec![row], get_only_table(&catalog).name.to_string());
+    // The second count needs a longer map header.
+    for added_count in [1, 20] {
+        let mut gate = json!({});
+        for index in 0..added_count {
+            gate[format!("field{index}")] = declare_default(json!("string"), json!("x".repeat(40 * index)));
+        }
+        let gate = declare_object(gate);
+        let mut fields =
+            declare_fields(json!({ "zone": "int", "gate": gate, "note": { "nullable": "int" } }));
+        fields["gates"] = declare_default(json!({ "array": gate }), json!([{}, {}]));
+        fields["priority"] = declare_default(json!({ "enum": ["high", "low"] }), json!("low"));
+        catalog = deploy_fields(&catalog, fields, &[&format!("{table_name}.removed")]);
+        let table = get_only_table(&catalog);
+        for row in rows.clone() {
+            let rewritten = encode_row(table, read_row(table, &row));
+            let expected =
+                RowSize { row_bytes: rewritten.len(), object_bytes: table.row_to_payload(&row).0.len() };
+            assert_eq!(RowSizer::new(table).measure_row(&row), expected);
+            rows.push(rewritten);
+        }
+    }
 }
