@@ -130,3 +130,17 @@ fn a_rollback_of_a_rename_keeps_the_task_paused() {
         assert_eq!(are_paused, [true, false], "{paused_name} was paused");
     }
 }
+
+#[test]
+fn a_rollback_does_not_repeat_a_rename_whose_former_name_was_reused_later() {
+    for (pointer, index, prefix) in DECLARATIONS {
+        let (mut fixture, (mut renaming, _)) = (Fixture::new(), rename_to_legacy(pointer, index));
+        renaming.pointer_mut(pointer).unwrap().as_array_mut().unwrap().remove(index);
+        let path = format!("{prefix}legacy");
+        fixture.deploy(renaming.clone(), &[]).unwrap();
+        fixture.deploy(create_manifest(), &[&path]).unwrap();
+
+        let error = fixture.deploy(renaming, &[]).unwrap_err();
+        assert!(error.message.starts_with(&format!("{path}: an earlier deploy already applied")), "{error}");
+    }
+}

@@ -1,6 +1,6 @@
 //! Detects a `renamedFrom` that a rollback to an older source would apply a second time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::{Catalog, DeployError, Name};
 use crate::TableId;
@@ -40,8 +40,7 @@ fn list_declarations(catalog: &Catalog) -> Vec<Declaration<'_>> {
 }
 
 /// Fails if replacing `current` with `target` repeats, on other data, a rename that one of `earlier_catalogs` has
-/// applied. The source alone does not tell that from a new rename if `target` reuses the former name, or if
-/// `current` has the new one. `earlier_catalogs` is read only for such a rename.
+/// applied. The source alone does not tell that from a new rename. `earlier_catalogs` is read only if there is a rename.
 pub fn check_repeated_renames(
     current: &Catalog,
     target: &Catalog,
@@ -50,24 +49,21 @@ pub fn check_repeated_renames(
     let current_ids: BTreeMap<_, _> =
         list_declarations(current).iter().map(|old| ((old.namespace, old.name), old.id)).collect();
     let declarations = list_declarations(target);
-    let target_names: BTreeSet<_> = declarations.iter().map(|new| (new.namespace, new.name)).collect();
-    let mut ambiguous_renames = BTreeMap::new();
+    let mut renames = BTreeMap::new();
     for &Declaration { namespace, id, name, renamed_from } in &declarations {
         if let Some(former_name) = renamed_from.filter(|former_name| *former_name != name)
             && current_ids.get(&(namespace, former_name)) == Some(&id)
-            && (target_names.contains(&(namespace, former_name))
-                || current_ids.contains_key(&(namespace, name)))
         {
-            ambiguous_renames.insert((namespace, name), (id, former_name));
+            renames.insert((namespace, name), (id, former_name));
         }
     }
-    if ambiguous_renames.is_empty() {
+    if renames.is_empty() {
         return Ok(());
     }
     for catalog in earlier_catalogs {
         for Declaration { namespace, id: earlier_id, name, renamed_from } in list_declarations(&catalog) {
             // Data that was renamed back keeps its id, and may take the same rename again.
-            if let Some(&(id, former_name)) = ambiguous_renames.get(&(namespace, name))
+            if let Some(&(id, former_name)) = renames.get(&(namespace, name))
                 && renamed_from == Some(former_name)
                 && earlier_id != id
             {
