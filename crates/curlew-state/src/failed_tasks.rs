@@ -6,6 +6,7 @@ use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value};
 use crate::store::{FAILED_TASKS_TREE, FAILURE_NUMBERS_TREE, FAILURE_ORDER_TREE, TASKS_TREE, WriteStore};
+use crate::{Recurrence, Task};
 
 /// Returns the number of the next failure, and how many tasks `FAILURE_ORDER_TREE` holds.
 fn read_counters(store: &impl WriteStore) -> (u64, u32) {
@@ -13,9 +14,15 @@ fn read_counters(store: &impl WriteStore) -> (u64, u32) {
 }
 
 /// Notes that the unkeyed task at `encoded_key` has failed for good. Past the limit, it removes the oldest such task.
+/// A recurring task does not count, and is never removed.
 pub(crate) fn insert_failed_task(store: &mut impl WriteStore, encoded_key: &[u8], rules: ApplyRules) {
     if rules == ApplyRules::Version3 {
         return replace_oldest_failure(store, encoded_key);
+    }
+    // Only a node's crash fails a task that has further occurrences, and removing it would end them unnoticed.
+    let task: Option<Task> = store.get(TASKS_TREE, encoded_key).map(decode_value);
+    if task.is_some_and(|task| task.recurrence != Recurrence::Once) {
+        return;
     }
     if read_counters(store).1 >= MAX_FAILED_UNKEYED_TASKS {
         let number = store.get_first_key(FAILURE_ORDER_TREE, KeyRange::ALL).expect("the count is not 0");

@@ -2,7 +2,7 @@
 
 use curlew_state::{ScheduleOptions, TaskKey};
 use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
-use curlew_types::{CANCEL_TASK_PROCEDURE, Payload, RETRY_TASK_PROCEDURE};
+use curlew_types::{CANCEL_TASK_PROCEDURE, CallError, Payload, RETRY_TASK_PROCEDURE};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -16,8 +16,8 @@ fn create_fixture() -> Fixture {
 }
 
 fn fail_due_task(fixture: &mut Fixture) -> TaskKey {
-    let task = fixture.overlay.get_due_task(START_MS).unwrap();
-    fixture.overlay.begin_task(START_MS, &task).commit_task(create_failure());
+    let task = fixture.overlay.get_due_task(fixture.time_ms).unwrap();
+    fixture.overlay.begin_task(fixture.time_ms, &task).commit_task(create_failure());
     task.occurrence.key
 }
 
@@ -66,4 +66,29 @@ fn the_task_whose_last_failure_is_the_oldest_is_evicted() {
     assert_eq!(fixture.drain().get_task_backlog().failed_count, MAX_FAILED_UNKEYED_TASKS as usize);
     let has_existed = [0, 1, 2].map(|index| change_task(&mut fixture, CANCEL_TASK_PROCEDURE, &keys[index]));
     assert_eq!(has_existed, [true, false, true]);
+}
+
+#[test]
+fn a_recurring_task_in_which_a_node_crashed_is_not_evicted() {
+    let (mut fixture, mut manifest) = (Fixture::new(), create_manifest());
+    manifest["tasks"][0]["retry"]["maxAttempts"] = json!(1);
+    let cron = json!({ "expression": "* * * * *", "timeZone": "UTC" });
+    manifest["tasks"]
+        .as_array_mut()
+        .unwrap()
+        .push(json!({ "name": "report", "args": { "object": [] }, "cron": cron }));
+    fixture.deploy(manifest, &[]).unwrap();
+    let options = ScheduleOptions { every_ms: Some(60_000), ..ScheduleOptions::default() };
+    fixture.execute(|transaction| schedule_task(transaction, options)).unwrap();
+    fixture.time_ms += 60_000;
+    let recurring_keys = [(); 2].map(|()| {
+        let task = fixture.overlay.get_due_task(fixture.time_ms).unwrap();
+        fixture.overlay.begin_task(fixture.time_ms, &task).commit_task(Err(CallError::from_node_crash()));
+        task.occurrence.key
+    });
+    for _ in 0..=MAX_FAILED_UNKEYED_TASKS {
+        add_failed_task(&mut fixture);
+    }
+    assert_eq!(fixture.drain().get_task_backlog().failed_count, MAX_FAILED_UNKEYED_TASKS as usize + 2);
+    assert!(recurring_keys.iter().all(|key| change_task(&mut fixture, RETRY_TASK_PROCEDURE, key)));
 }
