@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::{
     FIRST_APPLICATION_TREE, REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, TASKS_BY_TIME_TREE, TASKS_TREE, TreeId,
 };
-use crate::{CallOrigin, Effect, Origin, Overlay, StateConfig};
+use crate::{CallOrigin, Effect, Origin, Overlay, StateConfig, Version};
 
 /// What an entry counts for beyond its key and value: its two offsets. Node headers take about as much as
 /// the keys' shared prefixes save.
@@ -108,6 +108,13 @@ pub(crate) fn is_exempt_command(call: &CallOrigin) -> bool {
     [RUN_TASK_PROCEDURE, RETRY_TASK_PROCEDURE].contains(&&*call.procedure)
 }
 
+impl Version {
+    /// Returns the part of [`Self::data_bytes`] that the revocations take.
+    pub fn count_revocation_bytes(&self) -> u64 {
+        REVOCATION_TREES.map(|id| count_tree_bytes(self.store().get_tree(id))).iter().sum()
+    }
+}
+
 impl Overlay {
     /// Returns whether a record that grows the data by `growth_bytes` may follow the pending records.
     #[inline]
@@ -129,8 +136,7 @@ impl Overlay {
     /// reason, such as a lowered limit, does not use it up.
     fn has_reserve_for_revocations(&self) -> bool {
         let (base, max_data_bytes) = (self.base(), self.size_limit.max_data_bytes);
-        let stored_bytes: u64 =
-            REVOCATION_TREES.map(|id| count_tree_bytes(base.store().get_tree(id))).iter().sum();
+        let stored_bytes = base.count_revocation_bytes();
         let used_bytes = stored_bytes.min(base.data_bytes().saturating_sub(max_data_bytes));
         used_bytes.saturating_add_signed(self.pending_growth_bytes.max(0) + self.growth_bytes)
             <= (max_data_bytes / REVOCATION_RESERVE_DIVISOR).max(MIN_REVOCATION_RESERVE_BYTES)

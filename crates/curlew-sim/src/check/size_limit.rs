@@ -10,23 +10,29 @@ fn is_storage_full(record: &Record<'_>) -> bool {
     record.result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::StorageFull))
 }
 
-/// Deploys may pass the limit, and so may revocations, whose reserve no run can fill.
+/// Deploys may pass the limit.
 fn is_exempt(record: &Record<'_>) -> bool {
-    record.effects.iter().any(|effect| {
-        matches!(
-            effect,
-            Effect::Deploy { .. }
-                | Effect::DeployStep(_)
-                | Effect::Revoke { .. }
-                | Effect::RevokeThrough { .. }
-        )
-    })
+    record.effects.iter().any(|effect| matches!(effect, Effect::Deploy { .. } | Effect::DeployStep(_)))
+}
+
+/// Returns by how much the revocations may have taken the data past `limit_bytes` between `before` and `after`:
+/// their own growth, as far as their reserve had capacity.
+fn compute_reserve_use_bytes(before: &Version, after: &Version, limit_bytes: u64) -> u64 {
+    let [old_bytes, new_bytes] = [before, after].map(Version::count_revocation_bytes);
+    let reserve_bytes = (limit_bytes / 16).max(1 << 20);
+    let used_bytes = old_bytes.min(before.data_bytes().saturating_sub(limit_bytes));
+    new_bytes.saturating_sub(old_bytes).min(reserve_bytes.saturating_sub(used_bytes))
 }
 
 /// Checks the batch of `records`, which turned the state `before` into `after`.
 pub(super) fn check_batch(before: &Version, after: &Version, records: &[Record<'_>]) {
     let limits = [before, after].map(|version| version.size_limit().max_data_bytes);
-    let max_bytes = limits[0].max(limits[1]).max(before.data_bytes());
+    let limit_bytes = limits[0].max(limits[1]);
+    let max_bytes = limit_bytes.max(before.data_bytes()).saturating_add(compute_reserve_use_bytes(
+        before,
+        after,
+        limit_bytes,
+    ));
     assert!(
         after.data_bytes() <= max_bytes || records.iter().any(is_exempt) || before.has_staged_deploy(),
         "the data has {} bytes after record {}, past its limit of {}",
