@@ -126,6 +126,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     spawn_shared_machine("router", router, |dispatcher| &dispatcher.router, &dispatcher);
     spawn_inspector(&dispatcher, run_parallel);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
+    if let Some(memory_bytes) = options.read_memory_bytes() {
+        curlew_script::limit_call_memory(memory_bytes);
+    }
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     let (reserve_owner, memory_bytes) = (Arc::clone(&dispatcher), options.read_memory_bytes().unwrap_or(0));
     spawn_thread("heap-reserve", move || reserve_owner.heap_reserve.run_thread(memory_bytes));

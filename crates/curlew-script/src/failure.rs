@@ -46,6 +46,11 @@ impl Failure {
             Limit::Memory => {
                 (SystemCode::MemoryLimitExceeded, format!("{MAX_CALL_MEMORY_BYTES} bytes of memory"))
             }
+            Limit::SharedMemory => {
+                let message = "the node has no memory for the call while other large calls run; send it again as a \
+                               new call, or give the node more memory";
+                return Some(Self::from_limit(SystemCode::MemoryLimitExceeded, message.into()));
+            }
             Limit::Stack => {
                 (SystemCode::StackLimitExceeded, format!("{MAX_CALL_STACK_BYTES} bytes of stack"))
             }

@@ -24,6 +24,8 @@ pub(super) const MAX_USED_BYTES: usize = MAX_CALL_MEMORY_BYTES + UNWIND_BYTES;
 pub(crate) enum Limit {
     Time,
     Memory,
+    /// The memory that the process's running calls share.
+    SharedMemory,
     Stack,
     /// The engine's code crashed.
     Fault,

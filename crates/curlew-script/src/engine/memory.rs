@@ -20,7 +20,7 @@ const COPIES_PER_PROTECTION: usize = 500_000;
 /// would only fault the same pages in again, and each fault also interrupts the process's other threads.
 const STEADY_COPY_DISCOUNT: usize = 16;
 /// The step in which the accessible part of a mapping grows.
-const EXTENT_STEP_BYTES: usize = 4 << 20;
+pub(super) const EXTENT_STEP_BYTES: usize = 4 << 20;
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 
 thread_local! {
@@ -37,6 +37,10 @@ pub(super) struct Extent {
 }
 
 impl Extent {
+    pub(super) fn get_length(&self) -> usize {
+        self.length.get()
+    }
+
     /// Makes the first `length` bytes accessible.
     ///
     /// # Safety

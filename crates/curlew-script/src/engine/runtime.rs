@@ -17,6 +17,7 @@ use super::arenas::CallArena;
 use super::budget::{Budget, MAX_USED_BYTES};
 use super::containment::Containment;
 use super::memory::{Extent, Memory};
+use super::shared_memory::Reservation;
 use super::signals::SignalMask;
 use super::timer::Timer;
 use super::{Limit, Natives, Thrown, Value, callbacks, signals};
@@ -26,8 +27,6 @@ use crate::Host;
 const STACK_MARGIN_BYTES: usize = 128 << 10;
 /// What a call may allocate before the cycle collector runs. A collection writes to every page of the snapshot.
 const COLLECTION_THRESHOLD_BYTES: usize = 16 << 20;
-/// The memory past the snapshot that stays resident between calls.
-const RESIDENT_BYTES: usize = 16 << 20;
 /// More than a new runtime allocates, or the arenas of its calls. Neither can handle a failed allocation.
 const SETUP_BYTES: usize = 2 << 20;
 /// What one promise callback counts as against the time limit.
@@ -39,6 +38,7 @@ pub(super) struct Engine {
     context: Cell<*mut qjs::JSContext>,
     pub(super) allocator: Allocator,
     extent: Rc<Extent>,
+    reservation: Reservation,
     pub(super) budget: Budget,
     pub(super) natives: Cell<Option<NonNull<dyn Natives>>>,
     pub(super) containment: Containment,
@@ -93,13 +93,18 @@ impl Engine {
         if used_bytes > self.budget.get_allowed_bytes() {
             self.stop(Limit::Memory);
         }
+        let end = self.allocator.get_start() + used_bytes;
+        // Stopped code unwinds without the shared budget, within its own small allowance.
+        if self.budget.get_exceeded_limit().is_none() && !self.reservation.extend_to(end) {
+            self.stop(Limit::SharedMemory);
+        }
         if used_bytes > self.budget.get_allowed_bytes() {
             return false;
         }
         // SAFETY: only a live runtime allocates, and it owns the memory.
-        let is_accessible = unsafe { self.extent.extend_to(self.allocator.get_start() + used_bytes) }.is_ok();
+        let is_accessible = unsafe { self.extent.extend_to(end) }.is_ok();
         if !is_accessible {
-            self.stop(Limit::Memory);
+            self.stop(Limit::SharedMemory);
         }
         is_accessible
     }
@@ -127,6 +132,7 @@ impl Runtime {
         unsafe { extent.extend_to(SETUP_BYTES) }?;
         let engine = Rc::new(Engine {
             extent,
+            reservation: Reservation::default(),
             runtime: Cell::new(ptr::null_mut()),
             context: Cell::new(ptr::null_mut()),
             allocator: Allocator::new(memory.get_base()),
@@ -223,10 +229,13 @@ impl Runtime {
             unsafe {
                 self.memory.restore_snapshot();
                 self.call_arenas.iter().for_each(|arena| arena.reset());
-                if engine.allocator.get_used_bytes() > RESIDENT_BYTES {
-                    self.memory.discard_pages(self.call_start + RESIDENT_BYTES);
+                if let Some(base_end) = engine.reservation.get_base_end()
+                    && engine.extent.get_length() > base_end
+                {
+                    self.memory.discard_pages(base_end);
                 }
             }
+            engine.reservation.release_memory();
             engine.allocator.reset(self.call_start);
         }
         result
@@ -261,6 +270,7 @@ impl Runtime {
             unsafe { CallArena::create_all(runtime, self.memory.get_base().addr() + snapshot_bytes) };
         self.call_start = snapshot_bytes + engine.allocator.get_used_bytes();
         engine.allocator.reset(self.call_start);
+        engine.reservation.set_call_start(self.call_start);
         self.memory.take_snapshot(snapshot_bytes)?;
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The size limit, and the budgets of stored outcomes.
 
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
@@ -125,6 +126,34 @@ fn a_node_without_size_flags_refuses_growth_before_it_runs_out_of_memory() {
     responses.find(|response| response.status != 200).unwrap().expect_error(507, "storage_full", "rejected");
     assert_eq!(user.call("getLength", json!({ "id": 0 })), ROW_BYTES);
     assert_eq!(user.call("remove", json!({ "id": 0 })), true);
+}
+
+#[test]
+fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
+    let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=512MiB", "--query-threads=4"]);
+    let source = r#"export const allocate = query({ args: { sizeMib: t.int() }, handler: (_, { sizeMib }) =>
+        Array.from({ length: sizeMib }, () => new Uint8Array(1_000_000)).length });"#;
+    deploy_source(&cluster, &format!("{SOURCE}{source}"), &[]).unwrap();
+    let (is_refused, has_succeeded) = (&AtomicBool::new(false), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        for index in 0..4 {
+            let caller = create_caller(&cluster, &format!("admin{index}"), "admin");
+            scope.spawn(move || {
+                wait_until("one call has succeeded, and one did not fit beside the others", || {
+                    let response = caller.send("allocate", json!({ "sizeMib": 110 + index }));
+                    if response.body["error"]["code"] == "memory_limit_exceeded" {
+                        assert_contains(&response.body["error"]["message"], "while other large calls run");
+                        is_refused.store(true, Ordering::Relaxed);
+                    }
+                    has_succeeded.fetch_or(response.status == 200, Ordering::Relaxed);
+                    is_refused.load(Ordering::Relaxed) && has_succeeded.load(Ordering::Relaxed)
+                });
+            });
+        }
+    });
+    wait_until("the budget is free again", || {
+        admin.send("allocate", json!({ "sizeMib": 120 })).status == 200
+    });
 }
 
 #[test]

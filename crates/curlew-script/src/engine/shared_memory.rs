@@ -1,0 +1,91 @@
+//! The one budget from which all of a process's running calls take the memory beyond their runtimes' bases.
+//!
+//! One call at a time may leave the budget and grow to its own limit. Otherwise calls that grow together would all fail.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use super::memory::EXTENT_STEP_BYTES;
+
+/// The budget is the node's memory divided by this.
+const MEMORY_DIVISOR: u64 = 8;
+/// A runtime's base is the budget divided by this.
+const BASE_DIVISOR: usize = 32;
+const MAX_BASE_BYTES: usize = 16 << 20;
+
+static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static HAS_EXEMPT_CALL: AtomicBool = AtomicBool::new(false);
+
+/// Limits the running calls of the process to a share of `memory_bytes` and one call's limit. Call it
+/// before any interpreter loads a bundle.
+pub fn limit_call_memory(memory_bytes: u64) {
+    let budget_bytes = usize::try_from(memory_bytes / MEMORY_DIVISOR).unwrap_or(usize::MAX);
+    BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
+}
+
+/// Returns the memory past its snapshot that a runtime uses without the budget, and keeps between calls.
+fn get_base_bytes() -> usize {
+    (BUDGET_BYTES.load(Ordering::Relaxed) / BASE_DIVISOR).min(MAX_BASE_BYTES)
+}
+
+/// The part of the budget that one runtime holds.
+#[derive(Default)]
+pub(super) struct Reservation {
+    /// The offset at which the runtime's base ends, once it has a snapshot.
+    base_end: Cell<Option<usize>>,
+    reserved_bytes: Cell<usize>,
+    /// Whether the running call is the one that has left the budget.
+    is_exempt: Cell<bool>,
+}
+
+impl Reservation {
+    /// Makes the memory count that lies more than the base past the offset `call_start`.
+    pub(super) fn set_call_start(&self, call_start: usize) {
+        self.base_end.set(Some((call_start + get_base_bytes()).next_multiple_of(EXTENT_STEP_BYTES)));
+    }
+
+    /// Reserves the runtime's memory up to the offset `end`, and returns whether the call may use it.
+    #[inline]
+    pub(super) fn extend_to(&self, end: usize) -> bool {
+        let required_bytes = self.base_end.get().map_or(0, |base_end| end.saturating_sub(base_end));
+        if required_bytes <= self.reserved_bytes.get() || self.is_exempt.get() {
+            return true;
+        }
+        let required_bytes = required_bytes.next_multiple_of(EXTENT_STEP_BYTES);
+        let added_bytes = required_bytes - self.reserved_bytes.get();
+        let add_bytes = |total_bytes: usize| {
+            Some(total_bytes + added_bytes).filter(|&sum| sum <= BUDGET_BYTES.load(Ordering::Relaxed))
+        };
+        let is_reserved =
+            RESERVED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok();
+        if is_reserved {
+            self.reserved_bytes.set(required_bytes);
+        } else if !HAS_EXEMPT_CALL.swap(true, Ordering::Relaxed) {
+            self.release_memory();
+            self.is_exempt.set(true);
+        }
+        is_reserved || self.is_exempt.get()
+    }
+
+    /// Returns the offset at which the base ends.
+    pub(super) fn get_base_end(&self) -> Option<usize> {
+        self.base_end.get()
+    }
+
+    /// Returns the reserved memory to the budget, and ends any exemption.
+    pub(super) fn release_memory(&self) {
+        if self.is_exempt.take() {
+            HAS_EXEMPT_CALL.store(false, Ordering::Relaxed);
+        }
+        if self.reserved_bytes.get() > 0 {
+            RESERVED_BYTES.fetch_sub(self.reserved_bytes.take(), Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release_memory();
+    }
+}

@@ -1,0 +1,19 @@
+# Concurrent calls took the node's last memory (TS4)
+
+An independent model tester of the state found it, in the fix of K25 ([bug-node-memory-limit.md](bug-node-memory-limit.md)).
+
+Under `ulimit -d` of 1 GiB, eight queries that each allocated 120 MiB aborted the node within seconds. Each interpreter grew until the kernel refused,
+so the next mapping of the trees failed. Nothing counted the threads times the limit of one call, under a cgroup either.
+
+A call now has a base of a 256th of the node's memory, at most 16 MiB, which ends at a step of 4 MiB. Each further step comes from one budget
+of the process: an eighth of the node's memory. The first call that finds it empty leaves it, and may grow to its own limit. Any other is stopped with `memory_limit_exceeded` and a message that
+names the other calls. It unwinds without the budget, because the engine handles small failed allocations badly. The end of a call unmaps everything past the base, so an idle
+interpreter holds none of the budget.
+
+The first attempt had no such exempt call. The node stayed up, but the eight queries grew together, and none of 1,200 succeeded.
+Waiting for the budget was rejected: calls that each hold a part would wait for one another. A bundle's top level does not count. Its memory stays for as long as the
+bundle is loaded, so counting it would make an application that fits the node fail for good on some threads.
+
+Cost: a large call can be rejected because of others, which spends an attempt if it is a task. Below 4 GiB, the base that stays resident is less than the former 16 MiB.
+
+Test: `size_limits::concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit`, end to end.
