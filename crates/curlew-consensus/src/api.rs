@@ -144,6 +144,8 @@ pub enum Output {
     FetchCheckpoint {
         /// The lowest index that is of use.
         min_index: LogIndex,
+        /// Whether the local checkpoint is of a superseded history, so that its index is no lower bound.
+        is_current_superseded: bool,
         /// The peers that hold such a checkpoint, best first.
         peers: Vec<NodeName>,
     },

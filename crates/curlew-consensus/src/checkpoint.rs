@@ -221,7 +221,9 @@ impl Consensus {
         if !sources.is_empty() {
             self.catch_up.next_reminder_at = self.now + FETCH_REMINDER_INTERVAL;
             let peers = sources.into_iter().map(|(name, _)| name).collect();
-            self.outputs.push_back(Output::FetchCheckpoint { min_index: LogIndex(min_index), peers });
+            let (min_index, is_current_superseded) =
+                (LogIndex(min_index), self.catch_up.replacement.is_some());
+            self.outputs.push_back(Output::FetchCheckpoint { min_index, is_current_superseded, peers });
         }
     }
 }

@@ -44,6 +44,8 @@ pub enum CheckpointerInput {
     Fetch {
         /// The lowest index that is of use.
         min_index: LogIndex,
+        /// Whether the local checkpoint is of a superseded history, so that its index is no lower bound.
+        is_current_superseded: bool,
         /// The peers that can serve one, best first.
         peers: Vec<NodeName>,
     },
@@ -124,10 +126,12 @@ impl Checkpointer {
             CheckpointerInput::FailBackups => {
                 self.backups.fail_waiting("it cannot write its log, because its disk is full or stalled")
             }
-            CheckpointerInput::Fetch { min_index, peers } => match &mut self.fetch {
-                Some(fetch) => fetch.renew_request(now, min_index, peers),
-                None => self.fetch = Some(Fetch::new(now, &self.store, min_index, peers)),
-            },
+            CheckpointerInput::Fetch { min_index, is_current_superseded, peers } => {
+                let fetch =
+                    self.fetch.get_or_insert_with(|| Fetch::new(now, &self.store, min_index, peers.clone()));
+                fetch.receiver.set_current_superseded(is_current_superseded);
+                fetch.renew_request(now, min_index, peers);
+            }
             // Its files stay until the next checkpoint, so that another fetch can reuse them.
             CheckpointerInput::CancelFetch => self.fetch = None,
             CheckpointerInput::Install(applied) => self.install_fetched(&applied, outbox)?,

@@ -174,9 +174,19 @@ impl CheckpointScheduler {
         }
     }
 
-    pub fn fetch(&self, min_index: LogIndex, peers: Vec<NodeName>, outbox: &mut Outbox) {
+    pub fn fetch(
+        &self,
+        min_index: LogIndex,
+        is_current_superseded: bool,
+        peers: Vec<NodeName>,
+        outbox: &mut Outbox,
+    ) {
         if !self.is_replacing_state() {
-            outbox.push(Output::Checkpointer(CheckpointerInput::Fetch { min_index, peers }));
+            outbox.push(Output::Checkpointer(CheckpointerInput::Fetch {
+                min_index,
+                is_current_superseded,
+                peers,
+            }));
         }
     }
 

@@ -242,8 +242,8 @@ impl Driver {
                 Output::Router(RouterInput::BarrierReached(id, index))
             }
             ConsensusOutput::Peers(peers) => Output::SetPeers(peers),
-            ConsensusOutput::FetchCheckpoint { min_index, peers } => {
-                return self.checkpoints.fetch(min_index, peers, outbox);
+            ConsensusOutput::FetchCheckpoint { min_index, is_current_superseded, peers } => {
+                return self.checkpoints.fetch(min_index, is_current_superseded, peers, outbox);
             }
             ConsensusOutput::DiscardAppliedState => return self.checkpoints.discard(outbox),
             ConsensusOutput::AdminResult { id, result } => {

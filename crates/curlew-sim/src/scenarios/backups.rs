@@ -14,7 +14,7 @@ fn run_backup_step(world: &mut World, host: HostId, request: BackupRequest) -> S
 }
 
 /// Returns the requests that upload a new backup from `host`, and its summary.
-fn take_backup(world: &mut World, host: HostId) -> (Vec<RestoreRequest>, BackupSummary) {
+pub(super) fn take_backup(world: &mut World, host: HostId) -> (Vec<RestoreRequest>, BackupSummary) {
     let id: BulkSessionId =
         serde_json::from_str(&run_backup_step(world, host, BackupRequest::Begin {})).unwrap();
     world.run_for(ms(5000));

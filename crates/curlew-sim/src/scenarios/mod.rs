@@ -32,6 +32,7 @@ mod size_limit_under_faults;
 mod slow_work;
 mod stream_balancing;
 mod stream_moves;
+mod superseded_checkpoint;
 mod unreadable_files;
 mod wiped_node_and_deposed_leader;
 mod withdrawal_during_switch;

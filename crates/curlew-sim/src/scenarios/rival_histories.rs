@@ -8,7 +8,7 @@ use crate::host::Exit;
 use crate::world::{HostId, World};
 
 /// Runs `curlew recover` on `host`, and waits until it is ready.
-fn recover_on(world: &mut World, host: HostId) {
+pub(super) fn recover_on(world: &mut World, host: HostId) {
     world.run_for(ms(2000));
     world.send_admin_request(host, AdminRequest::Recover {}, |_, result| assert!(result.unwrap().is_ok()));
     world.wait_until("the recovery has ended", |world| {

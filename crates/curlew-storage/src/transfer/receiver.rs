@@ -71,6 +71,7 @@ pub struct TransferReceiver {
     store: CheckpointStore,
     config: ReceiverConfig,
     min_index: LogIndex,
+    is_current_superseded: bool,
     phase: Phase,
     /// The last accepted manifest, which pins the files that have arrived.
     target: Option<Checkpoint>,
@@ -114,7 +115,7 @@ struct Download {
 
 impl TransferReceiver {
     /// Begins to fetch a checkpoint whose index is at least `min_index`, and at least that of the store's
-    /// current checkpoint. Discard a current checkpoint that cannot be trusted first.
+    /// current checkpoint, unless [`Self::set_current_superseded`] lifts that bound.
     pub fn new(store: &CheckpointStore, min_index: LogIndex, config: ReceiverConfig, now: Duration) -> Self {
         assert!(
             (1..=MAX_CHUNK_BYTES).contains(&config.chunk_bytes) && config.window_chunks > 0,
@@ -124,6 +125,7 @@ impl TransferReceiver {
             store: store.clone(),
             config,
             min_index,
+            is_current_superseded: false,
             phase: Phase::RequestingManifest,
             target: None,
             stored_hashes: BTreeSet::new(),
@@ -131,6 +133,12 @@ impl TransferReceiver {
             retry_timeout: config.retry_timeout,
             timer_start: now,
         }
+    }
+
+    /// Sets whether the store's current checkpoint is of a superseded history. Its index is then not comparable to
+    /// the source's, and a checkpoint with a lower index may replace it.
+    pub fn set_current_superseded(&mut self, is_current_superseded: bool) {
+        self.is_current_superseded = is_current_superseded;
     }
 
     /// Asks for a manifest again, because the source or `min_index` has changed. Stored files are reused.
@@ -217,6 +225,7 @@ impl TransferReceiver {
     fn get_min_index(&self) -> LogIndex {
         self.store
             .get_current()
+            .filter(|_| !self.is_current_superseded)
             .map_or(self.min_index, |current| self.min_index.max(current.get_manifest().index))
     }
 
@@ -329,7 +338,7 @@ impl TransferReceiver {
         // The log may already be compacted through the current checkpoint, so the index must not decrease.
         let index = checkpoint.get_manifest().index;
         match self.store.commit(&checkpoint, |current| {
-            current.is_none_or(|current| current.get_manifest().index <= index)
+            self.is_current_superseded || current.is_none_or(|current| current.get_manifest().index <= index)
         }) {
             Ok(true) => {
                 self.phase = Phase::Committed(checkpoint.clone());

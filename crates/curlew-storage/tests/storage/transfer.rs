@@ -275,6 +275,19 @@ fn a_transfer_never_replaces_a_newer_local_checkpoint() {
 }
 
 #[test]
+fn a_transfer_replaces_a_superseded_checkpoint_with_a_higher_index_only_at_its_commit() {
+    let mut harness = Harness::new(1);
+    let superseded_trees = Trees::generate(&mut harness.random, 500);
+    superseded_trees.write_checkpoint(&harness.store).unwrap();
+    assert!(superseded_trees.version > harness.trees.version);
+    harness.receiver.set_current_superseded(true);
+    harness.run_until_complete().unwrap();
+    superseded_trees.check_checkpoint(&harness.store.get_current().unwrap());
+    assert!(harness.receiver.commit().unwrap().is_some());
+    harness.trees.check_checkpoint(&open_store(&harness.disk).get_current().unwrap());
+}
+
+#[test]
 fn a_checkpoint_is_loadable_when_complete_and_current_only_after_the_commit() {
     let mut harness = Harness::new(1);
     harness.run_to_half();
