@@ -12,8 +12,10 @@ interpreter holds none of the budget.
 
 The first attempt had no such exempt call. The node stayed up, but the eight queries grew together, and none of 1,200 succeeded.
 Waiting for the budget was rejected: calls that each hold a part would wait for one another. A bundle's top level does not count. Its memory stays for as long as the
-bundle is loaded, so counting it would make an application that fits the node fail for good on some threads.
+bundle is loaded, so counting it would make an application that fits the node fail for good on some threads. But a top level of 100 MiB, in
+every thread, still aborted the node. The leader now refuses a deploy whose copies would take over half of its memory. A stored bundle is not checked, nor is
+a follower with less memory or more threads. A load that the kernel refuses memory no longer falls back to the first release's globals; that has no test.
 
 Cost: a large call can be rejected because of others, which spends an attempt if it is a task. Below 4 GiB, the base that stays resident is less than the former 16 MiB.
 
-Test: `size_limits::concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit`, end to end.
+Tests: `size_limits::a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node` and `size_limits::concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit`, end to end.

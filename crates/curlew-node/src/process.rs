@@ -127,7 +127,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     spawn_inspector(&dispatcher, run_parallel);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
     if let Some(memory_bytes) = options.read_memory_bytes() {
-        curlew_script::limit_call_memory(memory_bytes);
+        // The executor has an interpreter too, and there is one more query worker than the option says.
+        let interpreter_count = options.get_query_thread_count() + options.get_speculation_thread_count() + 2;
+        curlew_script::limit_call_memory(memory_bytes, interpreter_count);
     }
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     let (reserve_owner, memory_bytes) = (Arc::clone(&dispatcher), options.read_memory_bytes().unwrap_or(0));

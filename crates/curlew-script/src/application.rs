@@ -16,7 +16,7 @@ use crate::call::Call;
 use crate::convert::{RESULT_NAME, encode_value};
 use crate::database::{Buffers, Database};
 use crate::decode::Decoder;
-use crate::engine::{Kind, Pinned, Runtime, Scope, Value};
+use crate::engine::{Kind, Pinned, Runtime, Scope, Value, get_max_top_level_bytes};
 use crate::failure::{Failure, get_detail};
 use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
 use crate::{CallContext, Host};
@@ -219,6 +219,14 @@ pub(crate) fn describe_bundle(
                     .and_then(|text| json::from_slice(text.as_bytes()))
                     .map_err(Failure::from_bug)
             })?;
+            let (used_bytes, max_bytes) = (evaluated.runtime.get_used_bytes(), get_max_top_level_bytes());
+            if used_bytes > max_bytes {
+                let message = format!(
+                    "the top level uses {used_bytes} bytes of memory in each of the node's interpreters, expected at \
+                     most {max_bytes}; give the node more memory, or fewer --query-threads and --speculation-threads"
+                );
+                return Err(CallError::system(SystemCode::InvalidDeploy, message));
+            }
             Ok((manifest, evaluated))
         },
     );
@@ -242,7 +250,9 @@ impl EvaluatedBundle {
     fn evaluate_stored(host: &Rc<dyn Host>, bundle: &Bundle, deadline: Duration) -> Result<Self, CallError> {
         let evaluate = |globals| Self::evaluate(host, globals, &bundle.code, &bundle.source_map, deadline);
         evaluate(Globals::Current).or_else(|error| match error.system_code() {
-            Some(SystemCode::TimeLimitExceeded | SystemCode::Unavailable) => Err(error),
+            Some(
+                SystemCode::TimeLimitExceeded | SystemCode::MemoryLimitExceeded | SystemCode::Unavailable,
+            ) => Err(error),
             _ => evaluate(Globals::FirstRelease).map_err(|_| error),
         })
     }

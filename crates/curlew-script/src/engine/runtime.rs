@@ -241,6 +241,11 @@ impl Runtime {
         result
     }
 
+    /// Returns the memory that a snapshot would now hold.
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        self.engine.allocator.get_used_bytes()
+    }
+
     /// Returns the pages that each call restores.
     #[cfg(test)]
     pub(super) fn count_restored_pages(&self) -> usize {

@@ -12,16 +12,26 @@ const MEMORY_DIVISOR: u64 = 8;
 /// A runtime's base is the budget divided by this.
 const BASE_DIVISOR: usize = 32;
 const MAX_BASE_BYTES: usize = 16 << 20;
+/// What a bundle's top level may use on any node.
+const MIN_TOP_LEVEL_LIMIT_BYTES: usize = 16 << 20;
 
+static MAX_TOP_LEVEL_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static HAS_EXEMPT_CALL: AtomicBool = AtomicBool::new(false);
 
-/// Limits the running calls of the process to a share of `memory_bytes` and one call's limit. Call it
-/// before any interpreter loads a bundle.
-pub fn limit_call_memory(memory_bytes: u64) {
+/// Limits the running calls of the process to a share of `memory_bytes` and one call's limit, and the top level of a
+/// new bundle to what fits half of `memory_bytes` in `interpreter_count` copies. Call it before any bundle is loaded.
+pub fn limit_call_memory(memory_bytes: u64, interpreter_count: usize) {
+    let top_level_bytes = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX) / interpreter_count;
+    MAX_TOP_LEVEL_BYTES.store(top_level_bytes.max(MIN_TOP_LEVEL_LIMIT_BYTES), Ordering::Relaxed);
     let budget_bytes = usize::try_from(memory_bytes / MEMORY_DIVISOR).unwrap_or(usize::MAX);
     BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
+}
+
+/// Returns the most memory that the top level of a new bundle may leave in use.
+pub(crate) fn get_max_top_level_bytes() -> usize {
+    MAX_TOP_LEVEL_BYTES.load(Ordering::Relaxed)
 }
 
 /// Returns the memory past its snapshot that a runtime uses without the budget, and keeps between calls.

@@ -157,6 +157,21 @@ fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
 }
 
 #[test]
+fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node() {
+    let arguments = ["--memory-limit=256MiB", "--query-threads=2", "--speculation-threads=2"];
+    let (cluster, _) = start_cluster_with_arguments(1, &arguments);
+    let deploy_buffer = |size_mib: u32| {
+        let source = format!(
+            "{SOURCE} const buffer = new Uint8Array({size_mib} << 20);
+            export const getSize = query({{ access, handler: () => buffer.length }});"
+        );
+        deploy_source(&cluster, &source, &[])
+    };
+    assert_contains(deploy_buffer(22).unwrap_err(), "in each of the node's interpreters");
+    deploy_buffer(17).unwrap();
+}
+
+#[test]
 fn large_results_use_up_only_their_subjects_share_of_a_small_node() {
     let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=64MB"]);
     wait_until("the limit follows the memory", || read_state_bytes(&cluster, "data_limit") == 8e6);
