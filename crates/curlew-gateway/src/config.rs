@@ -81,6 +81,8 @@ pub struct GatewayConfig {
     /// The size of each of these pools: unanswered requests, partly received or queued requests, and output
     /// that sockets have not accepted. HTTP has its own pools for the last two.
     pub queue_bytes: usize,
+    /// The size of the pool for the rooms that connections are in.
+    pub room_pool_bytes: usize,
     /// The bytes of requests that one link carries ahead of its node's confirmation.
     pub link_window_bytes: u64,
     /// Each caller's calls and joins per second. The shards share it.
@@ -120,6 +122,7 @@ impl GatewayConfig {
             history_bytes_per_s: 128 << 20,
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,
+            room_pool_bytes: 1 << 30,
             link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             rate_limits: crate::RateLimits::default(),
             connections: Arc::default(),
@@ -128,10 +131,12 @@ impl GatewayConfig {
     }
 
     /// Lowers the five pools and the room buffers to about `budget_bytes` together. A shard's share of a pool
-    /// still holds the largest message, so set `shard_count` first.
+    /// still holds the largest message, so set `shard_count` first. The room pool gets a further sixth, with no
+    /// maximum, because its use grows with the connections.
     pub fn limit_memory(&mut self, budget_bytes: usize) {
         let min_pool_bytes = MIN_POOL_BYTES.max(self.shard_count * MIN_SHARD_POOL_BYTES);
-        self.queue_bytes = self.queue_bytes.min((budget_bytes / 6).max(min_pool_bytes));
+        self.room_pool_bytes = (budget_bytes / 6).max(min_pool_bytes);
+        self.queue_bytes = self.queue_bytes.min(self.room_pool_bytes);
         self.room_buffer_bytes = self.room_buffer_bytes.min(budget_bytes / 6);
     }
 }

@@ -19,6 +19,7 @@ use crate::validation::{
     check_limit, create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
     validate_session_call,
 };
+use crate::verifier::MAX_ACTIVATION_DELAY;
 
 /// A JSON number of 3 bytes becomes 9 in MessagePack.
 const MAX_ARGUMENT_BYTES: usize = 3 * MAX_REQUEST_BYTES;
@@ -111,8 +112,6 @@ fn create_admin_error() -> CallError {
 
 fn verify_unprivileged(tokens: &TokenVerifier, token: &str, now_ms: u64) -> Result<Identity, CallError> {
     let identity = tokens.verify(token, now_ms)?;
-    // The gateway waits for the delay.
-    tokens.get_activation_delay(&identity, now_ms)?;
     if identity.auth.is_admin() { Err(create_admin_error()) } else { Ok(identity) }
 }
 
@@ -122,7 +121,10 @@ fn restore_auth(tokens: &TokenVerifier, auth: &mut Arc<Auth>, now_ms: u64) -> Re
             .claims
             .to_value()
             .map_err(|_| create_invalid_token_error("the gateway did not forward it"))?;
-        verify_unprivileged(tokens, &claims.token, now_ms)?.auth
+        let identity = verify_unprivileged(tokens, &claims.token, now_ms)?;
+        // The gateway has waited for the issue time by its own estimate of the cluster time.
+        tokens.get_activation_delay(&identity, now_ms, MAX_ACTIVATION_DELAY)?;
+        identity.auth
     } else {
         let known_auth = ANONYMOUS_AUTHS.iter().find(|known| known.address_group == auth.address_group);
         Arc::clone(known_auth.unwrap_or(&ANONYMOUS_AUTHS[0]))

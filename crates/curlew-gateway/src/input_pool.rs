@@ -1,5 +1,5 @@
-//! Shares the memory for large requests that are still arriving or queued, or for large responses, so that one
-//! caller cannot take all of it.
+//! Shares the memory for large requests that are still arriving or queued, for large responses, or for rooms, so
+//! that one caller cannot take all of it.
 
 use std::collections::HashMap;
 use std::sync::Arc;

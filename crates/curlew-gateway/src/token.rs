@@ -315,7 +315,9 @@ mod tests {
             let claims = json!({"sub": "ann", "exp": now_s + 3600, name: time});
             let token = jsonwebtoken::encode(&Header::default(), &claims, &key.encoding_key).unwrap();
             let identity = crate::delegation::delegate_token(&verifier, token, NOW_MS);
-            let delay = identity.and_then(|identity| verifier.get_activation_delay(&identity, NOW_MS));
+            let delay = identity.and_then(|identity| {
+                verifier.get_activation_delay(&identity, NOW_MS, crate::verifier::MAX_ACTIVATION_DELAY)
+            });
             delay.map(|delay| delay.as_millis()).map_err(|error| error.system_code().unwrap())
         };
         assert_eq!(get_delay("iat", json!(now_s)), Ok(0));

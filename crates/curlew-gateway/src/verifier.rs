@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use curlew_types::{CallError, ClusterSecret, SystemCode};
@@ -17,7 +17,11 @@ use crate::token::{
 /// The total length of the cached tokens. The cache is emptied when it is full.
 const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
 /// The longest that a request waits for its token's issue time. It is below every client's timeout.
-const MAX_ACTIVATION_DELAY_MS: u64 = 3_000;
+pub(crate) const MAX_ACTIVATION_DELAY: Duration = Duration::from_secs(3);
+/// The longest that a WebSocket's new token waits for its issue time, while the old one applies.
+pub(crate) const MAX_REFRESH_DELAY: Duration = Duration::from_secs(300);
+/// The cluster time's lead until a node has served the process.
+const UNKNOWN_LEAD_MS: i64 = i64::MIN;
 
 /// Verifies the tokens that a process's own secret cannot: an outside login service's, or all of them if it
 /// has only a gateway credential.
@@ -42,8 +46,8 @@ pub struct TokenVerifier {
     secret: ClusterSecret,
     authority: Option<Arc<dyn TokenAuthority>>,
     state: Arc<RwLock<VerifierState>>,
-    /// How far the cluster time is ahead of this process's clock.
-    cluster_lead_ms: Arc<AtomicU64>,
+    /// How far the cluster time is ahead of this process's clock. It is negative if that is behind.
+    cluster_lead_ms: Arc<AtomicI64>,
 }
 
 /// What was derived from one generation of the keys.
@@ -74,20 +78,21 @@ impl TokenVerifier {
             "a gateway credential needs an authority"
         );
         let state = Arc::new(RwLock::new(VerifierState::new(&secret, 0)));
-        Self { state, secret, authority, cluster_lead_ms: Arc::default() }
+        Self { state, secret, authority, cluster_lead_ms: Arc::new(AtomicI64::new(UNKNOWN_LEAD_MS)) }
     }
 
     /// Records that the cluster time was `cluster_time_ms` at this process's Unix time `now_ms`.
     pub(crate) fn record_cluster_time(&self, cluster_time_ms: u64, now_ms: u64) {
-        self.cluster_lead_ms.store(cluster_time_ms.saturating_sub(now_ms), Ordering::Relaxed);
+        self.cluster_lead_ms.store(cluster_time_ms.wrapping_sub(now_ms).cast_signed(), Ordering::Relaxed);
     }
 
     /// Returns how long after the Unix time `now_ms` the verified `identity` may first be used, or its refusal
-    /// if that is too long to wait. A token that was used before its issue time would survive a revocation.
+    /// if that exceeds `max_delay`. A token that was used before its issue time would survive a revocation.
     pub(crate) fn get_activation_delay(
         &self,
         identity: &Identity,
         now_ms: u64,
+        max_delay: Duration,
     ) -> Result<Duration, CallError> {
         let issue_time_ms = identity.auth.get_issue_time_ms();
         // Only this refusal is final, because the other may be due to this process's clock.
@@ -96,9 +101,15 @@ impl TokenVerifier {
                 "its issue time is after its `exp`; `iat` is in Unix seconds, and `iat_ms` in milliseconds",
             ));
         }
-        let time_ms = now_ms.saturating_add(self.cluster_lead_ms.load(Ordering::Relaxed));
+        // A revocation has the cluster time, so the process's own clock stands in only until that is known.
+        let time_ms = match self.cluster_lead_ms.load(Ordering::Relaxed) {
+            // `init` and `recover` must work on a node with a slow clock, and there is no cluster time before them.
+            UNKNOWN_LEAD_MS if identity.auth.is_admin() => return Ok(Duration::ZERO),
+            UNKNOWN_LEAD_MS => now_ms,
+            lead_ms => now_ms.saturating_add_signed(lead_ms),
+        };
         match issue_time_ms.saturating_sub(time_ms) {
-            delay_ms @ 0..=MAX_ACTIVATION_DELAY_MS => Ok(Duration::from_millis(delay_ms)),
+            delay_ms if Duration::from_millis(delay_ms) <= max_delay => Ok(Duration::from_millis(delay_ms)),
             delay_ms => Err(CallError::system(
                 SystemCode::Unavailable,
                 format!(

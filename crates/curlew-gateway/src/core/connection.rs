@@ -44,6 +44,8 @@ pub(super) struct Connection {
     /// A WebSocket's remote address, by which the rate of an anonymous caller is limited.
     pub address: IpAddr,
     pub listener: Listener,
+    /// The share of the room pool for the rooms of `listener` and of the running operation.
+    pub room_reservation: Reservation,
     /// Whether the client has chosen [`Features::record_ends`], and awaits the end of a record.
     pub has_open_record: bool,
     pub reader: MessageReader,
@@ -143,6 +145,7 @@ impl Core {
             identity,
             address: Ipv4Addr::UNSPECIFIED.into(),
             listener: Listener::new(),
+            room_reservation: Reservation::default(),
             has_open_record: false,
             reader: MessageReader::default(),
             input_reservation: Reservation::default(),

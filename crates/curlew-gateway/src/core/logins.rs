@@ -6,17 +6,20 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
+use curlew_protocol::link::{Authorization, LinkRequest};
 use curlew_types::limits::MAX_REQUEST_BYTES;
-use curlew_types::{CallError, SystemCode};
+use curlew_types::{CallError, Position, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::{Connection, Phase};
 use super::operations::{Operation, OperationKind};
 use super::output::DisconnectReason;
+use super::requests::Requester;
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
 use crate::rate_limits::{Caller, RequestClass};
 use crate::token::Identity;
+use crate::verifier::{MAX_ACTIVATION_DELAY, MAX_REFRESH_DELAY};
 
 /// What a waiting message counts besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
@@ -36,8 +39,10 @@ pub(super) enum PendingToken {
     Signature,
     /// Its issue time is ahead of the clock until the given monotonic time.
     IssueTime(Identity, Duration),
-    /// An [`OperationKind::Recheck`] asks a node whether it was revoked.
-    Revocation(Identity),
+    /// The same for a refresh whose delay is too long for messages to wait. They run under the old token.
+    DistantIssueTime(Identity, Duration),
+    /// A node checks whether it was revoked. The check began when the frontier was at the given position.
+    Revocation(Identity, Position),
 }
 
 #[derive(Default)]
@@ -49,13 +54,15 @@ pub(super) struct DeferredMessages {
 
 impl Connection {
     pub fn is_deferring_messages(&self) -> bool {
-        self.pending_token.is_some() || self.phase == Phase::AwaitingStream
+        !matches!(self.pending_token.as_deref(), None | Some(PendingToken::DistantIssueTime(..)))
+            || self.phase == Phase::AwaitingStream
     }
 
     /// Returns the identity that replaces `identity` if a node finds no revocation of it.
-    pub fn get_next_identity(&self) -> Option<&Identity> {
+    /// The position is the frontier when that check began.
+    pub fn get_refresh(&self) -> Option<(&Identity, Position)> {
         match self.pending_token.as_deref()? {
-            PendingToken::Revocation(identity) => Some(identity),
+            PendingToken::Revocation(identity, since) => Some((identity, *since)),
             _ => None,
         }
     }
@@ -65,13 +72,15 @@ impl Connection {
         &self,
         check: impl Fn(&Identity) -> Result<(), CallError>,
     ) -> Result<(), CallError> {
-        [&self.identity].into_iter().chain(self.get_next_identity()).try_for_each(check)
+        let next_identity = self.get_refresh().map(|(identity, _)| identity);
+        [&self.identity].into_iter().chain(next_identity).try_for_each(check)
     }
 
     /// Returns when the issue time of the pending token is reached, if the token awaits that.
     pub fn get_activation_time(&self) -> Option<Duration> {
         match self.pending_token.as_deref()? {
-            PendingToken::IssueTime(_, activation_time) => Some(*activation_time),
+            PendingToken::IssueTime(_, activation_time)
+            | PendingToken::DistantIssueTime(_, activation_time) => Some(*activation_time),
             _ => None,
         }
     }
@@ -111,6 +120,7 @@ impl Core {
         if let Err(error) = result.and_then(|identity| self.accept_verified_identity(id, identity)) {
             self.refuse_token(id, error);
         }
+        self.handle_deferred_messages(id);
     }
 
     /// Closes the connections whose tokens were signed with a key that has since been removed.
@@ -130,18 +140,54 @@ impl Core {
 
     /// Continues with the token of connection `id`, whose issue time is now reached.
     pub(super) fn activate_token(&mut self, id: ConnectionId) {
-        if let Some(PendingToken::IssueTime(identity, _)) = self.connections[id].pending_token.as_deref() {
+        if let Some(PendingToken::IssueTime(identity, _) | PendingToken::DistantIssueTime(identity, _)) =
+            self.connections[id].pending_token.as_deref()
+        {
             self.handle_token_result(self.now, id, Ok(identity.clone()));
         }
     }
 
-    /// Makes the next identity of connection `id` take effect, because a node has found no revocation of it.
-    pub(super) fn install_next_identity(&mut self, id: ConnectionId) {
-        let connection = &mut self.connections[id];
-        if let Some(identity) = connection.get_next_identity().cloned() {
-            (connection.identity, connection.pending_token) = (identity, None);
-            self.update_timer(id);
+    /// Asks a node whether `identity` was revoked. The request is no operation, because a join may wait for the
+    /// listener's whole backlog, and the deferred calls must not.
+    fn start_refresh_check(&mut self, id: ConnectionId, identity: Identity) {
+        let (request_id, auth) = (self.requests.allocate_id(), identity.auth.clone());
+        let frontier = self.frontier.expect("a connection is open only while the shard has a stream");
+        self.connections[id].pending_token =
+            Some(Box::new(PendingToken::Revocation(identity, frontier.position)));
+        let request =
+            LinkRequest::Authorize { id: request_id, auth, rooms: Vec::new(), query: None, after: None };
+        if let Err(error) = self.submit_request(request_id, request, Requester::Refresh(id)) {
+            self.close_after_refusal(id, error);
         }
+    }
+
+    /// Makes the next identity of connection `id` take effect, if the node has found no revocation of it.
+    pub(super) fn handle_refresh_check(
+        &mut self,
+        id: ConnectionId,
+        result: Result<Authorization, CallError>,
+    ) {
+        // A connection that is closing or revoked has no next identity, and never gets another.
+        let Some((identity, since)) = self.connections.get(id).and_then(Connection::get_refresh) else {
+            return;
+        };
+        let identity = identity.clone();
+        let version = match result {
+            Ok(authorization) => authorization.cursor,
+            Err(error) if error.system_code() == Some(SystemCode::TokenRevoked) => {
+                return self.close_revoked_connection(id, error);
+            }
+            Err(error) => return self.close_after_refusal(id, error),
+        };
+        if self.frontier.is_none_or(|frontier| frontier.epoch != version.epoch) {
+            return self.disconnect(id, DisconnectReason::EpochChanged);
+        }
+        let connection = &mut self.connections[id];
+        (connection.identity, connection.pending_token) = (identity, None);
+        self.update_timer(id);
+        let kind = OperationKind::Recheck { since };
+        self.enqueue_operation(id, Operation { kind, rooms: Vec::new() });
+        self.handle_deferred_messages(id);
     }
 
     /// Handles the deferred messages of connection `id`, until one of them starts another token check.
@@ -197,24 +243,29 @@ impl Core {
     /// Starts the next check of `identity`, whose signature is valid.
     fn accept_verified_identity(&mut self, id: ConnectionId, identity: Identity) -> Result<(), CallError> {
         self.config.tokens.check_key(&identity)?;
-        let delay = self.config.tokens.get_activation_delay(&identity, self.get_unix_time_ms())?;
+        let is_hello = self.connections[id].phase == Phase::AwaitingHello;
+        let max_delay = if is_hello { MAX_ACTIVATION_DELAY } else { MAX_REFRESH_DELAY };
+        let delay = self.config.tokens.get_activation_delay(&identity, self.get_unix_time_ms(), max_delay)?;
         let connection = &mut self.connections[id];
-        let is_hello = connection.phase == Phase::AwaitingHello;
         if !is_hello && identity.auth.subject != connection.identity.auth.subject {
             let message = "the new token must have the connection's subject";
             return Err(CallError::system(SystemCode::InvalidToken, message));
         }
         if !delay.is_zero() {
             connection.heard_at = self.now;
-            connection.pending_token = Some(Box::new(PendingToken::IssueTime(identity, self.now + delay)));
+            let create_token = if delay > MAX_ACTIVATION_DELAY {
+                PendingToken::DistantIssueTime
+            } else {
+                PendingToken::IssueTime
+            };
+            connection.pending_token = Some(Box::new(create_token(identity, self.now + delay)));
             self.update_timer(id);
         } else if is_hello {
             connection.identity = identity;
             self.admit_connection(id);
         } else {
             self.count_request(id, RequestClass::Join)?;
-            self.connections[id].pending_token = Some(Box::new(PendingToken::Revocation(identity)));
-            self.enqueue_operation(id, Operation { kind: OperationKind::Recheck, rooms: Vec::new() });
+            self.start_refresh_check(id, identity);
         }
         Ok(())
     }

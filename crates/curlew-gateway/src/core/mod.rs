@@ -142,6 +142,7 @@ pub struct Core {
     batch: Batch,
     outbox_bytes: usize,
     input_pool: InputPool,
+    room_pool: InputPool,
     statistics: Statistics,
 }
 
@@ -188,6 +189,7 @@ impl Core {
             batch: Batch::default(),
             outbox_bytes: 0,
             input_pool: InputPool::new(config.queue_bytes / shard_count),
+            room_pool: InputPool::new(config.room_pool_bytes / shard_count),
             statistics: Statistics::default(),
             rng,
             config,
@@ -215,9 +217,6 @@ impl Core {
         }
         if let LinkResponse::Status(status) = &response {
             self.calls.set_link_interval(link, Duration::from_micros(status.batch_interval_us.into()));
-            if self.stream_link == Some(link) {
-                self.config.tokens.record_cluster_time(status.time_ms, self.get_unix_time_ms());
-            }
         }
         match response {
             LinkResponse::Reply { id, result, cursor, queue_delay_us } => {
@@ -240,6 +239,10 @@ impl Core {
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
             LinkResponse::Status(status) => {
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
+                if self.upstream.has_cluster_time() {
+                    let cluster_time_ms = self.upstream.get_cluster_time_ms(now);
+                    self.config.tokens.record_cluster_time(cluster_time_ms, self.get_unix_time_ms());
+                }
                 if self.stream_link == Some(link) {
                     self.next_tick_at = self.next_tick_at.min(now);
                 }
@@ -265,10 +268,15 @@ impl Core {
             }
             LinkResponse::Subscribed { id } => self.handle_subscribed(id),
             LinkResponse::Authorized { id, result } => {
-                if !result.as_ref().is_err_and(|error| self.hold_for_next_node(id, error))
-                    && let Some(Requester::Operation(connection)) = self.requests.complete(id)
-                {
-                    self.handle_authorization(connection, id, result);
+                if result.as_ref().is_err_and(|error| self.hold_for_next_node(id, error)) {
+                    return;
+                }
+                match self.requests.complete(id) {
+                    Some(Requester::Operation(connection)) => {
+                        self.handle_authorization(connection, id, result)
+                    }
+                    Some(Requester::Refresh(connection)) => self.handle_refresh_check(connection, result),
+                    _ => {}
                 }
             }
             LinkResponse::History { id, gaps, events, through } => {

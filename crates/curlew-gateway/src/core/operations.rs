@@ -23,7 +23,7 @@ use super::connection::{Connection, Phase};
 use super::history::HistoryState;
 use super::output::DisconnectReason;
 use super::requests::{Requester, measure_rooms};
-use super::rooms::RoomKey;
+use super::rooms::{RoomKey, measure_membership};
 use super::schedule::Priority;
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
@@ -49,8 +49,16 @@ pub(super) enum OperationKind {
         cursor: Cursor,
     },
     Leave,
-    /// Checks the connection's next identity for a revocation, and its rooms under that identity.
-    Recheck,
+    /// Checks the connection's rooms under its new identity, whose token arrived when the frontier was at `since`.
+    Recheck {
+        since: Position,
+    },
+}
+
+impl OperationKind {
+    fn is_recheck(&self) -> bool {
+        matches!(self, Self::Recheck { .. })
+    }
 }
 
 pub(super) struct Operation {
@@ -84,6 +92,8 @@ struct RunningOperation {
     /// The rooms in the awaited part.
     part_room_count: usize,
     authorization: Option<Authorization>,
+    /// The share of the input pool that the query's result holds while the join waits for the stream.
+    result_reservation: Reservation,
 }
 
 impl RunningOperation {
@@ -127,11 +137,22 @@ pub(super) struct OperationQueue {
 
 impl Connection {
     pub fn get_hold(&self) -> Option<Position> {
-        Some(self.operations.as_ref()?.running.as_ref()?.hold)
+        match self.operations.as_ref().and_then(|queue| queue.running.as_ref()) {
+            Some(running) => Some(running.hold),
+            // The recheck that follows the refresh continues this hold.
+            None => self.get_refresh().map(|(_, since)| since.max(self.listener.position)),
+        }
     }
 
     pub fn get_operation_count(&self) -> usize {
         self.operations.as_ref().map_or(0, |queue| queue.waiting.len() + usize::from(queue.running.is_some()))
+    }
+
+    /// Releases the room pool's bytes for rooms that it is not in, unless an operation may still enter them.
+    fn shrink_room_reservation(&mut self) {
+        if self.operations.is_none() {
+            self.room_reservation.shrink_to(self.listener.get_size_bytes());
+        }
     }
 
     fn get_running_operation(&mut self) -> Option<&mut RunningOperation> {
@@ -164,7 +185,13 @@ impl Core {
         match admission {
             Ok(()) => {
                 queue.waiting_bytes = waiting_bytes;
-                queue.waiting.push_back(operation);
+                // A recheck precedes the waiting joins, each of which would advance the stream of unchecked rooms.
+                let index = if operation.kind.is_recheck() {
+                    queue.waiting.partition_point(|waiting| waiting.kind.is_recheck())
+                } else {
+                    queue.waiting.len()
+                };
+                queue.waiting.insert(index, operation);
             }
             Err(error) => self.refuse_operation(id, &operation.kind, error),
         }
@@ -197,6 +224,7 @@ impl Core {
                 self.start_operation(id, operation);
             } else {
                 connection.operations = None;
+                connection.shrink_room_reservation();
                 self.continue_stream(id, Priority::Urgent);
                 self.close_if_drained(id);
             }
@@ -220,30 +248,40 @@ impl Core {
                 let keys: Vec<_> = keys.filter(|&key| listener.is_in(key)).collect();
                 return self.leave_rooms(id, &keys);
             }
-            // Without rooms, the node still checks that the new token was not revoked.
-            OperationKind::Recheck => {
+            OperationKind::Recheck { .. } => {
                 rooms = listener.iterate_rooms().map(|key| self.rooms.get_address(key)).collect();
                 (None, None)
             }
         };
         let is_new = |address: &&RoomAddress| self.rooms.find(address).is_none_or(|key| !listener.is_in(key));
-        if let Err(error) = validate_room_count(room_count + rooms.iter().filter(is_new).count()) {
+        let new_rooms: Vec<_> = rooms.iter().filter(is_new).collect();
+        if let Err(error) = validate_room_count(room_count + new_rooms.len()) {
             return self.refuse_operation(id, &kind, error);
         }
 
         // A refused operation must not queue a subscription behind the backlog that refuses it.
         if let Err(error) = self.check_request_capacity()
-            && !matches!(kind, OperationKind::Recheck)
+            && !kind.is_recheck()
         {
             return self.refuse_operation(id, &kind, error);
         }
+        let room_bytes =
+            listener.get_size_bytes() + new_rooms.into_iter().map(measure_membership).sum::<usize>();
+        let connection = &mut self.connections[id];
+        let identify_caller = || Caller::identify(&connection.identity.auth, connection.address);
+        if !kind.is_recheck()
+            && !self.room_pool.resize(&mut connection.room_reservation, room_bytes, identify_caller)
+        {
+            let message = "the caller's rooms exceed its share of the gateway's memory; leave some, or retry";
+            return self.refuse_operation(id, &kind, CallError::system(SystemCode::Overloaded, message));
+        }
 
         // The version includes the hold: through `after`, or through the barrier that its absence causes.
-        let hold = listener.position.max(frontier.position);
+        let start = if let OperationKind::Recheck { since } = kind { since } else { frontier.position };
+        let hold = connection.listener.position.max(start);
         let after = after.filter(|after| after.epoch == frontier.epoch);
         let after = after.map(|after| Cursor { position: after.position.max(hold), ..after });
-        let next_identity = connection.get_next_identity().filter(|_| matches!(kind, OperationKind::Recheck));
-        let auth = next_identity.unwrap_or(&connection.identity).auth.clone();
+        let auth = connection.identity.auth.clone();
         let (mut keys, mut new_keys) = (Vec::with_capacity(rooms.len()), Vec::new());
         for address in &rooms {
             let (key, is_new) = self.rooms.retain(address);
@@ -265,6 +303,7 @@ impl Core {
             checked_room_count: 0,
             part_room_count,
             authorization: None,
+            result_reservation: Reservation::default(),
         });
         self.request_authorization(id, query);
     }
@@ -304,14 +343,28 @@ impl Core {
             Err(error) => self.fail_running_operation(id, error),
         }
         self.advance_operations(id);
-        self.handle_deferred_messages(id);
+        if !self.reserve_query_result(id) {
+            let message = "too many results of joins await their listeners; retry";
+            self.fail_running_operation(id, CallError::system(SystemCode::Overloaded, message));
+            self.advance_operations(id);
+        }
+    }
+
+    /// Returns whether the input pool covers the result, if any, that the running join of connection `id` keeps.
+    fn reserve_query_result(&mut self, id: ConnectionId) -> bool {
+        let Connection { operations, identity, address, .. } = &mut self.connections[id];
+        let Some(running) = operations.as_mut().and_then(|queue| queue.running.as_mut()) else { return true };
+        let Some(Authorization { query_result: Some(Ok(result)), .. }) = &running.authorization else {
+            return true;
+        };
+        let identify_caller = || Caller::identify(&identity.auth, *address);
+        self.input_pool.resize(&mut running.result_reservation, result.0.len(), identify_caller)
     }
 
     fn handle_authorized_part(&mut self, id: ConnectionId, part: Authorization) {
         let is_event_stream = self.connections[id].format == Format::EventStream;
         let Some(running) = self.connections[id].get_running_operation() else { return };
         let Cursor { epoch, position } = part.cursor;
-        let is_new_token = matches!(running.kind, OperationKind::Recheck) && running.authorization.is_none();
         running.add_part(part);
         let is_complete = running.part_room_count == 0;
         if is_complete && let Some(error) = running.find_error(is_event_stream).cloned() {
@@ -325,10 +378,6 @@ impl Core {
         running.request_id = None;
         if matches!(running.kind, OperationKind::Join { .. }) {
             running.hold = position;
-        }
-        // The stream stays held until every room has its verdict under the new identity.
-        if is_new_token {
-            self.install_next_identity(id);
         }
         if !is_complete {
             self.request_authorization(id, None);
@@ -361,7 +410,7 @@ impl Core {
         let mut refused_keys: Vec<_> =
             refused.iter().filter_map(|(address, _)| self.rooms.find(address)).collect();
         refused_keys.sort_unstable();
-        if matches!(running.kind, OperationKind::Recheck) {
+        if running.kind.is_recheck() {
             // A room whose access was withdrawn meanwhile has had its notice.
             let listener = &self.connections[id].listener;
             refused.retain(|(address, _)| self.rooms.find(address).is_some_and(|key| listener.is_in(key)));
@@ -378,7 +427,7 @@ impl Core {
                 let start = self.validate_resume_cursor(id, &allowed_keys, cursor, version);
                 self.enter_rooms(id, frame_id, &allowed_keys, start, None);
             }
-            OperationKind::Recheck => self.confirm_authentication(id),
+            OperationKind::Recheck { .. } => self.confirm_authentication(id),
             OperationKind::Leave => unreachable!("a leave finishes when it starts"),
         }
         let listener = &self.connections[id].listener;
@@ -459,6 +508,7 @@ impl Core {
             connection.history_state = HistoryState::Idle;
             self.rooms.remove_member(&mut connection.listener, keys);
         }
+        connection.shrink_room_reservation();
     }
 
     fn confirm_authentication(&mut self, id: ConnectionId) {
@@ -491,17 +541,19 @@ impl Core {
                 self.append_output(id, Priority::Urgent, |bytes| sse::write_refusal(error, is_admin, bytes));
                 self.begin_closing(id);
             }
-            _ if error.http_status() == 401 => self.close_with_error(id, error, CloseCode::Policy),
-            // No frame refuses a leave or a check, and the stream must not go on as if it had been done.
-            _ => {
-                let reason = match error.system_code() {
-                    Some(SystemCode::Overloaded) => DisconnectReason::Overloaded,
-                    _ if self.connections[id].is_draining(self.now) => DisconnectReason::ShuttingDown,
-                    _ => self.call_refusal.unwrap_or(DisconnectReason::Unreachable),
-                };
-                self.disconnect(id, reason);
-            }
+            _ => self.close_after_refusal(id, error),
         }
+    }
+
+    /// Ends connection `id`. No frame refuses a leave or a check, and the stream must not go on as if it had been done.
+    pub(super) fn close_after_refusal(&mut self, id: ConnectionId, error: CallError) {
+        let reason = match error.system_code() {
+            _ if error.http_status() == 401 => return self.close_with_error(id, error, CloseCode::Policy),
+            Some(SystemCode::Overloaded) => DisconnectReason::Overloaded,
+            _ if self.connections[id].is_draining(self.now) => DisconnectReason::ShuttingDown,
+            _ => self.call_refusal.unwrap_or(DisconnectReason::Unreachable),
+        };
+        self.disconnect(id, reason);
     }
 
     /// Cancels the operations of connection `id` and removes it from its rooms.

@@ -21,6 +21,8 @@ pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2048;
 pub(super) enum Requester {
     /// A WebSocket whose `welcome` awaits the check for a revocation.
     Hello(ConnectionId),
+    /// A WebSocket whose new token awaits the check for a revocation.
+    Refresh(ConnectionId),
     /// A connection's running operation.
     Operation(ConnectionId),
     /// A listener that is behind the room buffers.
@@ -199,6 +201,7 @@ impl Core {
                 self.disconnect(connection, reason)
             }
             Requester::Hello(_) => {}
+            Requester::Refresh(connection) => self.handle_refresh_check(connection, Err(error)),
             Requester::Operation(connection) => self.handle_authorization(connection, id, Err(error)),
             Requester::HistoryReader(connection) => self.retry_history_page(connection, id),
         }

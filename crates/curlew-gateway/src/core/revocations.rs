@@ -49,15 +49,19 @@ impl Core {
         for (id, error) in revoked {
             // The buffered events come first, such as one that tells the user why.
             self.queue_buffered_events(id);
-            // The leader's answer to the call that caused the revocation may still be on its way.
-            let connection = &mut self.connections[id];
-            if connection.phase == Phase::Open && connection.call_count > 0 {
-                connection.is_revoked = true;
-                (connection.pending_token, connection.deferred_messages) = (None, None);
-                self.release_rooms(id);
-            } else {
-                self.close_with_error(id, error, CloseCode::Policy);
-            }
+            self.close_revoked_connection(id, error);
+        }
+    }
+
+    /// Closes connection `id` once its calls are answered. One of them may have caused the revocation.
+    pub(super) fn close_revoked_connection(&mut self, id: ConnectionId, error: CallError) {
+        let connection = &mut self.connections[id];
+        if connection.phase == Phase::Open && connection.call_count > 0 {
+            connection.is_revoked = true;
+            (connection.pending_token, connection.deferred_messages) = (None, None);
+            self.release_rooms(id);
+        } else {
+            self.close_with_error(id, error, CloseCode::Policy);
         }
     }
 }

@@ -21,6 +21,14 @@ use crate::wire::Format;
 const BUFFER_RETENTIONS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(60)];
 /// The period over which [`GatewayConfig::hot_delivery_count`](crate::GatewayConfig::hot_delivery_count) counts.
 const HEAT_WINDOW: Duration = Duration::from_millis(100);
+/// What a membership and a room of its own hold in the gateway and in the node, apart from the address.
+const MEMBERSHIP_OVERHEAD_BYTES: usize = 384;
+
+/// Returns what a membership counts against the room pool. Any member may become the room's only one, so each
+/// counts the whole room. The gateway and the node each keep the address.
+pub(super) fn measure_membership(address: &RoomAddress) -> usize {
+    MEMBERSHIP_OVERHEAD_BYTES + 2 * address.len()
+}
 
 new_key_type! {
     pub(super) struct RoomKey;
@@ -89,11 +97,22 @@ pub(super) struct Listener {
     pub position: Position,
     memberships: BTreeMap<RoomKey, MembershipKey>,
     unread: Vec<MembershipKey>,
+    /// The sum of [`measure_membership`] over its rooms.
+    size_bytes: usize,
 }
 
 impl Listener {
     pub fn new() -> Self {
-        Self { position: Position::end_of(Seq(0)), memberships: BTreeMap::new(), unread: Vec::new() }
+        Self {
+            position: Position::end_of(Seq(0)),
+            memberships: BTreeMap::new(),
+            unread: Vec::new(),
+            size_bytes: 0,
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     pub fn get_room_count(&self) -> usize {
@@ -236,6 +255,7 @@ impl RoomTable {
         self.rooms[key].reference_count += 1;
         let membership = self.memberships.insert(Membership { connection, room: key, parked_index: None });
         listener.memberships.insert(key, membership);
+        listener.size_bytes += measure_membership(&self.rooms[key].address);
         listener.unread.push(membership);
     }
 
@@ -243,6 +263,7 @@ impl RoomTable {
     pub fn remove_member(&mut self, listener: &mut Listener, keys: &[RoomKey]) {
         for &key in keys {
             let Some(membership_key) = listener.memberships.remove(&key) else { continue };
+            listener.size_bytes -= measure_membership(&self.rooms[key].address);
             if let Some(Membership { parked_index: Some(index), .. }) =
                 self.memberships.remove(membership_key)
             {

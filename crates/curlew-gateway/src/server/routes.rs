@@ -34,6 +34,7 @@ use crate::token::{Identity, create_invalid_token_error, read_unix_time_ms, repo
 use crate::validation::{
     create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
 };
+use crate::verifier::MAX_ACTIVATION_DELAY;
 use crate::{GatewayConfig, OriginPattern, TokenVerifier, cors, sse};
 
 const CALL_PATH_PREFIX: &str = "/v1/call/";
@@ -174,7 +175,7 @@ impl Router {
             Some(result) => result?,
             None => self.token_workers.verify_token(token).await?,
         };
-        let delay = self.tokens.get_activation_delay(&identity, read_unix_time_ms())?;
+        let delay = self.tokens.get_activation_delay(&identity, read_unix_time_ms(), MAX_ACTIVATION_DELAY)?;
         if delay.is_zero() {
             return Ok(identity);
         }
@@ -271,7 +272,6 @@ impl Router {
         let admission =
             self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call);
         admission.map_err(refuse_attempt)?;
-        let is_admin = auth.is_admin();
         let name =
             percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
         let name = name.map_err(|_| create_malformed_error("the procedure name is not UTF-8"))?;
@@ -288,13 +288,20 @@ impl Router {
         let after = after.map_err(refuse_attempt)?;
 
         let limit_bytes =
-            if is_admin && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
+            if auth.is_admin() && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
         let caller = Caller::identify(&auth, client.address);
         let body = self.bodies.read(incoming, limit_bytes, caller.clone()).await.map_err(|error| {
             // An expired token has lost the larger limit of a deploy.
             let is_final = error.system_code() == Some(SystemCode::RequestTooLarge) && refusal.is_none();
             if is_final { error } else { refuse_attempt(error) }
         })?;
+        // The token may have expired, or its key may have been removed, while the body arrived.
+        let (auth, refusal) =
+            self.authenticate_caller(client, &head.headers).await.map_err(refuse_attempt)?;
+        if let Some(error) = refusal.as_deref().filter(|_| body.bytes.len() > MAX_REQUEST_BYTES) {
+            return Err(refuse_attempt(error.clone()));
+        }
+        let is_admin = auth.is_admin();
         let payload = match body.bytes.trim_ascii() {
             [] => Payload::EMPTY_OBJECT,
             text => Payload::from_json(text)
@@ -329,8 +336,11 @@ impl Router {
         request: Request<&mut IncomingBody>,
         client: Client,
     ) -> Result<Response<Bytes>, CallError> {
-        let auth = self.authenticate_admin(client, request.headers()).await?.auth;
-        let body = self.bodies.read(request.into_body(), MAX_REQUEST_BYTES, None).await?;
+        let (head, incoming) = request.into_parts();
+        self.authenticate_admin(client, &head.headers).await?;
+        let body = self.bodies.read(incoming, MAX_REQUEST_BYTES, None).await?;
+        // The token may have expired, or its key may have been removed, while the body arrived.
+        let auth = self.authenticate_admin(client, &head.headers).await?.auth;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
         // A session has several connections, and only the shard that began it knows its node.

@@ -38,7 +38,8 @@ impl Connector for ModelConnector {
 fn run_link(cluster: &Mutex<Cluster>, link: &Weak<Mutex<NodeLink>>, sink: &dyn LinkSink) {
     let started_at = Instant::now();
     while let Some(link) = link.upgrade() {
-        let (cluster, mut link) = (cluster.lock(), link.lock());
+        let (mut cluster, mut link) = (cluster.lock(), link.lock());
+        cluster.time_ms = read_unix_time_ms();
         if cluster.nodes[link.node].is_down {
             return sink.close();
         }

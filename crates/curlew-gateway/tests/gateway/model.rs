@@ -71,6 +71,8 @@ pub struct Node {
 
 pub struct Cluster {
     pub epoch: Epoch,
+    /// The cluster time, which the model's driver advances.
+    pub time_ms: u64,
     /// Node 0 embeds the gateway. A node's peer address is its index.
     pub nodes: Vec<Node>,
     /// Each record's events.
@@ -90,6 +92,7 @@ impl Cluster {
             nodes: vec![Node::default(); CLUSTER_SIZE],
             records: Vec::new(),
             outcomes: BTreeMap::new(),
+            time_ms: 0,
             history_page_count: 0,
             is_banned: false,
             max_authorized_room_count: usize::MAX,
@@ -204,7 +207,7 @@ impl Cluster {
         LinkStatus {
             unavailable: self.nodes[node].unavailable,
             cluster_id: Some(1),
-            time_ms: 1_000,
+            time_ms: self.time_ms,
             batch_interval_us: 0,
             node: status,
         }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use curlew_gateway::{GatewayConfig, Topology};
 use curlew_protocol::frame::{ClientFrame, JoinQuery};
+use curlew_protocol::link::LinkResponse;
 use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
 use serde_json::json;
 
@@ -40,6 +41,57 @@ fn queued_joins_count_against_their_callers_share_of_the_input_pool() {
         assert!(queue_large_join(&mut simulation, Some(create_token(&[]))));
         simulation.cluster.nodes[0].is_busy = false;
     }
+}
+
+#[test]
+fn results_of_joins_that_wait_for_their_listeners_count_against_the_input_pool() {
+    let config = GatewayConfig { queue_bytes: 4_000_000, ..create_config(Topology::Embedded) };
+    let mut simulation = Simulation::new(config, 1);
+    for index in 0..10 {
+        simulation.add_client((index == 9).then(|| create_token(&[])));
+        simulation.join(index, &["a"]);
+        assert_eq!(simulation.read_transcript(index, 10), ["joined 0"]);
+        simulation.set_capacity(index, 0);
+    }
+    simulation.cluster.commit(&["a"; 100], &json!("x".repeat(3_000)));
+    simulation.run_for_ms(100);
+    simulation.map_response = Box::new(|mut response| {
+        if let LinkResponse::Authorized { result: Ok(authorization), .. } = &mut response {
+            authorization.query_result = Some(Ok(to_payload(json!("x".repeat(400_000)))));
+        }
+        vec![response]
+    });
+    for index in 0..10 {
+        simulation.join(index, &[&format!("b{index}")]);
+        simulation.run_for_ms(10);
+    }
+    // The link has a subscription for each join that still waits.
+    let rooms = &simulation.get_streaming_link().unwrap().rooms;
+    let waiting_indexes: Vec<_> = (0..10).filter(|index| rooms.contains(&*format!("b{index}"))).collect();
+    assert_eq!(waiting_indexes, [0, 1, 2, 3, 4, 5, 9]);
+    simulation.set_capacity(6, usize::MAX);
+    assert!(simulation.read_transcript(6, 50).contains(&"error overloaded".to_owned()));
+}
+
+#[test]
+fn joined_rooms_count_against_their_callers_share_of_the_room_pool_until_they_are_left() {
+    let config = GatewayConfig { room_pool_bytes: 400_000, ..create_config(Topology::Embedded) };
+    let mut simulation = Simulation::new(config, 1);
+    let try_join = |simulation: &mut Simulation, token: Option<String>, room_count: usize| {
+        let index = simulation.add_client(token);
+        let rooms: Vec<_> = (0..room_count).map(|number| format!("a{index:03}-{number:03}")).collect();
+        simulation.join(index, &Vec::from_iter(rooms.iter().map(String::as_str)));
+        let transcript = simulation.read_transcript(index, 10);
+        assert!(transcript == ["joined 0"] || transcript == ["error overloaded"], "{transcript:?}");
+        transcript == ["joined 0"]
+    };
+    assert_eq!((0..10).filter(|_| try_join(&mut simulation, None, 100)).count(), 6);
+    assert!((0..100).all(|_| try_join(&mut simulation, None, 1)), "a listener of one room was refused");
+
+    (0..100).for_each(|number| simulation.leave(0, &format!("a000-{number:03}")));
+    simulation.core.remove_connection(simulation.clients[1].connection.take().unwrap());
+    assert_eq!((0..10).filter(|_| try_join(&mut simulation, None, 100)).count(), 2);
+    assert!(try_join(&mut simulation, Some(create_token(&[])), 100));
 }
 
 #[test]

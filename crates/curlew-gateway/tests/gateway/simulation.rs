@@ -154,6 +154,7 @@ impl Simulation {
 
     fn run_links(&mut self) {
         let now = self.now;
+        self.cluster.time_ms = START_UNIX_TIME_MS + now.as_millis() as u64;
         for (&id, link) in &mut self.links {
             let node = &self.cluster.nodes[link.node_link.node];
             if node.is_down {

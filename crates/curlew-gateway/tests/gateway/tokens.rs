@@ -1,5 +1,6 @@
 //! Token refreshes and revocations, in simulated time.
 
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
-use crate::loopback::TestGateway;
+use crate::loopback::{HttpResponse, TestGateway, create_token};
 use crate::model::{create_config, create_secret, mint_token, to_addresses};
 use crate::simulation::{START_UNIX_TIME_MS, Simulation};
 
@@ -183,6 +184,28 @@ fn websocket_token_takes_effect_at_its_issue_time() {
 }
 
 #[test]
+fn old_token_serves_calls_until_the_distant_issue_time_of_the_new_one() {
+    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, Duration::from_secs(12));
+    let mut simulation = start_listener(token, "private");
+    let token = mint_token("ann", &[], START_UNIX_TIME_MS + 10_000, HOUR);
+    simulation.send(0, ClientFrame::Authenticate { token });
+    simulation.call_emit(0, "b");
+    assert_eq!(simulation.read_transcript(0, 10), ["result 1"]);
+    assert!(simulation.read_transcript(0, 9_900).is_empty());
+    assert_eq!(simulation.read_transcript(0, 3_000), ["left private access_denied", "authenticated"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a token was used before its issue time")]
+fn fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known() {
+    let mut simulation = create_simulation_with_fast_clock(60_000);
+    simulation.add_client(Some(mint_token("ann", &[], START_UNIX_TIME_MS + 60_000, HOUR)));
+    simulation.join(0, &["a"]);
+    let transcript = simulation.read_transcript(0, 10);
+    assert_ne!(transcript, ["joined 0"], "known issue: a token was used before its issue time");
+}
+
+#[test]
 fn http_token_takes_effect_at_its_issue_time() {
     let gateway = TestGateway::start(|_| {});
     let send_call = |issue_time_ms| {
@@ -193,6 +216,106 @@ fn http_token_takes_effect_at_its_issue_time() {
     assert_eq!(send_call(issue_time_ms), 200);
     assert!(read_unix_time_ms() >= issue_time_ms);
     assert_eq!([issue_time_ms + 200_000, issue_time_ms * 1_000].map(send_call), [503, 401]);
+}
+
+/// Returns a simulation whose gateway's clock is `lead_ms` ahead of the cluster time.
+fn create_simulation_with_fast_clock(lead_ms: u64) -> Simulation {
+    let mut simulation = create_simulation(1);
+    simulation.core.set_unix_time(Duration::ZERO, START_UNIX_TIME_MS + lead_ms);
+    simulation
+}
+
+#[test]
+fn fast_gateway_clock_does_not_activate_a_token_ahead_of_the_cluster_time() {
+    let mut simulation = create_simulation_with_fast_clock(60_000);
+    simulation.run_for_ms(10);
+    simulation.add_client(Some(mint_token("ann", &[], START_UNIX_TIME_MS + 60_000, HOUR)));
+    simulation.join(0, &["a"]);
+    assert_eq!(simulation.read_transcript(0, 10), ["unavailable unreachable"]);
+    simulation.run_for_ms(58_000);
+    simulation.reconnect(0, Some(mint_token("ann", &[], START_UNIX_TIME_MS + 60_000, HOUR)));
+    simulation.join(0, &["a"]);
+    assert!(simulation.read_transcript(0, 1_900).is_empty());
+    assert_eq!(simulation.read_transcript(0, 200), ["joined 0"]);
+}
+
+#[test]
+fn admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known() {
+    let mut simulation = create_simulation(1);
+    for expected in ["joined 0", "unavailable unreachable"] {
+        let index =
+            simulation.add_client(Some(mint_token("ann", &["admin"], START_UNIX_TIME_MS + 60_000, HOUR)));
+        simulation.join(index, &["a"]);
+        assert_eq!(simulation.read_transcript(index, 10), [expected]);
+    }
+}
+
+#[test]
+fn http_request_is_refused_if_its_key_is_removed_while_its_body_arrives() {
+    for (path, body) in [("/v1/call/emit", "{}"), ("/v1/admin", r#"{"readLog":{"from":1}}"#)] {
+        let secret = create_secret();
+        let gateway = TestGateway::start(|config| config.tokens = TokenVerifier::new(secret.clone(), None));
+        let (mut stream, token) = (gateway.connect(), create_token(&["admin"], HOUR));
+        let headers = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
+        write!(stream, "POST {path} HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\n{headers}\r\n\r\n")
+            .unwrap();
+        // The gateway asks for the body only once it has accepted the token.
+        assert_eq!(HttpResponse::read(stream.try_clone().unwrap()).status, 100);
+        secret.replace(&ClusterSecret::generate([8; 32]));
+        stream.write_all(body.as_bytes()).unwrap();
+        assert_eq!(HttpResponse::read(stream).status, 401, "{path}");
+    }
+}
+
+/// Starts a listener of `private` whose socket is full, and whose join of `b` waits for the backlog.
+fn start_member_with_waiting_join(token_ttl: Duration) -> Simulation {
+    let mut simulation = start_listener(mint_token("ann", &["member"], OLD_TIME_MS, token_ttl), "private");
+    simulation.set_capacity(0, 0);
+    for _ in 0..100 {
+        simulation.cluster.commit(&["private"], &json!("x".repeat(3_000)));
+    }
+    simulation.run_for_ms(100);
+    simulation.join(0, &["b"]);
+    simulation.run_for_ms(10);
+    simulation
+}
+
+#[test]
+fn refresh_and_later_calls_do_not_wait_for_the_backlog_ahead_of_a_join() {
+    let mut simulation = start_member_with_waiting_join(Duration::from_secs(2));
+    simulation
+        .send(0, ClientFrame::Authenticate { token: mint_token("ann", &["member"], OLD_TIME_MS, HOUR) });
+    simulation.call_emit(0, "c");
+    simulation.run_for_ms(100);
+    assert_eq!(simulation.cluster.outcomes.len(), 1, "the call has not run");
+    simulation.run_for_ms(2_000);
+    simulation.set_capacity(0, usize::MAX);
+    let transcript = simulation.read_transcript(0, 100);
+    assert_eq!(transcript[transcript.len() - 2..], ["joined 100", "authenticated"]);
+}
+
+#[test]
+fn waiting_joins_deliver_no_event_that_follows_a_refresh_which_refuses_its_room() {
+    let mut simulation = start_member_with_waiting_join(HOUR);
+    simulation.join(0, &["c"]);
+    for _ in 0..2 {
+        simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], OLD_TIME_MS, HOUR) });
+        simulation.run_for_ms(10);
+        simulation.cluster.commit(&["private"], &json!(null));
+        simulation.run_for_ms(10);
+    }
+    simulation.max_link_delay_ms = 5;
+    simulation.set_capacity(0, usize::MAX);
+    let transcript = simulation.read_transcript(0, 200);
+    let expected = [
+        "private 100",
+        "joined 100",
+        "left private access_denied",
+        "authenticated",
+        "authenticated",
+        "joined 102",
+    ];
+    assert_eq!(transcript[99..], expected);
 }
 
 /// No token has the role `member`.

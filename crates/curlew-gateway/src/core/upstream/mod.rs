@@ -182,6 +182,11 @@ impl Upstream {
         Some((status, now < *received_at + SILENT_OUTAGE_GRACE))
     }
 
+    /// Returns whether a node that serves has reported the cluster time.
+    pub fn has_cluster_time(&self) -> bool {
+        self.cluster_time.0 > 0
+    }
+
     pub fn get_cluster_time_ms(&self, now: Duration) -> u64 {
         let (time_ms, received_at) = self.cluster_time;
         time_ms + now.saturating_sub(received_at).as_millis() as u64

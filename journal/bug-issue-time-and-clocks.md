@@ -1,0 +1,19 @@
+# The check of a token's issue time used the wrong clock, and stopped valid users (TG3, TG8)
+
+**Found by** an independent model tester of the gateway. The failure of `init` came from rerunning an older reproduction.
+
+| Find | How it showed | Cause | Fix |
+|---|---|---|---|
+| TG3 | With the issuer and a gateway both 60 s ahead, a used token survived its revocation. | The present was the later of the gateway's clock and the cluster time, and a revocation has the cluster time. | The present is the cluster time, once a node that serves has reported it. |
+| | `init` failed on a node whose clock was an hour slow. | Without a cluster time, the node's clock made the operator's token look early. | Until then an admin's token is not delayed. |
+| TG8 | With the issuer 20 s ahead, each refresh stopped a client for 20 s. | A refresh over 3 s ahead ended a connection whose old token was valid. | The new token waits for up to 5 minutes, while calls run under the old one. |
+
+**Cost.** If most nodes' clocks are slow, new tokens wait for that difference. A new token also waits for the delay of the gateway's link, normally about a millisecond.
+A caller that fetches a new token for each attempt, from an issuer that is over 3 s ahead, gets `unavailable` until the clock is corrected.
+
+**What remains.** A gateway that has not yet heard from a node that serves has only its own clock, and holds the requests that it accepts.
+`fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known` is expected to fail.
+
+**Tests.** In `tokens`: `fast_gateway_clock_does_not_activate_a_token_ahead_of_the_cluster_time`,
+`admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known` and `old_token_serves_calls_until_the_distant_issue_time_of_the_new_one`.
+The tests' model of a cluster now reports a real time in place of a constant. The reproduction of TG3 required the early token to work at once, so its first call now retries until the issue time.
