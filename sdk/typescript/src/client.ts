@@ -103,6 +103,8 @@ export class CurlewClient {
   private currentState: ConnectionState = { status: "connecting" };
   private readonly stateListeners = new Set<(state: ConnectionState) => void>();
   private node = "";
+  /** The number of the application's listeners that are on the call stack. */
+  private listenerDepth = 0;
   /** The subject to which every request belongs, once it is known. It is `null` for an anonymous client. */
   private subject: string | null | undefined;
   /** Whether this client's own options or token have named `subject`, and not only the saved state. */
@@ -293,8 +295,9 @@ export class CurlewClient {
       const { timeoutMs, body } = mutation;
       const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
         // Another client reports the mutations that it took over, and those that `close` fails.
-        if (this.currentState.status !== "closed" && !store.isTaken(getLocalId(mutation)))
-          this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
+        if (this.currentState.status === "closed" || store.isTaken(getLocalId(mutation))) return;
+        this.persistence?.recordSettlement();
+        this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
       };
       const byteCount = measureEncodedBytes(this.codec, body.call);
       const resolve = (result: unknown) => reportOutcome({ result });
@@ -317,33 +320,44 @@ export class CurlewClient {
     }
   }
 
-  private async submitCall(
+  /** It is not `async`, so that the application's handlers are those of the promise that `recordSettlement` precedes. */
+  private submitCall(
     kind: "query" | "mutation",
     call: QueryCall | MutationCall | string,
     argsOrOptions: object | undefined,
     options: CallOptions | undefined,
   ): Promise<unknown> {
-    const isTyped = typeof call === "object";
-    const copy = isTyped ? copyCall(call.name, call.args) : copyCall(call, argsOrOptions);
-    const body = kind === "query" ? { kind, call: copy } : { kind, call: copy, session: this.session };
-    return this.submitRequest(body, isTyped ? argsOrOptions : options);
+    try {
+      const isTyped = typeof call === "object";
+      const copy = isTyped ? copyCall(call.name, call.args) : copyCall(call, argsOrOptions);
+      const body = kind === "query" ? { kind, call: copy } : { kind, call: copy, session: this.session };
+      return this.submitRequest(body, isTyped ? argsOrOptions : options);
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   private submitRequest<Result>(body: RequestBody, options: CallOptions = {}): Promise<Result> {
     const timeoutMs = checkPositive("timeoutMs", options.timeoutMs ?? this.timeoutMs);
     const byteCount = measureEncodedBytes(this.codec, body.call, body.kind === "join" ? body.rooms : []);
-    return new Promise((resolve, rejectPromise) => {
+    return new Promise((resolvePromise, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
       const canRetry = body.kind === "join" || options.retry !== false;
+      const settlePromise = <Value>(settle: (value: Value) => void, value: Value) => {
+        this.persistence?.recordSettlement();
+        settle(value);
+      };
+      const resolve = (result: unknown) => settlePromise(resolvePromise, result as Result);
       const reject = (error: CurlewError) => {
-        if (body.kind !== "mutation" || !canRetry || !this.persistence) return rejectPromise(error);
+        if (body.kind !== "mutation" || !canRetry || !this.persistence)
+          return settlePromise(rejectPromise, error);
         const isOfSavedSubject =
           this.isSubjectConfirmed || this.subject === undefined || error.code !== "invalid_token";
         this.persistence.reportFailure(
           captureMutation(request, body),
           isOfSavedSubject,
           error,
-          rejectPromise,
+          (reportedError) => settlePromise(rejectPromise, reportedError),
         );
       };
       const request = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
@@ -625,7 +639,7 @@ export class CurlewClient {
       this.setState(this.currentState);
       this.evictRooms(this.rooms.listAddresses(), error);
     };
-    if (this.persistence) this.persistence.close(reportClosure);
+    if (this.persistence) this.persistence.close(this.listenerDepth > 0, reportClosure);
     else reportClosure();
   }
 
@@ -654,11 +668,13 @@ export class CurlewClient {
         host.console?.error("a Curlew listener failed:", unhandledError);
       }
     };
+    this.listenerDepth++;
     try {
       const result = listener();
       if (result instanceof Promise) result.catch(reportError);
     } catch (error) {
       reportError(error);
     }
+    this.listenerDepth--;
   }
 }

@@ -1,9 +1,11 @@
 // A copy in IndexedDB of the values of `localStorage`, whose own writes reach the disk up to a minute after `setItem`.
 
-import { host } from "./platform.ts";
+import { host, Timer } from "./platform.ts";
 
 const DATABASE_NAME = "curlew";
 const STORE_NAME = "values";
+/** A page gets no event for its own removal of a key, so it polls. */
+const REMOVAL_POLL_MS = 1_000;
 
 interface DatabaseRequest<Result> {
   result: Result;
@@ -16,6 +18,7 @@ interface DatabaseRequest<Result> {
 interface ObjectStore {
   get(key: string): DatabaseRequest<string | undefined>;
   put(text: string, key: string): unknown;
+  delete(key: string): DatabaseRequest<undefined>;
 }
 
 interface Transaction {
@@ -23,6 +26,7 @@ interface Transaction {
   oncomplete: (() => void) | null;
   onabort: (() => void) | null;
   objectStore(name: string): ObjectStore;
+  commit?(): void;
 }
 
 interface Database {
@@ -39,8 +43,15 @@ export interface DatabaseFactory {
 
 export class DurableCopy {
   private database: Promise<Database> | undefined;
+  /** The keys that this page has seen in `localStorage`. One that is absent later was removed, not lost in a crash. */
+  private readonly watchedKeys = new Set<string>();
+  private readonly pollTimer = new Timer();
 
-  private constructor(private readonly factory: DatabaseFactory) {}
+  private constructor(private readonly factory: DatabaseFactory) {
+    const pollKeys = () => this.pollKeys();
+    for (const type of ["storage", "pagehide"]) host.addEventListener?.(type, pollKeys);
+    host.document?.addEventListener?.("visibilitychange", pollKeys);
+  }
 
   /** Returns `undefined` unless `storage` is the `localStorage` of a host that has IndexedDB. */
   static createFor(storage: object): DurableCopy | undefined {
@@ -52,30 +63,61 @@ export class DurableCopy {
     }
   }
 
-  readText(key: string): Promise<string | undefined> {
-    return this.runTransaction("readonly", key, () => {});
+  /** Deletes the copy of `key`, which `localStorage` now has, once the application removes the key there. */
+  watchKey(key: string): void {
+    this.watchedKeys.add(key);
+    if (!this.pollTimer.isRunning) this.pollTimer.start(REMOVAL_POLL_MS, () => this.pollKeys());
+  }
+
+  async readText(key: string): Promise<string | undefined> {
+    await this.deleteIfRemoved(key);
+    return this.runTransaction("readonly", (store) => store.get(key));
   }
 
   /** Writes `text` if the key still has `expectedText`, and resolves once it is on the disk. Returns whether it did. */
   async replaceText(key: string, expectedText: string | undefined, text: string): Promise<boolean> {
-    const oldText = await this.runTransaction("readwrite", key, (store, oldText) => {
-      if (oldText === expectedText) store.put(text, key);
+    await this.deleteIfRemoved(key);
+    const oldText = await this.runTransaction("readwrite", (store) => {
+      const request = store.get(key);
+      request.onsuccess = () => {
+        if (request.result === expectedText) store.put(text, key);
+      };
+      return request;
     });
     return oldText === expectedText;
   }
 
-  /** Returns the text that `key` had when the transaction began. */
-  private async runTransaction(
+  private pollKeys(): void {
+    // A deletion that fails is retried by the next poll or read.
+    for (const key of [...this.watchedKeys]) this.deleteIfRemoved(key).catch(() => {});
+    if (this.watchedKeys.size > 0) this.pollTimer.start(REMOVAL_POLL_MS, () => this.pollKeys());
+  }
+
+  private async deleteIfRemoved(key: string): Promise<void> {
+    if (!this.watchedKeys.has(key) || host.localStorage?.getItem(key) !== null) return;
+    this.watchedKeys.delete(key);
+    try {
+      await this.runTransaction("readwrite", (store, transaction) => {
+        const request = store.delete(key);
+        // A page that is being left runs no further task, in which the transaction would commit by itself.
+        transaction.commit?.();
+        return request;
+      });
+    } catch (error) {
+      this.watchKey(key);
+      throw error;
+    }
+  }
+
+  /** Returns the result of the request that `startRequest` makes, once the transaction is complete. */
+  private async runTransaction<Result>(
     mode: "readonly" | "readwrite",
-    key: string,
-    onRead: (store: ObjectStore, text: string | undefined) => void,
-  ): Promise<string | undefined> {
+    startRequest: (store: ObjectStore, transaction: Transaction) => DatabaseRequest<Result>,
+  ): Promise<Result> {
     this.database ??= this.openDatabase();
     try {
       const transaction = (await this.database).transaction(STORE_NAME, mode, { durability: "strict" });
-      const store = transaction.objectStore(STORE_NAME);
-      const request = store.get(key);
-      request.onsuccess = () => onRead(store, request.result);
+      const request = startRequest(transaction.objectStore(STORE_NAME), transaction);
       return await new Promise((resolve, reject) => {
         transaction.oncomplete = () => resolve(request.result);
         transaction.onabort = () => reject(transaction.error);

@@ -74,6 +74,12 @@ export class Persistence {
   /** It rejects if `captureState` threw. */
   private finalState: Promise<SavedState> | undefined;
   private finalWrite: Promise<void> | undefined;
+  /** The application's state at the call of `close`, unless the client's state has changed since. */
+  private appStateAtClose: { value: unknown } | undefined;
+  /** The promises of requests that were settled in this task, and whether the handlers of the last have yet to start. */
+  private settledCount = 0;
+  private hasUnhandledOutcome = false;
+  private readonly settlementTimer = new Timer();
 
   constructor(
     private readonly options: PersistenceOptions,
@@ -84,6 +90,7 @@ export class Persistence {
 
   /** The write starts in a later task, by which time listeners and promise handlers have seen the change. */
   scheduleSave(): void {
+    this.appStateAtClose = undefined;
     if (this.finalWrite === undefined) this.scheduleWrite();
   }
 
@@ -93,18 +100,38 @@ export class Persistence {
     this.scheduleSave();
   }
 
+  /** Must directly precede the settlement of a request's promise. */
+  recordSettlement(): void {
+    this.settledCount++;
+    this.settlementTimer.start(0, () => {
+      this.settledCount = 0;
+    });
+    this.hasUnhandledOutcome = true;
+    Promise.resolve().then(() => {
+      this.hasUnhandledOutcome = false;
+    });
+  }
+
   /** Resolves once the present state is in the storage. */
   saveState(): Promise<void> {
     return this.finalWrite ?? this.waitForWrite();
   }
 
   /**
-   * Saves the state for the next client, and nothing after it. It is captured in a later task, as for any write.
-   * `reportClosure` is called then, so that the application's reaction to the closure is not part of it.
+   * Saves the state for the next client, and nothing after it. The application's state is captured at once, unless a
+   * running listener or the handler of another promise has yet to change it. Then it is captured in the next task.
+   * `reportClosure` is called after that, so that the application's reaction to the closure is not part of it.
    */
-  close(reportClosure: () => void): void {
+  close(isInListener: boolean, reportClosure: () => void): void {
     this.pollTimer.cancel();
     this.timer.cancel();
+    if (!isInListener && !this.hasUnhandledOutcome && this.settledCount <= 1) {
+      try {
+        this.appStateAtClose = this.captureAppState();
+      } catch {
+        // The final write captures it again, and reports the error.
+      }
+    }
     this.finalWrite = sleep(0).then(() => {
       this.finalState = new Promise((resolve) => resolve(this.captureState()));
       // The write reports it.
@@ -166,15 +193,19 @@ export class Persistence {
       const isOutdated = !this.isWriting && (await store.isOutdated());
       const subject = this.listener.getSubject();
       if (subject !== undefined) this.orphans = await store.listOrphans(subject);
-      if (isOutdated || this.orphans.length > 0) this.scheduleSave();
+      if (this.finalWrite === undefined && (isOutdated || this.orphans.length > 0)) this.scheduleSave();
     } catch (error) {
       this.listener.onFailure(error);
     }
     if (this.finalWrite === undefined) this.pollTimer.start(POLL_INTERVAL_MS, () => this.pollStore());
   }
 
+  private captureAppState(): { value: unknown } {
+    return { value: copyAppState(this.options.captureState?.()) };
+  }
+
   private captureState(): SavedState {
-    const appState = copyAppState(this.options.captureState?.());
+    const appState = (this.appStateAtClose ?? this.captureAppState()).value;
     const state = this.listener.captureState();
     const mutations = [...state.mutations, ...this.failedMutations].map((mutation) => ({
       ...mutation,

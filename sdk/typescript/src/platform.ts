@@ -35,7 +35,7 @@ interface Host {
   };
   addEventListener?(type: string, listener: (event: { type: string }) => void): void;
   removeEventListener?(type: string, listener: (event: { type: string }) => void): void;
-  localStorage?: object;
+  localStorage?: { getItem(key: string): unknown };
   sessionStorage?: { getItem(key: string): string | null; setItem(key: string, value: string): void };
   indexedDB?: DatabaseFactory;
   isSecureContext?: boolean;

@@ -153,6 +153,7 @@ export class SharedKey<Value extends { revision?: number }> {
   private async readSnapshot(): Promise<Snapshot<Value>> {
     const durableText = await this.localState.durableCopy?.readText(this.key);
     const text = (await this.storage.getItem(this.key)) ?? undefined;
+    if (text !== undefined) this.localState.durableCopy?.watchKey(this.key);
     if (this.cache && this.cache.text === text && this.cache.durableText === durableText) return this.cache;
     let value = this.format.parse(text);
     if (durableText !== undefined && durableText !== text) {
@@ -170,6 +171,7 @@ export class SharedKey<Value extends { revision?: number }> {
     if (durableCopy && !(await durableCopy.replaceText(this.key, snapshot.durableText, text))) return false;
     try {
       await this.storage.setItem(this.key, text);
+      durableCopy?.watchKey(this.key);
     } catch (error) {
       // The write has taken effect if the durable copy has it, even past the quota of `localStorage`.
       if (durableCopy === undefined) throw error;

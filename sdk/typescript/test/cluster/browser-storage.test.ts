@@ -140,6 +140,33 @@ test("a value that only localStorage has is loaded", async () => {
   expect(await listValues("upgraded")).toEqual([0, 1]);
 });
 
+const SAVE_AND_CLOSE = "append(0).catch(() => {}); client.close(); await client.saveState();";
+
+test.for([
+  ["the same page", "localStorage.clear(); await curlew.ClientStore.open(localStorage, key);"],
+  ["the next page", "addEventListener('beforeunload', () => localStorage.removeItem(key));"],
+])("a key that the application removes from localStorage is empty for %s", async ([key = "", signOut]) => {
+  const page = await (await launchBrowser()).newPage();
+  const pageUrl = await serveClientPage();
+  await startClient(page, pageUrl, key, false);
+  await page.evaluate(`(async (key) => { ${SAVE_AND_CLOSE} ${signOut} })("${key}")`);
+  await startClient(page, `${pageUrl}/next`, key, true);
+  await page.evaluate("append(1)");
+  expect(await listValues(key)).toEqual([1]);
+});
+
+test.fails("known issue: a key that a page without the library removes from localStorage is empty", async () => {
+  const page = await (await launchBrowser()).newPage();
+  const pageUrl = await serveClientPage();
+  await startClient(page, pageUrl, "unwatched", false);
+  await page.evaluate(`(async () => { ${SAVE_AND_CLOSE} })()`);
+  await page.goto(`${pageUrl}/sign-out`);
+  await page.evaluate("localStorage.clear()");
+  await startClient(page, pageUrl, "unwatched", true);
+  await page.evaluate("append(1)");
+  expect(await listValues("unwatched")).toEqual([1]);
+});
+
 test("another tab takes over from a page that was left for another site", async () => {
   const context = await (await launchBrowser({ hasBackForwardCache: true })).newContext();
   const [pageUrl, otherOriginUrl] = [await serveClientPage(), await serveClientPage()];

@@ -167,6 +167,64 @@ test("the last write has no reaction to the closure", async () => {
   expect(log.slice(2).sort()).toEqual(["closed", "removed", "unknown"]);
 });
 
+/** Returns what is saved if the client is closed and the state is cleared, by `trigger`, after an event and an outcome. */
+async function saveClearedState(trigger: "task" | "handler" | "listener"): Promise<unknown> {
+  const storage = new TestStorage();
+  let log: string[] = [];
+  const closeAndClear = (caller: typeof trigger) => {
+    if (caller !== trigger) return;
+    harness.client.close();
+    log = [];
+  };
+  const onJoined = () => {
+    log.push("joined");
+    closeAndClear("listener");
+  };
+  const harness = await startAnn(storage, {
+    subscriptions: [{ rooms: "feed", onJoined }],
+    captureState: () => log,
+  });
+  const socket = await connectAnn(harness);
+  socket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+  settleCall(
+    harness.client.mutate("answered").then(() => {
+      log.push("answered");
+      closeAndClear("handler");
+    }),
+  );
+  await vi.advanceTimersByTimeAsync(10);
+  if (trigger !== "listener") socket.deliverFrame({ reply: { id: 2, ...createPosition(2) } });
+  await vi.advanceTimersByTimeAsync(10);
+  closeAndClear("task");
+  await vi.advanceTimersByTimeAsync(100);
+  return readAppState(storage);
+}
+
+test.for(["task", "handler"] as const)("state that a %s clears after close is not saved", async (trigger) => {
+  expect(await saveClearedState(trigger)).toEqual(["joined", "answered"]);
+});
+
+test.fails("known issue: state that a listener clears after close is not saved", async () => {
+  expect(await saveClearedState("listener")).toEqual(["joined"]);
+});
+
+test("the last write has the reaction to each outcome of the task in which a handler closes the client", async () => {
+  const storage = new TestStorage();
+  const log: string[] = [];
+  const harness = await startAnn(storage, { captureState: () => log });
+  const socket = await connectAnn(harness);
+  harness.client
+    .mutate("first")
+    .then(String)
+    .then(String)
+    .then(() => log.push("first"));
+  harness.client.mutate("second").then(() => harness.client.close());
+  await vi.advanceTimersByTimeAsync(10);
+  for (const id of [1, 2]) socket.deliverFrame({ reply: { id, ...createPosition(id) } });
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await readAppState(storage)).toEqual(["first"]);
+});
+
 test.for(["with", "without"])(
   "only the subscription that had joined a shared room resumes (%s names)",
   async (kind) => {

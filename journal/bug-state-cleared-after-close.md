@@ -1,0 +1,18 @@
+# State that was cleared just after `close()` was saved with the old cursor (TG7)
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** After `client.close(); state.texts = [];` the next client resumed on the empty state, without `onJoined` or `onGap`.
+
+**Cause.** The last write captured the application's state in the next task.
+
+**Fix.** `close()` captures it at once, unless the application has yet to react to something that the client has already recorded: a listener is running, the handlers of a settled promise have not started, or
+several promises were settled in this task.
+
+**What failed on the way.** The first version overlooked `onRestoredMutation`, which is called from a promise, and the seeded crash test lost an outcome.
+
+**What remains.** In those three cases a later change may be the reaction or a cleanup, and they look the same, so the state of the next task is saved.
+
+**Cost.** `query` and `mutate` settle two microtasks earlier. A change that the application makes after `close()` is not saved.
+
+**Tests.** In `test/unit/restored-state.test.ts`: "state that a task clears after close is not saved", the same for a handler, and the expected failure for a listener.
