@@ -268,6 +268,8 @@ pub(crate) struct Report {
     pub checkpoint_index: u64,
     /// The checkpoint that the sender needs in place of its data.
     pub replacement: Option<Replacement>,
+    /// See [`crate::rejoin::Rejoin::resumption_term`].
+    pub resumption_term: u64,
     /// Identifies the newest committed configuration that the sender knows of.
     pub membership_key: (History, LogPosition),
     /// That configuration, unless the prober has it.

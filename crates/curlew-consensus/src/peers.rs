@@ -210,6 +210,7 @@ impl Consensus {
             last_significant: self.get_log().find_last_entry(self.get_commit_index(), |_| true),
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
+            resumption_term: self.rejoin.resumption_term,
             membership_key: self.newest_membership.get_key(),
             membership: None,
             is_creating_cluster: self.is_creating_cluster(),
@@ -252,6 +253,9 @@ impl Consensus {
             if self.leadership.is_none() && history == self.get_log_end_membership().history {
                 self.learn_committed_position(position);
             }
+        }
+        if report.condition.has_valid_id() && report.log_end.0 == self.get_log_end_membership().history {
+            self.rejoin.resumption_term = self.rejoin.resumption_term.max(report.resumption_term);
         }
         if let Some((id, sync_count)) = report.remembered_sync_count {
             self.check_remembered_sync_count(from, id, sync_count);
@@ -322,16 +326,27 @@ impl Consensus {
             && history.cluster_id != self.newest_membership.history.cluster_id
     }
 
-    /// Returns a configured peer of another cluster, unless this node's cluster has had most of the names in
-    /// `--peers`. The data directory is then not the one that `--peers` is meant for. The peer's last report
-    /// counts however old it is.
+    /// Returns a configured peer of another cluster, if `--peers` is meant for that cluster and not for this node's
+    /// data directory: most of its names answer for one cluster that lists this node, or at least half of them are
+    /// unknown to this node's cluster. A peer's last report counts however old it is.
     pub(crate) fn find_intended_cluster_peer(&self) -> Option<&NodeName> {
         let (peers, newest) = (&self.config.peers, &self.newest_membership);
         let is_known =
             |name: &NodeName| newest.members.contains_key(name) || newest.removed_names.contains(name);
-        let (name, _) = (self.peers.views.iter())
-            .find(|(name, view)| self.is_foreign(view) && peers.contains_key(*name) && !is_known(name))?;
-        (peers.keys().filter(|name| is_known(name)).count() * 2 <= peers.len()).then_some(name)
+        let foreign_views =
+            self.peers.views.iter().filter(|(name, view)| self.is_foreign(view) && peers.contains_key(*name));
+        let find_listing_cluster =
+            |view: &View| view.report.membership.as_ref()?.find_cluster_id(&self.config.name);
+        let has_most_peers = |cluster_id: u64| {
+            foreign_views.clone().filter(|(_, view)| find_listing_cluster(view) == Some(cluster_id)).count()
+                * 2
+                > peers.len()
+        };
+        let (name, _) = foreign_views.clone().find(|(name, view)| {
+            find_listing_cluster(view).is_some_and(has_most_peers)
+                || (!is_known(name) && peers.keys().filter(|name| is_known(name)).count() * 2 <= peers.len())
+        })?;
+        Some(name)
     }
 
     /// Returns the members that answer with another cluster's data.

@@ -36,7 +36,7 @@ impl Consensus {
         self.get_log().get_last_index() + 1
     }
 
-    fn propose_membership(&mut self, mut next: Membership) {
+    pub(crate) fn propose_membership(&mut self, mut next: Membership) {
         let (term, index) = (self.raft.term, self.get_next_index());
         next.position = LogPosition { term, index };
         self.append_entry(build_entry(index, WireEntry { term, is_membership: true, data: next.encode() }));

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::Output;
 use crate::checkpoint::{CatchUp, Replacement};
 use crate::consensus::{ApplierProgress, Consensus};
-use crate::founding::Views;
+use crate::founding::{DISCOVERY_DURATION, Views};
 use crate::group::build_hard_state;
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 use crate::message::{Body, Condition, Heartbeat};
@@ -54,6 +54,9 @@ pub(crate) struct Rejoin {
     /// The end of the log that this boot found.
     pub boot_last_index: u64,
     pub fence_index: u64,
+    /// The highest term before this history last resumed without a leader while a member was silent, or 0. That
+    /// member may hold a forced recovery from during the outage.
+    pub resumption_term: u64,
     /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
     unconfirmed_until: Duration,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
@@ -71,6 +74,7 @@ impl Rejoin {
             is_forked: false,
             boot_last_index: 0,
             fence_index: 0,
+            resumption_term: 0,
             unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
             next_join_at: Duration::ZERO,
@@ -204,20 +208,29 @@ impl Consensus {
             // Taking part would not help, and the peers that could expose an old disk have not answered.
             self.rejoin.waiting_since = self.run_time;
         } else if self.run_time >= self.rejoin.waiting_since + self.config.timeouts.quarantine {
-            self.end_quarantine_unconfirmed("no leader confirmed it in time");
+            self.end_quarantine_unconfirmed(&views, "no leader confirmed it in time");
         } else if newest.get_ids().all(|(_, name)| views.contains_key(name))
             // A founder that was rolled back is the only id in its old configuration.
             && newest.members.keys().all(|name| views.contains_key(name))
+            // The other names in `--peers` may answer for the cluster that this node is meant for.
+            && (self.run_time >= DISCOVERY_DURATION || self.config.peers.keys().all(|name| views.contains_key(name)))
             && !views.values().any(|view| view.report.is_leader && self.condition == Condition::CatchingUp)
             && !newest.has_quorum(|id, name| {
                 id != self.raft.id && get_condition(id, name).is_some_and(Condition::acknowledges)
             })
         {
-            self.end_quarantine_unconfirmed("every member has answered, and there is no majority without it");
+            self.end_quarantine_unconfirmed(
+                &views,
+                "every member has answered, and there is no majority without it",
+            );
         }
     }
 
-    fn end_quarantine_unconfirmed(&mut self, reason: &str) {
+    fn end_quarantine_unconfirmed(&mut self, views: &Views, reason: &str) {
+        if !self.newest_membership.members.keys().all(|name| views.contains_key(name)) {
+            let terms = views.values().map(|view| view.report.term);
+            self.rejoin.resumption_term = terms.fold(self.rejoin.resumption_term, u64::max);
+        }
         // The voter with the newest log may have a whole quarantine before it, or may be unable to win at all.
         self.rejoin.unconfirmed_until = self.run_time + self.config.timeouts.quarantine * 2;
         self.end_quarantine(reason);
@@ -297,7 +310,7 @@ impl Consensus {
             Some(Identity { id, history: membership.history, admitted_version: membership.get_version() });
         self.condition = Condition::Trusted;
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
-        self.leader_commit_index = 0;
+        (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
         self.majority_proof_at = None;
         (self.catch_up.needed_index, self.catch_up.replacement, self.rejoin.is_forked) = (None, None, false);
         self.write_identity();

@@ -3,6 +3,9 @@
 //! A history replaces another only if an operator recovered it from that one. Separate recoveries make *rival*
 //! histories. Each may hold the only copy of acknowledged writes, and no count or epoch tells which matter. So
 //! neither deletes anything, and a side without a majority of the nodes stops serving.
+//!
+//! A history whose nodes return after a recovery, and take writes without hearing of it, is a rival too. Its leader
+//! repeats the configuration before the first of those writes, so the recovery is from before that configuration.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,7 +25,7 @@ impl Membership {
 
     /// Returns whether an operator recovered this history from that of `other`, and not from before `other`.
     fn supersedes(&self, other: &Self) -> bool {
-        self.keeps_index(other.history, other.position.index)
+        self.history != other.history && self.extends(other.history, other.position)
     }
 }
 
@@ -47,6 +50,20 @@ impl Consensus {
             return newest.history == self.membership.history;
         }
         self.may_join(other) && (newest.history == own.history || other.supersedes(newest))
+    }
+
+    /// Makes this leader's log hold a configuration from after the history last resumed, so that no recovery from
+    /// during the outage supersedes the data that follows. Returns false while an earlier change must finish first.
+    pub(crate) fn record_resumption(&mut self) -> bool {
+        let logged = self.get_log_end_membership();
+        if logged.position.term > self.rejoin.resumption_term || logged.position.term == self.raft.term {
+            return true;
+        }
+        let is_settled = logged.position == self.membership.position && !logged.is_joint();
+        if is_settled {
+            self.propose_membership(Membership::clone(logged));
+        }
+        is_settled
     }
 
     /// Returns the configuration of the peer of `view`, if the peer's data is of a rival history.
@@ -159,7 +176,7 @@ impl Consensus {
         (!names.is_empty()).then(|| {
             format!(
                 "a forced recovery has split the cluster, and a rival history is on {}; both sides keep their \
-                 data, so choose one, and start the nodes of the other on empty data directories",
+                 data, so choose one, stop all nodes of the other, and then start them on empty data directories",
                 names.join(", ")
             )
         })

@@ -14,7 +14,7 @@ pub(super) fn add_member(cluster: &mut Cluster, via: usize, index: usize) -> Res
     })
 }
 
-fn remove_member(cluster: &mut Cluster, via: usize, index: usize) -> Result<(), AdminError> {
+pub(super) fn remove_member(cluster: &mut Cluster, via: usize, index: usize) -> Result<(), AdminError> {
     cluster.run_admin(via, |consensus, now, id| consensus.remove_member(now, id, get_name(index)))
 }
 

@@ -73,7 +73,7 @@ fn founder_that_crashes_at_any_moment_after_a_move_takes_no_write_alone() {
 }
 
 /// Runs a forced recovery on `index`, and waits until it takes writes.
-fn recover_on(cluster: &mut Cluster, index: usize) {
+pub(super) fn recover_on(cluster: &mut Cluster, index: usize) {
     cluster.accepts_data_loss = true;
     assert_eq!(cluster.run_admin(index, Consensus::recover), Ok(()));
     cluster.wait_until("the new epoch is ready", |cluster| cluster.is_ready(index));
@@ -160,6 +160,79 @@ fn recovery_from_before_the_committed_configuration_replaces_nothing() {
     cluster.run_for(seconds(10));
     assert!(get_reason(&cluster, 0).contains("a rival history is on n1, n2"));
     assert!((1..3).all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
+}
+
+/// Stops all nodes but the leader, and recovers that alone with `entry_count` further entries. Then stops it, and
+/// starts the others. The leader's log ends with `uncommitted_count` entries that they lack.
+fn resume_without_founder<const N: usize>(
+    uncommitted_count: usize,
+    entry_count: usize,
+) -> (Cluster, [usize; N]) {
+    let (mut cluster, nodes) = start_cluster::<N>();
+    cluster.run_for(seconds(1));
+    nodes[1..].iter().for_each(|&index| cluster.kill(index));
+    (0..uncommitted_count).for_each(|_| _ = cluster.propose(nodes[0]).unwrap());
+    recover_on(&mut cluster, nodes[0]);
+    cluster.commit(entry_count);
+    cluster.run_for(seconds(1));
+    cluster.kill(nodes[0]);
+    nodes[1..].iter().for_each(|&index| cluster.restart(index));
+    cluster.wait_until_converged();
+    (cluster, nodes)
+}
+
+#[test]
+fn unused_recovery_yields_to_a_majority_that_resumed_with_writes() {
+    for restarts_majority in [false, true] {
+        let (mut cluster, [founder, a, b]) = resume_without_founder(0, 0);
+        let epoch = cluster.get_epoch(a);
+        cluster.commit(5);
+        cluster.run_for(seconds(1));
+        [a, b].into_iter().filter(|_| restarts_majority).for_each(|index| cluster.restart(index));
+        cluster.restart(founder);
+        cluster.run_for(seconds(10));
+        cluster.wait_until_converged();
+        assert_eq!([founder, a, b].map(|index| cluster.get_epoch(index)), [epoch; 3]);
+    }
+}
+
+#[test]
+fn majority_that_resumed_with_writes_is_a_rival_of_a_recovery_with_writes() {
+    for uncommitted_count in [0, 20] {
+        let (mut cluster, [founder, a, b]) = resume_without_founder(uncommitted_count, 5);
+        let epoch = cluster.get_epoch(a);
+        cluster.commit(5);
+        cluster.restart(founder);
+        cluster.run_for(seconds(10));
+        assert!([a, b].into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
+        assert!(get_reason(&cluster, founder).contains("a rival history"));
+        assert_eq!(cluster.get_count("state replaced"), 0);
+    }
+}
+
+#[test]
+fn resumption_is_remembered_through_a_rolling_restart_before_the_first_write() {
+    let (mut cluster, [founder, others @ ..]) = resume_without_founder::<5>(0, 0);
+    let epoch = cluster.get_epoch(others[0]);
+    for index in others {
+        cluster.restart(index);
+        cluster.wait_until_converged();
+    }
+    cluster.commit(5);
+    cluster.restart(founder);
+    cluster.run_for(seconds(10));
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_epoch(founder), epoch);
+}
+
+#[test]
+fn majority_that_resumed_without_writes_joins_the_recovered_history() {
+    let (mut cluster, nodes) = resume_without_founder::<3>(0, 5);
+    let superseded_epoch = cluster.get_epoch(nodes[1]);
+    cluster.restart(nodes[0]);
+    cluster.run_for(seconds(10));
+    cluster.wait_until_converged();
+    assert!(nodes.into_iter().all(|index| cluster.get_epoch(index) != superseded_epoch));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod administration;
 mod cluster;
 mod decoding;
 mod disk_faults;
+mod foreign_directories;
 mod histories;
 mod node;
 mod random_faults;

@@ -1,0 +1,19 @@
+# A node serves another cluster's directory if that cluster had the same names (TC2)
+
+**Found by** an independent model tester of consensus. The fix in [bug-gateway-moves-to-another-cluster.md](bug-gateway-moves-to-another-cluster.md) had missed it.
+
+**How it showed.** A cluster was recovered on n3 alone, and a second one was created under the same names. Started on its old directory, n3 was ready, and
+acknowledged a write that the second cluster never got.
+
+**Cause.** A peer of another cluster counted only if the node's own membership had never had its name. Most clusters use the same names.
+
+**Fix.** A node also stops serving if most names in its `--peers` answer for one other cluster that lists it as a member. The last condition spares a shrunken
+cluster whose removed machines were reused. A sole member left quarantine before any peer could answer, so it served for a moment; the other names in
+`--peers` now get 1 s.
+
+**Limit.** While no such majority answers, a sole voter with a foreign peer equals a recovered node whose peer has the wrong directory, and that one must serve.
+
+**Cost.** Up to 1 s more at a restart of all nodes, if `--peers` names a silent node that is no member.
+
+**Tests.** In `consensus`: `sole_voter_of_another_cluster_does_not_serve`, `sole_member_of_another_cluster_does_not_serve_before_its_peers_answer` and
+`majority_of_a_smaller_cluster_does_not_serve`. Before the fix, the last already did not serve, but gave a misleading reason.

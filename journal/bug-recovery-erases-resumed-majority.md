@@ -1,0 +1,30 @@
+# A recovered node returns, and a majority that had resumed deletes its writes (TC4)
+
+**Found by** an independent model tester of consensus. The fix in [bug-rival-histories.md](bug-rival-histories.md) had missed it.
+
+**How it showed.** n1 and n2 stopped. n3 was recovered alone, took no write, and stopped. n1 and n2 returned and acknowledged 100 writes. When n3
+started, they replaced their data with its own.
+
+**Cause.** A recovery superseded every node whose committed configuration it had kept. Nothing in a log told the writes from before the command, whose
+loss the operator had accepted, from those after it.
+
+**Fix.** A recovery is refused while an intact majority answers, so a majority of the old history can serve afterwards only by leaving quarantine without a
+leader, while the recovered members are silent. A node notes the term at which that happens, and its reports spread it, so that it survives a rolling restart.
+Before its next write, the leader appends the current configuration again (`record_resumption` in `rivals.rs`). The recovery is then from before the
+committed configuration, and the existing rules apply, also after a restart: the two are rivals, and a founder without writes of its own rejoins.
+
+The comparison with the fork now includes the term. With the index alone, a founder's uncommitted entries hid a later configuration, also a real member change.
+
+**Rejected.** Comparing terms alone: a majority that merely elects a leader while the later founder is down would never rejoin. Asking whether the old
+majority serves at the moment of contact: a restart loses that. Appending the entry at the election: nodes that start a few seconds before the founder, and
+take no write, would outnumber a recovery that has writes.
+
+**Limit.** A majority that was only cut off or paused during the command never stopped, so it appends nothing. The documented procedure requires stopping it.
+
+**Cost.** One entry after such an outage, and one more field in a report. No stored format changed. Logs do not show whether the outage came before or after
+the command. So if a recovery starts from a node that missed an earlier outage and its writes, the nodes that hold those writes return as rivals. The recovered
+side then stops unless it is a majority, until an operator empties one side.
+
+**Tests.** In `consensus`: `unused_recovery_yields_to_a_majority_that_resumed_with_writes`,
+`majority_that_resumed_with_writes_is_a_rival_of_a_recovery_with_writes` and `resumption_is_remembered_through_a_rolling_restart_before_the_first_write` fail
+without the fix. `majority_that_resumed_without_writes_joins_the_recovered_history` guards the other direction.
