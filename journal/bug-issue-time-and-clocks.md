@@ -1,4 +1,4 @@
-# The check of a token's issue time used the wrong clock, and stopped valid users (TG3, TG8)
+# The check of a token's issue time used the wrong clock, and stopped valid users (TG3, TG8, TG9)
 
 **Found by** an independent model tester of the gateway. The failure of `init` came from rerunning an older reproduction.
 
@@ -7,13 +7,17 @@
 | TG3 | With the issuer and a gateway both 60 s ahead, a used token survived its revocation. | The present was the later of the gateway's clock and the cluster time, and a revocation has the cluster time. | The present is the cluster time, once a node that serves has reported it. |
 | | `init` failed on a node whose clock was an hour slow. | Without a cluster time, the node's clock made the operator's token look early. | Until then an admin's token is not delayed. |
 | TG8 | With the issuer 20 s ahead, each refresh stopped a client for 20 s. | A refresh over 3 s ahead ended a connection whose old token was valid. | The new token waits for up to 5 minutes, while calls run under the old one. |
+| TG9 | Commands with `--secret-file` failed on a host whose clock was 2 minutes ahead. | They dated their tokens by that clock. | The refusal names the cluster time, and the command reissues its token at that time. `listen` makes one HTTP request first to learn it. |
 
 **Cost.** If most nodes' clocks are slow, new tokens wait for that difference. A new token also waits for the delay of the gateway's link, normally about a millisecond.
 A caller that fetches a new token for each attempt, from an issuer that is over 3 s ahead, gets `unavailable` until the clock is corrected.
 
 **What remains.** A gateway that has not yet heard from a node that serves has only its own clock, and holds the requests that it accepts.
 `fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known` is expected to fail.
+If the old token expires before the new one's issue time, neither may be used in between, and the connection closes: one would outlive its `exp`, or the other a revocation. The TypeScript client refreshes
+at least 60 s early, unless a token lives under 4 minutes. `refresh_keeps_the_connection_if_the_issuers_lead_exceeds_the_old_tokens_lifetime` is expected to fail. The reproduction of TG8 has such a token,
+and passes once that lives for 100 s.
 
 **Tests.** In `tokens`: `fast_gateway_clock_does_not_activate_a_token_ahead_of_the_cluster_time`,
 `admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known` and `old_token_serves_calls_until_the_distant_issue_time_of_the_new_one`.
-The tests' model of a cluster now reports a real time in place of a constant. The reproduction of TG3 required the early token to work at once, so its first call now retries until the issue time.
+`signer_with_a_fast_clock_reissues_its_tokens_at_the_cluster_time` has TG9. The tests' model of a cluster now reports a real time in place of a constant. The reproduction of TG3 required the early token to work at once, so its first call now retries until the issue time.

@@ -1,8 +1,8 @@
 //! Calls, status and administrative requests over HTTP, with retries on other nodes.
 
 use std::error::Error;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
@@ -70,12 +70,19 @@ pub struct CallOptions {
     pub after: Option<Cursor>,
 }
 
+/// Signs a client's own tokens, with a clock that may be ahead of the cluster's.
+pub trait TokenIssuer: std::fmt::Debug + Send + Sync {
+    /// Returns a token that is issued at the cluster time `time_ms`, in place of one that was refused as too early.
+    fn reissue_token(&self, time_ms: u64) -> String;
+}
+
 /// An HTTP client of a cluster. It stays with one endpoint until that one fails. Clones share
 /// their connections.
 #[derive(Clone, Debug)]
 pub struct HttpClient {
     endpoints: Endpoints,
-    authorization: Option<HeaderValue>,
+    authorization: Arc<RwLock<Option<HeaderValue>>>,
+    token_issuer: Option<Arc<dyn TokenIssuer>>,
     timeout: Duration,
     /// For loopback endpoints, which no proxy could reach.
     direct_client: reqwest::Client,
@@ -124,7 +131,8 @@ impl HttpClient {
             direct_client: build_client(reqwest::Client::builder().no_proxy())?,
             proxied_client: build_client(reqwest::Client::builder())?,
             endpoints,
-            authorization: create_authorization(token)?,
+            authorization: Arc::new(create_authorization(token)?.into()),
+            token_issuer: None,
             timeout: DEFAULT_TIMEOUT,
             endpoint_index: Arc::default(),
             is_pinned: false,
@@ -133,7 +141,13 @@ impl HttpClient {
 
     /// Returns a clone that authenticates with `token`.
     pub fn with_token(&self, token: Option<&str>) -> Result<Self, HttpError> {
-        Ok(Self { authorization: create_authorization(token)?, ..self.clone() })
+        Ok(Self { authorization: Arc::new(create_authorization(token)?.into()), ..self.clone() })
+    }
+
+    /// Makes `issuer` replace the token if a gateway refuses its issue time as too far ahead.
+    #[must_use]
+    pub fn with_token_issuer(self, issuer: Arc<dyn TokenIssuer>) -> Self {
+        Self { token_issuer: Some(issuer), ..self }
     }
 
     /// Returns a clone that never leaves the current endpoint, for requests that must reach one node.
@@ -272,6 +286,22 @@ impl HttpClient {
         &self.endpoints.urls()[self.endpoint_index.load(Ordering::Relaxed)]
     }
 
+    /// Has the token reissued, if `error` refuses its issue time and so names the cluster time.
+    fn replace_early_token(&self, error: &CallError) {
+        #[derive(serde::Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        struct ErrorData {
+            time_ms: u64,
+        }
+        if let (Some(issuer), Some(data)) = (&self.token_issuer, &error.data)
+            && error.system_code() == Some(SystemCode::Unavailable)
+            && let Ok(ErrorData { time_ms }) = data.to_value()
+            && let Ok(authorization) = create_authorization(Some(&issuer.reissue_token(time_ms)))
+        {
+            *self.authorization.write().expect("no holder of the lock panics") = authorization;
+        }
+    }
+
     /// Tries the endpoints in turn until the timeout, but only once each if none can be reached.
     async fn send_with_retries(&self, request: &Request<'_>) -> Result<Response, HttpError> {
         let (start, upload_time) = (Instant::now(), request.estimate_upload_time());
@@ -296,6 +326,7 @@ impl HttpClient {
                 Ok(Response::Success(_) | Response::Failure(_, Some(_))) => return result,
                 Ok(Response::Failure(error, None)) => {
                     may_have_run |= error.outcome == ErrorOutcome::Unknown;
+                    self.replace_early_token(error);
                     is_transient(error)
                 }
                 Err(_) => {
@@ -348,7 +379,7 @@ impl HttpClient {
             .headers(request.headers.clone())
             .header(CONTENT_TYPE, "application/json")
             .body(request.body.clone());
-        if let Some(authorization) = &self.authorization {
+        if let Some(authorization) = &*self.authorization.read().expect("no holder of the lock panics") {
             builder = builder.header(AUTHORIZATION, authorization);
         }
         let convert_error = |error: reqwest::Error| {

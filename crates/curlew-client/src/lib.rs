@@ -19,7 +19,7 @@ mod socket;
 pub use client::{Client, ClientOptions, Subscription};
 pub use driver::{Driver, TokenSource};
 pub use endpoint::{Endpoints, EndpointsError};
-pub use http::{CallOptions, HttpClient, HttpError};
+pub use http::{CallOptions, HttpClient, HttpError, TokenIssuer};
 pub use sans_io::{
     ClientCore, Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions,
     RoomEvent, SubscriptionItem,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use curlew_types::{CallError, ClusterSecret, SystemCode};
+use curlew_types::{CallError, ClusterSecret, Payload, SystemCode};
 use jsonwebtoken::{Algorithm, DecodingKey};
 use parking_lot::RwLock;
 
@@ -110,12 +110,13 @@ impl TokenVerifier {
         };
         match issue_time_ms.saturating_sub(time_ms) {
             delay_ms if Duration::from_millis(delay_ms) <= max_delay => Ok(Duration::from_millis(delay_ms)),
-            delay_ms => Err(CallError::system(
-                SystemCode::Unavailable,
-                format!(
+            delay_ms => {
+                let message = format!(
                     "the token's issue time is {delay_ms} ms in the future; retry, or correct its issuer's clock"
-                ),
-            )),
+                );
+                let data = Payload::from_value(&serde_json::json!({ "timeMs": time_ms })).ok();
+                Err(CallError { data, ..CallError::system(SystemCode::Unavailable, message) })
+            }
         }
     }
 

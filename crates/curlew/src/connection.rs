@@ -2,17 +2,22 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use curlew_client::{Client, ClientOptions, CoreConfig, Driver, Endpoints, HttpClient, TokenSource};
+use curlew_client::{
+    CallOptions, Client, ClientOptions, CoreConfig, Driver, Endpoints, HttpClient, TokenIssuer, TokenSource,
+};
 use curlew_gateway::token::{TokenKey, read_unix_time_ms};
-use curlew_types::{ADMIN_ROLE, ClusterSecret};
+use curlew_types::{ADMIN_ROLE, ClusterSecret, Payload};
 
 use crate::local::registry;
 
 /// How long a token that a command mints for its own use is valid.
 pub const MINTED_TOKEN_TTL: Duration = Duration::from_secs(60 * 60);
+const CLOCK_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -86,24 +91,45 @@ pub struct TokenSigner {
     key: TokenKey,
     subject: String,
     roles: Vec<String>,
+    /// How far this host's clock is known to be ahead of the cluster time. Clones share it.
+    clock_lead_ms: Arc<AtomicU64>,
 }
 
 impl TokenSigner {
     /// Creates a signer for the built-in `role`, whose name is also the subject.
     pub fn new(secret: &ClusterSecret, role: &'static str) -> Self {
-        Self { key: TokenKey::new(secret), subject: role.into(), roles: vec![role.into()] }
+        Self {
+            key: TokenKey::new(secret),
+            subject: role.into(),
+            roles: vec![role.into()],
+            clock_lead_ms: Arc::default(),
+        }
     }
 
     /// Fails if `subject` or `roles` pass the limits of a token.
     fn create_for_user(secret: &ClusterSecret, subject: String, roles: Vec<String>) -> anyhow::Result<Self> {
         let key = TokenKey::new(secret);
         key.mint(&subject, &roles, read_unix_time_ms(), MINTED_TOKEN_TTL)?;
-        Ok(Self { key, subject, roles })
+        Ok(Self { key, subject, roles, clock_lead_ms: Arc::default() })
     }
 
     pub fn mint_token(&self) -> String {
-        let token = self.key.mint(&self.subject, &self.roles, read_unix_time_ms(), MINTED_TOKEN_TTL);
+        let time_ms = read_unix_time_ms().saturating_sub(self.clock_lead_ms.load(Ordering::Relaxed));
+        let token = self.key.mint(&self.subject, &self.roles, time_ms, MINTED_TOKEN_TTL);
         token.expect("the signer's identity is within the limits of a token")
+    }
+}
+
+impl std::fmt::Debug for TokenSigner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("TokenSigner").field("subject", &self.subject).finish_non_exhaustive()
+    }
+}
+
+impl TokenIssuer for TokenSigner {
+    fn reissue_token(&self, time_ms: u64) -> String {
+        self.clock_lead_ms.store(read_unix_time_ms().saturating_sub(time_ms), Ordering::Relaxed);
+        self.mint_token()
     }
 }
 
@@ -137,8 +163,23 @@ impl Connection {
 
     /// Creates a client. With a secret file, it can be used for [`MINTED_TOKEN_TTL`].
     pub fn create_http_client(&self) -> anyhow::Result<HttpClient> {
-        Ok(HttpClient::new(self.endpoints.clone(), self.create_token().as_deref())?
-            .with_timeout(self.timeout))
+        let client = HttpClient::new(self.endpoints.clone(), self.create_token().as_deref())?
+            .with_timeout(self.timeout);
+        Ok(match &self.credential {
+            Credential::Signer(signer) => client.with_token_issuer(Arc::new(TokenSigner::clone(signer))),
+            _ => client,
+        })
+    }
+
+    /// Makes later tokens valid at once although this host's clock is ahead. Only HTTP reports the cluster time with
+    /// a refusal, so a command that uses nothing but a WebSocket calls this first.
+    pub async fn detect_clock_lead(&self) -> anyhow::Result<()> {
+        if matches!(self.credential, Credential::Signer(_)) {
+            let client = self.create_http_client()?.with_timeout(CLOCK_PROBE_TIMEOUT);
+            // A gateway checks the token, and then refuses the empty name. The WebSocket reports any other failure.
+            _ = client.call("", &Payload::EMPTY_OBJECT, &CallOptions::default()).await;
+        }
+        Ok(())
     }
 
     pub fn create_token(&self) -> Option<String> {
@@ -176,5 +217,65 @@ impl Connection {
                 })
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use serde_json::json;
+
+    use super::*;
+
+    const CLOCK_LEAD_MS: u64 = 600_000;
+
+    fn is_early(key: &TokenKey, token: &str) -> bool {
+        let time_ms = read_unix_time_ms() - CLOCK_LEAD_MS;
+        key.verify(token, time_ms).unwrap().auth.get_issue_time_ms() > time_ms + 3_000
+    }
+
+    /// Returns an admin's connection to a mock gateway whose cluster time is `CLOCK_LEAD_MS` behind this host's clock.
+    fn connect_to_slow_gateway(secret: &ClusterSecret) -> Connection {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), TokenKey::new(secret));
+        let endpoints = Endpoints::parse([format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+                let token = head.iter().find_map(|line| line.strip_prefix("authorization: Bearer ")).unwrap();
+                let data = json!({ "timeMs": read_unix_time_ms() - CLOCK_LEAD_MS });
+                let error = json!({
+                    "source": "system", "code": "unavailable", "message": "", "outcome": "not_executed", "data": data,
+                });
+                let (status, body) = if is_early(&key, token) {
+                    (503, json!({ "error": error }))
+                } else {
+                    (200, json!({ "result": 1 }))
+                };
+                let (body, headers) = (body.to_string(), "Connection: close");
+                write!(
+                    stream,
+                    "HTTP/1.1 {status} \r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+                    body.len()
+                )
+                .unwrap();
+                // Closing a socket with unread input would reset it.
+                _ = std::io::copy(&mut stream, &mut std::io::sink());
+            }
+        });
+        let credential = Credential::Signer(Box::new(TokenSigner::new(secret, ADMIN_ROLE)));
+        Connection { endpoints, credential, timeout: Duration::from_secs(20) }
+    }
+
+    #[tokio::test]
+    async fn signer_with_a_fast_clock_reissues_its_tokens_at_the_cluster_time() {
+        let secret = ClusterSecret::generate([1; 32]);
+        let connection = connect_to_slow_gateway(&secret);
+        let client = connection.create_http_client().unwrap();
+        let reply = client.call("getOne", &Payload::EMPTY_OBJECT, &CallOptions::default()).await.unwrap();
+        assert_eq!(reply.result.unwrap().to_value::<u8>().unwrap(), 1);
+        assert!(!is_early(&TokenKey::new(&secret), &connection.create_token().unwrap()));
     }
 }

@@ -222,6 +222,8 @@ export class Persistence {
     this.waiters = [];
     this.orphans = [];
     this.hasChanges = false;
+    // A write starts in a task of its own, which may precede that of `settlementTimer`.
+    this.settledCount = 0;
     this.isWriting = true;
     try {
       const state = finalState ? await finalState : this.captureState();

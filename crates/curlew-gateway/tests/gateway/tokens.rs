@@ -218,6 +218,32 @@ fn http_token_takes_effect_at_its_issue_time() {
     assert_eq!([issue_time_ms + 200_000, issue_time_ms * 1_000].map(send_call), [503, 401]);
 }
 
+#[test]
+fn refusal_of_an_early_token_names_the_cluster_time() {
+    let gateway = TestGateway::start(|_| {});
+    let issue_time_ms = read_unix_time_ms() + 600_000;
+    let bearer = format!("Bearer {}", mint_token("ann", &[], issue_time_ms, HOUR));
+    let (_, body) =
+        gateway.send_request("POST /v1/call/emit", &[("Authorization", &bearer)], b"").into_json();
+    let time_ms = body["error"]["data"]["timeMs"].as_u64().unwrap();
+    assert!(time_ms.abs_diff(read_unix_time_ms()) < 60_000, "{body}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the old token expired before the new one's issue time")]
+fn refresh_keeps_the_connection_if_the_issuers_lead_exceeds_the_old_tokens_lifetime() {
+    let mut simulation =
+        start_listener(mint_token("ann", &[], START_UNIX_TIME_MS, Duration::from_secs(5)), "a");
+    let token = mint_token("ann", &[], START_UNIX_TIME_MS + 10_000, HOUR);
+    simulation.send(0, ClientFrame::Authenticate { token });
+    let transcript = simulation.read_transcript(0, 11_000);
+    assert_eq!(
+        transcript,
+        ["authenticated"],
+        "known issue: the old token expired before the new one's issue time"
+    );
+}
+
 /// Returns a simulation whose gateway's clock is `lead_ms` ahead of the cluster time.
 fn create_simulation_with_fast_clock(lead_ms: u64) -> Simulation {
     let mut simulation = create_simulation(1);
