@@ -40,7 +40,11 @@ impl Exports {
             let mut encoded_schema = Vec::new();
             encode_link_message(schema, &mut encoded_schema);
             let row_count = version.get_rows(schema.id).len() as u64;
-            TableSummary { row_count, schema: Binary(encoded_schema.into()) }
+            TableSummary {
+                row_count,
+                highest_serial: version.get_highest_serial(schema.id),
+                schema: Binary(encoded_schema.into()),
+            }
         };
         let tables = if table_names.is_empty() {
             version.catalog().tables().map(summarize_table).collect()

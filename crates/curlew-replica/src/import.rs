@@ -1,10 +1,16 @@
 //! The built-in mutation that writes imported rows, with the checks of `ctx.db.insert` and `upsert`.
 
+use std::time::Duration;
+
 use curlew_protocol::admin::{Binary, IMPORT_PROCEDURE, ImportArguments, RequiredRow};
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{MissingTarget, Overlay, Transaction, Version};
+use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::msgpack::Reader;
 use curlew_types::{Access, Auth, CallError, CallResult, Catalog, Payload, SystemCode, TableId, TableSchema};
+
+/// The time limit in the check of a call that can be split. The rest of a call's limit is a margin for its commit.
+const DIVISIBLE_CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS / 4);
 
 pub(crate) fn find_table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a TableSchema, CallError> {
     catalog.get_table(name).ok_or_else(|| {
@@ -30,6 +36,7 @@ pub(crate) fn check_import(
     version: Version,
     arguments: &Payload,
     tables: &[TableId],
+    is_divisible: bool,
 ) -> Result<Vec<RequiredRow>, CallError> {
     let (mut overlay, mut required_rows) = (Overlay::new(version.clone()), Vec::new());
     let mut transaction = overlay.begin(version.time_ms());
@@ -54,9 +61,11 @@ pub(crate) fn check_import(
         required_rows.push(RequiredRow { row_index, table, key: Binary(key.into()), unique_index: None });
     }
     // A `publish` function has neither a caller nor random numbers.
-    interpreter
-        .publish_rows(&mut transaction, &CallContext { auth: &Auth::ANONYMOUS, random_seed: [0; 32] })?;
-    Ok(required_rows)
+    let context = CallContext { auth: &Auth::ANONYMOUS, random_seed: [0; 32] };
+    let time_limit = if is_divisible { DIVISIBLE_CALL_TIME_LIMIT } else { Duration::MAX };
+    let (result, _) = interpreter
+        .run_with_time_limit(time_limit, |interpreter| interpreter.publish_rows(&mut transaction, &context));
+    result.map(|_| required_rows)
 }
 
 /// A row whose unique fields are checked after the call's last row, so that rows can exchange them.
@@ -80,7 +89,7 @@ fn write_rows(
             format!("the import's arguments are invalid: {error}"),
         )
     };
-    let ImportArguments { replace, tables, deferred_targets, reserved_serials } =
+    let ImportArguments { replace, tables, deferred_targets, reserved_serials, initial_serials } =
         arguments.to_value().map_err(convert_error)?;
     for (name, serial) in &reserved_serials {
         transaction.reserve_serials(find_table(transaction.catalog(), name)?.id, *serial)?;
@@ -89,13 +98,15 @@ fn write_rows(
     for (name, rows) in &tables {
         let (schema, mut reader) = (find_table(transaction.catalog(), name)?, Reader::new(rows));
         let (table, has_unique_index) = (schema.id, schema.indexes.iter().any(|index| index.is_unique));
+        let initial_serial =
+            initial_serials.iter().find(|(id, _)| *id == table).map_or(i64::MAX, |(_, serial)| *serial);
         while !reader.is_empty() {
             let object = reader.skip_value().map_err(convert_error)?;
-            let result = match (replace, has_unique_index) {
-                (false, _) => transaction.insert(table, object).map(drop),
-                (true, false) => transaction.upsert(table, object).map(drop),
-                (true, true) => (transaction.upsert_unchecked(table, object))
-                    .map(|key| replacing_rows.push(ReplacingRow { row_index, table, key })),
+            let result = match replace {
+                false => transaction.insert(table, object).map(drop),
+                true => transaction.upsert_unchecked(table, object, initial_serial).map(|key| {
+                    replacing_rows.extend(has_unique_index.then_some(ReplacingRow { row_index, table, key }))
+                }),
             };
             result.map_err(|error| attach_row_index(error, row_index))?;
             row_index += 1;
@@ -105,4 +116,74 @@ fn write_rows(
         transaction.defer_target(*table, key);
     }
     Ok(replacing_rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use curlew_script::{Host, LogLevel};
+    use curlew_state::{BatchId, CallOrigin, State, StateConfig};
+    use curlew_types::{CallId, Epoch};
+
+    use super::*;
+
+    const APPLICATION: &str = r#"
+        import { t, table } from "@curlew/server";
+        function publish() {
+          console.log("tick");
+          for (let step = 0; step < 100_000; step++);
+          return [];
+        }
+        export const drivers = table({ id: t.int() }, { primaryKey: "id", publish });
+    "#;
+
+    /// A host whose clock advances by 100 ms for each logged line.
+    struct LineClockHost(Cell<u64>);
+
+    impl Host for LineClockHost {
+        fn read_clock(&self) -> Duration {
+            Duration::from_millis(100 * self.0.get())
+        }
+
+        fn write_log(&self, _level: LogLevel, _source: &str, _message: &str) {
+            self.0.set(self.0.get() + 1);
+        }
+    }
+
+    #[test]
+    fn the_check_leaves_a_time_margin_in_a_call_that_can_be_split() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("app.ts"), APPLICATION).unwrap();
+        let curlew_bundler::Bundle { code, source_map, .. } =
+            curlew_bundler::bundle_application(directory.path()).unwrap();
+        let (mut interpreter, mut state) = (Interpreter::new(LineClockHost(Cell::new(0))), State::new());
+        state.set_epoch(Epoch(1), StateConfig::default());
+        let mut overlay = Overlay::new(state.publish());
+        let deploy =
+            overlay.prepare_deploy(interpreter.describe_bundle(&code, &source_map).unwrap(), &[]).unwrap();
+        let origin = CallOrigin {
+            subject: None,
+            call_id: CallId::Generated(1),
+            order: None,
+            first_sent_ms: 1,
+            procedure: "$deploy".into(),
+            fingerprint: 0,
+        };
+        overlay.commit_deploy(1, origin, &deploy, &code, &source_map, Payload::NULL);
+        state
+            .apply_batch(&overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap().bytes)
+            .unwrap();
+
+        let mut check_rows = |row_count, is_divisible| {
+            let encode_row = |id: u32| Payload::from_value(&serde_json::json!({ "id": id })).unwrap().0;
+            let tables = vec![("drivers".into(), (0..row_count).flat_map(encode_row).collect())];
+            let arguments = Payload::from_value(&ImportArguments { tables, ..Default::default() }).unwrap();
+            let result = check_import(&mut interpreter, state.publish(), &arguments, &[], is_divisible);
+            result.map(drop).map_err(|error| (error.system_code(), error.outcome))
+        };
+        let timeout = Err((Some(SystemCode::TimeLimitExceeded), curlew_types::ErrorOutcome::Rejected));
+        assert_eq!([check_rows(2, true), check_rows(9, true)], [Ok(()), timeout]);
+        assert_eq!([check_rows(9, false), check_rows(12, false)], [Ok(()), timeout]);
+    }
 }

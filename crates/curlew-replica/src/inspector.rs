@@ -146,10 +146,11 @@ impl StateMachine for Inspector {
                     self.exports.close(id);
                     outbox.acknowledge_admin(address, Ok(()));
                 }
-                TableRequest::CheckImport { arguments, tables } => {
+                TableRequest::CheckImport { arguments, tables, is_divisible } => {
                     let work_id = WorkId::from_hash(("import", &arguments.0));
                     let interpreter = &mut *self.interpreter.borrow_mut();
-                    let run_check = || check_import(interpreter, version, &Payload(arguments.0), &tables);
+                    let run_check =
+                        || check_import(interpreter, version, &Payload(arguments.0), &tables, is_divisible);
                     outbox.finish_admin(address, self.blamed_work.run_unless_blamed(work_id, run_check));
                 }
             },

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::deploy::{Bundle, Deployment, StagedDeploy, find_catalog};
 use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
-use crate::rows::get_table_tree;
+use crate::rows::{get_table_tree, read_serial};
 use crate::size_limit::{SizeLimit, count_data_bytes};
 use crate::store::TreeId;
 use crate::{BatchId, CallOrigin, ReadTracker, StateConfig, Transaction};
@@ -110,6 +110,11 @@ impl Version {
     /// Returns the tree that maps the encoded primary keys of `table` to its stored rows.
     pub fn get_rows(&self, table: TableId) -> TreeView<'_> {
         self.store().get_tree(get_table_tree(table))
+    }
+
+    /// Returns the highest serial key that `table` has stored or reserved, or 0.
+    pub fn get_highest_serial(&self, table: TableId) -> i64 {
+        read_serial(self.store(), table)
     }
 
     /// Hashes every entry of every tree. It takes time proportional to the size of the state.

@@ -17,6 +17,7 @@ pub struct Snapshot {
 pub struct SnapshotTable {
     pub schema: TableSchema,
     pub row_count: u64,
+    pub highest_serial: i64,
 }
 
 /// Opens `tables`, or all tables if it is empty. With `local`, it reads the first endpoint without a read barrier.
@@ -31,10 +32,10 @@ pub async fn open_snapshot(
     let TableSnapshot { id, seq, tables } =
         session.send(AdminRequest::Table(TableRequest::Open { tables, local })).await?;
     session.pin_endpoint();
-    let decode_table = |TableSummary { row_count, schema }| {
+    let decode_table = |TableSummary { row_count, highest_serial, schema }| {
         let schema = decode_link_message(&schema.0)
             .context("cannot read the table's schema; use the same release of curlew as the cluster")?;
-        anyhow::Ok(SnapshotTable { schema, row_count })
+        anyhow::Ok(SnapshotTable { schema, row_count, highest_serial })
     };
     Ok(Snapshot { id, seq, tables: tables.into_iter().map(decode_table).collect::<Result<_, _>>()? })
 }

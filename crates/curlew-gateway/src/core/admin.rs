@@ -89,9 +89,16 @@ impl Core {
             if let LinkResponse::AdminPart(text) = &response {
                 admin_link.received_text.push_str(text);
             }
-            if admin_link.unsent.is_none() {
-                admin_link.heard_at = self.now;
-            }
+            self.renew_admin_link(self.now, link);
+        }
+    }
+
+    /// Restarts the silence timeout of `link`, if it is an admin link whose request has been sent.
+    pub(super) fn renew_admin_link(&mut self, now: Duration, link: LinkId) {
+        if let Some(admin_link) =
+            self.admin_links.get_mut(&link).filter(|admin_link| admin_link.unsent.is_none())
+        {
+            admin_link.heard_at = now;
         }
     }
 

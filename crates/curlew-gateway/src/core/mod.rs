@@ -289,6 +289,7 @@ impl Core {
     /// Reports that bytes have arrived on `link` which complete no response yet.
     pub fn handle_partial_response(&mut self, now: Duration, link: LinkId) {
         self.upstream.record_partial_response(now, link);
+        self.renew_admin_link(now, link);
     }
 
     /// Reports that `link` has closed or could not be opened.

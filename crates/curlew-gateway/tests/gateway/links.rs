@@ -116,6 +116,28 @@ fn the_leaders_link_stays_open_while_a_large_reply_arrives() {
 }
 
 #[test]
+fn an_admin_link_stays_open_while_a_large_message_arrives() {
+    let mut simulation = start_simulation(0);
+    simulation.map_response = Box::new(|response| match response {
+        LinkResponse::Admin { .. } => Vec::new(),
+        response => vec![response],
+    });
+    simulation.core.start_admin_request(simulation.now, Arc::new(Auth::ANONYMOUS), AdminRequest::Verify {});
+    simulation.run_for_ms(100);
+    // The admin link is the newest.
+    let link =
+        (0..simulation.cluster.nodes.len()).flat_map(|node| simulation.list_links(node)).max().unwrap();
+    simulation.cluster.nodes.iter_mut().for_each(|node| node.is_silent = true);
+    for _ in 0..15 {
+        simulation.run_for_ms(1_000);
+        simulation.core.handle_partial_response(simulation.now, link);
+    }
+    assert!(simulation.http_replies.is_empty());
+    simulation.run_for_ms(11_000);
+    assert!(matches!(&simulation.http_replies[..], [Output::AdminReply { result: Err(_), .. }]));
+}
+
+#[test]
 fn the_parts_of_an_admin_result_are_joined() {
     let mut simulation = start_simulation(0);
     simulation.map_response = Box::new(|response| match response {

@@ -148,6 +148,9 @@ pub enum TableRequest {
         arguments: Binary,
         /// All tables of the import. A reference to a missing row of any other table is an error.
         tables: Vec<TableId>,
+        /// Whether the caller can split the call. It then gets only a quarter of the time limit, so that its commit
+        /// is within the limit on a slower or busier node too.
+        is_divisible: bool,
     },
 }
 
@@ -169,6 +172,8 @@ pub struct TableSnapshot {
 pub struct TableSummary {
     /// The rows in the table.
     pub row_count: u64,
+    /// The highest serial key that the table has stored or reserved, or 0.
+    pub highest_serial: i64,
     /// The table's `TableSchema`, in the encoding of a link.
     pub schema: Binary,
 }
@@ -210,4 +215,8 @@ pub struct ImportArguments {
     /// Table names, each with the highest serial key that later calls write. Assigned keys continue above it.
     #[serde(default)]
     pub reserved_serials: Vec<(String, i64)>,
+    /// Tables, each with its [`TableSummary::highest_serial`] when the import began. A stored row with a higher serial
+    /// key is another writer's, and is not replaced.
+    #[serde(default)]
+    pub initial_serials: Vec<(TableId, i64)>,
 }

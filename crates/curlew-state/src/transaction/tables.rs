@@ -67,8 +67,10 @@ fn list_duplicates<'s>(
 enum WriteMode {
     Insert,
     Upsert,
-    /// An upsert that does not check the unique indexes.
-    UncheckedUpsert,
+    /// An upsert that does not check the unique indexes, and replaces no row with a serial key above `initial_serial`.
+    UncheckedUpsert {
+        initial_serial: i64,
+    },
 }
 
 /// Raises the highest serial key of `table` from `old_serial` to `serial`.
@@ -133,9 +135,15 @@ impl Transaction<'_> {
     }
 
     /// Like [`Self::upsert`], but the row may repeat unique fields that a later write releases. Returns its encoded
-    /// primary key, which must pass [`Self::check_unique_fields`] before the transaction commits.
-    pub fn upsert_unchecked(&mut self, table: TableId, object: &[u8]) -> Result<Vec<u8>, CallError> {
-        self.put_object(table, object, WriteMode::UncheckedUpsert)?;
+    /// primary key, which must pass [`Self::check_unique_fields`] before the transaction commits. It fails if a
+    /// stored row has that key, and it is a serial key above `initial_serial`, the table's highest when the import began.
+    pub fn upsert_unchecked(
+        &mut self,
+        table: TableId,
+        object: &[u8],
+        initial_serial: i64,
+    ) -> Result<Vec<u8>, CallError> {
+        self.put_object(table, object, WriteMode::UncheckedUpsert { initial_serial })?;
         Ok(self.buffers.key.clone())
     }
 
@@ -295,9 +303,19 @@ impl Transaction<'_> {
             let message = format!("the inserted row already exists in {}", schema.name);
             return Err(create_key_error(SystemCode::DuplicateKey, message, schema, &buffers.key));
         }
+        if let WriteMode::UncheckedUpsert { initial_serial } = mode
+            && old_row.and_then(|row| schema.read_serial(row)).is_some_and(|serial| serial > initial_serial)
+        {
+            let message = format!(
+                "another writer stored a row with this key in {} after the import began; import the keys above \
+                 {initial_serial} without --replace, so that no such row is overwritten",
+                schema.name
+            );
+            return Err(create_key_error(SystemCode::DuplicateKey, message, schema, &buffers.key));
+        }
         let result = buffers.index_changes.compute(schema, old_row, Some(&buffers.value));
         result.map_err(|error| usage.convert_table_error(error))?;
-        if mode != WriteMode::UncheckedUpsert {
+        if !matches!(mode, WriteMode::UncheckedUpsert { .. }) {
             buffers.check_index_changes(overlay, schema)?;
         }
         buffers.record_row_write(overlay, schema, false, usage)?;

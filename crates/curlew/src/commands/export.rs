@@ -1,12 +1,12 @@
 //! `curlew export`: writes tables as JSON Lines. The node sends stored rows, and this process formats them.
 
-use std::fs::DirEntry;
+use std::fs::{DirEntry, File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use curlew_protocol::admin::{AdminRequest, Binary, BulkSessionId, RowPage, TableRequest};
 use curlew_protocol::codec::take_link_message;
 use curlew_types::TableSchema;
@@ -78,7 +78,7 @@ async fn write_directory(
     snapshot: &Snapshot,
     directory: &Path,
 ) -> anyhow::Result<()> {
-    prepare_directory(directory)?;
+    let locked_directory = prepare_directory(directory)?;
     let mut temporary_paths = Vec::new();
     for table in &snapshot.tables {
         let mut file = NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)?;
@@ -93,19 +93,27 @@ async fn write_directory(
         temporary_path.persist_noclobber(&path)?;
         named_paths.push(TempPath::try_from_path(path)?);
     }
-    std::fs::File::open(directory)?.sync_all()?;
+    locked_directory.sync_all()?;
     named_paths.iter_mut().for_each(|path| path.disable_cleanup(true));
     Ok(())
 }
 
 /// Creates `directory`, or removes the temporary files of a killed export if it holds nothing else.
-fn prepare_directory(directory: &Path) -> anyhow::Result<()> {
+/// The returned handle locks out other exports.
+fn prepare_directory(directory: &Path) -> anyhow::Result<File> {
     std::fs::create_dir_all(directory)?;
+    let handle = File::open(directory)?;
+    let is_locked = match handle.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another export is writing to the directory"),
+        // On a file system that cannot lock a directory, temporary files may be those of a running export.
+        result => result.is_ok(),
+    };
     let entries: Vec<_> = directory.read_dir()?.collect::<Result<_, _>>()?;
     let is_temporary =
         |entry: &DirEntry| entry.file_name().to_string_lossy().starts_with(TEMPORARY_FILE_PREFIX);
-    ensure!(entries.iter().all(is_temporary), "the directory is not empty");
-    Ok(entries.iter().try_for_each(|entry| std::fs::remove_file(entry.path()))?)
+    ensure!(entries.iter().all(|entry| is_locked && is_temporary(entry)), "the directory is not empty");
+    entries.iter().try_for_each(|entry| std::fs::remove_file(entry.path()))?;
+    Ok(handle)
 }
 
 async fn write_table(

@@ -47,7 +47,8 @@ fn a_node_without_a_majority_checks_no_import() {
     let endpoints = Endpoints::parse([importer.cluster.nodes()[0].url()]).unwrap();
     let client = HttpClient::new(endpoints, Some(&importer.cluster.mint_admin_token().unwrap())).unwrap();
     let arguments = Binary(Payload::from_value(&ImportArguments::default()).unwrap().0);
-    let request = AdminRequest::Table(TableRequest::CheckImport { arguments, tables: Vec::new() });
+    let request =
+        AdminRequest::Table(TableRequest::CheckImport { arguments, tables: Vec::new(), is_divisible: false });
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(client.send_admin::<Vec<RequiredRow>>(&request)).unwrap();
     importer.cluster.nodes_mut()[1].kill().unwrap();

@@ -166,11 +166,61 @@ fn an_export_can_be_repeated_after_a_signal() {
 }
 
 #[test]
+fn an_export_is_refused_while_another_writes_to_its_directory() {
+    let importer = Importer::start_with_source(PEOPLE_TABLE);
+    importer.admin.call("addPerson", json!({ "id": 1 }));
+    let proxy = BlockingProxy::start(&importer, |sent| String::from_utf8_lossy(sent).contains("readRows"));
+    let directory = importer.directory.path().join("tables");
+    let arguments = ["export", "--output-directory", directory.to_str().unwrap()];
+    let mut export = proxy.spawn_until_blocked(importer.create_command_for_url(&proxy.url, &arguments));
+    let error = run_failing(&mut importer.create_command_for_url(&importer.cluster.urls()[0], &arguments));
+    assert_contains(error, "another export is writing to the directory");
+    proxy.release_connections();
+    assert!(export.wait_for_exit().success());
+    let text = std::fs::read_to_string(directory.join("people.jsonl")).unwrap();
+    assert_eq!(parse_lines(&text), [json!({ "id": 1, "manager": null })]);
+}
+
+#[test]
+fn an_import_replaces_no_row_whose_serial_key_was_stored_after_it_began() {
+    let importer = Importer::start_with_source(
+        "export const notes = table({ id: t.serial(), text: t.string() }, { primaryKey: 'id' });
+         export const addNote = mutation({ args: {}, handler: (ctx) => ctx.db.insert(notes, { text: 'live' }) });",
+    );
+    // The first two imports meet an insert with the keys 1 and 2. The file of the last lacks its insert's key, 3.
+    for (text, conflict_line) in [
+        ("id,text\n1,imported", Some("line 2: ")),
+        ("id,text\n1,imported\n2,imported", Some("line 3: ")),
+        ("id,text\n2,imported\n4,imported", None),
+    ] {
+        let proxy = BlockingProxy::start(&importer, |sent| sent.starts_with(b"GET"));
+        let path = importer.directory.path().join("notes.csv");
+        std::fs::write(&path, text).unwrap();
+        let arguments = ["import", "notes", path.to_str().unwrap(), "--replace"];
+        let mut import = proxy.spawn_until_blocked(importer.create_command_for_url(&proxy.url, &arguments));
+        let inserted_row = importer.admin.call("addNote", json!({}));
+        proxy.release_connections();
+        let exit_status = import.wait_for_exit();
+        assert!(parse_lines(&importer.export_table("notes")).contains(&inserted_row));
+        assert_eq!(exit_status.success(), conflict_line.is_none());
+        if let Some(line) = conflict_line {
+            assert_contains(import.wait_for_notice(line), "after the import began");
+        }
+    }
+    let rows = parse_lines(&importer.export_table("notes"));
+    assert_eq!(
+        rows.iter().map(|row| &row["text"]).collect::<Vec<_>>(),
+        ["live", "imported", "live", "imported"]
+    );
+}
+
+#[test]
 fn a_cycle_within_the_limits_of_a_call_commits_in_one_record() {
     let importer = Importer::start_with_source(PEOPLE_TABLE);
     let text = format_lines(4000, |id| json!({ "id": id, "manager": id % 4000 + 1 }));
     run_successful(&mut importer.create_import("people", "people.jsonl", &text));
     assert_eq!(importer.cluster.run_admin_command(["log"]).unwrap().matches("$import").count(), 1);
+    assert!(parse_lines(&importer.export_table("people")) == parse_lines(&text));
 }
 
 #[test]

@@ -62,12 +62,25 @@ impl Batch {
         Ok(())
     }
 
+    /// Returns whether its rows may commit in several records.
+    pub fn is_divisible(&self) -> bool {
+        self.list_split_indexes().next().is_some()
+    }
+
+    /// Returns the indexes of the rows, other than the first, that may start a record.
+    fn list_split_indexes(&self) -> impl Iterator<Item = usize> {
+        (1..self.locations.len()).filter(|&index| !self.is_joined(index))
+    }
+
+    fn is_joined(&self, index: usize) -> bool {
+        self.joined_indexes.binary_search(&index).is_ok()
+    }
+
     /// Returns its rows as two batches of similar row counts, or `None` if all must commit in one record.
     pub fn split_rows(&self, inputs: &Inputs) -> anyhow::Result<Option<[Self; 2]>> {
-        let is_joined = |index: &usize| self.joined_indexes.binary_search(index).is_ok();
         let row_count = self.locations.len();
-        let split_indexes = (1..row_count).filter(|index| !is_joined(index));
-        let Some(split_index) = split_indexes.min_by_key(|index| index.abs_diff(row_count / 2)) else {
+        let Some(split_index) = self.list_split_indexes().min_by_key(|index| index.abs_diff(row_count / 2))
+        else {
             return Ok(None);
         };
         let ImportArguments { deferred_targets, .. } = self.arguments.to_value()?;
@@ -76,14 +89,14 @@ impl Batch {
         let mut index = 0;
         self.visit_rows(|location, object| {
             let builder = &mut builders[usize::from(index >= split_index)];
-            if is_joined(&index) {
+            if self.is_joined(index) {
                 builder.join_next_row();
             }
             builder.add_row(inputs, location, object);
             index += 1;
             Ok(())
         })?;
-        let [first, second] = builders.map(|mut builder| builder.take_batch(inputs.replace));
+        let [first, second] = builders.map(|mut builder| builder.take_batch(inputs));
         Ok(first?.zip(second?).map(<[Self; 2]>::from))
     }
 }
@@ -125,14 +138,16 @@ impl BatchBuilder {
     }
 
     /// Returns the batch unless it is empty, and starts the next one.
-    pub fn take_batch(&mut self, replace: bool) -> anyhow::Result<Option<Batch>> {
+    pub fn take_batch(&mut self, inputs: &Inputs) -> anyhow::Result<Option<Batch>> {
         let Self { tables, locations, joined_indexes, deferred_targets, .. } = std::mem::take(self);
         if locations.is_empty() {
             return Ok(None);
         }
         let tables = tables.into_iter().map(|(name, rows)| (name, rows.into())).collect();
+        let guarded_files = inputs.files.iter().filter(|file| inputs.replace && file.schema.has_serial_key());
         let arguments = Payload::from_value(&ImportArguments {
-            replace,
+            replace: inputs.replace,
+            initial_serials: guarded_files.map(|file| (file.schema.id, file.initial_serial)).collect(),
             tables,
             deferred_targets,
             ..Default::default()
@@ -175,7 +190,7 @@ impl BatchEncoder {
                 .with_context(|| format!("line {line}"))?;
             builder.add_row(&self.inputs, location, &buffers.object);
             if !builder.has_capacity(1) || index + 1 == chunk.len() {
-                encoded.batches.extend(builder.take_batch(self.inputs.replace)?);
+                encoded.batches.extend(builder.take_batch(&self.inputs)?);
             }
         }
         Ok(encoded)

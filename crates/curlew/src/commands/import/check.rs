@@ -177,7 +177,11 @@ impl CheckedBatch {
     ) -> anyhow::Result<Option<(Batch, CallError)>> {
         while let Some(batch) = remaining.pop() {
             let tables = inputs.files.iter().map(|file| file.schema.id).collect();
-            let request = TableRequest::CheckImport { arguments: Binary(batch.arguments.0.clone()), tables };
+            let request = TableRequest::CheckImport {
+                arguments: Binary(batch.arguments.0.clone()),
+                tables,
+                is_divisible: batch.is_divisible(),
+            };
             match session.send::<Vec<RequiredRow>>(AdminRequest::Table(request)).await {
                 Err(HttpError::Refused(error)) if error.outcome == ErrorOutcome::Rejected => {
                     let Some([first, second]) = batch.split_rows(inputs)? else {

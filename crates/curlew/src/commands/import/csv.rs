@@ -1,6 +1,7 @@
 //! Reads CSV records in bounded memory. `csv_core` parses them, and this file counts their lines.
 
 use std::io::{BufRead, Chain};
+use std::ops::RangeInclusive;
 
 use anyhow::{bail, ensure};
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
@@ -37,15 +38,23 @@ impl Record {
         (0..self.cell_ends.len()).map(move |index| &self.text[get_start(index)..self.cell_ends[index]])
     }
 
-    /// Returns whether it has several lines, and each has `cell_count` cells if quotes are read as text.
-    pub fn has_row_on_each_line(&self, delimiter: u8, cell_count: usize) -> bool {
+    /// Returns whether it has several lines, and each is a row or blank if quotes are read as text. A row has at least
+    /// the lowest of `cell_counts` cells, and those after the highest are blank.
+    pub fn has_row_on_each_line(&self, delimiter: u8, cell_counts: RangeInclusive<usize>) -> bool {
         if !self.text.contains(['\r', '\n']) {
             return false;
         }
         let delimiter = char::from(delimiter);
         let text = self.iter_cells().collect::<Vec<_>>().join(&delimiter.to_string());
+        let is_blank_after = |line: &str, cell_count| {
+            line.split(delimiter).skip(cell_count).all(|cell| cell.trim().is_empty())
+        };
+        let is_row = |line: &str| {
+            line.split(delimiter).count() >= *cell_counts.start() && is_blank_after(line, *cell_counts.end())
+        };
         let mut lines = text.split(['\r', '\n']).filter(|line| !line.is_empty());
-        lines.clone().count() > 1 && lines.all(|line| line.split(delimiter).count() == cell_count)
+        lines.clone().filter(|line| is_row(line)).count() > 1
+            && lines.all(|line| is_row(line) || is_blank_after(line, 0))
     }
 
     pub fn get_size_bytes(&self) -> usize {

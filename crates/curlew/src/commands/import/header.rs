@@ -194,6 +194,14 @@ impl Header {
         }
     }
 
+    /// A row may omit the cells under the empty headings at the header's end.
+    fn count_required_cells(&self) -> usize {
+        self.headings
+            .iter()
+            .rposition(|heading| !matches!(heading, Heading::Empty))
+            .map_or(0, |index| index + 1)
+    }
+
     /// Refuses a cell whose first quote may be text. Reading it as quoted would drop quotes or merge rows.
     fn check_quotes(&self, record: &Record) -> anyhow::Result<()> {
         const ADVICE: &str = "if a cell's text starts with a double quote, put the cell in double quotes and write \
@@ -205,7 +213,8 @@ impl Header {
         }
         ensure!(
             !UNQUOTED_FILE_DELIMITERS.contains(&self.delimiter)
-                || !record.has_row_on_each_line(self.delimiter, self.headings.len()),
+                || !record
+                    .has_row_on_each_line(self.delimiter, self.count_required_cells()..=self.headings.len()),
             "a quoted cell has several lines, and each of them could be a row; {ADVICE}, and otherwise save the file \
              with commas as delimiters"
         );
@@ -224,7 +233,7 @@ impl Header {
                  needs double quotes around it"
             )
         };
-        if self.headings.iter().skip(cell_count).any(|heading| !matches!(heading, Heading::Empty)) {
+        if cell_count < self.count_required_cells() {
             return Err(create_count_error());
         }
         let (object, mut field_count) = (PendingHeader::reserve(output), 0);

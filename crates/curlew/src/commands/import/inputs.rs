@@ -38,6 +38,8 @@ pub struct InputFile {
     pub format: Format,
     pub schema: TableSchema,
     pub has_stored_rows: bool,
+    /// The table's highest serial key when the import began.
+    pub initial_serial: i64,
 }
 
 pub struct Inputs {
@@ -74,6 +76,7 @@ impl Inputs {
                 format,
                 schema: table.schema.clone(),
                 has_stored_rows: table.row_count > 0,
+                initial_serial: table.highest_serial,
             })
         };
         let files: Vec<_> = paths.into_iter().map(create_file).collect::<Result<_, _>>()?;

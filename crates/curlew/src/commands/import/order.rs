@@ -88,7 +88,7 @@ impl BatchWriter<'_> {
     }
 
     fn end_batch(&mut self) -> anyhow::Result<()> {
-        self.builder.take_batch(self.inputs.replace)?.map_or(Ok(()), |batch| self.spool.append(&batch))
+        self.builder.take_batch(self.inputs)?.map_or(Ok(()), |batch| self.spool.append(&batch))
     }
 
     /// Permits the current batch to refer to the row `object`, which a later batch may hold.

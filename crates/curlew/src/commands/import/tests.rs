@@ -39,7 +39,13 @@ async fn read_rows(
         ignore_column: vec!["Remarks".into()],
         ..CsvOptions::default()
     };
-    let input = InputFile { path: "drivers".into(), format, schema: create_schema(), has_stored_rows: false };
+    let input = InputFile {
+        path: "drivers".into(),
+        format,
+        schema: create_schema(),
+        has_stored_rows: false,
+        initial_serial: 0,
+    };
     let inputs = Arc::new(Inputs { files: vec![input], replace: false });
     let check_file = async {
         let source =
@@ -163,6 +169,17 @@ async fn a_quote_that_may_be_text_is_refused() {
     let parse_name =
         |row: &String| serde_json::from_str::<serde_json::Value>(row).unwrap()["driverName"].take();
     assert_eq!(rows.iter().map(parse_name).collect::<Vec<_>>(), ["Ann 6\"", "\"Red\" Bob", "C\n\ty"]);
+}
+
+#[tokio::test]
+async fn empty_cells_and_blank_lines_do_not_hide_rows_in_a_quoted_cell() {
+    for (header_end, row_end) in [("", "\t"), ("\t", ""), ("\t", "\t \t"), ("", "\n "), ("", "\n\t")] {
+        let text = format!(
+            "id\tdriverName\trate\tisActive{header_end}\n1\t\"Ann\t1\t1{row_end}\n2\tBob 6\"\t1\t1{row_end}\n"
+        );
+        let error = read_rows(text, Format::Csv, false).await.unwrap_err();
+        assert!(error.starts_with("line 2: a quoted cell has several lines"), "{error}");
+    }
 }
 
 #[tokio::test]

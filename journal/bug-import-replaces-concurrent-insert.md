@@ -1,0 +1,14 @@
+# `--replace` overwrote a row that was inserted during the import's check (TL1)
+
+An independent model tester of links, import and export found it. The serial keys of a file are known, and reserved, only after its check. An insert
+before that got one of them, and `--replace` overwrote the acknowledged row, with exit code 0.
+
+The snapshot that opens an import now returns each table's serial counter, and each batch carries it. The leader refuses to replace a stored row whose key is
+above that value, whether the store assigned the key or a writer gave it. The import stops at that line, as it does without `--replace`.
+
+Rejected: comparing the counter at the reservation. It would refuse two concurrent imports of disjoint key ranges, and miss a key that a writer gives later.
+
+Cost: such an import stops, possibly in part. Replacing allocates one key for each row. `TableSummary` and `ImportArguments` gain a field. No stored format changes.
+Keys that are not serial are the application's own, and `--replace` replaces them whenever they were written.
+
+Test: `stopped_transfers::an_import_replaces_no_row_whose_serial_key_was_stored_after_it_began`.
