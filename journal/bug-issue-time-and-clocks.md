@@ -20,4 +20,5 @@ and passes once that lives for 100 s.
 
 **Tests.** In `tokens`: `fast_gateway_clock_does_not_activate_a_token_ahead_of_the_cluster_time`,
 `admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known` and `old_token_serves_calls_until_the_distant_issue_time_of_the_new_one`.
-`signer_with_a_fast_clock_reissues_its_tokens_at_the_cluster_time` has TG9. The tests' model of a cluster now reports a real time in place of a constant. The reproduction of TG3 required the early token to work at once, so its first call now retries until the issue time.
+`signer_with_a_fast_clock_reissues_its_tokens_at_the_cluster_time` has TG9. `a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead` no longer repeats its revocation: a token that waits does so for 5 ms more, which covers the rounding of the estimate.
+The minute of a self-revocation, which a request can no longer reach there, has a test in curlew-state's `revocations`. The tests' model of a cluster now reports a real time in place of a constant. The reproduction of TG3 required the early token to work at once, so its first call now retries until the issue time.

@@ -322,7 +322,7 @@ mod tests {
         };
         assert_eq!(get_delay("iat", json!(now_s)), Ok(0));
         assert_eq!(get_delay("iat", json!(-1)), Ok(0));
-        assert_eq!(get_delay("iat", json!(now_s + 2)), Ok(2_000));
+        assert_eq!(get_delay("iat", json!(now_s + 2)), Ok(2_005));
         assert_eq!(get_delay("iat_ms", json!(NOW_MS + 60_000)), Err(SystemCode::Unavailable));
         for time in [json!(NOW_MS), json!(NOW_MS * 1_000_000), json!(u64::MAX), json!(1e300)] {
             assert_eq!(get_delay("iat", time), Err(SystemCode::InvalidToken));

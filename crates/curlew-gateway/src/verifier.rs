@@ -20,6 +20,8 @@ const MAX_CACHED_TOKEN_BYTES: usize = 8 << 20;
 pub(crate) const MAX_ACTIVATION_DELAY: Duration = Duration::from_secs(3);
 /// The longest that a WebSocket's new token waits for its issue time, while the old one applies.
 pub(crate) const MAX_REFRESH_DELAY: Duration = Duration::from_secs(300);
+/// Added to a delay, because the estimate of the cluster time is a sum of several rounded times.
+const ROUNDING_MARGIN_MS: u64 = 5;
 /// The cluster time's lead until a node has served the process.
 const UNKNOWN_LEAD_MS: i64 = i64::MIN;
 
@@ -109,7 +111,10 @@ impl TokenVerifier {
             lead_ms => now_ms.saturating_add_signed(lead_ms),
         };
         match issue_time_ms.saturating_sub(time_ms) {
-            delay_ms if Duration::from_millis(delay_ms) <= max_delay => Ok(Duration::from_millis(delay_ms)),
+            0 => Ok(Duration::ZERO),
+            delay_ms if Duration::from_millis(delay_ms) <= max_delay => {
+                Ok(Duration::from_millis(delay_ms + ROUNDING_MARGIN_MS))
+            }
             delay_ms => {
                 let message = format!(
                     "the token's issue time is {delay_ms} ms in the future; retry, or correct its issuer's clock"

@@ -18,8 +18,11 @@ curlewRegisterApplication({
     Object.freeze(declaredTests);
     const result = declaredTest.run(createTestApp(application, sendRequest, declaredTest.startMs));
     Promise.resolve(result).then(
-      () => {
-        checkOutcome = () => {};
+      (value: unknown) => {
+        checkOutcome = () => {
+          if (Object.prototype.toString.call(value).endsWith("Generator]"))
+            throw new TypeError("the test's function returns a generator, whose body never runs");
+        };
       },
       (error: unknown) => {
         checkOutcome = () => {

@@ -13,6 +13,7 @@ mod outcome_budgets;
 mod outcomes;
 mod readers;
 mod renames;
+mod revocations;
 mod size_limit;
 mod speculation;
 mod tasks;

@@ -45,6 +45,7 @@ fn a_false_assertion_fails_its_test() {
         "Promise.resolve(1).then((count) => expect(count).toBe(2));",
         "[7, 7].map(async (id) => app.db.insert(jobs, { id }));",
         "test('inner', () => {});",
+        "return (function* () { expect(1).toBe(2); })();",
         "expect(new URL('https://a.test/x')).toEqual(new URL('https://a.test/y'));",
         "expect([new URLSearchParams('x=1')]).toContain(new URLSearchParams('x=2'));",
         "expect({ error: new Error('x') }).toEqual({ error: new Error('y') });",

@@ -140,21 +140,18 @@ fn a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead() {
         Caller::new(&cluster.urls()[0]).with_token(Some(&token.unwrap()))
     };
     let admin = create_caller(&cluster, "root", "admin");
+    let (start_ms, other_caller) = (read_unix_time_ms(), create_caller_ahead("bob", 2_000));
+    other_caller.call("getCount", "{}");
+    assert!(read_unix_time_ms() >= start_ms + 2_000, "the token was used before its issue time");
+    admin.call("revokeSubject", r#"{"subject": "bob"}"#);
+    other_caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
+
     let caller = create_caller_ahead("ann", 2_000);
     caller.call("revokeSubject", r#"{"subject": "ann"}"#);
     caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
     // Another caller's revocation must not make the token valid again.
     admin.call("revokeSubject", r#"{"subject": "ann"}"#);
     caller.send("getCount", "{}").expect_error(401, "token_revoked", "not_executed");
-
-    let (start_ms, caller) = (read_unix_time_ms(), create_caller_ahead("bob", 2_000));
-    caller.call("getCount", "{}");
-    assert!(read_unix_time_ms() >= start_ms + 2_000, "the token was used before its issue time");
-    // Cluster time may trail this clock by some milliseconds.
-    wait_until("a revocation covers the token", || {
-        admin.call("revokeSubject", r#"{"subject": "bob"}"#);
-        caller.send("getCount", "{}").status == 401
-    });
 
     // A clock that is an hour ahead neither grants access nor locks the subject out for that hour.
     let token =
