@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::encoding::encode_value;
 use crate::rows::read_serial;
 use crate::store::{Footprint, SERIALS_TREE};
-use crate::{CallOrigin, Origin, Overlay, Reservation, TaskKey, Version};
+use crate::{CallOrigin, Origin, Overlay, TaskKey, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -75,16 +75,6 @@ impl Speculation {
     /// Returns the time that its record must have, if its effects or its result depend on that.
     pub fn get_required_time_ms(&self) -> Option<u64> {
         self.has_read_time.then_some(self.time_ms)
-    }
-
-    /// Returns what it has read.
-    pub fn create_reservation(&self) -> Reservation {
-        Reservation::new(&self.footprint)
-    }
-
-    /// Returns whether it writes to `reservation`.
-    pub fn has_written_to(&self, reservation: &Reservation) -> bool {
-        reservation.covers_footprint(&self.footprint)
     }
 
     /// Returns the encoded size of its record.
@@ -207,9 +197,7 @@ impl Overlay {
         time_ms: u64,
     ) -> bool {
         let required_time_ms = speculation.get_required_time_ms();
-        if required_time_ms.is_some_and(|time_ms| time_ms < self.time_ms())
-            || self.has_conflict(speculation)
-            || !self.is_within_limits(speculation)
+        if required_time_ms.is_some_and(|time_ms| time_ms < self.time_ms()) || self.has_conflict(speculation)
         {
             return false;
         }
@@ -222,18 +210,16 @@ impl Overlay {
         true
     }
 
-    /// Returns whether a record since the version of `speculation` has changed what it read.
+    /// Returns whether anything but its time keeps `speculation` from being committed now.
     pub fn has_conflict(&self, speculation: &Speculation) -> bool {
-        speculation.required_seq.is_some_and(|seq| seq != self.last_seq().next())
-            || !self.store.is_unchanged_since(speculation.base_seq, &speculation.footprint)
-    }
-
-    /// Returns whether the size limit and the budget for large results have capacity for `speculation`.
-    pub fn is_within_limits(&self, speculation: &Speculation) -> bool {
+        let Speculation { base_seq, required_seq, footprint, growth_bytes, large_result, .. } = speculation;
         let is_within_budget = |(origin, result): &(Origin, CallResult)| {
             self.base().check_result_budget(origin, result, false).is_ok()
         };
-        self.has_capacity_for_growth(speculation.growth_bytes)
-            && speculation.large_result.as_deref().is_none_or(is_within_budget)
+        let is_valid = required_seq.is_none_or(|seq| seq == self.last_seq().next())
+            && self.has_capacity_for_growth(*growth_bytes)
+            && large_result.as_deref().is_none_or(is_within_budget)
+            && self.store.is_unchanged_since(*base_seq, footprint);
+        !is_valid
     }
 }

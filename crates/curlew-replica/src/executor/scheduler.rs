@@ -11,7 +11,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SpeculationCounts;
-use super::admitted::{AdmittedWork, Interruption};
+use super::admitted::AdmittedWork;
 use super::blame::BlamedWork;
 use super::entered_sessions::EnteredSessions;
 use super::large_records::MIN_LARGE_BYTES;
@@ -473,12 +473,9 @@ impl Scheduler {
                 .commit_failure(overlay, inputs.time_ms, CallError::from_node_crash())
                 .map(Progress::Recorded);
         }
-        self.runner.reservation = None;
         let Some(profile_id) = item.profile else {
             let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, None));
-            return ending
-                .expect("only a time limit or a reservation interrupts a run")
-                .map(Progress::Recorded);
+            return ending.expect("only a time limit abandons a run").map(Progress::Recorded);
         };
         let (profile, min_base_seq) = (self.profiles.get_mut(profile_id), overlay.last_seq());
         let create_slow_call = |profile: &Profile, reruns| SlowCall {
@@ -521,25 +518,20 @@ impl Scheduler {
                         reruns.conflict_count,
                     );
                 }
-                let reservation = self.slow_calls.get_reservation().map(|reservation| &**reservation);
-                let ending = work.commit_slow_result(overlay, inputs.time_ms, &result, reservation);
-                ending.map_err(|cause| reruns.add_run(cause, run_time, &result))
+                let has_read_time = result.has_read_time();
+                let ending = work.commit_slow_result(overlay, inputs.time_ms, *result);
+                ending.map_err(|cause| reruns.add_run(cause, run_time, has_read_time))
             }
             _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(Reruns::default()),
             _ => {
                 let time_limit = may_move.then_some(time_limit);
-                self.runner.reservation = self.slow_calls.get_reservation().filter(|_| may_move).cloned();
                 let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, time_limit));
                 match ending {
-                    Err(Interruption::TimeLimit) => profile.slow_callers.push(caller.clone()),
-                    Err(Interruption::Reservation) => {
-                        self.slow_calls.push_held(create_slow_call(profile, Reruns::default()), outbox);
-                        return Ok(Progress::Postponed);
-                    }
-                    Ok(_) if may_move => profile.slow_callers.clear(),
-                    Ok(_) => {}
+                    None => profile.slow_callers.push(caller.clone()),
+                    Some(_) if may_move => profile.slow_callers.clear(),
+                    Some(_) => {}
                 }
-                ending.map_err(|_| Reruns::default())
+                ending.ok_or(Reruns::default())
             }
         };
         match ending {
@@ -554,11 +546,8 @@ impl Scheduler {
     /// Commits a worker's result for `item` if there is a valid one, and returns whether it did.
     fn commit_attempt(&mut self, overlay: &mut Overlay, item: &Item, call: Option<&CallOrigin>) -> bool {
         let Some(attempt) = self.window.get_attempt() else { return false };
-        let reservation = self.slow_calls.get_reservation();
-        let is_valid = attempt.as_ref().is_some_and(|speculation| {
-            !reservation.is_some_and(|reservation| speculation.has_written_to(reservation))
-                && overlay.commit_speculation(speculation, call)
-        });
+        let is_valid =
+            attempt.as_ref().is_some_and(|speculation| overlay.commit_speculation(speculation, call));
         *if is_valid { &mut self.counts.valid_count } else { &mut self.counts.repeated_count } += 1;
         if let Some(id) = item.profile {
             self.profiles.get_mut(id).record_speculation(is_valid);

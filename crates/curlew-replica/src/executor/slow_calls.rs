@@ -2,18 +2,16 @@
 //! their first turn until their last. This module calls both *slow calls*.
 //!
 //! A slow call waits for a worker, which runs it on a committed version. It then takes another turn, with every check of
-//! the first. After two conflicts it *reserves* what it has read: work that writes there waits until its next run has had
-//! its turn. If that fails too, it runs on the executor's thread after all. Both take at most a share of the time.
+//! the first. After a few conflicts it runs on the executor's thread after all, within a share of that thread's time.
 //!
 //! A call that depends on its time must get that time in its record. If later records have passed it, its next run gets a
 //! time in the future, and its result waits until then.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
-use curlew_state::{Admission, DueTask, Overlay, Reservation, SerialCounts, Speculation};
+use curlew_state::{Admission, DueTask, Overlay, SerialCounts, Speculation};
 use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES};
 use curlew_types::{CallError, Seq, SystemCode};
 
@@ -32,16 +30,14 @@ const MAX_WAITING_TASK_COUNT: usize = 32;
 const TIME_PER_LARGE_BYTE: Duration = Duration::from_nanos(10);
 const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
 /// After this many conflicts, or results that missed their time, a call runs on the executor's thread.
-const MAX_CONFLICT_COUNT: u8 = 4;
+const MAX_CONFLICT_COUNT: u8 = 2;
 const MAX_LATE_COUNT: u8 = 4;
-/// After this many conflicts, its runs have a reservation.
-const RESERVING_CONFLICT_COUNT: u8 = 2;
 /// A run that needs a future time gets one and a half times its last run's duration, and this much more.
 const LEAD_MARGIN_MS: u64 = 5;
 const MAX_LEAD_MS: u64 = 2 * MAX_CALL_DURATION_MS;
 /// A result waits this much longer for its time, if the estimate of cluster time has moved back.
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(50);
-/// After a slow call on the executor's thread, or a reservation that delayed work, other work has this many times as long.
+/// After a slow call on the executor's thread, other work has this many times as long.
 const SERIAL_PAUSE_FACTOR: u32 = 3;
 /// The overlay keeps the writes of this many applied records to validate a result. An older one counts as a conflict.
 const MAX_RETAINED_RECORDS: u64 = 1 << 16;
@@ -54,41 +50,25 @@ pub(super) enum RerunCause {
     Late,
     /// A deploy has replaced the code that it ran.
     Deploy,
-    /// It writes to what another call has reserved.
-    Reservation,
-    /// It would pass the size limit or the budget for results, which only a run on the executor's thread decides.
-    Limit,
 }
 
 /// What a slow call's runs on workers have come to.
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Reruns {
     pub conflict_count: u8,
     late_count: u8,
     /// How far the time of its next run is in the future.
     lead_ms: u64,
-    /// What its next run is to reserve.
-    reservation: Option<Rc<Reservation>>,
-    is_serial: bool,
 }
 
 impl Reruns {
     /// Counts a run of `run_time` that is to be repeated.
-    pub fn add_run(self, cause: RerunCause, run_time: Duration, result: &SlowResult) -> Self {
+    pub fn add_run(self, cause: RerunCause, run_time: Duration, has_read_time: bool) -> Self {
         let lead_ms = (run_time.as_millis() as u64 * 3 / 2 + LEAD_MARGIN_MS).min(MAX_LEAD_MS);
-        let conflict_count = self.conflict_count + u8::from(cause == RerunCause::Conflict);
-        let late_count = self.late_count + u8::from(cause == RerunCause::Late);
-        // Reservations are granted in order, so a call that has met one cannot be overtaken for ever.
-        let must_reserve = conflict_count >= RESERVING_CONFLICT_COUNT || cause == RerunCause::Reservation;
-        let speculation = result.speculation.as_ref().filter(|_| must_reserve);
         Self {
-            conflict_count,
-            late_count,
-            lead_ms: if result.has_read_time() && cause != RerunCause::Deploy { lead_ms } else { 0 },
-            reservation: speculation.map(|speculation| Rc::new(speculation.create_reservation())),
-            is_serial: conflict_count >= MAX_CONFLICT_COUNT
-                || late_count >= MAX_LATE_COUNT
-                || cause == RerunCause::Limit,
+            conflict_count: self.conflict_count + u8::from(cause == RerunCause::Conflict),
+            late_count: self.late_count + u8::from(cause == RerunCause::Late),
+            lead_ms: if has_read_time && cause != RerunCause::Deploy { lead_ms } else { 0 },
         }
     }
 }
@@ -205,13 +185,6 @@ impl ReturnedCall {
     }
 }
 
-struct ActiveReservation {
-    reads: Rc<Reservation>,
-    started_at: Duration,
-    /// Whether its call has left `contended`.
-    is_running: bool,
-}
-
 #[derive(Default)]
 pub(super) struct SlowCalls {
     /// With 0, every call stays on the executor's thread.
@@ -219,11 +192,6 @@ pub(super) struct SlowCalls {
     waiting: FairQueue<SlowCall>,
     /// The calls that wait until fewer large records are pending.
     large: FairQueue<SlowCall>,
-    /// The calls that wait for their reservations, in order. The first has `reservation` until it goes to a worker.
-    contended: VecDeque<SlowCall>,
-    reservation: Option<ActiveReservation>,
-    /// The calls that have written to that reservation, and run again after it.
-    held: FairQueue<SlowCall>,
     job_count: u64,
     runs: BTreeMap<u64, Run>,
     returned: VecDeque<ReturnedCall>,
@@ -270,8 +238,7 @@ impl SlowCalls {
     /// Returns whether enough tasks of the share that `get_share` returns wait here.
     pub fn has_task_backlog(&self, get_share: impl FnOnce() -> Share) -> bool {
         (!self.is_empty()).then(get_share).is_some_and(|share| {
-            let counts = [&self.waiting, &self.large, &self.held].map(|queue| queue.count_backlog(&share));
-            counts.iter().sum::<usize>() >= MAX_WAITING_TASK_COUNT
+            self.waiting.count_backlog(&share) + self.large.count_backlog(&share) >= MAX_WAITING_TASK_COUNT
         })
     }
 
@@ -287,9 +254,9 @@ impl SlowCalls {
 
     /// Holds `call` until it has run on a worker or may run serially, or refuses it.
     pub fn push(&mut self, call: SlowCall, outbox: &mut Outbox) {
-        if call.reruns.is_serial || call.reruns.reservation.is_some() {
+        if call.reruns.conflict_count >= MAX_CONFLICT_COUNT || call.reruns.late_count >= MAX_LATE_COUNT {
             *self.attempt_counts.entry(call.work.get_id()).or_default() += 1;
-            if call.reruns.is_serial { &mut self.serial } else { &mut self.contended }.push_back(call);
+            self.serial.push_back(call);
         } else {
             push_within_limits(&mut self.waiting, &mut self.attempt_counts, call, outbox);
         }
@@ -300,62 +267,16 @@ impl SlowCalls {
         push_within_limits(&mut self.large, &mut self.attempt_counts, call, outbox);
     }
 
-    /// Holds `call` until the reservation ends, or refuses it.
-    pub fn push_held(&mut self, call: SlowCall, outbox: &mut Outbox) {
-        push_within_limits(&mut self.held, &mut self.attempt_counts, call, outbox);
-    }
-
-    /// Returns what no other work may write to now.
-    pub fn get_reservation(&self) -> Option<&Rc<Reservation>> {
-        self.reservation.as_ref().map(|reservation| &reservation.reads)
-    }
-
-    /// Starts the next reservation if it may, and removes its call once the base has every earlier record.
-    fn pop_contended(&mut self, now: Duration, overlay: &Overlay) -> Option<SlowCall> {
-        let call = self.contended.front_mut()?;
-        if self.reservation.is_none() && self.held.is_empty() && now >= self.next_serial_at {
-            let reads = call.reruns.reservation.clone().expect("a contended call has a reservation");
-            self.reservation = Some(ActiveReservation { reads, started_at: now, is_running: false });
-            call.min_base_seq = overlay.last_seq();
-        }
-        let reservation = self.reservation.as_mut().filter(|reservation| !reservation.is_running)?;
-        reservation.is_running = call.min_base_seq <= overlay.base().seq();
-        self.contended.pop_front_if(|_| reservation.is_running)
-    }
-
-    /// Ends the reservation if it is that of `call`.
-    fn end_reservation(&mut self, now: Duration, call: &SlowCall) {
-        let is_own = |active: &mut ActiveReservation| {
-            call.reruns.reservation.as_ref().is_some_and(|own| Rc::ptr_eq(own, &active.reads))
-        };
-        if let Some(ActiveReservation { started_at, .. }) = self.reservation.take_if(is_own)
-            && !self.held.is_empty()
-        {
-            self.pause_serial_calls(now, now.saturating_sub(started_at));
-        }
-    }
-
-    /// Removes the call that a worker is to run next, if one is free.
-    fn pop_runnable(&mut self, now: Duration, time_ms: u64, overlay: &Overlay) -> Option<SlowCall> {
-        // The limit counts the calls that wait for the executor's thread or a reservation, and so bounds them. One that
-        // waits for its time has had a run of about that length before.
-        let time_ms = time_ms.max(overlay.time_ms());
-        let busy_count =
-            self.runs.len() + self.returned.iter().filter(|call| call.is_ready(now, time_ms)).count();
-        let free_count = self.max_running_count.checked_sub(busy_count).filter(|count| *count > 0)?;
-        self.pop_contended(now, overlay).or_else(|| {
-            // A reservation that waits for the base keeps its worker.
-            let is_ready = self.reservation.as_ref().is_none_or(|reservation| reservation.is_running)
-                && (self.serial.len() + self.contended.len()) / 2 < free_count
-                && self.waiting.peek().is_some_and(|call| call.min_base_seq <= overlay.base().seq());
-            is_ready.then(|| self.waiting.pop()).flatten()
-        })
-    }
-
     /// Sends the next call to a worker if one is free, and returns whether a call has left the queue.
     pub fn start_run(&mut self, now: Duration, time_ms: u64, overlay: &Overlay, outbox: &mut Outbox) -> bool {
         let base = overlay.base();
-        let Some(mut call) = self.pop_runnable(now, time_ms, overlay) else { return false };
+        // The limit counts the calls that wait for the executor's thread, and so bounds them. One that waits for its
+        // time has had a run of about that length before.
+        let returned_count =
+            self.returned.iter().filter(|call| call.is_ready(now, time_ms.max(overlay.time_ms()))).count();
+        let is_ready = self.runs.len() + returned_count + self.serial.len() / 2 < self.max_running_count
+            && self.waiting.peek().is_some_and(|call| call.min_base_seq <= base.seq());
+        let Some(mut call) = is_ready.then(|| self.waiting.pop()).flatten() else { return false };
         call.record_wait(now, &self.waiting);
         let is_finished = match &call.work {
             Work::Call(received) => matches!(
@@ -393,7 +314,7 @@ impl SlowCalls {
         if let Some(Run { call: Some(call), base_seq, started_at, time_ms }) =
             self.runs.remove(&result.job_id)
         {
-            let (run_time, reruns) = (now.saturating_sub(started_at), call.reruns.clone());
+            let (run_time, reruns) = (now.saturating_sub(started_at), call.reruns);
             let ready_at = started_at + Duration::from_millis(reruns.lead_ms);
             let ready_time = result.has_read_time().then_some((time_ms, ready_at));
             let turn = Turn::Returned { result, run_time, reruns };
@@ -419,14 +340,8 @@ impl SlowCalls {
         let earliest = ready_calls.min_by_key(|(_, call)| call.ready_time.map_or(u64::MAX, |time| time.0));
         let index = earliest.map(|(index, _)| index);
         let (call, turn) = if let Some(returned) = index.and_then(|index| self.returned.remove(index)) {
-            self.end_reservation(now, &returned.call);
             (returned.call, returned.turn)
-        } else if let Some(mut call) = self.reservation.is_none().then(|| self.held.pop()).flatten() {
-            call.record_wait(now, &self.held);
-            (call, Turn::First)
-        } else if let Some(call) =
-            self.serial.pop_front_if(|_| now >= self.next_serial_at && self.reservation.is_none())
-        {
+        } else if let Some(call) = self.serial.pop_front_if(|_| now >= self.next_serial_at) {
             (call, Turn::Serial)
         } else {
             let mut call = may_be_large.then(|| self.large.pop()).flatten()?;
@@ -452,7 +367,7 @@ impl SlowCalls {
         let ready_times = self.returned.iter().filter_map(|call| call.ready_time);
         let turn_times = ready_times.flat_map(|(_, ready_at)| [ready_at, ready_at + MAX_CLOCK_WAIT]);
         turn_times
-            .chain((self.serial.len() + self.contended.len() > 0).then_some(self.next_serial_at))
+            .chain((!self.serial.is_empty()).then_some(self.next_serial_at))
             .filter(|time| *time > now)
             .min()
     }
@@ -468,14 +383,9 @@ impl SlowCalls {
         let is_expired = |call: &SlowCall| call.is_expired(now);
         let mut expired = self.waiting.take_expired(is_expired);
         expired.extend(self.large.take_expired(is_expired));
-        expired.extend(self.held.take_expired(is_expired));
-        let reserving_count =
-            usize::from(self.reservation.as_ref().is_some_and(|reservation| !reservation.is_running));
-        for (calls, kept_count) in [(&mut self.serial, 0), (&mut self.contended, reserving_count)] {
-            let (removed, kept): (Vec<_>, Vec<_>) = calls.drain(kept_count..).partition(is_expired);
-            calls.extend(kept);
-            expired.extend(removed);
-        }
+        let (serial_expired, serial): (Vec<_>, Vec<_>) = self.serial.drain(..).partition(is_expired);
+        self.serial.extend(serial);
+        expired.extend(serial_expired);
         for call in expired {
             self.forget_attempt(&call);
             refuse_as_overloaded(&call, outbox);
@@ -485,15 +395,12 @@ impl SlowCalls {
     /// Returns every call to its gateway, because the overlay is dropped. No result of a running worker is used.
     pub fn redirect_all(&mut self, outbox: &mut Outbox) {
         self.attempt_counts.clear();
-        self.reservation = None;
         let running = self.runs.values_mut().filter_map(|run| run.call.take());
         let returned = self.returned.drain(..).map(|returned| returned.call);
-        for call in
-            running.chain(returned).chain(self.serial.drain(..)).chain(self.contended.drain(..)).chain(
-                std::iter::from_fn(|| {
-                    self.waiting.pop().or_else(|| self.large.pop()).or_else(|| self.held.pop())
-                }),
-            )
+        for call in running
+            .chain(returned)
+            .chain(self.serial.drain(..))
+            .chain(std::iter::from_fn(|| self.waiting.pop().or_else(|| self.large.pop())))
         {
             if let Work::Call(received) = call.work {
                 outbox.redirect(received.address, false);

@@ -22,14 +22,14 @@ fn run_leader(state: State, start: Duration, generation: u32) -> Leader {
 fn due_tasks_add_no_record_until_the_application_loads() {
     let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
     leader.grant_permit();
-    leader.send_call("schedule", 1);
+    leader.send_call("scheduleOnce", 1);
     (0..2).for_each(|_| leader.run_step(Duration::ZERO));
-    assert_eq!(leader.committed, ["schedule"]);
+    assert_eq!(leader.committed, ["scheduleOnce"]);
 
     let leader =
         run_leader(deploy_with_prefix(leader.state, "throw new Error('no load');", 2), leader.now, 2);
     assert_eq!(leader.committed, [""; 0]);
 
     let leader = run_leader(deploy_with_prefix(leader.state, "", 3), leader.now, 3);
-    assert!(["a", "b"].iter().all(|key| leader.committed.iter().any(|committed| committed == key)));
+    assert_eq!(leader.committed, ["a", "b"]);
 }

@@ -99,12 +99,23 @@ const APPLICATION: &str = r#"
         [1, 2].forEach(() => ctx.tasks.schedule(work, {}, { delayMs: 60_000 }));
       },
     });
-    export const spinAtCursor = mutation({
-      access: "public",
+    export const spinAtCursor = task({
       handler(ctx) {
         console.log("slow");
         for (let step = 0; step < 100_000; step++);
         ctx.db.get(counters, 100 + (ctx.db.get(counters, 0)?.count ?? 0));
+      },
+    });
+    export const scheduleSpinAtCursor = mutation({
+      access: "public",
+      handler: (ctx) => ctx.tasks.schedule(spinAtCursor, {}, { key: "cursor" }),
+    });
+    export const writeCounter = task({ handler: (ctx) => void ctx.db.upsert(counters, { id: 1, count: 0 }) });
+    export const scheduleWriterAndSuccessor = mutation({
+      access: "public",
+      handler(ctx) {
+        ctx.tasks.schedule(writeCounter, {}, { key: "writer", delayMs: 1 });
+        ctx.tasks.schedule(work, {}, { key: "successor", delayMs: 2 });
       },
     });
     export const denySlowly = mutation({
@@ -146,6 +157,10 @@ const APPLICATION: &str = r#"
     export const scheduleOverdue = mutation({ access: "public", handler: scheduleInThePast });
     export const seedOverdue = task({ handler: scheduleInThePast });
     export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });
+    export const scheduleOnce = mutation({
+      access: "public",
+      handler: (ctx) => ["a", "b"].forEach((key) => ctx.tasks.schedule(work, {}, { key, delayMs: 1 })),
+    });
     export const schedule = mutation({
       access: "public",
       handler: (ctx) => ["a", "b"].forEach((key) => ctx.tasks.schedule(work, {}, { key, everyMs: 1 })),

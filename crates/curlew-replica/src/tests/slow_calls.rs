@@ -214,65 +214,54 @@ fn two_attempts_of_a_slow_call_commit_once() {
     assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(1, "1")], 0));
 }
 
-/// Returns a leader on which slow call 1 has conflicted twice, and call 12 has written to its reservation.
-fn start_with_reservation() -> Leader {
+#[test]
+fn a_slow_call_that_keeps_conflicting_runs_serially() {
+    let leader = run_conflicting_call();
+    assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(10, "1"), (11, "2"), (1, "3")], 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow call that keeps conflicting delays all others")]
+fn a_slow_call_that_keeps_conflicting_takes_only_a_trial_on_the_executors_thread() {
+    let serial_time = run_conflicting_call().serial_time.get();
+    assert!(serial_time == SLOW_TIME, "known issue: a slow call that keeps conflicting delays all others");
+}
+
+/// Returns a leader on which two runs of slow call 1 on a worker have conflicted.
+fn run_conflicting_call() -> Leader {
     let mut leader = Leader::start();
     leader.send_call(create_spin(1, 1));
     for number in [10, 11] {
         leader.send_call(create_add(number, 1));
         leader.run_job();
     }
-    leader.send_call(create_add(12, 1));
     leader
 }
 
 #[test]
-fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads() {
-    let mut leader = start_with_reservation();
-    leader.send_call(create_json_call("add", 3, 20, r#"{"id":2,"line":""}"#));
-    assert_eq!(leader.list_outcomes(), [(10, "1"), (11, "2"), (20, "1")]);
-    leader.run_job();
-    assert_eq!(leader.list_outcomes()[3..], [(1, "3"), (12, "4")]);
-    assert_eq!((leader.jobs.len(), leader.serial_time.get()), (0, SLOW_TIME));
+fn a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order() {
+    let mut leader = run_conflicting_call();
+    leader.send_call(create_json_call("scheduleWriterAndSuccessor", 3, 20, "{}"));
+    assert_eq!(leader.task_outcomes, ["writer", "successor"]);
 }
 
-/// Returns a leader on which a slow call has committed, although each of its runs read another row that then changed.
-fn run_call_with_moving_reads() -> Leader {
+#[test]
+fn a_slow_task_whose_reads_keep_moving_commits_beside_conflicting_slow_calls() {
     let mut leader = Leader::start();
-    leader.send_call(create_json_call("spinAtCursor", 1, 1, "{}"));
-    // Each run reads the counter that the one with id 0 names, which its previous run has not reserved.
-    for id in 0..4 {
-        leader.send_call(create_add(10 + 2 * id, 100 + id));
-        leader.send_call(create_json_call("add", 3, 11 + 2 * id, r#"{"id":0,"line":""}"#));
-        leader.run_job();
-        for _ in 0..50 {
-            if leader.jobs.is_empty() {
-                leader.send_input(ExecutorInput::Calls(Vec::new()));
-            }
+    leader.send_call(create_json_call("scheduleSpinAtCursor", 3, 1, "{}"));
+    for round in 0..40 {
+        // One slow call is always pending. It reads counter 1, and the task reads the one that counter 0 names.
+        let count_spins =
+            |leader: &Leader| leader.outcomes.iter().filter(|outcome| outcome.0 >= 1_000).count();
+        leader.send_call(create_spin(1_000 + count_spins(&leader) as u64, 1));
+        for (index, id) in [1, 100 + round, 0].into_iter().enumerate() {
+            leader.send_call(create_add(10 + 3 * round + index as u64, id));
+        }
+        if !leader.jobs.is_empty() {
+            leader.run_job();
         }
     }
-    assert!(leader.jobs.is_empty() && leader.list_outcomes().contains(&(1, "null")), "{:?}", leader.outcomes);
-    leader
-}
-
-#[test]
-fn a_slow_call_whose_reads_keep_moving_runs_serially() {
-    assert_eq!(run_call_with_moving_reads().serial_time.get(), 2 * SLOW_TIME);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a slow call whose reads keep moving delays all others")]
-fn a_slow_call_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread() {
-    let serial_time = run_call_with_moving_reads().serial_time.get();
-    assert!(serial_time == SLOW_TIME, "known issue: a slow call whose reads keep moving delays all others");
-}
-
-#[test]
-fn a_reservation_ends_with_its_permit() {
-    let mut leader = start_with_reservation();
-    leader.grant_permit(2);
-    leader.send_call(create_add(12, 1));
-    assert_eq!((leader.list_outcomes()[2], leader.redirect_count), ((12, "3"), 2));
+    assert_eq!(leader.task_outcomes, ["cursor"]);
 }
 
 #[test]
@@ -372,15 +361,16 @@ fn a_slow_task_that_was_cancelled_does_not_commit() {
 }
 
 #[test]
-fn a_slow_task_that_keeps_conflicting_commits_ahead_of_the_conflicting_calls() {
+fn a_slow_task_that_keeps_conflicting_runs_serially() {
     let mut leader = Leader::start();
     leader.schedule_spins(1, 1, false);
-    for number in [10, 11, 12] {
+    for number in [10, 11] {
         leader.send_call(create_add(number, 1));
         leader.run_job();
     }
+    leader.send_call(create_add(12, 1));
     assert_eq!(leader.task_outcomes, ["spin1"]);
-    assert_eq!((leader.list_outcomes()[3], leader.serial_time.get()), ((12, "4"), SLOW_TIME));
+    assert_eq!(leader.list_outcomes()[3], (12, "4"));
 }
 
 #[test]

@@ -179,11 +179,6 @@ impl<'a> Transaction<'a> {
         self.time_ms
     }
 
-    /// Returns whether the transaction has written to `reservation`.
-    pub fn has_written_to(&self, reservation: &crate::Reservation) -> bool {
-        matches!(&self.source, Source::Overlay(overlay) if overlay.store.has_written_to(reservation))
-    }
-
     /// Returns whether the transaction may write.
     pub fn is_writable(&self) -> bool {
         matches!(self.source, Source::Overlay(_))
