@@ -1,4 +1,4 @@
-# Slow mutations delayed other callers (K22, NC3, NC4)
+# Slow mutations delayed other callers (K22: open; NC3, NC4, TE1, TE2: fixed)
 
 K22 was in the documents' caveats, and an independent model tester of recorded histories reproduced it. An independent model tester of the core found the others.
 
@@ -10,22 +10,25 @@ K22 was in the documents' caveats, and an independent model tester of recorded h
 
 ## Fixes
 
-**K22.** After two conflicts, a call reserves the keys and ranges that its last run read, and runs on a version that has every earlier record. A call or task that writes there is
-rolled back and waits until the slow call's turn. Everything else passes. There is one reservation at a time, in order. If it has delayed anything, the next waits three times as long.
-Built-in commands ignore it. Together with [the fix for the time](bug-slow-call-time.md), neither K10 nor K22 had to give way.
-
 **NC4.** A slow run names its unkeyed tasks after the last record of its version, with indexes from a range that its job's number selects. No record uses those indexes, and a later leader's
 versions follow any record that has committed. The stored format is unchanged.
 
 **NC3.** After a timeout without a crash, the runtime restores its snapshot like after any call. A crash or a stack overflow still drops it.
 
-## What is left
+## The fix of K22 that was undone
 
-A call still runs on the executor's thread if it reads other changing rows in each of four runs, misses its time four times, or passes the size limit or the budget for results.
-A run that over 65,536 records pass counts as a conflict too. A built-in function that does not poll holds its trial for up to 100 ms.
+After two conflicts, a call reserved the keys and ranges that it had read, and work that wrote there waited for its next run. The original case passed.
+An independent model tester of the executor then found three faults in it.
 
-**Cost.** Writers of the reserved rows wait for one run, as all callers did before.
+| Id | How it showed | Cause |
+|---|---|---|
+| TE1 | 5 of 30 jobs ended with the wrong state, because two fast tasks swapped. | A task that wrote to the reservation waited, and later tasks passed it. |
+| TE2 | A due task did not run for 40 s. | Reservations and serial runs shared one pause, and a reservation always went first. |
+| TE7 | A call with over 64 scans still delayed writers of other rows. | It reserved the whole table. |
 
-**Tests.** In `curlew-replica`: `a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads`, `a_slow_task_that_keeps_conflicting_commits_ahead_of_the_conflicting_calls`,
-`a_reservation_ends_with_its_permit` and `slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record`. The first two replace tests that required the serial run, which
-`a_slow_call_whose_reads_keep_moving_runs_serially` now covers. In `curlew-script`: `the_top_level_runs_again_after_a_crash_but_not_after_a_timeout`.
+Holding every later task would have delayed unrelated tasks, and letting tasks ignore reservations would have left K22 for them. Wrong data and starvation are worse
+than a bounded delay, so the reservations are removed. After two conflicts, a call again runs on the executor's thread, in at most a quarter of its time. TE7 is part of K22 again.
+
+**Tests.** In `curlew-replica`, TE1: `a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order`. TE2: `a_slow_task_whose_reads_keep_moving_commits_beside_conflicting_slow_calls`.
+NC4: `slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record`. `a_slow_call_that_keeps_conflicting_runs_serially` and `a_slow_task_that_keeps_conflicting_runs_serially` are restored.
+K22, expected to fail: `a_slow_call_that_keeps_conflicting_takes_only_a_trial_on_the_executors_thread`. In `curlew-script`, NC3: `the_top_level_runs_again_after_a_crash_but_not_after_a_timeout`.

@@ -10,8 +10,9 @@ use curlew_types::{CallError, CallResult, Seq, TableId};
 use smallvec::SmallVec;
 
 use crate::encoding::encode_value;
+use crate::revocations::write_pending_revocation;
 use crate::rows::read_serial;
-use crate::store::{Footprint, SERIALS_TREE};
+use crate::store::{Footprint, REVOCATIONS_TREE, SERIALS_TREE};
 use crate::{CallOrigin, Origin, Overlay, TaskKey, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
@@ -62,8 +63,6 @@ pub struct Speculation {
     /// The number that its record must get, if its effects depend on that.
     required_seq: Option<Seq>,
     time_ms: u64,
-    /// Whether it depends on `time_ms`, which its record must then have.
-    has_read_time: bool,
     footprint: Footprint,
     growth_bytes: i64,
     serial_counts: SerialCounts,
@@ -72,11 +71,6 @@ pub struct Speculation {
 }
 
 impl Speculation {
-    /// Returns the time that its record must have, if its effects or its result depend on that.
-    pub fn get_required_time_ms(&self) -> Option<u64> {
-        self.has_read_time.then_some(self.time_ms)
-    }
-
     /// Returns the encoded size of its record.
     pub fn get_record_bytes(&self) -> usize {
         self.footprint.get_record().len()
@@ -168,7 +162,6 @@ impl Overlay {
             base_seq: self.base().seq(),
             required_seq,
             time_ms,
-            has_read_time: self.store.has_read_time(),
             footprint,
             growth_bytes: self.growth_bytes,
             serial_counts: std::mem::take(&mut self.serial_counts),
@@ -188,31 +181,17 @@ impl Overlay {
             && self.commit_late_speculation(speculation, call, speculation.time_ms)
     }
 
-    /// Like [`Overlay::commit_speculation`], but a transaction that does not depend on its time gets `time_ms`, or the
-    /// last record's time if that is later.
+    /// Like [`Overlay::commit_speculation`], but the transaction may have seen an earlier time than its record's, which
+    /// is at least `time_ms`.
     pub fn commit_late_speculation(
         &mut self,
         speculation: &Speculation,
         call: Option<&CallOrigin>,
         time_ms: u64,
     ) -> bool {
-        let required_time_ms = speculation.get_required_time_ms();
-        if required_time_ms.is_some_and(|time_ms| time_ms < self.time_ms()) || self.has_conflict(speculation)
-        {
-            return false;
-        }
-        let Speculation { footprint, growth_bytes, serial_counts, .. } = speculation;
-        self.store.install_writes(footprint);
-        (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
-        self.finish_record(required_time_ms.unwrap_or(time_ms), call, |_, output| {
-            output.extend_from_slice(footprint.get_record())
-        });
-        true
-    }
-
-    /// Returns whether anything but its time keeps `speculation` from being committed now.
-    pub fn has_conflict(&self, speculation: &Speculation) -> bool {
-        let Speculation { base_seq, required_seq, footprint, growth_bytes, large_result, .. } = speculation;
+        let Speculation {
+            base_seq, required_seq, footprint, growth_bytes, serial_counts, large_result, ..
+        } = speculation;
         let is_within_budget = |(origin, result): &(Origin, CallResult)| {
             self.base().check_result_budget(origin, result, false).is_ok()
         };
@@ -220,6 +199,23 @@ impl Overlay {
             && self.has_capacity_for_growth(*growth_bytes)
             && large_result.as_deref().is_none_or(is_within_budget)
             && self.store.is_unchanged_since(*base_seq, footprint);
-        !is_valid
+        if !is_valid {
+            return false;
+        }
+        self.store.install_writes(footprint);
+        let time_ms = time_ms.max(self.time_ms()).max(speculation.time_ms);
+        if time_ms > speculation.time_ms {
+            // Applying a revocation gives it the record's time.
+            for subject in footprint.list_written_keys(REVOCATIONS_TREE) {
+                write_pending_revocation(
+                    &mut self.store,
+                    str::from_utf8(subject).expect("a subject is UTF-8"),
+                    time_ms,
+                );
+            }
+        }
+        (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
+        self.finish_record(time_ms, call, |_, output| output.extend_from_slice(footprint.get_record()));
+        true
     }
 }

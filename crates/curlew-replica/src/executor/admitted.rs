@@ -82,7 +82,6 @@ impl AdmittedWork<'_> {
             {
                 Ok(Ok(error))
             }
-            (Ok(_), Some(speculation)) if !overlay.has_conflict(&speculation) => Err(RerunCause::Late),
             (Ok(_), _) => Err(RerunCause::Conflict),
         }
     }

@@ -210,10 +210,8 @@ impl Executor {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
-        } else if let Some((call, turn)) = self
-            .scheduler
-            .slow_calls
-            .pop_turn((now, time_ms.max(overlay.time_ms())), pipeline.large_records.has_capacity(now))
+        } else if let Some((call, turn)) =
+            self.scheduler.slow_calls.pop_turn(now, pipeline.large_records.has_capacity(now))
         {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
@@ -317,7 +315,7 @@ impl StateMachine for Executor {
         let get_task_time_ms = || self.scheduler.get_next_task_time_ms(&pipeline.overlay);
         let time_ms =
             self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms(get_task_time_ms)).flatten();
-        let turn_time = self.scheduler.slow_calls.get_next_turn_time(now);
+        let turn_time = self.scheduler.slow_calls.get_next_turn_time().filter(|turn_at| *turn_at > now);
         let pause_end = Some(pipeline.large_records.get_pause_end()).filter(|end| *end > now);
         [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time, pause_end]
             .into_iter()

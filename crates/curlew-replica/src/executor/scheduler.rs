@@ -19,7 +19,7 @@ use super::pipeline::Pipeline;
 use super::profiles::{Profile, ProfileId, Profiles};
 use super::queue::CallQueue;
 use super::runner::{Inputs, Runner};
-use super::slow_calls::{Reruns, SlowCall, SlowCalls, Turn};
+use super::slow_calls::{RerunCause, SlowCall, SlowCalls, Turn};
 use super::task_selector::{SelectedTask, TaskOrder, TaskSelector};
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
@@ -478,7 +478,7 @@ impl Scheduler {
             return ending.expect("only a time limit abandons a run").map(Progress::Recorded);
         };
         let (profile, min_base_seq) = (self.profiles.get_mut(profile_id), overlay.last_seq());
-        let create_slow_call = |profile: &Profile, reruns| SlowCall {
+        let create_slow_call = |profile: &Profile, conflict_count| SlowCall {
             work: item.work.clone(),
             share: if let Work::Call(queued) = &item.work {
                 queued.share.clone()
@@ -487,7 +487,7 @@ impl Scheduler {
             },
             profile: profile_id,
             random_seed: inputs.random_seed,
-            reruns,
+            conflict_count,
             min_base_seq,
         };
         let argument_bytes = if let Work::Call(queued) = &item.work { queued.summary.size_bytes } else { 0 };
@@ -496,7 +496,7 @@ impl Scheduler {
             && argument_bytes.max(profile.record_bytes) >= MIN_LARGE_BYTES
             && (!large_records.has_capacity(now) || self.slow_calls.has_large_calls())
         {
-            self.slow_calls.push_large(create_slow_call(profile, Reruns::default()), outbox);
+            self.slow_calls.push_large(create_slow_call(profile, 0), outbox);
             return Ok(Progress::Postponed);
         }
         let time_limit = if is_shared { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT };
@@ -507,22 +507,16 @@ impl Scheduler {
         let caller = item.work.get_caller();
         // An error postpones the work.
         let ending = match turn {
-            Turn::Returned { result, run_time, reruns } => {
+            Turn::Returned { result, run_time, conflict_count } => {
                 if run_time < time_limit {
                     profile.slow_callers.clear();
                 } else {
-                    self.failure_log.log_slow_run(
-                        inputs.time_ms,
-                        &profile.name,
-                        run_time,
-                        reruns.conflict_count,
-                    );
+                    self.failure_log.log_slow_run(inputs.time_ms, &profile.name, run_time, conflict_count);
                 }
-                let has_read_time = result.has_read_time();
                 let ending = work.commit_slow_result(overlay, inputs.time_ms, *result);
-                ending.map_err(|cause| reruns.add_run(cause, run_time, has_read_time))
+                ending.map_err(|cause| conflict_count + u8::from(cause == RerunCause::Conflict))
             }
-            _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(Reruns::default()),
+            _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(0),
             _ => {
                 let time_limit = may_move.then_some(time_limit);
                 let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, time_limit));
@@ -531,13 +525,13 @@ impl Scheduler {
                     Some(_) if may_move => profile.slow_callers.clear(),
                     Some(_) => {}
                 }
-                ending.ok_or(Reruns::default())
+                ending.ok_or(0)
             }
         };
         match ending {
             Ok(ending) => ending.map(Progress::Recorded),
-            Err(reruns) => {
-                self.slow_calls.push(create_slow_call(profile, reruns), outbox);
+            Err(conflict_count) => {
+                self.slow_calls.push(create_slow_call(profile, conflict_count), outbox);
                 Ok(Progress::Postponed)
             }
         }

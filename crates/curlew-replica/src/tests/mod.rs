@@ -63,6 +63,11 @@ const APPLICATION: &str = r#"
         for (let id = 1; id <= count; id++) ctx.tasks.schedule(spinLater, { id, isEndless }, { key: `spin${id}`, delayMs });
       },
     });
+    export const scheduleRecurringSpin = mutation({
+      args: { everyMs: t.int() },
+      access: "public",
+      handler: (ctx, { everyMs }) => ctx.tasks.schedule(spinLater, { id: 1, isEndless: false }, { key: "recurring", everyMs }),
+    });
     export const cancelSpin = mutation({ access: "public", handler: (ctx) => ctx.tasks.cancel("spin1") });
     export const otherWork = task({ handler: (ctx) => console.log(ctx.task.key) });
     export const scheduleOther = mutation({

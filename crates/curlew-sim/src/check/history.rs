@@ -30,6 +30,8 @@ pub(super) struct History {
     pub events: Vec<Event>,
     pub call_seqs: BTreeMap<CallIndex, Seq>,
     pub model: Model,
+    /// Whether a call may have seen an earlier time than its record's.
+    pub has_slow_calls: bool,
     state: State,
 }
 
@@ -37,7 +39,23 @@ pub(super) fn decode_value(payload: &Payload) -> Value {
     payload.to_value().expect("the application's values are JSON")
 }
 
+/// Returns the `ctx.now` that `effects` show, if they depend on it.
+fn find_run_time_ms(mutation: &Mutation, effects: &[Effect<'_>]) -> Option<u64> {
+    let (Mutation::AcceptJob { delay_ms, .. } | Mutation::ScheduleTick { every_ms: delay_ms, .. }) = mutation
+    else {
+        return None;
+    };
+    effects.iter().find_map(|effect| match effect {
+        Effect::WriteTask { task: Some(task), .. } => Some(task.due_ms - delay_ms),
+        _ => None,
+    })
+}
+
 impl History {
+    pub fn new(has_slow_calls: bool) -> Self {
+        Self { has_slow_calls, ..Self::default() }
+    }
+
     pub fn get_last_seq(&self) -> Seq {
         Seq(self.records.len() as u64)
     }
@@ -126,11 +144,27 @@ impl History {
                     });
                     self.model.finish_deploy(version, time_ms, result.is_err())
                 } else {
-                    self.model.run_mutation(calls.get_mutation(call), time_ms)
+                    let mutation = calls.get_mutation(call);
+                    let run_time_ms = find_run_time_ms(mutation, &effects)
+                        .filter(|_| self.has_slow_calls)
+                        .unwrap_or(time_ms);
+                    assert!(
+                        run_time_ms <= time_ms,
+                        "the call of record {seq} saw a later time than its record's"
+                    );
+                    self.model.run_mutation(mutation, run_time_ms)
                 }
             }
             Origin::Task(occurrence) => {
-                let (expected, is_coalesced) = self.model.run_task(occurrence, time_ms, is_blamed);
+                let next_run_at_ms =
+                    effects.iter().filter(|_| self.has_slow_calls).find_map(|effect| match effect {
+                        Effect::WriteTask { key, task: Some(task) } if *key == occurrence.key => {
+                            task.run_at_ms
+                        }
+                        _ => None,
+                    });
+                let (expected, is_coalesced) =
+                    self.model.run_task(occurrence, (time_ms, next_run_at_ms), is_blamed);
                 coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
                 coverage.record_if(occurrence.key.as_str().is_none(), Path::CronTaskRun);
                 coverage.record_if(is_coalesced, Path::IntervalsCoalesced);

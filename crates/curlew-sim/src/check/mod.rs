@@ -69,7 +69,9 @@ impl Checker {
             may_change_epoch: false,
             is_loss_accepted: false,
             newest_cursor: None,
-            histories: vec![History::default()],
+            histories: vec![History::new(
+                config.speculation.is_some_and(|config| config.max_slow_trial_count == 0),
+            )],
             epochs: BTreeMap::new(),
             entries: BTreeMap::from([(EntryId::default(), (0, EntryId::default()))]),
             state_config: config.state,
@@ -158,7 +160,7 @@ impl Checker {
 
     /// Adds a history that holds the entries of another through `last_index`.
     fn branch_history(&mut self, parent_index: usize, last_index: LogIndex) -> usize {
-        let mut history = History::default();
+        let mut history = History::new(self.histories[parent_index].has_slow_calls);
         for (entry, _) in &self.histories[parent_index].entries[..last_index.0 as usize] {
             history.append_entry(entry, self.state_config, &self.calls, &mut Coverage::default());
         }

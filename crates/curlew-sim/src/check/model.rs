@@ -221,11 +221,12 @@ impl Model {
     }
 
     /// Runs an attempt, which must be the task's next one and be due. Returns its result, and
-    /// whether it stands for several missed intervals.
+    /// whether it stands for several missed intervals. If the attempt may have seen an earlier time than
+    /// `time_ms`, `next_run_at_ms` is when its record makes the task run again.
     pub fn run_task(
         &mut self,
         occurrence: &TaskOccurrence,
-        time_ms: u64,
+        (time_ms, next_run_at_ms): (u64, Option<u64>),
         is_blamed: bool,
     ) -> (Expected, bool) {
         let key = occurrence.key.as_str().unwrap_or(SWEEP_KEY);
@@ -246,15 +247,21 @@ impl Model {
                 self.rows.delete_job(job).map(|()| self.change_zone(job % ZONE_COUNT))
             }
         };
+        let find_run_time_ms = |delay_ms: u64| {
+            let run_time_ms =
+                next_run_at_ms.map_or(time_ms, |next_ms| (next_ms - delay_ms).max(task.run_at_ms));
+            assert!(run_time_ms <= time_ms, "{occurrence:?} saw a later time than its record's");
+            run_time_ms
+        };
         let mut interval_count = 1;
         if is_blamed {
             // It has failed for good, even if it recurs.
         } else if result.is_err() && task.attempt < MAX_ATTEMPTS {
             let backoff_ms = BACKOFF_MS << (task.attempt - 1);
-            let run_at_ms = time_ms + backoff_ms;
+            let run_at_ms = find_run_time_ms(backoff_ms) + backoff_ms;
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });
         } else if let Handler::Tick { every_ms, .. } = task.handler {
-            interval_count += (time_ms - task.due_ms) / every_ms;
+            interval_count += (find_run_time_ms(every_ms) - task.due_ms) / every_ms;
             self.tasks
                 .insert(key.to_owned(), Task::new(task.handler, task.due_ms + interval_count * every_ms));
         }

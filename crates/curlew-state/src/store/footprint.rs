@@ -48,7 +48,6 @@ pub(super) struct ReadSet {
     /// The keys whose predicted values were read, with those values.
     predictions: Vec<u8>,
     pub has_read_seq: bool,
-    pub has_read_time: bool,
 }
 
 impl ReadSet {
@@ -88,7 +87,7 @@ impl ReadSet {
         self.ranges.clear();
         self.whole_trees.clear();
         self.predictions.clear();
-        (self.last_range_offset, self.has_read_seq, self.has_read_time) = (None, false, false);
+        (self.last_range_offset, self.has_read_seq) = (None, false);
     }
 }
 
@@ -149,6 +148,10 @@ impl Footprint {
             let (tree, key, value) = take_access(&mut bytes)?;
             Some(Write { seq, hash, tree, key, value })
         })
+    }
+
+    pub(crate) fn list_written_keys(&self, tree: TreeId) -> impl Iterator<Item = &[u8]> {
+        self.list_writes(Seq(0)).filter(move |write| write.tree == tree).map(|write| write.key)
     }
 
     pub(crate) fn get_record(&self) -> &[u8] {

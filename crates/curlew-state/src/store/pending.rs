@@ -78,16 +78,6 @@ impl PendingStore {
         self.reads.is_some()
     }
 
-    /// Notes that the open record's effects or result depend on its time.
-    pub(crate) fn track_time_read(&self) {
-        self.track_read(|reads| reads.has_read_time = true);
-    }
-
-    /// Returns whether the speculation depends on its time.
-    pub(crate) fn has_read_time(&self) -> bool {
-        self.reads.as_ref().is_some_and(|reads| reads.borrow().has_read_time)
-    }
-
     /// Starts to track the reads of a record that is expected to become `seq`. No record may be finished.
     pub(crate) fn begin_speculation(&mut self, seq: Seq) {
         self.last_seq = Seq(seq.0 - 1);

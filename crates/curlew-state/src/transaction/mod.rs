@@ -171,10 +171,8 @@ impl<'a> Transaction<'a> {
 
     /// Returns the cluster time, which is constant during the transaction.
     pub fn time_ms(&self) -> u64 {
-        match &self.source {
-            Source::Version(_, Some(tracker)) => tracker.add_time(),
-            Source::Version(_, None) => {}
-            Source::Overlay(overlay) => overlay.store.track_time_read(),
+        if let Source::Version(_, Some(tracker)) = self.source {
+            tracker.add_time();
         }
         self.time_ms
     }

@@ -12,7 +12,6 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
-use crate::tasks::schedule_task;
 
 /// Runs the operations that `seed` selects, and returns all that they read.
 fn run_procedure(transaction: &mut Transaction<'_>, seed: u64) -> CallResult {
@@ -114,36 +113,27 @@ fn an_insert_with_a_serial_key_is_valid_if_the_earlier_inserts_were_predicted() 
 }
 
 #[test]
-fn a_late_speculation_that_depends_on_its_time_gets_that_time_or_is_refused() {
-    type Operation = fn(&mut Transaction<'_>);
-    let operations: [(Operation, bool); 4] = [
-        (|_| {}, false),
-        (|transaction| _ = transaction.time_ms(), true),
-        (|transaction| transaction.revoke_subject("ann", &Auth::ANONYMOUS).unwrap(), true),
-        (
-            |transaction| {
-                schedule_task(transaction, ScheduleOptions { key: Some("key"), ..Default::default() })
-                    .unwrap()
-            },
-            true,
-        ),
-    ];
-    for ((operation, has_read_time), is_overtaken) in
-        operations.into_iter().flat_map(|case| [(case, false), (case, true)])
-    {
+fn a_late_revocation_covers_the_tokens_issued_by_its_records_time() {
+    let create_auth = |issue_time_ms: u64| Auth {
+        subject: Some("ann".into()),
+        claims: Payload::from_value(&json!({ "iat_ms": issue_time_ms })).unwrap(),
+        ..Auth::ANONYMOUS
+    };
+    for caller_lead_ms in [0, 100] {
         let mut fixture = Fixture::new();
         let (prediction, time_ms) = (predict_notes(&fixture, 0, 0), fixture.time_ms);
         let (speculation, call) = speculate_call(&mut fixture, &prediction, |transaction| {
-            operation(transaction);
+            transaction.revoke_subject("ann", &create_auth(time_ms + caller_lead_ms)).unwrap();
             Value::Null
         });
-        if is_overtaken {
-            fixture.overlay.commit_time(time_ms + 1);
-        }
-        let is_valid = fixture.overlay.commit_late_speculation(&speculation, Some(&call), time_ms + 500);
-        assert_eq!(is_valid, !(has_read_time && is_overtaken));
-        let expected_ms = time_ms + if has_read_time { is_overtaken.into() } else { 500 };
-        assert_eq!(fixture.drain().time_ms(), expected_ms);
+        assert!(fixture.overlay.commit_late_speculation(&speculation, Some(&call), time_ms + 500));
+        let tokens = [500, 501].map(|lead_ms| create_auth(time_ms + lead_ms));
+        assert_eq!(
+            tokens.each_ref().map(|auth| fixture.overlay.check_revocation(auth).is_ok()),
+            [false, true]
+        );
+        let version = fixture.drain();
+        assert_eq!(tokens.map(|auth| version.check_revocation(&auth).is_ok()), [false, true]);
     }
 }
 
