@@ -1,4 +1,4 @@
-# A read was older than its cursor, or than a finished deploy (K6, L14)
+# A read was older than its cursor, or than a finished deploy (K6, L14, TE5)
 
 K6 was a caveat of the documents, and an independent model tester of the clients found L14.
 
@@ -14,3 +14,8 @@ gets the error until it is created again, or until the log has passed its cursor
 **L14.** After `curlew deploy` had returned, a follower refused a join of the new room as `unknown_room`, which no client retries. A query with an
 unknown name waited for a barrier, but a join was judged at the client's older cursor. A join with an unknown room or query now waits too, which
 covers every client. Only such joins pay the round trip. Test: `a_join_that_names_an_unknown_room_or_query_waits_for_a_barrier`.
+
+**TE5.** An independent model tester of the executor found that this missed a new argument of an existing query, which a follower refused as `invalid_arguments`.
+Any query or join that fails a check that needs no code (name, arguments or roles) now waits for a barrier. A query with a cursor has its arguments validated twice.
+An access function or a handler still runs in the version at the client's cursor, like any read there.
+Test: `a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier`.

@@ -2,7 +2,9 @@
 
 use curlew_protocol::link::{Call, CallMode};
 use curlew_state::Version;
-use curlew_types::{Auth, CallError, CallId, Cursor, ProcedureKind, RoomAddress, SystemCode};
+use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, ProcedureKind, RoomAddress, SystemCode};
+
+use crate::call::check_call;
 
 pub(crate) enum Route {
     /// Answer it from the version.
@@ -30,26 +32,31 @@ pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed
     }
 }
 
-/// As [`choose_read_route`], for a read that names something in the catalog. A name that this node does not know
-/// may come from a deploy that it has not applied, so only a barrier decides.
+/// As [`choose_read_route`], for a read that names something in the catalog. A name, an argument or a role that this
+/// node would refuse may come from a deploy that it has not applied, so only a barrier decides.
 fn choose_named_read_route(
     version: &Version,
     after: Option<Cursor>,
-    is_known: bool,
+    is_accepted: impl FnOnce() -> bool,
     passed_barrier: bool,
 ) -> Route {
-    choose_read_route(version, after.filter(|_| is_known || passed_barrier), passed_barrier)
+    choose_read_route(version, after.filter(|_| passed_barrier || is_accepted()), passed_barrier)
 }
 
 pub(crate) fn choose_call_route(version: &Version, call: &Call, passed_barrier: bool) -> Route {
     let is_query = || has_query(version, &call.name);
+    let is_accepted = || is_query_accepted(version, &call.auth, &call.name, &call.arguments);
     let route = match &call.mode {
-        CallMode::Query { after } => choose_named_read_route(version, *after, is_query(), passed_barrier),
+        CallMode::Query { after } => choose_named_read_route(version, *after, is_accepted, passed_barrier),
         CallMode::Any { call_id, after, .. } if call.refusal.is_none() && is_query() => {
             // The name may have been a mutation's when this key was first used.
             let has_outcome = || version.get_outcome(call.auth.subject.as_deref(), call_id).is_some();
             let is_retry = matches!(call_id, CallId::Key(_)) && has_outcome();
-            if is_retry { Route::Mutate } else { choose_read_route(version, *after, passed_barrier) }
+            if is_retry {
+                Route::Mutate
+            } else {
+                choose_named_read_route(version, *after, is_accepted, passed_barrier)
+            }
         }
         CallMode::Any { .. } | CallMode::Session { .. } => Route::Mutate,
     };
@@ -60,13 +67,26 @@ pub(crate) fn choose_join_route(
     version: &Version,
     auth: &Auth,
     rooms: &[RoomAddress],
-    query_name: Option<&str>,
+    query: Option<(&str, &Arguments)>,
     after: Option<Cursor>,
     passed_barrier: bool,
 ) -> Route {
-    let is_known = query_name.is_none_or(|name| has_query(version, name))
-        && rooms.iter().all(|room| version.catalog().parse_room_address(room).is_ok());
-    refuse_revoked_read(version, auth, choose_named_read_route(version, after, is_known, passed_barrier))
+    let is_room_accepted = |address: &RoomAddress| {
+        version
+            .catalog()
+            .parse_room_address(address)
+            .is_ok_and(|(room, _)| room.access.check(auth, address).is_ok())
+    };
+    let is_accepted = || {
+        query.is_none_or(|(name, arguments)| is_query_accepted(version, auth, name, arguments))
+            && rooms.iter().all(is_room_accepted)
+    };
+    refuse_revoked_read(version, auth, choose_named_read_route(version, after, is_accepted, passed_barrier))
+}
+
+/// Returns whether the query `name` passes the checks that need no application code.
+fn is_query_accepted(version: &Version, auth: &Auth, name: &str, arguments: &Arguments) -> bool {
+    check_call(version.catalog(), ProcedureKind::Query, auth, name, arguments).is_ok()
 }
 
 fn has_query(version: &Version, name: &str) -> bool {

@@ -217,8 +217,8 @@ impl Router {
         match &request.kind {
             RequestKind::Call(call) => choose_call_route(&self.version, call, passed_barrier),
             RequestKind::Authorize { auth, rooms, query, after } => {
-                let query_name = query.as_ref().map(|(name, _)| &**name);
-                choose_join_route(&self.version, auth, rooms, query_name, *after, passed_barrier)
+                let query = query.as_ref().map(|(name, arguments)| (&**name, arguments));
+                choose_join_route(&self.version, auth, rooms, query, *after, passed_barrier)
             }
             RequestKind::ReadLog { .. } | RequestKind::Bulk(_) | RequestKind::Refusal(_) => {
                 choose_read_route(&self.version, None, passed_barrier)

@@ -25,9 +25,12 @@ const EPOCH: Epoch = Epoch(7);
 const START_MS: u64 = 1_700_000_000_000;
 
 const APPLICATION: &str = r#"
-    import { mutation, t, table, task } from "@curlew/server";
+    import { mutation, query, room, t, table, task } from "@curlew/server";
     console.log("loaded");
     export const work = task({ handler: (ctx) => console.log(ctx.task.key) });
+    export const getNull = query({ access: "public", handler: () => null });
+    export const getStaffNull = query({ access: ["staff"], handler: () => null });
+    export const staffRoom = room({ key: null, access: ["staff"] });
     export const noop = mutation({ access: "public", handler() {} });
     export const counters = table({ id: t.int(), count: t.int() }, { primaryKey: "id" });
     export const add = mutation({

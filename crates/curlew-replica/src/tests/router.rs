@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::link::{LinkRequest, MemberStatus, Role};
+use curlew_protocol::link::{Call, CallMode, LinkRequest, MemberStatus, Role};
 use curlew_state::StateConfig;
-use curlew_types::{Auth, Epoch, LogIndex, NodeName, Term};
+use curlew_types::{Arguments, Auth, Dialect, Epoch, LogIndex, NodeName, Payload, Term};
 
 use super::{create_call, create_now, create_state};
 use crate::router::ConsensusView;
@@ -107,8 +107,39 @@ fn a_join_that_names_an_unknown_room_or_query_waits_for_a_barrier() {
         let query = query.map(|name| (name.into(), create_call(name, 1).arguments));
         let auth = Arc::new(Auth::ANONYMOUS);
         let join = LinkRequest::Authorize { id: 1, auth, rooms: vec![room.into()], query, after };
-        let outputs = run_router(&mut start_router(), NOW, vec![RouterInput::LinkRequests(LINK, vec![join])]);
-        let is_barrier = |output: &Output| matches!(output, Output::Driver(DriverInput::RequestBarrier(_)));
-        assert_eq!(outputs.iter().any(is_barrier), expects_barrier, "{room}");
+        assert_eq!(has_requested_barrier(join), expects_barrier, "{room}");
+    }
+}
+
+fn has_requested_barrier(request: LinkRequest) -> bool {
+    let outputs = run_router(&mut start_router(), NOW, vec![RouterInput::LinkRequests(LINK, vec![request])]);
+    outputs.iter().any(|output| matches!(output, Output::Driver(DriverInput::RequestBarrier(_))))
+}
+
+#[test]
+fn a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier() {
+    let (after, auth) = (Some(create_state().publish().cursor()), Arc::new(Auth::ANONYMOUS));
+    let create_join = |room: &str, query| LinkRequest::Authorize {
+        id: 1,
+        auth: Arc::clone(&auth),
+        rooms: vec![room.into()],
+        query,
+        after,
+    };
+    assert!(has_requested_barrier(create_join("staffRoom", None)));
+    for (name, json, expects_barrier) in
+        [("getNull", "{}", false), ("getNull", r#"{"filter":1}"#, true), ("getStaffNull", "{}", true)]
+    {
+        let arguments = Arguments { payload: Payload::from_json(json).unwrap(), dialect: Dialect::Json };
+        let join = create_join("$deploys", Some((name.into(), arguments.clone())));
+        let call = Call {
+            auth: Arc::clone(&auth),
+            name: name.into(),
+            arguments,
+            mode: CallMode::Query { after },
+            refusal: None,
+        };
+        let requests = [join, LinkRequest::Call { id: 1, call }];
+        assert_eq!(requests.map(has_requested_barrier), [expects_barrier; 2], "{name} {json}");
     }
 }
