@@ -25,6 +25,8 @@ take no write, would outnumber a recovery that has writes.
 the command. So if a recovery starts from a node that missed an earlier outage and its writes, the nodes that hold those writes return as rivals. The recovered
 side then stops unless it is a majority, until an operator empties one side.
 
+The tester also showed a second form, with the same cause: a `recover` that failed while its history was forming.
+
 **Tests.** In `consensus`: `unused_recovery_yields_to_a_majority_that_resumed_with_writes`,
 `majority_that_resumed_with_writes_is_a_rival_of_a_recovery_with_writes` and `resumption_is_remembered_through_a_rolling_restart_before_the_first_write` fail
 without the fix. `majority_that_resumed_without_writes_joins_the_recovered_history` guards the other direction.

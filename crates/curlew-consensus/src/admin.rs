@@ -160,10 +160,11 @@ impl Consensus {
         superseded: &mut Option<History>,
     ) -> Progress {
         let history = self.newest_membership.history;
-        if superseded.is_some_and(|superseded| superseded != history) {
-            return Some(Ok(()));
-        }
         let founder = self.choose_recovery_founder(views);
+        if superseded.is_some_and(|superseded| superseded != history) {
+            // A founder that crashed before it adopted its files reports the new history, but cannot lead it.
+            return (founder == Err(AdminError::RecoveryNotNeeded)).then_some(Ok(()));
+        }
         let is_survey_complete =
             self.list_silent_names(views).is_empty() || self.now >= started_at + RECOVERY_SURVEY_TIMEOUT;
         match founder {

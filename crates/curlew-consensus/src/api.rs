@@ -128,7 +128,7 @@ pub enum Output {
     },
     /// Drop the open WAL, if any, and call `Wal::create`. Earlier writes need not complete.
     CreateWal,
-    /// Call `Wal::adopt_files`.
+    /// Call `Wal::adopt_files`, before any later write completes.
     AdoptWalFiles,
     /// Apply these consecutive entries, and call `handle_applied`. They may not be durable locally
     /// yet: commit no checkpoint past [`Status::durable_index`].

@@ -190,6 +190,9 @@ impl Consensus {
             (writes.boot_sync_count, writes.sync_count) = (0, 0);
             if std::mem::take(&mut writes.are_files_copied) {
                 self.outputs.push_back(Output::AdoptWalFiles);
+                // Until the files are adopted, a restart gives the id up, so it is not durable yet.
+                writes.identity_write = writes.get_next_id();
+                writes.is_state_changed = true;
             }
             self.probe_now();
         }

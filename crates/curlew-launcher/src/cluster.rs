@@ -37,6 +37,9 @@ pub struct ClusterConfig {
     pub node_arguments: Vec<OsString>,
     /// Whether nodes and gateways require TLS, with a new certificate: [`LocalCluster::ca_file`].
     pub has_tls: bool,
+    /// Whether [`LocalCluster::start_all`] runs `curlew recover` if the nodes run on copied files. No member may
+    /// exist outside `directory`.
+    pub recovers_copies: bool,
     /// How long the `wait_*` methods wait.
     pub timeout: Duration,
 }
@@ -51,6 +54,7 @@ impl ClusterConfig {
             first_client_port: None,
             node_arguments: Vec::new(),
             has_tls: false,
+            recovers_copies: false,
             timeout: Duration::from_secs(120),
         }
     }
@@ -68,6 +72,7 @@ pub struct LocalCluster {
     /// By the index of the dialing node and the index of the dialed node.
     peer_overrides: BTreeMap<(usize, usize), SocketAddr>,
     directory: ClusterDirectory,
+    recovers_copies: bool,
     timeout: Duration,
 }
 
@@ -97,26 +102,36 @@ impl LocalCluster {
         };
         let (nodes, peer_ports) = ports.into_iter().enumerate().map(create_node).unzip();
         let (gateways, peer_overrides) = Default::default();
-        let mut cluster =
-            Self { nodes, gateways, group, peer_ports, peer_overrides, directory, timeout: config.timeout };
+        let mut cluster = Self {
+            nodes,
+            gateways,
+            group,
+            peer_ports,
+            peer_overrides,
+            directory,
+            recovers_copies: config.recovers_copies,
+            timeout: config.timeout,
+        };
         (0..config.node_count).for_each(|index| cluster.update_node_arguments(index));
         Ok(cluster)
     }
 
     /// Starts every stopped process, and waits until all are ready. It runs `curlew init` if all nodes are empty,
-    /// and `curlew recover` if the cluster's directory was copied: no member exists outside it.
+    /// and `curlew recover` as [`ClusterConfig::recovers_copies`] allows.
     pub fn start_all(&mut self) -> Result<(), LaunchError> {
         self.nodes.iter_mut().chain(&mut self.gateways).try_for_each(ServerProcess::start)?;
-        let node_count = self.nodes.len();
+        let (node_count, recovers_copies) = (self.nodes.len(), self.recovers_copies);
         let command = self.wait_for_statuses("every node to start", |statuses| -> Option<&[&str]> {
             let matches_all_nodes = |predicate: fn(&NodeStatus) -> bool| {
                 statuses[..node_count].iter().all(|status| status.as_ref().is_some_and(predicate))
             };
             if matches_all_nodes(|status| status.role == Role::Uninitialized) {
                 Some(&["init"])
-            } else if matches_all_nodes(|status| {
-                status.detail.as_ref().is_some_and(|detail| detail.contains(COPIED_MAJORITY_DETAIL))
-            }) {
+            } else if recovers_copies
+                && matches_all_nodes(|status| {
+                    status.detail.as_ref().is_some_and(|detail| detail.contains(COPIED_MAJORITY_DETAIL))
+                })
+            {
                 Some(&["recover", "--accept-data-loss"])
             } else {
                 statuses.iter().flatten().any(|status| status.ready).then_some(&[])

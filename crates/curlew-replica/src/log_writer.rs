@@ -71,16 +71,16 @@ impl LogWriter {
             return Ok(());
         };
         self.batches.drain(..).for_each(|batch| wal.append(&batch));
-        if let Some(id) = self.last_unsynced_id {
-            let sync_count = wal.sync()?;
-            self.last_unsynced_id = None;
-            self.renew_marker_at.get_or_insert(now + MARKER_RENEWAL_DELAY);
-            outbox.record(Measurement::StageFinished(Stage::Sync, now));
-            outbox.push(Output::Driver(DriverInput::WriteCompleted { id, sync_count }));
-        }
+        let sync_count = self.last_unsynced_id.map(|_| wal.sync()).transpose()?;
+        // Consensus takes the completion of a later write as proof of the adoption.
         if self.must_adopt_files {
             wal.adopt_files()?;
             self.must_adopt_files = false;
+        }
+        if let Some((id, sync_count)) = self.last_unsynced_id.take().zip(sync_count) {
+            self.renew_marker_at.get_or_insert(now + MARKER_RENEWAL_DELAY);
+            outbox.record(Measurement::StageFinished(Stage::Sync, now));
+            outbox.push(Output::Driver(DriverInput::WriteCompleted { id, sync_count }));
         }
         if self.renew_marker_at.take_if(|at| *at <= now).is_some() {
             wal.schedule_marker_renewal();

@@ -150,6 +150,19 @@ fn heal_transient_faults(cluster: &mut Cluster) {
     }
 }
 
+/// Checks that two nodes need an operator: their histories differ, and neither was recovered from a log that held
+/// the other's committed configuration.
+fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
+    let [first, second] = indexes.map(|index| cluster.get_status(index).membership);
+    assert_ne!(first.history, second.history, "{indexes:?} are rivals in one history");
+    for (recovered, other) in [(&first, &second), (&second, &first)] {
+        for fork in recovered.forks.iter().filter(|fork| fork.history == other.history) {
+            let is_kept = other.position.index <= fork.last.index && other.position.term <= fork.last.term;
+            assert!(!is_kept, "{indexes:?} are rivals, although {fork:?} keeps {:?}", other.position);
+        }
+    }
+}
+
 /// Does what the nodes' statuses ask of an operator: keeps one history, and empties the nodes of its rivals.
 fn resolve_rivalries(cluster: &mut Cluster) {
     let list_rivals = |cluster: &Cluster, index| -> Vec<usize> {
@@ -159,7 +172,9 @@ fn resolve_rivalries(cluster: &mut Cluster) {
         rivals.map(|(name, _)| parse_name(name)).collect()
     };
     for index in cluster.find_leader().into_iter().chain(cluster.get_running()) {
-        for rival in list_rivals(cluster, index) {
+        let rivals = list_rivals(cluster, index);
+        rivals.iter().for_each(|&rival| check_rivalry(cluster, [index, rival]));
+        for rival in rivals {
             cluster.nodes[rival].wipe();
             cluster.restart(rival);
             cluster.count("rival emptied");

@@ -1,6 +1,7 @@
 //! Tests of the gateway against a model of a cluster: the core in simulated time, and the server over
 //! loopback.
 
+mod binding;
 mod client;
 mod freshness;
 mod hot_rooms;

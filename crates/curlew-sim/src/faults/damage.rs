@@ -146,7 +146,6 @@ impl World {
             disk.restore_image(&disk.capture_image(), false);
             self.faults.damaged_since.insert(host, self.now);
         }
-        self.faults.is_exclusive = true;
         self.recover_when_all_answer();
         true
     }
@@ -171,12 +170,16 @@ impl World {
     }
 
     /// A recovery on each side of a partition would split the cluster, so the operator waits for it to end.
+    /// After a move, other faults are suspended only while the command runs, because it drops a silent member's log.
     pub fn recover_when_all_answer(&mut self) {
         self.retry_later(|world| {
             if world.faults.active_count > 0 {
                 return world.recover_when_all_answer();
             }
-            world.repeat_admin_request(AdminRequest::Recover {}, |_| {});
+            let was_exclusive = std::mem::replace(&mut world.faults.is_exclusive, true);
+            world.repeat_admin_request(AdminRequest::Recover {}, move |world| {
+                world.faults.is_exclusive &= was_exclusive
+            });
         });
     }
 

@@ -17,6 +17,7 @@ mod move_after_member_change;
 mod moving_clients;
 mod mutation_without_retry;
 mod power_loss_after_promotion;
+mod power_loss_after_recovery;
 mod power_loss_after_removal;
 mod recovery_ahead_of_reports;
 mod refresh_during_revocation;

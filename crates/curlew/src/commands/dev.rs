@@ -55,6 +55,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         directory: Some(directory.clone()),
         first_client_port: options.port,
         node_arguments: vec!["--log-format=json".into()],
+        recovers_copies: true,
         ..ClusterConfig::new(std::env::current_exe()?, options.nodes.into())
     };
     let has_page = app_directory.join(PAGE_FILE).is_file();

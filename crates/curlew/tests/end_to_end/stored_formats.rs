@@ -19,7 +19,12 @@ const LAST_SHOP_ID: u64 = 4;
 struct Fixture(TempDir);
 
 fn prepare_node() -> LocalCluster {
-    LocalCluster::prepare(ClusterConfig { timeout: TIMEOUT, ..ClusterConfig::new(BINARY, 1) }).unwrap()
+    LocalCluster::prepare(ClusterConfig {
+        timeout: TIMEOUT,
+        recovers_copies: true,
+        ..ClusterConfig::new(BINARY, 1)
+    })
+    .unwrap()
 }
 
 fn copy_files(source: &Path, target: &Path) {

@@ -63,7 +63,10 @@ fn copies_of_running_nodes_that_are_restored_in_place_wait_for_recover_and_give_
             copy_directory(backup.path(), &cluster.data_directory(index))?;
         }
         cluster.count = copied_count;
-        cluster.start_all()?;
+        cluster.start_nodes(&ALL_NODES)?;
+        cluster.check_stays_unavailable(&ALL_NODES).await?;
+        cluster.run_admin_command(["recover", "--accept-data-loss"])?;
+        cluster.wait_until_ready()?;
         cluster.commit_increments().await;
         listener.expect_epoch_gap().await;
         Ok(())

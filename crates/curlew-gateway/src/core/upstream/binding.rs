@@ -8,8 +8,18 @@ use curlew_protocol::link::LinkStatus;
 
 use crate::LinkTarget;
 
-/// An address that the shard may link to, and the cluster that its open link has reported.
-pub(super) type Answer<'a> = (&'a LinkTarget, Option<u64>);
+/// What is known about the cluster at an address, from least to most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Affiliation {
+    /// The link is new, and its first status may be in flight.
+    Pending,
+    /// No node answers, or one without a cluster.
+    Unknown,
+    Cluster(u64),
+}
+
+/// An address that the shard may link to, and what its link has reported.
+pub(super) type Answer<'a> = (&'a LinkTarget, Affiliation);
 
 #[derive(Default)]
 pub(super) struct ClusterBinding {
@@ -35,14 +45,16 @@ impl ClusterBinding {
             return self
                 .member_targets
                 .iter()
-                .all(|target| answers.clone().any(|answer| answer == (target, Some(id))));
+                .all(|target| answers.clone().any(|answer| answer == (target, Affiliation::Cluster(id))));
         }
         let is_listed = |target: &LinkTarget| {
             let mut addresses = status.node.members.iter().map(|member| &*member.peer_address);
             matches!(target, LinkTarget::Remote(address) if addresses.any(|listed| listed == &**address))
         };
-        let is_in_cluster = |&(target, cluster_id): &Answer| {
-            cluster_id.map_or_else(|| is_listed(target), |other_id| other_id == id)
+        let is_in_cluster = |&(target, affiliation): &Answer| match affiliation {
+            Affiliation::Pending => false,
+            Affiliation::Unknown => is_listed(target),
+            Affiliation::Cluster(other_id) => other_id == id,
         };
         // The shard would be bound if its own node were a member.
         let answers = answers.filter(|(target, _)| **target != LinkTarget::Local);

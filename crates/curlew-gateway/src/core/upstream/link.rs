@@ -5,6 +5,7 @@ use std::time::Duration;
 use curlew_protocol::link::{LinkStatus, Role};
 use curlew_types::Seq;
 
+use super::binding::Affiliation;
 use crate::LinkTarget;
 use crate::core::output::{LinkId, OutputQueue};
 
@@ -12,6 +13,8 @@ use crate::core::output::{LinkId, OutputQueue};
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A link that is silent for this long is closed, because its socket may be half-open.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a new link may take to deliver its first status, before its address counts as silent.
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node lags if it has not applied what most other members reported this long ago.
 const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 /// The delay before a closed link is opened again.
@@ -26,7 +29,7 @@ pub(super) struct Link {
     /// The last status, unless the node is foreign.
     pub status: Option<Box<LinkStatus>>,
     /// The cluster in the last status.
-    pub cluster_id: Option<u64>,
+    pub affiliation: Affiliation,
     /// Whether that cluster is not known to be the shard's. The link then carries nothing but statuses.
     pub is_foreign: bool,
     /// Since when the node has been ready without lagging.
@@ -44,7 +47,7 @@ impl Link {
             opened_at: now,
             heard_at: now,
             status: None,
-            cluster_id: None,
+            affiliation: Affiliation::Pending,
             is_foreign: false,
             ready_since: None,
             unapplied: None,
@@ -63,6 +66,12 @@ impl Link {
     /// Returns the record that the node lacks, if it lags.
     pub fn get_overdue_seq(&self) -> Option<Seq> {
         self.unapplied.filter(|_| self.is_lagging).map(|(seq, _)| seq)
+    }
+
+    pub fn expire_pending_affiliation(&mut self, now: Duration) {
+        if self.affiliation == Affiliation::Pending && now >= self.opened_at + FIRST_STATUS_TIMEOUT {
+            self.affiliation = Affiliation::Unknown;
+        }
     }
 
     pub fn has_timed_out(&self, now: Duration) -> bool {

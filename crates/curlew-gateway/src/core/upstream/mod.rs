@@ -22,7 +22,7 @@ use curlew_types::{Cursor, NodeName, Position, Seq};
 use rand_chacha::ChaCha8Rng;
 
 use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
-use self::binding::ClusterBinding;
+use self::binding::{Affiliation, ClusterBinding};
 use self::freshness::StreamFreshness;
 use self::leader::LeaderRoute;
 use self::link::Link;
@@ -318,7 +318,7 @@ impl Upstream {
             };
         }
         let Some(link) = self.find_link(id) else { return };
-        link.cluster_id = status.cluster_id;
+        link.affiliation = status.cluster_id.map_or(Affiliation::Unknown, Affiliation::Cluster);
         let is_local = link.target == LinkTarget::Local;
         if !is_local && !self.accepts_node(&status) {
             return self.ignore_node(now, id, &status.node.name, outputs);
@@ -371,7 +371,7 @@ impl Upstream {
         tracing::warn!(
             "following another cluster, which has the gateway's own node or every member's address"
         );
-        let links = self.iterate_links().filter(|link| link.cluster_id == Some(previous_id));
+        let links = self.iterate_links().filter(|link| link.affiliation == Affiliation::Cluster(previous_id));
         for id in Vec::from_iter(links.chain(&self.leader_route.relay).map(|link| link.id)) {
             self.close_link(now, id, outputs);
         }

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::binding::Answer;
+use super::binding::{Affiliation, Answer};
 use super::link::{Link, RECONNECT_DELAY};
 use crate::core::output::{LinkId, OutputQueue};
 use crate::{LinkTarget, Topology};
@@ -61,8 +61,8 @@ impl StandbyLinks {
         active: Option<&'a Link>,
     ) -> impl Iterator<Item = Answer<'a>> + Clone {
         self.candidates.iter().map(move |Candidate { target, link, .. }| {
-            let mut links = link.iter().chain(active.filter(|link| link.target == *target));
-            (target, links.find_map(|link| link.cluster_id))
+            let links = link.iter().chain(active.filter(|link| link.target == *target));
+            (target, links.map(|link| link.affiliation).max().unwrap_or(Affiliation::Unknown))
         })
     }
 
@@ -112,6 +112,7 @@ impl StandbyLinks {
         outputs: &mut OutputQueue,
     ) {
         for Candidate { target, link, reconnect_at, .. } in &mut self.candidates {
+            link.iter_mut().for_each(|link| link.expire_pending_affiliation(now));
             if let Some(link) = link.take_if(|link| !is_needed(target) || link.has_timed_out(now)) {
                 outputs.close_link(link.id);
                 *reconnect_at = now + RECONNECT_DELAY;
