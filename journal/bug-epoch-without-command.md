@@ -18,8 +18,8 @@ so it cannot know its members. Waiting for the names in `--peers` does not help,
 ## Fix
 
 Unaided recovery is removed. Nodes on copies wait, and their status names `curlew recover --accept-data-loss`. The command
-chooses the same founder as before, so a move still loses nothing. The launcher gives it for its own directory, so `curlew dev`
-and `curlew demo` still open a copied project. What happens if an operator gives it on an old copy is in
+chooses the same founder as before, so a move still loses nothing. The launcher gives it for its own directory on request, so `curlew dev`
+still opens a copied project. What happens if an operator gives it on an old copy is in
 [bug-rival-histories.md](bug-rival-histories.md).
 
 A second command without `--accept-data-loss` was considered for moves. It would promise what no node can check.
