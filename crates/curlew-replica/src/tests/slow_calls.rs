@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -247,21 +248,39 @@ fn a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order() 
 
 #[test]
 fn a_slow_task_whose_reads_keep_moving_commits_beside_conflicting_slow_calls() {
+    for pending_count in 1..=5 {
+        assert_eq!(run_task_beside_slow_calls(pending_count), ["cursor"], "{pending_count} pending calls");
+    }
+}
+
+/// Returns the tasks that commit in 80 rounds, while `pending_count` slow calls are always pending.
+fn run_task_beside_slow_calls(pending_count: u64) -> Vec<String> {
     let mut leader = Leader::start();
+    let count_outcomes = |leader: &Leader, numbers: Range<u64>| {
+        leader.outcomes.iter().filter(|outcome| numbers.contains(&outcome.0)).count() as u64
+    };
     leader.send_call(create_json_call("scheduleSpinAtCursor", 3, 1, "{}"));
-    for round in 0..40 {
-        // One slow call is always pending. It reads counter 1, and the task reads the one that counter 0 names.
-        let count_spins =
-            |leader: &Leader| leader.outcomes.iter().filter(|outcome| outcome.0 >= 1_000).count();
-        leader.send_call(create_spin(1_000 + count_spins(&leader) as u64, 1));
-        for (index, id) in [1, 100 + round, 0].into_iter().enumerate() {
-            leader.send_call(create_add(10 + 3 * round + index as u64, id));
+    let mut spin_count = 0;
+    for round in 0..80 {
+        // The slow calls read counter 1, and the task reads the one that counter 0 names.
+        while spin_count < count_outcomes(&leader, 1_000..2_000) + pending_count {
+            leader.send_call(create_spin(1_000 + spin_count, 1));
+            spin_count += 1;
         }
-        if !leader.jobs.is_empty() {
+        let writes = [(100, 1), (200, 100 + count_outcomes(&leader, 300..400)), (300, 0)];
+        let calls = writes.map(|(first_number, id)| {
+            let number = first_number + round;
+            let call_id = CallId::Session { session: SessionId(number.into()), number };
+            receive_call(leader.now, Mutation { call_id, ..create_add(number, id) })
+        });
+        // Only a run that has started before the writes conflicts with them.
+        let has_job = !leader.jobs.is_empty();
+        leader.send_input(ExecutorInput::Calls(calls.into()));
+        if has_job {
             leader.run_job();
         }
     }
-    assert_eq!(leader.task_outcomes, ["cursor"]);
+    leader.task_outcomes
 }
 
 #[test]
