@@ -17,3 +17,6 @@ cluster whose removed machines were reused. A sole member left quarantine before
 
 **Tests.** In `consensus`: `sole_voter_of_another_cluster_does_not_serve`, `sole_member_of_another_cluster_does_not_serve_before_its_peers_answer` and
 `majority_of_a_smaller_cluster_does_not_serve`. Before the fix, the last already did not serve, but gave a misleading reason.
+
+**A second test.** Another independent model tester (TR4) recovered the one intact node after stopping two peers that had run on another cluster's directories. It kept their
+last reports, and took its own directory for the foreign one. A founder now forgets such reports. Test: `recovery_forgets_stopped_peers_of_another_cluster`.

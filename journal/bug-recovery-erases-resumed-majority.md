@@ -30,3 +30,12 @@ The tester also showed a second form, with the same cause: a `recover` that fail
 **Tests.** In `consensus`: `unused_recovery_yields_to_a_majority_that_resumed_with_writes`,
 `majority_that_resumed_with_writes_is_a_rival_of_a_recovery_with_writes` and `resumption_is_remembered_through_a_rolling_restart_before_the_first_write` fail
 without the fix. `majority_that_resumed_without_writes_joins_the_recovered_history` guards the other direction.
+
+**A second test.** Another independent model tester then broke this fix twice.
+
+- TR3: the repeated configuration commits together with the first write, and that commit is stored one sync later. After a power loss in between, the recovery still
+  superseded the write. A node now counts a repeated configuration as soon as its log holds it. Test:
+  `first_write_of_a_resumed_majority_survives_a_power_loss_before_its_commit_is_stored`.
+- TR1 is the cost above, seen in plain use: the returning nodes' outage and writes preceded the command, and they are rivals all the same. Both sides keep their data.
+  Their logs are the same whichever came first, so only the nodes' clocks could tell, and no clock decides about deleting data. It stays open, since the bug that it
+  replaces deleted acknowledged writes. Expected to fail: `node_whose_outage_and_writes_precede_the_recovery_rejoins`.

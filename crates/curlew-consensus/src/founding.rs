@@ -149,6 +149,7 @@ impl Consensus {
                     && self.list_silent_names(&views).len() <= silent_count
                     && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
                 {
+                    self.forget_foreign_peers();
                     self.found_recovered_history(&views);
                 }
             }

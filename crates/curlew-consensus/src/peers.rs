@@ -349,6 +349,13 @@ impl Consensus {
         Some(name)
     }
 
+    /// Forgets the reports of other clusters' nodes. Those that are running report again.
+    pub(crate) fn forget_foreign_peers(&mut self) {
+        let mut views = std::mem::take(&mut self.peers.views);
+        views.retain(|_, view| !self.is_foreign(view));
+        self.peers.views = views;
+    }
+
     /// Returns the members that answer with another cluster's data.
     pub(crate) fn list_foreign_names(&self) -> Vec<NodeName> {
         (self.get_recent_views())

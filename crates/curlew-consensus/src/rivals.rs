@@ -30,10 +30,12 @@ impl Membership {
 }
 
 impl Consensus {
-    /// Returns the configuration of this node's own data. A founding entry is committed once it exists.
+    /// Returns the configuration of this node's own data. A founding entry is committed once it exists. The
+    /// record of a resumption commits together with the first write, which is answered before that commit is stored.
     fn get_data_membership(&self) -> &Membership {
         let logged = self.get_log_end_membership();
-        if logged.history == self.membership.history { &self.membership } else { logged }
+        let is_resumption = logged.members == self.membership.members && !self.membership.is_joint();
+        if logged.history == self.membership.history && !is_resumption { &self.membership } else { logged }
     }
 
     /// Returns whether `other` continues this node's data, or an operator has replaced that data with it.

@@ -49,3 +49,18 @@ fn sole_member_of_another_cluster_does_not_serve_before_its_peers_answer() {
 fn majority_of_a_smaller_cluster_does_not_serve() {
     check_foreign_nodes_do_not_serve(&Cluster::start(3, 2), 2, 5);
 }
+
+#[test]
+fn recovery_forgets_stopped_peers_of_another_cluster() {
+    let (other, mut cluster) = (Cluster::start(3, 2), Cluster::start(3, 1));
+    cluster.accepts_data_loss = true;
+    for index in [0, 1] {
+        cluster.nodes[index].restore_image(&other.nodes[index].capture_image(), true);
+        cluster.restart(index);
+    }
+    cluster.run_for(seconds(3));
+    [0, 1].into_iter().for_each(|index| cluster.kill(index));
+    cluster.run_for(seconds(3));
+    recover_on(&mut cluster, 2);
+    cluster.wait_until("the recovered node is ready", |cluster| cluster.is_ready(2));
+}

@@ -311,3 +311,38 @@ fn recovery_prefers_writes_to_a_later_leaders_empty_entry() {
     cluster.wait_until_converged();
     assert!(cluster.get_status(second_leader).commit_index > write_index);
 }
+
+#[test]
+fn first_write_of_a_resumed_majority_survives_a_power_loss_before_its_commit_is_stored() {
+    let (mut cluster, [founder, a, b]) = resume_without_founder(0, 0);
+    let epoch = cluster.get_epoch(a);
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(20));
+    cluster.commit(1);
+    [a, b].into_iter().for_each(|index| cluster.nodes[index].crash());
+    cluster.restart(founder);
+    cluster.run_for(seconds(5));
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(10));
+    cluster.wait_until_converged();
+    assert_eq!([founder, a, b].map(|index| cluster.get_epoch(index)), [epoch; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outage before the recovery makes its nodes rivals")]
+fn node_whose_outage_and_writes_precede_the_recovery_rejoins() {
+    let (mut cluster, [a, b, founder]) = start_cluster();
+    cluster.kill(founder);
+    cluster.kill(b);
+    cluster.run_for(seconds(5));
+    cluster.restart(b);
+    cluster.wait_until_converged();
+    cluster.commit(1);
+    cluster.run_for(seconds(1));
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    cluster.restart(founder);
+    recover_on(&mut cluster, founder);
+    cluster.commit(5);
+    cluster.restart(a);
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(a), "known issue: an outage before the recovery makes its nodes rivals");
+}
