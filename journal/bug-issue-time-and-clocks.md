@@ -22,3 +22,14 @@ and passes once that lives for 100 s.
 `admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known` and `old_token_serves_calls_until_the_distant_issue_time_of_the_new_one`.
 `signer_with_a_fast_clock_reissues_its_tokens_at_the_cluster_time` has TG9. `a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead` no longer repeats its revocation: a token that waits does so for 5 ms more, which covers the rounding of the estimate.
 The minute of a self-revocation, which a request can no longer reach there, has a test in curlew-state's `revocations`. The tests' model of a cluster now reports a real time in place of a constant. The reproduction of TG3 required the early token to work at once, so its first call now retries until the issue time.
+
+## What the fix broke (TR2, open)
+
+An independent model tester of the fixes stopped three nodes for 10 s and restarted two, one with a clock that was 8 s slow. Both refused each new token with `unavailable`,
+and the message blamed its issuer. With two voters the cluster time follows a clock that is slow by less than the last record's age (the rest of C8), and since the fix of TG3 that time alone decides about tokens.
+It lasts until the clock is corrected or the third voter returns. A token that is kept works once the difference has passed.
+
+No fix was tried. The gateway sees exactly what it sees in TG3: its own clock and the issuer's agree, and are ahead of the cluster time. Accepting the token would let it survive a revocation, which is worse.
+The two voters cannot tell a slow clock from a fast one either.
+
+`one_slow_clock_keeps_cluster_time_within_the_activation_delay_of_a_new_token`, in curlew-replica's `router::members`, is expected to fail. It tests the estimate, and runs no gateway.

@@ -212,6 +212,17 @@ mod tests {
         );
     }
 
+    /// A gateway refuses a token whose issue time is more than 3 s ahead of the cluster time.
+    #[test]
+    #[should_panic(expected = "known issue: one slow clock of two makes gateways refuse new tokens")]
+    fn one_slow_clock_keeps_cluster_time_within_the_activation_delay_of_a_new_token() {
+        let (issue_time_ms, max_activation_delay_ms) = (60_000, 3_000);
+        assert!(
+            estimate_time_ms(issue_time_ms - 8_000) + max_activation_delay_ms >= issue_time_ms,
+            "known issue: one slow clock of two makes gateways refuse new tokens"
+        );
+    }
+
     #[test]
     fn delayed_reports_and_one_fast_clock_do_not_move_cluster_time() {
         const START_MS: u64 = 1_000_000;

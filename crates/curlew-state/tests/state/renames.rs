@@ -144,3 +144,32 @@ fn a_rollback_does_not_repeat_a_rename_whose_former_name_was_reused_later() {
         assert!(error.message.starts_with(&format!("{path}: an earlier deploy already applied")), "{error}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a second migration through the same temporary name is refused")]
+fn a_field_can_migrate_twice_through_the_same_temporary_name() {
+    let mut fixture = Fixture::new();
+    let mut deploy_fields = |fields: &[&Value], allow_drop: &[&str]| {
+        let mut manifest = create_manifest();
+        manifest["tables"][1]["fields"].as_array_mut().unwrap().extend(fields.iter().copied().cloned());
+        fixture.deploy(manifest, allow_drop).map(drop)
+    };
+    let mut field = json!({ "name": "price", "type": { "nullable": "int" } });
+    deploy_fields(&[&field], &[]).unwrap();
+    let [first_result, second_result] = ["string", "int"].map(|type_name| {
+        let temporary_field = json!({ "name": "newPrice", "type": { "nullable": type_name } });
+        field.as_object_mut().unwrap().remove("renamedFrom");
+        deploy_fields(&[&field, &temporary_field], &[]).unwrap();
+        deploy_fields(&[&temporary_field], &["notes.price"]).unwrap();
+        field = json!({ "name": "price", "type": temporary_field["type"], "renamedFrom": "newPrice" });
+        deploy_fields(&[&field], &[])
+    });
+    first_result.unwrap();
+    if let Err(error) = &second_result {
+        assert!(error.message.contains("already applied renamedFrom"), "{error}");
+    }
+    assert!(
+        second_result.is_ok(),
+        "known issue: a second migration through the same temporary name is refused"
+    );
+}
