@@ -19,3 +19,17 @@ a follower with less memory or more threads. A load that the kernel refuses memo
 Cost: a large call can be rejected because of others, which spends an attempt if it is a task. Below 4 GiB, the base that stays resident is less than the former 16 MiB.
 
 Tests: `size_limits::a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node` and `size_limits::concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit`, end to end.
+
+## What the fix broke (TR6, partly fixed)
+
+An independent model tester of the fixes ran eight anonymous queries of 100 MB on a node of 2 GiB. About half of another caller's mutations of 40 MB were
+rejected with `memory_limit_exceeded`, and so were most queries. The budget was first come, first served for all threads.
+
+Half of the budget, and at most 512 MiB, is now reserved for mutations and tasks: a query thread cannot take it. The total is unchanged, so the bound that fixed TS4 holds.
+From 2 GiB on, the reserve holds one call of the largest size. A second exempt call for writes was rejected, because it would add 128 MiB to the peak of the smallest nodes.
+`size_limits::large_queries_leave_memory_for_a_mutation` shows the fix.
+
+Cost: concurrent large queries are rejected sooner. In the reproduction 95% of them are, up from 87%, while every mutation and task commits.
+
+What remains: callers have no shares of the budget. Large queries still get other large queries rejected, and also mutations and tasks that together need more than the reserve.
+`size_limits::large_queries_that_fit_the_node_together_are_not_rejected` is expected to fail.

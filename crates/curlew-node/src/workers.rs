@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use curlew_replica::{
     Executor, Inspector, LogGate, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker,
 };
-use curlew_script::{Host, Interpreter, LogLevel, read_running_time};
+use curlew_script::{Host, Interpreter, LogLevel, mark_query_thread, read_running_time};
 use curlew_types::parallel::RunParallel;
 
 use crate::dispatcher::Dispatcher;
@@ -38,6 +38,7 @@ pub(crate) fn spawn_workers(
     });
     for _ in 0..=query_thread_count {
         spawn_worker("query-worker", dispatcher, |dispatcher| {
+            mark_query_thread();
             let worker = QueryWorker::new(
                 dispatcher.receiver.get_query_queue().clone(),
                 create_interpreter(None, None),

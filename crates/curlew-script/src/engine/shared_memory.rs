@@ -1,9 +1,12 @@
 //! The one budget from which all of a process's running calls take the memory beyond their runtimes' bases.
 //!
 //! One call at a time may leave the budget and grow to its own limit. Otherwise calls that grow together would all fail.
+//! Queries cannot take the last part of the budget, which is reserved for mutations and tasks.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use curlew_types::limits::MAX_CALL_MEMORY_BYTES;
 
 use super::memory::EXTENT_STEP_BYTES;
 
@@ -14,11 +17,17 @@ const BASE_DIVISOR: usize = 32;
 const MAX_BASE_BYTES: usize = 16 << 20;
 /// What a bundle's top level may use on any node.
 const MIN_TOP_LEVEL_LIMIT_BYTES: usize = 16 << 20;
+/// The write reserve is half of the budget, and at most this.
+const MAX_WRITE_RESERVE_BYTES: usize = 4 * MAX_CALL_MEMORY_BYTES;
 
 static MAX_TOP_LEVEL_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static HAS_EXEMPT_CALL: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_QUERY_THREAD: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Limits the running calls of the process to a share of `memory_bytes` and one call's limit, and the top level of a
 /// new bundle to what fits half of `memory_bytes` in `interpreter_count` copies. Call it before any bundle is loaded.
@@ -27,6 +36,18 @@ pub fn limit_call_memory(memory_bytes: u64, interpreter_count: usize) {
     MAX_TOP_LEVEL_BYTES.store(top_level_bytes.max(MIN_TOP_LEVEL_LIMIT_BYTES), Ordering::Relaxed);
     let budget_bytes = usize::try_from(memory_bytes / MEMORY_DIVISOR).unwrap_or(usize::MAX);
     BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
+}
+
+/// Excludes the calls of the current thread from the part of the budget that is reserved for mutations and tasks.
+pub fn mark_query_thread() {
+    IS_QUERY_THREAD.set(true);
+}
+
+/// Returns the total of all reservations up to which a call of the current thread may extend its own.
+fn get_thread_budget_bytes() -> usize {
+    let budget_bytes = BUDGET_BYTES.load(Ordering::Relaxed);
+    let write_reserve_bytes = (budget_bytes / 2).min(MAX_WRITE_RESERVE_BYTES);
+    if IS_QUERY_THREAD.get() { budget_bytes - write_reserve_bytes } else { budget_bytes }
 }
 
 /// Returns the most memory that the top level of a new bundle may leave in use.
@@ -65,7 +86,7 @@ impl Reservation {
         let required_bytes = required_bytes.next_multiple_of(EXTENT_STEP_BYTES);
         let added_bytes = required_bytes - self.reserved_bytes.get();
         let add_bytes = |total_bytes: usize| {
-            Some(total_bytes + added_bytes).filter(|&sum| sum <= BUDGET_BYTES.load(Ordering::Relaxed))
+            Some(total_bytes + added_bytes).filter(|&sum| sum <= get_thread_budget_bytes())
         };
         let is_reserved =
             RESERVED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok();

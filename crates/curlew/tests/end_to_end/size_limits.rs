@@ -1,6 +1,7 @@
 //! The size limit, and the budgets of stored outcomes.
 
 use std::net::TcpStream;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -169,6 +170,70 @@ fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node() {
     };
     assert_contains(deploy_buffer(22).unwrap_err(), "in each of the node's interpreters");
     deploy_buffer(17).unwrap();
+}
+
+/// Starts a node of 2 GiB with 8 query threads, and returns it with a caller. `runQuery` holds 100 MB, and
+/// `runMutation` 40 MB.
+fn start_node_with_large_calls() -> (LocalCluster, Caller) {
+    let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=2GiB", "--query-threads=8"]);
+    let source = r#"
+const allocateBuffers = (length: number) => Array.from({ length }, () => new Uint8Array(1_000_000));
+export const runQuery = query({ args: { id: t.int() }, handler() {
+    const buffers = allocateBuffers(100);
+    for (let index = 0; index < 2e6; index++);
+    return buffers.length;
+} });
+export const runMutation = mutation({ handler: () => allocateBuffers(40).length });"#;
+    deploy_source(&cluster, &format!("{SOURCE}{source}"), &[]).unwrap();
+    (cluster, admin)
+}
+
+/// Sends `runQuery` from 8 callers while `send_calls` runs, and returns its result. Its argument is set once a query
+/// has got `memory_limit_exceeded`.
+fn run_during_large_queries<T>(cluster: &LocalCluster, send_calls: impl FnOnce(&AtomicBool) -> T) -> T {
+    let (is_query_refused, is_finished) = (&AtomicBool::new(false), &AtomicBool::new(false));
+    let callers: Vec<_> = (0..8).map(|id| create_caller(cluster, &format!("admin{id}"), "admin")).collect();
+    std::thread::scope(|scope| {
+        for (id, caller) in callers.into_iter().enumerate() {
+            scope.spawn(move || {
+                while !is_finished.load(Ordering::Relaxed) {
+                    let response = caller.send("runQuery", json!({ "id": id }));
+                    let is_refused = response.body["error"]["code"] == "memory_limit_exceeded";
+                    is_query_refused.fetch_or(is_refused, Ordering::Relaxed);
+                }
+            });
+        }
+        let result = catch_unwind(AssertUnwindSafe(|| send_calls(is_query_refused)));
+        is_finished.store(true, Ordering::Relaxed);
+        result.unwrap_or_else(|panic| resume_unwind(panic))
+    })
+}
+
+#[test]
+fn large_queries_leave_memory_for_a_mutation() {
+    let (cluster, admin) = start_node_with_large_calls();
+    run_during_large_queries(&cluster, |_| {
+        let mut success_count = 0;
+        wait_until("30 mutations have succeeded", || {
+            let response = admin.send("runMutation", json!({}));
+            assert_ne!(response.body["error"]["code"], "memory_limit_exceeded");
+            success_count += usize::from(response.status == 200);
+            success_count == 30
+        });
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: large queries get other callers' queries rejected")]
+fn large_queries_that_fit_the_node_together_are_not_rejected() {
+    let (cluster, admin) = start_node_with_large_calls();
+    let is_refused = run_during_large_queries(&cluster, |is_query_refused| {
+        (8..500).any(|id| {
+            admin.send("runQuery", json!({ "id": id })).body["error"]["code"] == "memory_limit_exceeded"
+                || is_query_refused.load(Ordering::Relaxed)
+        })
+    });
+    assert!(!is_refused, "known issue: large queries get other callers' queries rejected");
 }
 
 #[test]
