@@ -1,5 +1,7 @@
 //! A second cluster with the same secret runs at an address that the first one's gateways or nodes know.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{NodeStatus, Role};
 use curlew_types::{CallError, Epoch};
@@ -199,4 +201,22 @@ fn the_gateway_of_a_removed_node_serves_through_its_only_peer() {
         world.start_process(removed);
         world.wait_for_outcome(CLIENT, removed, accept_job(0, 1));
     });
+}
+
+/// The gateway's `--nodes` are the only member and the spare, which never starts.
+#[test]
+#[should_panic(expected = "known issue: half of a gateway's addresses are silent and unlisted")]
+fn a_gateway_serves_the_only_cluster_that_answers() {
+    let has_stayed_unready = AtomicBool::new(false);
+    let create_config = |seed| Config { standalone_gateway_count: 1, ..create_calm_config(1, seed) };
+    run_worlds(create_config, |world| {
+        world.set_up_cluster();
+        world.run_for(ms(10_000));
+        let gateway = world.get_nodes().end;
+        has_stayed_unready.fetch_or(!get_gateway_status(world, gateway).ready, Ordering::Relaxed);
+    });
+    assert!(
+        !has_stayed_unready.into_inner(),
+        "known issue: half of a gateway's addresses are silent and unlisted"
+    );
 }
