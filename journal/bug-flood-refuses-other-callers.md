@@ -13,3 +13,6 @@ the overload, and the earlier rule applies until that backlog ends. Without that
 
 **Tests.** In `curlew-gateway`: `a_flood_refuses_no_pipelined_call_of_other_callers`, which counted 3,703 refusals before. The two tests that went with the old admission control are back,
 on the credits: `one_callers_backlog_refuses_no_other_caller_from_its_onset` and `one_callers_backlog_refuses_no_other_callers_pipelined_calls`.
+
+**Open.** The tester's script passed in one full run and failed in the next, on a loaded machine: 6 of 1,902 calls of the light callers were refused. The likely cause, not confirmed
+in that run, is the wait of 1 s. `a_flood_refuses_no_call_of_other_callers_on_a_slow_node` shows that cause, and is expected to fail.

@@ -6,3 +6,7 @@ required exactly the header's cell count on each line. The reader is more tolera
 The guard now accepts as a row what the reader does, and both take the lowest cell count from one function. Cost: a few more ambiguous files are refused.
 
 Test: `commands::import::tests::empty_cells_and_blank_lines_do_not_hide_rows_in_a_quoted_cell`.
+
+**Open: TZ2.** An independent model tester of the last changes found such a file that is valid: a cell of two lines, followed by enough empty columns that its last line has a row's
+cell count. It is refused with advice, and nothing is imported. No fix was tried, since the same bytes can be two rows with stray quotes.
+Expected to fail: `a_multiline_cell_before_empty_columns_is_imported`.

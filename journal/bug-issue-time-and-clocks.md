@@ -1,4 +1,4 @@
-# The check of a token's issue time used the wrong clock, and stopped valid users (TG3, TG8, TG9)
+# The check of a token's issue time used the wrong clock, and stopped valid users (TG3, TG8, TG9, TE8)
 
 **Found by** an independent model tester of the gateway. The failure of `init` came from rerunning an older reproduction.
 
@@ -33,3 +33,9 @@ No fix was tried. The gateway sees exactly what it sees in TG3: its own clock an
 The two voters cannot tell a slow clock from a fast one either.
 
 `one_slow_clock_keeps_cluster_time_within_the_activation_delay_of_a_new_token`, in curlew-replica's `router::members`, is expected to fail. It tests the estimate, and runs no gateway.
+
+## TZ3: a small clock lead slowed bulk commands
+
+An independent model tester of the last changes found that a clock 1 s ahead made an export 100 times slower. Each page had a new token, and the gateway waits for a token's
+issue time. Bulk commands now date each token up to 5 s back, but not before the command began, so only the first request waits. Cost: revoking the signer's subject
+now ends a running bulk command. Test: `session_token_is_issued_in_the_past_but_not_before_the_session`. No tester has tried this change.

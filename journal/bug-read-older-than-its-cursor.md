@@ -19,3 +19,7 @@ covers every client. Only such joins pay the round trip. Test: `a_join_that_name
 Any query or join that fails a check that needs no code (name, arguments or roles) now waits for a barrier. A query with a cursor has its arguments validated twice.
 An access function or a handler still runs in the version at the client's cursor, like any read there.
 Test: `a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier`.
+
+**TZ1.** An independent model tester of the last changes found that this validation ran on the router's thread: 32 anonymous callers with 900 KB of arguments
+raised other callers' slowest write from 70 to 540 ms. A query with over 4 KiB of arguments is now not validated there, and always waits for a barrier.
+The same test covers it. No tester has tried this last change.

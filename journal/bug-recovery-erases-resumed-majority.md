@@ -39,3 +39,6 @@ without the fix. `majority_that_resumed_without_writes_joins_the_recovered_histo
 - TR1 is the cost above, seen in plain use: the returning nodes' outage and writes preceded the command, and they are rivals all the same. Both sides keep their data.
   Their logs are the same whichever came first, so only the nodes' clocks could tell, and no clock decides about deleting data. It stays open, since the bug that it
   replaces deleted acknowledged writes. Expected to fail: `node_whose_outage_and_writes_precede_the_recovery_rejoins`.
+- TZ4, from an independent model tester of the last changes, is the price of TR3's fix: a leader cannot tell after a restart whether that first write committed, so it is
+  a rival even if it did not. Nothing is lost, and emptying the node ends it. No fix was tried.
+  Expected to fail: `leader_whose_first_write_after_an_outage_did_not_commit_rejoins`.

@@ -6,6 +6,9 @@ use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, ProcedureKind, Ro
 
 use crate::call::check_call;
 
+/// Larger arguments are not validated on the router's thread, which all callers share.
+const MAX_ROUTER_ARGUMENT_BYTES: usize = 4096;
+
 pub(crate) enum Route {
     /// Answer it from the version.
     Read,
@@ -84,9 +87,10 @@ pub(crate) fn choose_join_route(
     refuse_revoked_read(version, auth, choose_named_read_route(version, after, is_accepted, passed_barrier))
 }
 
-/// Returns whether the query `name` passes the checks that need no application code.
+/// Returns whether the query `name` is known to pass the checks that need no application code.
 fn is_query_accepted(version: &Version, auth: &Auth, name: &str, arguments: &Arguments) -> bool {
-    check_call(version.catalog(), ProcedureKind::Query, auth, name, arguments).is_ok()
+    arguments.payload.0.len() <= MAX_ROUTER_ARGUMENT_BYTES
+        && check_call(version.catalog(), ProcedureKind::Query, auth, name, arguments).is_ok()
 }
 
 fn has_query(version: &Version, name: &str) -> bool {

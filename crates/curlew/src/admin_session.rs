@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use curlew_client::{HttpClient, HttpError};
+use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::AdminRequest;
 use serde::de::DeserializeOwned;
 
@@ -13,12 +14,14 @@ use crate::connection::Connection;
 pub struct AdminSession {
     pub connection: Arc<Connection>,
     client: HttpClient,
+    started_at_ms: u64,
 }
 
 impl AdminSession {
     /// Creates a session that tries each endpoint until it is pinned.
     pub fn new(connection: Connection) -> anyhow::Result<Self> {
-        Ok(Self { client: connection.create_http_client()?, connection: Arc::new(connection) })
+        let client = connection.create_http_client()?;
+        Ok(Self { client, connection: Arc::new(connection), started_at_ms: read_unix_time_ms() })
     }
 
     /// Sends all further requests to the endpoint that answered last, or else to the first.
@@ -28,6 +31,7 @@ impl AdminSession {
 
     /// Sends `request`. A session may outlast a minted token, so each request has a new one.
     pub async fn send<T: DeserializeOwned>(&self, request: AdminRequest) -> Result<T, HttpError> {
-        self.client.with_token(self.connection.create_token().as_deref())?.send_admin(&request).await
+        let token = self.connection.create_session_token(self.started_at_ms);
+        self.client.with_token(token.as_deref())?.send_admin(&request).await
     }
 }

@@ -17,6 +17,8 @@ use crate::local::registry;
 
 /// How long a token that a command mints for its own use is valid.
 pub const MINTED_TOKEN_TTL: Duration = Duration::from_secs(60 * 60);
+/// Longer than a gateway waits for a token's issue time.
+const SESSION_TOKEN_AGE_MS: u64 = 5_000;
 const CLOCK_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -114,7 +116,11 @@ impl TokenSigner {
     }
 
     pub fn mint_token(&self) -> String {
-        let time_ms = read_unix_time_ms().saturating_sub(self.clock_lead_ms.load(Ordering::Relaxed));
+        self.mint_token_at(read_unix_time_ms())
+    }
+
+    fn mint_token_at(&self, local_time_ms: u64) -> String {
+        let time_ms = local_time_ms.saturating_sub(self.clock_lead_ms.load(Ordering::Relaxed));
         let token = self.key.mint(&self.subject, &self.roles, time_ms, MINTED_TOKEN_TTL);
         token.expect("the signer's identity is within the limits of a token")
     }
@@ -183,10 +189,17 @@ impl Connection {
     }
 
     pub fn create_token(&self) -> Option<String> {
+        self.create_session_token(read_unix_time_ms())
+    }
+
+    /// Creates a token for one request of a series that began at `started_at_ms`. Its issue time is in the past,
+    /// but not before that, so only the first request waits for a clock that is slightly ahead.
+    pub fn create_session_token(&self, started_at_ms: u64) -> Option<String> {
+        let time_ms = started_at_ms.max(read_unix_time_ms().saturating_sub(SESSION_TOKEN_AGE_MS));
         match &self.credential {
             Credential::Anonymous => None,
             Credential::Token(token) => Some(token.clone()),
-            Credential::Signer(signer) => Some(signer.mint_token()),
+            Credential::Signer(signer) => Some(signer.mint_token_at(time_ms)),
         }
     }
 
@@ -267,6 +280,20 @@ mod tests {
         });
         let credential = Credential::Signer(Box::new(TokenSigner::new(secret, ADMIN_ROLE)));
         Connection { endpoints, credential, timeout: Duration::from_secs(20) }
+    }
+
+    #[test]
+    fn session_token_is_issued_in_the_past_but_not_before_the_session() {
+        let secret = ClusterSecret::generate([1; 32]);
+        let connection = connect_to_slow_gateway(&secret);
+        let get_issue_time_ms = |started_at_ms| {
+            let token = connection.create_session_token(started_at_ms).unwrap();
+            TokenKey::new(&secret).verify(&token, read_unix_time_ms()).unwrap().auth.get_issue_time_ms()
+        };
+        let now_ms = read_unix_time_ms();
+        assert!(get_issue_time_ms(now_ms) >= now_ms);
+        let issue_time_ms = get_issue_time_ms(now_ms - 2 * MINTED_TOKEN_TTL.as_millis() as u64);
+        assert!(issue_time_ms <= read_unix_time_ms() - 3_000, "{issue_time_ms} at {now_ms}");
     }
 
     #[tokio::test]

@@ -346,3 +346,25 @@ fn node_whose_outage_and_writes_precede_the_recovery_rejoins() {
     cluster.run_for(seconds(20));
     assert!(cluster.is_ready(a), "known issue: an outage before the recovery makes its nodes rivals");
 }
+
+#[test]
+#[should_panic(expected = "known issue: an uncommitted first write makes its leader a rival")]
+fn leader_whose_first_write_after_an_outage_did_not_commit_rejoins() {
+    let (mut cluster, [absent, a, b]) = start_cluster();
+    [absent, a, b].into_iter().for_each(|index| cluster.kill(index));
+    cluster.run_for(seconds(5));
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until_converged();
+    let leader = cluster.get_leader();
+    let follower = cluster.get_others(&[absent, leader])[0];
+    cluster.kill(follower);
+    cluster.propose(leader).unwrap();
+    cluster.run_for(seconds(1));
+    cluster.kill(leader);
+    cluster.restart(follower);
+    recover_on(&mut cluster, follower);
+    cluster.commit(5);
+    cluster.restart(leader);
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(leader), "known issue: an uncommitted first write makes its leader a rival");
+}

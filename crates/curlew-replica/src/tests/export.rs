@@ -11,13 +11,13 @@ use curlew_types::Payload;
 use super::{START_MS, create_call, deploy_application};
 use crate::export::Exports;
 
-/// Sets every row's count to `number`, in the batch of that number.
+/// Overwrites every row in the batch `number`. To reach the cap, the rows must be larger than the stored bundle.
 fn overwrite_rows(state: &mut State, number: u64) {
     let mut overlay = Overlay::new(state.publish());
     let table = overlay.base().catalog().get_table("counters").unwrap().id;
     let mut transaction = overlay.begin(START_MS);
     for id in 0..4_000 {
-        let row = Payload::from_value(&BTreeMap::from([("id", id), ("count", number)])).unwrap();
+        let row = Payload::from_value(&BTreeMap::from([("id", id), ("count", number << 40)])).unwrap();
         transaction.upsert(table, &row.0).unwrap();
     }
     transaction.commit_call(create_call("add", number.into()).to_origin(), Ok(Payload::NULL));

@@ -29,6 +29,7 @@ const APPLICATION: &str = r#"
     console.log("loaded");
     export const work = task({ handler: (ctx) => console.log(ctx.task.key) });
     export const getNull = query({ access: "public", handler: () => null });
+    export const findNull = query({ args: { text: t.string() }, access: "public", handler: () => null });
     export const getStaffNull = query({ access: ["staff"], handler: () => null });
     export const staffRoom = room({ key: null, access: ["staff"] });
     export const noop = mutation({ access: "public", handler() {} });

@@ -127,9 +127,15 @@ fn a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier() {
         after,
     };
     assert!(has_requested_barrier(create_join("staffRoom", None)));
-    for (name, json, expects_barrier) in
-        [("getNull", "{}", false), ("getNull", r#"{"filter":1}"#, true), ("getStaffNull", "{}", true)]
-    {
+    // The router does not validate large arguments.
+    let large_json = format!(r#"{{"text":"{}"}}"#, "x".repeat(5_000));
+    for (name, json, expects_barrier) in [
+        ("getNull", "{}", false),
+        ("getNull", r#"{"filter":1}"#, true),
+        ("getStaffNull", "{}", true),
+        ("findNull", r#"{"text":"x"}"#, false),
+        ("findNull", &large_json, true),
+    ] {
         let arguments = Arguments { payload: Payload::from_json(json).unwrap(), dialect: Dialect::Json };
         let join = create_join("$deploys", Some((name.into(), arguments.clone())));
         let call = Call {

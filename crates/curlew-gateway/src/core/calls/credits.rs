@@ -333,9 +333,9 @@ mod tests {
         }
     }
 
-    /// Runs a node with one call every 3 ms for 5 s. Each of five callers keeps `pipelined_count` calls unanswered, and
+    /// Runs a node with one call every `call_ms` for 5 s. Each of five callers keeps `pipelined_count` calls unanswered, and
     /// one more sends `flood_count` calls every millisecond. Returns the refusals of the five, and of that one.
-    fn count_refusals_beside_flood(pipelined_count: u64, flood_count: u64) -> (usize, usize) {
+    fn count_refusals_beside_flood(pipelined_count: u64, flood_count: u64, call_ms: u64) -> (usize, usize) {
         const FLOOD_ID: RequestId = 100;
         let mut window = CreditWindow::new(Duration::ZERO, 0);
         let mut answered = Vec::from_iter((0..5 * pipelined_count).map(|index| index % 5));
@@ -345,7 +345,7 @@ mod tests {
             for id in answered.drain(..).chain((0..flood_count).map(|_| FLOOD_ID)) {
                 window.push_call(now, id, Some(id.to_string().into()));
             }
-            if elapsed_ms % 3 == 0 {
+            if elapsed_ms % call_ms == 0 {
                 answered.extend(window.pop_call().filter(|id| *id != FLOOD_ID));
                 window.take_credit();
                 window.return_credit();
@@ -402,10 +402,17 @@ mod tests {
     fn a_flood_refuses_no_pipelined_call_of_other_callers() {
         for (pipelined_count, flood_count) in [(1, 1), (6, 0), (6, 1), (8, 20)] {
             let (refused_count, refused_flood_count) =
-                count_refusals_beside_flood(pipelined_count, flood_count);
+                count_refusals_beside_flood(pipelined_count, flood_count, 3);
             assert_eq!(refused_count, 0, "{pipelined_count} calls beside {flood_count} each millisecond");
             assert!(refused_flood_count as u64 >= 4_500 * flood_count, "{refused_flood_count}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a light caller's call is refused after a second")]
+    fn a_flood_refuses_no_call_of_other_callers_on_a_slow_node() {
+        let (refused_count, _) = count_refusals_beside_flood(6, 1, 40);
+        assert_eq!(refused_count, 0, "known issue: a light caller's call is refused after a second");
     }
 
     #[test]
