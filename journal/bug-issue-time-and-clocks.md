@@ -37,5 +37,6 @@ The two voters cannot tell a slow clock from a fast one either.
 ## TZ3: a small clock lead slowed bulk commands
 
 An independent model tester of the last changes found that a clock 1 s ahead made an export 100 times slower. Each page had a new token, and the gateway waits for a token's
-issue time. Bulk commands now date each token up to 5 s back, but not before the command began, so only the first request waits. Cost: revoking the signer's subject
-now ends a running bulk command. Test: `session_token_is_issued_in_the_past_but_not_before_the_session`. No tester has tried this change.
+issue time. The first fix dated each token 5 s back. Another independent model tester broke it (TY1): with a clock 5 to 8 s ahead and a slow first request, no token was refused,
+so the signer never learned its lead and every page waited. Bulk commands now keep one issue time for 10 minutes. Cost: revoking the signer's subject
+ends a running bulk command. Test: `session_token_keeps_its_issue_time_for_an_interval`. No tester has tried this second fix.

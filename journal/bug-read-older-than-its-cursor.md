@@ -22,4 +22,4 @@ Test: `a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier`.
 
 **TZ1.** An independent model tester of the last changes found that this validation ran on the router's thread: 32 anonymous callers with 900 KB of arguments
 raised other callers' slowest write from 70 to 540 ms. A query with over 4 KiB of arguments is now not validated there, and always waits for a barrier.
-The same test covers it. No tester has tried this last change.
+The same test covers it. Another independent model tester found no wrong read in 55,000 under faults, but that the docs omitted the limit (TY2). They now state it.

@@ -17,8 +17,8 @@ use crate::local::registry;
 
 /// How long a token that a command mints for its own use is valid.
 pub const MINTED_TOKEN_TTL: Duration = Duration::from_secs(60 * 60);
-/// Longer than a gateway waits for a token's issue time.
-const SESSION_TOKEN_AGE_MS: u64 = 5_000;
+/// How long a series of requests keeps one issue time. It is well below [`MINTED_TOKEN_TTL`].
+const SESSION_TOKEN_INTERVAL_MS: u64 = 600_000;
 const CLOCK_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -192,10 +192,11 @@ impl Connection {
         self.create_session_token(read_unix_time_ms())
     }
 
-    /// Creates a token for one request of a series that began at `started_at_ms`. Its issue time is in the past,
-    /// but not before that, so only the first request waits for a clock that is slightly ahead.
+    /// Creates a token for one request of a series that began at `started_at_ms`. Its issue time advances in
+    /// intervals, so only the first request of each waits for a clock that is slightly ahead.
     pub fn create_session_token(&self, started_at_ms: u64) -> Option<String> {
-        let time_ms = started_at_ms.max(read_unix_time_ms().saturating_sub(SESSION_TOKEN_AGE_MS));
+        let elapsed_ms = read_unix_time_ms().saturating_sub(started_at_ms);
+        let time_ms = started_at_ms + elapsed_ms - elapsed_ms % SESSION_TOKEN_INTERVAL_MS;
         match &self.credential {
             Credential::Anonymous => None,
             Credential::Token(token) => Some(token.clone()),
@@ -283,7 +284,7 @@ mod tests {
     }
 
     #[test]
-    fn session_token_is_issued_in_the_past_but_not_before_the_session() {
+    fn session_token_keeps_its_issue_time_for_an_interval() {
         let secret = ClusterSecret::generate([1; 32]);
         let connection = connect_to_slow_gateway(&secret);
         let get_issue_time_ms = |started_at_ms| {
@@ -291,9 +292,11 @@ mod tests {
             TokenKey::new(&secret).verify(&token, read_unix_time_ms()).unwrap().auth.get_issue_time_ms()
         };
         let now_ms = read_unix_time_ms();
-        assert!(get_issue_time_ms(now_ms) >= now_ms);
-        let issue_time_ms = get_issue_time_ms(now_ms - 2 * MINTED_TOKEN_TTL.as_millis() as u64);
-        assert!(issue_time_ms <= read_unix_time_ms() - 3_000, "{issue_time_ms} at {now_ms}");
+        for interval_count in [0, 1, 20] {
+            let expected_ms = now_ms - 20_000;
+            let started_at_ms = expected_ms - interval_count * SESSION_TOKEN_INTERVAL_MS;
+            assert_eq!(get_issue_time_ms(started_at_ms), expected_ms, "{interval_count} intervals");
+        }
     }
 
     #[tokio::test]
