@@ -86,6 +86,11 @@ fn dev_prints_console_output_and_the_bugs_that_users_do_not_see() {
     };
     let dev = BackgroundCommand::spawn(&mut create_command(application.path(), &["dev", "--nodes", "2"]));
     dev.read_result();
+    // On a loaded machine, any mutation or task can pass the time limit and be reported as slow first.
+    let wait_for_failure = |name: &str| {
+        let mut notices = std::iter::repeat_with(|| dev.wait_for_notice(&format!("[{name}] ")));
+        notices.find(|notice| notice != "a slow call ran on a worker").unwrap()
+    };
 
     let auth: Value = run_successful(&mut create_user_command(&["call", "greet"])).parse().unwrap();
     assert_eq!((&auth["subject"], &auth["roles"]), (&json!("ann"), &json!(["member"])));
@@ -94,12 +99,11 @@ fn dev_prints_console_output_and_the_bugs_that_users_do_not_see() {
     for [command, name] in [["call", "read"], ["call", "write"], ["listen", "lobby"]] {
         let error = run_failing(&mut create_user_command(&[command, name]));
         assert!(error.contains("procedure_failed") && !error.contains("a bug"), "{error}");
-        let notice = dev.wait_for_notice(&format!("[{name}] "));
-        assert_eq!(notice, "a call failed with procedure_failed: RangeError: a bug");
+        assert_eq!(wait_for_failure(name), "a call failed with procedure_failed: RangeError: a bug");
         assert_contains(dev.wait_for_notice(""), "app.ts:");
     }
     run_successful(&mut create_command(application.path(), &["task", "run", "work"]));
-    assert_eq!(dev.wait_for_notice("[work] "), "a task failed with procedure_failed: RangeError: a bug");
+    assert_eq!(wait_for_failure("work"), "a task failed with procedure_failed: RangeError: a bug");
 }
 
 #[test]
