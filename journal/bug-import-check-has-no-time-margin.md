@@ -9,3 +9,4 @@ references. Such a record can still pass its check and fail its commit, as can a
 Cost: up to four times as many records for a table with a slow `publish`, and two more rounds of the check. `CheckImport` gains a field.
 
 Test: `import::tests::the_check_leaves_a_time_margin_in_a_call_that_can_be_split`, with a simulated clock.
+Expected to fail: `a_row_that_passes_its_check_commits_on_a_slower_leader`.

@@ -138,26 +138,30 @@ mod tests {
         export const drivers = table({ id: t.int() }, { primaryKey: "id", publish });
     "#;
 
-    /// A host whose clock advances by 100 ms for each logged line.
-    struct LineClockHost(Cell<u64>);
+    /// A host whose clock advances by `line_ms` for each logged line.
+    struct LineClockHost {
+        line_ms: u64,
+        line_count: Cell<u64>,
+    }
 
     impl Host for LineClockHost {
         fn read_clock(&self) -> Duration {
-            Duration::from_millis(100 * self.0.get())
+            Duration::from_millis(self.line_ms * self.line_count.get())
         }
 
         fn write_log(&self, _level: LogLevel, _source: &str, _message: &str) {
-            self.0.set(self.0.get() + 1);
+            self.line_count.set(self.line_count.get() + 1);
         }
     }
 
-    #[test]
-    fn the_check_leaves_a_time_margin_in_a_call_that_can_be_split() {
+    /// Returns whether a call passes the time limit if each of its rows takes `row_ms`.
+    fn exceeds_time_limit(row_count: u32, row_ms: u64, is_divisible: bool) -> bool {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join("app.ts"), APPLICATION).unwrap();
         let curlew_bundler::Bundle { code, source_map, .. } =
             curlew_bundler::bundle_application(directory.path()).unwrap();
-        let (mut interpreter, mut state) = (Interpreter::new(LineClockHost(Cell::new(0))), State::new());
+        let host = LineClockHost { line_ms: row_ms, line_count: Cell::new(0) };
+        let (mut interpreter, mut state) = (Interpreter::new(host), State::new());
         state.set_epoch(Epoch(1), StateConfig::default());
         let mut overlay = Overlay::new(state.publish());
         let deploy =
@@ -175,15 +179,29 @@ mod tests {
             .apply_batch(&overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap().bytes)
             .unwrap();
 
-        let mut check_rows = |row_count, is_divisible| {
-            let encode_row = |id: u32| Payload::from_value(&serde_json::json!({ "id": id })).unwrap().0;
-            let tables = vec![("drivers".into(), (0..row_count).flat_map(encode_row).collect())];
-            let arguments = Payload::from_value(&ImportArguments { tables, ..Default::default() }).unwrap();
-            let result = check_import(&mut interpreter, state.publish(), &arguments, &[], is_divisible);
-            result.map(drop).map_err(|error| (error.system_code(), error.outcome))
+        let encode_row = |id: u32| Payload::from_value(&serde_json::json!({ "id": id })).unwrap().0;
+        let tables = vec![("drivers".into(), (0..row_count).flat_map(encode_row).collect())];
+        let arguments = Payload::from_value(&ImportArguments { tables, ..Default::default() }).unwrap();
+        let Err(error) = check_import(&mut interpreter, state.publish(), &arguments, &[], is_divisible)
+        else {
+            return false;
         };
-        let timeout = Err((Some(SystemCode::TimeLimitExceeded), curlew_types::ErrorOutcome::Rejected));
-        assert_eq!([check_rows(2, true), check_rows(9, true)], [Ok(()), timeout]);
-        assert_eq!([check_rows(9, false), check_rows(12, false)], [Ok(()), timeout]);
+        assert_eq!(error.system_code(), Some(SystemCode::TimeLimitExceeded));
+        assert_eq!(error.outcome, curlew_types::ErrorOutcome::Rejected);
+        true
+    }
+
+    #[test]
+    fn the_check_leaves_a_time_margin_in_a_call_that_can_be_split() {
+        assert_eq!([2, 9].map(|row_count| exceeds_time_limit(row_count, 100, true)), [false, true]);
+        assert_eq!([9, 12].map(|row_count| exceeds_time_limit(row_count, 100, false)), [false, true]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a row passes its check and then the time limit")]
+    fn a_row_that_passes_its_check_commits_on_a_slower_leader() {
+        // A commit has the whole time limit, like the check of a call that cannot be split.
+        let [fails_check, fails_commit] = [900, 1_100].map(|row_ms| exceeds_time_limit(1, row_ms, false));
+        assert!(fails_check || !fails_commit, "known issue: a row passes its check and then the time limit");
     }
 }
