@@ -20,3 +20,9 @@ cluster whose removed machines were reused. A sole member left quarantine before
 
 **A second test.** Another independent model tester (TR4) recovered the one intact node after stopping two peers that had run on another cluster's directories. It kept their
 last reports, and took its own directory for the foreign one. A founder now forgets such reports. Test: `recovery_forgets_stopped_peers_of_another_cluster`.
+
+**What stays open.** The limit above still reproduces: with its peers silent, the sole voter serves after its quarantine of 3 s. It has the same files, flags and messages as a
+node that was recovered alone and restarts while the lost members are still down. Refusing would stop that cluster at each restart, and only a cluster id in the flags could tell them apart.
+Expected to fail: `sole_voter_of_another_cluster_does_not_serve_while_its_peers_are_silent`.
+
+These tests also marked the foreign node as rolled back, which made the harness stop its clock once that node voted. They now run their full 10 s.

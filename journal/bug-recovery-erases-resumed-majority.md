@@ -19,7 +19,7 @@ The comparison with the fork now includes the term. With the index alone, a foun
 majority serves at the moment of contact: a restart loses that. Appending the entry at the election: nodes that start a few seconds before the founder, and
 take no write, would outnumber a recovery that has writes.
 
-**Limit.** A majority that was only cut off or paused during the command never stopped, so it appends nothing. The documented procedure requires stopping it.
+**Limit.** A majority that was only cut off or paused during the command never stopped, so it appends nothing. [A later fix](bug-recovery-erases-cut-off-majority.md) covers it.
 
 **Cost.** One entry after such an outage, and one more field in a report. No stored format changed. Logs do not show whether the outage came before or after
 the command. So if a recovery starts from a node that missed an earlier outage and its writes, the nodes that hold those writes return as rivals. The recovered
@@ -40,5 +40,4 @@ without the fix. `majority_that_resumed_without_writes_joins_the_recovered_histo
   Their logs are the same whichever came first, so only the nodes' clocks could tell, and no clock decides about deleting data. It stays open, since the bug that it
   replaces deleted acknowledged writes. Expected to fail: `node_whose_outage_and_writes_precede_the_recovery_rejoins`.
 - TZ4, from an independent model tester of the last changes, is the price of TR3's fix: a leader cannot tell after a restart whether that first write committed, so it is
-  a rival even if it did not. Nothing is lost, and emptying the node ends it. No fix was tried.
-  Expected to fail: `leader_whose_first_write_after_an_outage_did_not_commit_rejoins`.
+  a rival even if it did not. It is [fixed](bug-recovery-erases-cut-off-majority.md) where the founder took part after the outage.

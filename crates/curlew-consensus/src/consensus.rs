@@ -49,6 +49,8 @@ pub struct Consensus {
     pub(crate) newest_membership: Arc<Membership>,
     /// When this boot learned of `newest_membership`, which had committed by then.
     pub(crate) membership_learned_at: Duration,
+    /// The same for its history.
+    pub(crate) history_learned_at: Duration,
     pub(crate) leadership: Option<Leadership>,
     pub(crate) writable_generation: u64,
     pub(crate) leader_commit_index: u64,
@@ -218,6 +220,7 @@ impl Consensus {
             membership: Arc::default(),
             newest_membership: Arc::default(),
             membership_learned_at: Duration::ZERO,
+            history_learned_at: now,
             leadership: None,
             writable_generation: 0,
             leader_commit_index: 0,

@@ -141,6 +141,11 @@ impl Membership {
         self.position.index == self.forks.last().map_or(0, |fork| fork.last.index) + 1
     }
 
+    /// Returns whether `name` is a member, or is remembered as a removed one.
+    pub(crate) fn has_had_name(&self, name: &NodeName) -> bool {
+        self.members.contains_key(name) || self.removed_names.contains(name)
+    }
+
     pub(crate) fn is_joint(&self) -> bool {
         !self.outgoing_voters.is_empty()
     }

@@ -14,7 +14,7 @@ use crate::log::{Fingerprint, build_entry};
 use crate::membership::{History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 3;
+pub const MESSAGE_VERSION: u32 = 4;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -270,6 +270,10 @@ pub(crate) struct Report {
     pub replacement: Option<Replacement>,
     /// See [`crate::rejoin::Rejoin::resumption_term`].
     pub resumption_term: u64,
+    /// See [`crate::rejoin::Rejoin::protected_position`].
+    pub protected_position: LogPosition,
+    /// How long the sender has known the history of `membership_key`, which is at least that old.
+    pub history_age: Duration,
     /// Identifies the newest committed configuration that the sender knows of.
     pub membership_key: (History, LogPosition),
     /// That configuration, unless the prober has it.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Output;
 use crate::consensus::Consensus;
+use crate::founding::DISCOVERY_DURATION;
 use crate::membership::{Membership, RaftId};
 use crate::message::{Body, BootId, Condition, Probe, Report, Sender};
 use crate::reconfiguration::MAX_MEMBER_COUNT;
@@ -211,6 +212,8 @@ impl Consensus {
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
             resumption_term: self.rejoin.resumption_term,
+            protected_position: self.rejoin.protected_position,
+            history_age: self.now.saturating_sub(self.history_learned_at),
             membership_key: self.newest_membership.get_key(),
             membership: None,
             is_creating_cluster: self.is_creating_cluster(),
@@ -246,6 +249,7 @@ impl Consensus {
         if report.condition != Condition::Empty {
             if let Some(membership) = &report.membership {
                 self.forget_abandoned_history();
+                self.protect_writes_from(membership, report.history_age);
                 self.learn_membership(membership);
             }
             let (history, position) = report.membership_key;
@@ -256,6 +260,7 @@ impl Consensus {
         }
         if report.condition.has_valid_id() && report.log_end.0 == self.get_log_end_membership().history {
             self.rejoin.resumption_term = self.rejoin.resumption_term.max(report.resumption_term);
+            self.rejoin.protected_position = self.rejoin.protected_position.max(report.protected_position);
         }
         if let Some((id, sync_count)) = report.remembered_sync_count {
             self.check_remembered_sync_count(from, id, sync_count);
@@ -299,8 +304,7 @@ impl Consensus {
             } else if newest.history.cluster_id == cluster_id {
                 self.is_successor(membership)
             } else {
-                // A node without a cluster follows whichever one lists it.
-                membership.members.contains_key(&self.config.name)
+                self.is_preferred_cluster(membership)
             };
         if is_newer {
             self.set_newest_membership(membership);
@@ -308,6 +312,9 @@ impl Consensus {
     }
 
     pub(crate) fn set_newest_membership(&mut self, membership: &Arc<Membership>) {
+        if membership.history != self.newest_membership.history {
+            self.history_learned_at = self.now;
+        }
         self.newest_membership = Arc::clone(membership);
         self.membership_learned_at = self.now;
         self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
@@ -331,8 +338,7 @@ impl Consensus {
     /// unknown to this node's cluster. A peer's last report counts however old it is.
     pub(crate) fn find_intended_cluster_peer(&self) -> Option<&NodeName> {
         let (peers, newest) = (&self.config.peers, &self.newest_membership);
-        let is_known =
-            |name: &NodeName| newest.members.contains_key(name) || newest.removed_names.contains(name);
+        let is_known = |name: &NodeName| newest.has_had_name(name);
         let foreign_views =
             self.peers.views.iter().filter(|(name, view)| self.is_foreign(view) && peers.contains_key(*name));
         let find_listing_cluster =
@@ -347,6 +353,60 @@ impl Consensus {
                 || (!is_known(name) && peers.keys().filter(|name| is_known(name)).count() * 2 <= peers.len())
         })?;
         Some(name)
+    }
+
+    /// Returns how many names in `--peers` answer with data of the cluster of `membership`.
+    fn count_cluster_peers(&self, membership: &Membership) -> usize {
+        (self.get_recent_views())
+            .filter(|(name, view)| {
+                self.config.peers.contains_key(*name)
+                    && view.report.condition != Condition::Empty
+                    && view.report.membership_key.0.cluster_id == membership.history.cluster_id
+            })
+            .count()
+    }
+
+    /// Returns whether a node without a cluster turns from that of `newest_membership` to that of `other`.
+    fn is_preferred_cluster(&self, other: &Membership) -> bool {
+        let get_rank = |membership: &Membership| {
+            let member = membership.members.get(&self.config.name)?;
+            Some((member.is_awaited, self.count_cluster_peers(membership)))
+        };
+        get_rank(other) > get_rank(&self.newest_membership)
+    }
+
+    /// Returns why a node without a cluster does not join that of `newest_membership`, which lists it. Another
+    /// cluster may list it too, and `--peers` tells which one it is meant for.
+    pub(crate) fn explain_cluster_ambiguity(&self) -> Option<String> {
+        let (peers, newest) = (&self.config.peers, &self.newest_membership);
+        if self.get_cluster_id().is_some() || newest.members.get(&self.config.name)?.is_awaited {
+            return None;
+        }
+        if peers.len() > 1 && !peers.keys().any(|name| *name != self.config.name && newest.has_had_name(name))
+        {
+            return Some(
+                "a cluster lists this node, but none of the other nodes in --peers; add one of its members to \
+                 --peers, or remove this node from that cluster"
+                    .to_owned(),
+            );
+        }
+        let peer_count = self.count_cluster_peers(newest);
+        let competitor = self.get_recent_views().find(|(name, view)| {
+            peers.contains_key(*name)
+                && self.is_foreign(view)
+                && view.report.membership.as_ref().is_some_and(|other| {
+                    other.members.contains_key(&self.config.name)
+                        && self.count_cluster_peers(other) >= peer_count
+                })
+        });
+        if let Some((name, _)) = competitor {
+            return Some(format!(
+                "two clusters list this node, and {name} in --peers is of the other one; correct --peers, or stop \
+                 the nodes of the cluster that is not needed"
+            ));
+        }
+        (self.run_time < DISCOVERY_DURATION && 2 * (peer_count + 1) <= peers.len())
+            .then(|| "waiting for more of --peers to answer before it joins a cluster".to_owned())
     }
 
     /// Forgets the reports of other clusters' nodes. Those that are running report again.

@@ -65,6 +65,7 @@ impl Consensus {
                 .or_else(|| self.promote_learners())
                 .or_else(|| self.drop_abandoned_learner())
                 .or_else(|| self.remove_removed_founder())
+                .or_else(|| self.is_protection_unrecorded().then(|| Membership::clone(&self.membership)))
         };
         if let Some(next) = next {
             self.propose_membership(next);

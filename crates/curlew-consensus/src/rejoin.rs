@@ -57,6 +57,9 @@ pub(crate) struct Rejoin {
     /// The highest term before this history last resumed without a leader while a member was silent, or 0. That
     /// member may hold a forced recovery from during the outage.
     pub resumption_term: u64,
+    /// A write that a forced recovery lacks although this history's majority outlived the command, or the default.
+    /// No recovery without it supersedes this history.
+    pub protected_position: LogPosition,
     /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
     unconfirmed_until: Duration,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
@@ -75,6 +78,7 @@ impl Rejoin {
             boot_last_index: 0,
             fence_index: 0,
             resumption_term: 0,
+            protected_position: LogPosition::default(),
             unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
             next_join_at: Duration::ZERO,
@@ -175,8 +179,7 @@ impl Consensus {
     /// nodes are no majority because of them. The disk may then be from before the cluster grew.
     pub(crate) fn list_blocking_peers(&self, views: &Views) -> Vec<&NodeName> {
         let newest = &self.newest_membership;
-        let unknown_names = (self.config.peers.keys())
-            .filter(|name| !newest.members.contains_key(*name) && !newest.removed_names.contains(*name));
+        let unknown_names = self.config.peers.keys().filter(|name| !newest.has_had_name(name));
         let names = newest.get_voters().map(|(_, name)| name).chain(unknown_names.clone());
         let has_majority = 2 * names.clone().filter(|name| views.contains_key(*name)).count() > names.count();
         unknown_names.filter(|name| !has_majority && !views.contains_key(*name)).collect()
@@ -253,6 +256,9 @@ impl Consensus {
         let Some(member) = newest.members.get(&self.config.name).filter(|_| !self.is_forked()) else {
             return;
         };
+        if self.explain_cluster_ambiguity().is_some() {
+            return;
+        }
         if !self.is_log_compatible(newest) {
             self.catch_up.replacement = replacement.or_else(|| {
                 tracing::warn!(
@@ -311,6 +317,7 @@ impl Consensus {
         self.condition = Condition::Trusted;
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
         (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
+        self.rejoin.protected_position = LogPosition::default();
         self.majority_proof_at = None;
         (self.catch_up.needed_index, self.catch_up.replacement, self.rejoin.is_forked) = (None, None, false);
         self.write_identity();

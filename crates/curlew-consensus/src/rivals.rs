@@ -6,12 +6,14 @@
 //!
 //! A history whose nodes return after a recovery, and take writes without hearing of it, is a rival too. Its leader
 //! repeats the configuration before the first of those writes, so the recovery is from before that configuration.
+//! A majority that was only cut off does the same when it hears of a recovery that lacks one of its writes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::NodeName;
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::consensus::Consensus;
 use crate::membership::{History, Membership};
@@ -41,7 +43,40 @@ impl Consensus {
     /// Returns whether `other` continues this node's data, or an operator has replaced that data with it.
     fn may_join(&self, other: &Membership) -> bool {
         let own = self.get_data_membership();
-        own.is_empty() || own.history == other.history || other.supersedes(own)
+        if own.is_empty() || own.history == other.history {
+            return true;
+        }
+        // A founder with an entry of the resumption's term was recovered after it, and not during the outage.
+        let follows_resumption = own.history == self.membership.history
+            && (other.forks.iter())
+                .any(|fork| fork.history == own.history && fork.last.term >= own.position.term);
+        other.supersedes(if follows_resumption { &self.membership } else { own })
+            && other.extends(own.history, self.rejoin.protected_position)
+    }
+
+    /// Protects this node's last write if `other`, which is at least `age` old, was recovered without it while this
+    /// history still had a majority. The operator accepted the loss of stopped nodes, which these were not.
+    pub(crate) fn protect_writes_from(&mut self, other: &Membership, age: Duration) {
+        let own = &self.membership;
+        let max_proof_age = age.max(Duration::from_millis(MAJORITY_TIMEOUT_MS));
+        // A recovery awaits the nodes that answered it, and starts at once if all do, while their proofs still last.
+        let has_answered = other.members.get(&self.config.name).is_some_and(|member| member.is_awaited);
+        if other.supersedes(own)
+            && !has_answered
+            && self.majority_proof_at.is_some_and(|at| self.now < at + max_proof_age)
+        {
+            let last_write = self.get_log().find_last_entry(0, |entry| !entry.is_membership);
+            // A write from before an outage may have preceded the command too.
+            if last_write.term > self.rejoin.resumption_term && !other.extends(own.history, last_write) {
+                self.rejoin.protected_position = self.rejoin.protected_position.max(last_write);
+            }
+        }
+    }
+
+    /// Returns whether this leader must repeat the configuration, so that the protection survives restarts.
+    pub(crate) fn is_protection_unrecorded(&self) -> bool {
+        let protected = self.rejoin.protected_position;
+        self.membership.position < protected && protected.term <= self.raft.term
     }
 
     /// Returns whether `other`, of another history of the same cluster, replaces `newest_membership`.

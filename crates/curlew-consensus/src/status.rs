@@ -98,6 +98,7 @@ impl Consensus {
                 .to_owned(),
             _ if self.is_outnumbered => self.explain_rivalry(true).unwrap_or_default(),
             _ if self.writes.is_disk_full => "the disk is full".to_owned(),
+            _ if let Some(reason) = self.explain_cluster_ambiguity() => reason,
             Condition::Empty if newest.is_empty() => {
                 match self.list_silent_names(&self.collect_views(Duration::ZERO)).join(", ").as_str() {
                     "" => "waiting for `curlew init`".to_owned(),

@@ -1,8 +1,8 @@
 //! Nodes that start on the directories of another cluster with the same member names.
 
 use super::administration::remove_member;
-use super::cluster::{Cluster, seconds};
-use super::disk_faults::get_reason;
+use super::cluster::{Cluster, get_name, seconds};
+use super::disk_faults::{get_reason, wipe};
 use super::histories::recover_on;
 
 /// Returns a cluster of three nodes that was recovered on n0 alone.
@@ -13,14 +13,20 @@ fn start_sole_voter() -> Cluster {
     cluster
 }
 
+/// Starts `index` on the directory that the node of that name has in `other`.
+fn start_on_foreign_directory(cluster: &mut Cluster, other: &Cluster, index: usize) {
+    cluster.nodes[index].restore_image(&other.nodes[index].capture_image(), true);
+    cluster.nodes[index].is_rolled_back = false;
+    cluster.restart(index);
+}
+
 /// Starts the first `foreign_count` nodes of a new cluster of `node_count` on the directories of `other`, and
 /// checks that only the remaining nodes serve.
 fn check_foreign_nodes_do_not_serve(other: &Cluster, foreign_count: usize, node_count: usize) {
     let mut cluster = Cluster::start(node_count, 1);
     cluster.accepts_data_loss = true;
     for index in 0..foreign_count {
-        cluster.nodes[index].restore_image(&other.nodes[index].capture_image(), true);
-        cluster.restart(index);
+        start_on_foreign_directory(&mut cluster, other, index);
     }
     let is_serving = |cluster: &Cluster, index| {
         let status = cluster.get_status(index);
@@ -55,12 +61,58 @@ fn recovery_forgets_stopped_peers_of_another_cluster() {
     let (other, mut cluster) = (Cluster::start(3, 2), Cluster::start(3, 1));
     cluster.accepts_data_loss = true;
     for index in [0, 1] {
-        cluster.nodes[index].restore_image(&other.nodes[index].capture_image(), true);
-        cluster.restart(index);
+        start_on_foreign_directory(&mut cluster, &other, index);
     }
     cluster.run_for(seconds(3));
     [0, 1].into_iter().for_each(|index| cluster.kill(index));
     cluster.run_for(seconds(3));
     recover_on(&mut cluster, 2);
     cluster.wait_until("the recovered node is ready", |cluster| cluster.is_ready(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sole voter of another cluster serves while its peers are silent")]
+fn sole_voter_of_another_cluster_does_not_serve_while_its_peers_are_silent() {
+    let (other, mut cluster) = (start_sole_voter(), Cluster::start(3, 1));
+    cluster.accepts_data_loss = true;
+    cluster.isolate(&[0]);
+    start_on_foreign_directory(&mut cluster, &other, 0);
+    assert!(
+        !cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)),
+        "known issue: a sole voter of another cluster serves while its peers are silent"
+    );
+}
+
+fn get_cluster_id(cluster: &Cluster, index: usize) -> u64 {
+    cluster.get_process(index).state.applied.get_cluster_id()
+}
+
+#[test]
+fn empty_node_joins_the_cluster_of_most_of_its_peers() {
+    let other = start_sole_voter();
+    for seed in 3..13 {
+        let mut cluster = Cluster::start(5, seed);
+        cluster.accepts_data_loss = true;
+        // n0 hears only n1, so it has no evidence against its own directory, and leads.
+        cluster.isolate(&[0]);
+        cluster.nodes[0].peers.retain(|name, _| *name < get_name(3));
+        start_on_foreign_directory(&mut cluster, &other, 0);
+        cluster.wait_until("n0 serves alone", |cluster| cluster.is_ready(0));
+        cluster.blocked_links.retain(|&(from, to)| from != 1 && to != 1);
+        wipe(&mut cluster, 1);
+        cluster.wait_until("n1 joins", |cluster| cluster.is_ready(1));
+        assert_eq!(get_cluster_id(&cluster, 1), get_cluster_id(&cluster, 2));
+    }
+}
+
+#[test]
+fn empty_node_does_not_join_a_cluster_without_any_of_its_peers() {
+    let mut cluster = Cluster::start(3, 1);
+    // The machine of n0 is reused for a cluster with n3, while n1 and n2 still list it.
+    let new_index = cluster.add_node(0..1);
+    cluster.nodes[0].peers = cluster.nodes[new_index].peers.clone();
+    cluster.isolate(&[new_index]);
+    wipe(&mut cluster, 0);
+    assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
+    assert!(get_reason(&cluster, 0).contains("none of the other nodes in --peers"));
 }

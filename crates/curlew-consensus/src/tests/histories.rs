@@ -348,7 +348,6 @@ fn node_whose_outage_and_writes_precede_the_recovery_rejoins() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an uncommitted first write makes its leader a rival")]
 fn leader_whose_first_write_after_an_outage_did_not_commit_rejoins() {
     let (mut cluster, [absent, a, b]) = start_cluster();
     [absent, a, b].into_iter().for_each(|index| cluster.kill(index));
@@ -366,5 +365,106 @@ fn leader_whose_first_write_after_an_outage_did_not_commit_rejoins() {
     cluster.commit(5);
     cluster.restart(leader);
     cluster.run_for(seconds(20));
-    assert!(cluster.is_ready(leader), "known issue: an uncommitted first write makes its leader a rival");
+    assert!(cluster.is_ready(leader) && cluster.get_epoch(leader) == cluster.get_epoch(follower));
+}
+
+/// Cuts off a follower and recovers it alone, with `entry_count` further entries. Returns it first. The others
+/// keep running, and then commit five entries.
+fn recover_beside_running_majority<const N: usize>(entry_count: usize) -> (Cluster, [usize; N]) {
+    let (mut cluster, mut nodes) = start_cluster::<N>();
+    nodes.rotate_right(1);
+    cluster.isolate(&nodes[..1]);
+    cluster.run_for(seconds(2));
+    recover_on(&mut cluster, nodes[0]);
+    for (index, count) in [(nodes[0], entry_count), (nodes[1], 5)] {
+        (0..count).for_each(|_| _ = cluster.propose(index).unwrap());
+    }
+    cluster.run_for(seconds(5));
+    (cluster, nodes)
+}
+
+#[test]
+fn unused_recovery_yields_to_a_majority_that_was_only_cut_off() {
+    for restarts_founder in [false, true] {
+        let (mut cluster, nodes) = recover_beside_running_majority::<5>(0);
+        let epoch = cluster.get_epoch(nodes[1]);
+        if restarts_founder {
+            cluster.restart(nodes[0]);
+        }
+        cluster.heal();
+        cluster.run_for(seconds(10));
+        cluster.wait_until_converged();
+        assert_eq!(nodes.map(|index| cluster.get_epoch(index)), [epoch; 5]);
+    }
+}
+
+#[test]
+fn majority_that_was_only_cut_off_keeps_its_writes_also_after_a_restart() {
+    // Only one node of the majority hears the founder at first.
+    for contact_offset in [1, 2] {
+        let (mut cluster, nodes @ [founder, a, b]) = recover_beside_running_majority(5);
+        let (epoch, contact) = (cluster.get_epoch(a), nodes[contact_offset]);
+        cluster.blocked_links.retain(|&(from, to)| from != contact && to != contact);
+        cluster.run_for(seconds(2));
+        cluster.heal();
+        nodes.into_iter().for_each(|index| cluster.restart(index));
+        cluster.run_for(seconds(10));
+        assert!([a, b].into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
+        assert!(get_reason(&cluster, founder).contains("a rival history"));
+        assert_eq!(cluster.get_count("state replaced"), 0);
+    }
+}
+
+#[test]
+fn last_node_of_a_majority_that_was_only_cut_off_keeps_its_writes() {
+    let (mut cluster, [_, a, b]) = recover_beside_running_majority(5);
+    cluster.kill(a);
+    cluster.run_for(seconds(10));
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    assert!(get_reason(&cluster, b).contains("a rival history"));
+    assert_eq!(cluster.get_count("state replaced"), 0);
+}
+
+#[test]
+fn running_node_whose_majority_ended_before_the_recovery_rejoins() {
+    let (mut cluster, [leader, lost, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(5);
+    cluster.kill(lost);
+    recover_on(&mut cluster, founder);
+    cluster.run_for(seconds(10));
+    cluster.heal();
+    cluster.wait_until_converged();
+    assert_eq!((cluster.get_leader(), cluster.get_count("state replaced")), (founder, 1));
+    assert!(cluster.is_ready(leader));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a cut-off majority that restarts before it meets the recovery yields"
+)]
+fn majority_that_was_cut_off_and_then_stopped_keeps_its_writes() {
+    let (mut cluster, [_, a, b]) = recover_beside_running_majority(5);
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    assert!(
+        cluster.get_count("state replaced") == 0,
+        "known issue: a cut-off majority that restarts before it meets the recovery yields"
+    );
+}
+
+#[test]
+fn node_that_answers_a_recovery_right_after_it_lost_its_majority_rejoins() {
+    let (mut cluster, [leader, a, b]) = start_cluster();
+    cluster.isolate(&[leader]);
+    (0..5).for_each(|_| _ = cluster.propose(leader).unwrap());
+    cluster
+        .wait_until("the others elect", |cluster| cluster.find_leader().is_some_and(|index| index != leader));
+    cluster.commit(1);
+    [a, b].into_iter().for_each(|index| move_to_new_disk(&mut cluster, index));
+    cluster.heal();
+    recover_on(&mut cluster, a);
+    cluster.wait_until_converged();
 }
