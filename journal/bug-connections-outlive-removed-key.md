@@ -14,4 +14,11 @@ memory, and closing all connections would have made each routine rotation a reco
 
 **Tests.** `tokens::connection_closes_once_its_secret_is_no_longer_accepted` and `a_removed_key_closes_only_its_own_connections`.
 
-**Open.** A gateway with a gateway credential has no keys, and nodes do not tell it of a removal. Its calls and joins are refused at once, but its listeners stay. That needs a new link message, and was not tried.
+## Gateways with a gateway credential
+
+Such a gateway has no keys, so the first fix left its listeners connected. A node now returns the key's fingerprint with each identity. For each fingerprint the gateway keeps
+the verified token that expires last, and has a node verify it again every second. `invalid_token` means that the key is gone, and the same code then closes its connections.
+Any other error changes nothing. A list of keys in each node's status was rejected: nodes fetch the login service's keys at different times, so a missing key proves no removal.
+
+**Cost.** One verification a second for each key in use. The link format changes. A listener stays for up to about a second after the removal, and for as long as no node answers.
+**Test.** `a_removed_key_closes_its_connections_to_a_gateway_with_a_gateway_credential`, which was expected to fail before.

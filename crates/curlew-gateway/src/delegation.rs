@@ -4,6 +4,7 @@
 //! `claims`. The node believes nothing else in a request's [`Auth`]: it verifies that token again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_protocol::access::{
     AccessCheck, AccessRequest, AccessResponse, AccessVerdict, MAX_CHECKS_PER_REQUEST,
@@ -23,6 +24,8 @@ use crate::verifier::MAX_ACTIVATION_DELAY;
 
 /// A JSON number of 3 bytes becomes 9 in MessagePack.
 const MAX_ARGUMENT_BYTES: usize = 3 * MAX_REQUEST_BYTES;
+/// How long a request, and the link's other requests behind it, wait for the login service's keys.
+const MAX_KEY_FETCH_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct DelegatedClaims {
@@ -33,10 +36,10 @@ struct DelegatedClaims {
 
 /// Verifies `token` for such a gateway, and returns the identity that the gateway is to use.
 pub fn delegate_token(tokens: &TokenVerifier, token: String, now_ms: u64) -> Result<Identity, CallError> {
-    let Identity { auth, expires_ms, .. } = verify_unprivileged(tokens, &token, now_ms)?;
+    let Identity { auth, expires_ms, key_fingerprint } = refuse_admin(tokens.verify(&token, now_ms)?)?;
     let claims = Payload::from_value(&DelegatedClaims { token, iat_ms: auth.get_issue_time_ms() });
     let claims = claims.map_err(|_| create_invalid_token_error("its issue time is out of range"))?;
-    Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms, key_fingerprint: None })
+    Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms, key_fingerprint })
 }
 
 /// A request that [`check_request`] refused.
@@ -110,8 +113,7 @@ fn create_admin_error() -> CallError {
     CallError::system(SystemCode::AccessDenied, "this gateway does not serve the `admin` role; use a node")
 }
 
-fn verify_unprivileged(tokens: &TokenVerifier, token: &str, now_ms: u64) -> Result<Identity, CallError> {
-    let identity = tokens.verify(token, now_ms)?;
+fn refuse_admin(identity: Identity) -> Result<Identity, CallError> {
     if identity.auth.is_admin() { Err(create_admin_error()) } else { Ok(identity) }
 }
 
@@ -121,7 +123,7 @@ fn restore_auth(tokens: &TokenVerifier, auth: &mut Arc<Auth>, now_ms: u64) -> Re
             .claims
             .to_value()
             .map_err(|_| create_invalid_token_error("the gateway did not forward it"))?;
-        let identity = verify_unprivileged(tokens, &claims.token, now_ms)?;
+        let identity = refuse_admin(tokens.verify_within(&claims.token, now_ms, MAX_KEY_FETCH_WAIT)?)?;
         // The gateway has waited for the issue time by its own estimate of the cluster time.
         tokens.get_activation_delay(&identity, now_ms, MAX_ACTIVATION_DELAY)?;
         identity.auth

@@ -29,13 +29,12 @@ pub struct Identity {
     pub auth: Arc<Auth>,
     /// The Unix time from which the token is refused, or `None` without a token.
     pub expires_ms: Option<u64>,
-    /// The key that verified the token, if this process has it.
-    #[serde(skip)]
+    /// The key that verified the token.
     pub key_fingerprint: Option<KeyFingerprint>,
 }
 
-/// Identifies a verification key within one process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Identifies a verification key. It has too few bits to reveal one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyFingerprint(u64);
 
 impl KeyFingerprint {

@@ -32,6 +32,17 @@ pub trait TokenAuthority: Send + Sync {
     /// `invalid_token`, `token_expired`, or else temporary.
     fn verify_token(&self, token: &str, now_ms: u64) -> Result<Identity, CallError>;
 
+    /// Like [`Self::verify_token`], for a caller that can wait only `timeout` for a login service. The error is
+    /// temporary if that passes.
+    fn verify_token_within(
+        &self,
+        token: &str,
+        now_ms: u64,
+        _timeout: Duration,
+    ) -> Result<Identity, CallError> {
+        self.verify_token(token, now_ms)
+    }
+
     /// Returns a number that grows whenever a token that was valid may have become invalid.
     fn get_generation(&self) -> u64;
 
@@ -127,11 +138,21 @@ impl TokenVerifier {
 
     /// Verifies `token` at the Unix time `now_ms`. It blocks if the authority does.
     pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        self.verify_within(token, now_ms, Duration::MAX)
+    }
+
+    /// Like [`Self::verify`], and waits at most `timeout` for a login service.
+    pub(crate) fn verify_within(
+        &self,
+        token: &str,
+        now_ms: u64,
+        timeout: Duration,
+    ) -> Result<Identity, CallError> {
         self.verify_locally(token, now_ms, true).unwrap_or_else(|| {
             let generation = self.update_generation();
             let authority =
                 self.authority.as_ref().expect("without an authority every token is verified locally");
-            let identity = authority.verify_token(token, now_ms)?;
+            let identity = authority.verify_token_within(token, now_ms, timeout)?;
             self.cache_identity(generation, token, &identity);
             Ok(identity)
         })

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::error::Error;
 use std::io::Read;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use curlew_client::Endpoints;
@@ -74,7 +74,10 @@ impl PublicKey {
 }
 
 pub(crate) struct KeySet {
+    /// For the threads of fetches that outlast their callers.
+    weak_self: Weak<Self>,
     client: Client,
+    fetch_timeout: Duration,
     url: Url,
     issuer: String,
     audiences: Vec<String>,
@@ -92,19 +95,31 @@ struct FetchState {
 }
 
 impl KeySet {
+    fn new(
+        url: &Url,
+        issuer: &str,
+        audiences: &[String],
+        fetch_timeout: Duration,
+    ) -> Result<Arc<Self>, NodeError> {
+        let client = create_client(url).map_err(|error| NodeError::KeySet(error.to_string()))?;
+        Ok(Arc::new_cyclic(|weak_self| Self {
+            weak_self: weak_self.clone(),
+            client,
+            fetch_timeout,
+            url: url.clone(),
+            issuer: issuer.to_owned(),
+            audiences: audiences.to_vec(),
+            keys: RwLock::default(),
+            generation: AtomicU64::new(0),
+            fetch_state: Mutex::new(FetchState { removed_ids: VecDeque::new(), refetch_at: Instant::now() }),
+        }))
+    }
+
     /// Returns the key set that `options` name, if any, and keeps it up to date. A service that is down does
     /// not stop the process.
     pub fn start(options: &LoginOptions) -> Result<Option<Arc<dyn TokenAuthority>>, NodeError> {
         let (Some(url), Some(issuer)) = (&options.jwks_url, &options.jwt_issuer) else { return Ok(None) };
-        let key_set = Arc::new(Self {
-            client: create_client(url).map_err(|error| NodeError::KeySet(error.to_string()))?,
-            url: url.clone(),
-            issuer: issuer.clone(),
-            audiences: options.jwt_audience.clone(),
-            keys: RwLock::default(),
-            generation: AtomicU64::new(0),
-            fetch_state: Mutex::new(FetchState { removed_ids: VecDeque::new(), refetch_at: Instant::now() }),
-        });
+        let key_set = Self::new(url, issuer, &options.jwt_audience, FETCH_TIMEOUT)?;
         let (shared_set, refresh_interval) =
             (Arc::clone(&key_set), Duration::from_secs(options.jwks_refresh_s));
         spawn_thread("jwks", move || {
@@ -122,7 +137,7 @@ impl KeySet {
 
     fn fetch_keys(&self) -> Result<Arc<[PublicKey]>, Box<dyn Error>> {
         // The timeout of a request, unlike that of a client, covers the whole body.
-        let response = self.client.get(self.url.clone()).timeout(FETCH_TIMEOUT).send();
+        let response = self.client.get(self.url.clone()).timeout(self.fetch_timeout).send();
         let response = response.map_err(reqwest::Error::without_url)?;
         if !response.status().is_success() {
             return Err(format!("the response has status {}", response.status()).into());
@@ -154,8 +169,8 @@ impl KeySet {
     }
 
     /// Fetches the keys for a token whose key `id` is unknown. Only keys that were fetched after a token arrived
-    /// prove that it is invalid, so the error is retryable if the fetch fails or has to wait.
-    fn refetch_keys(&self, id: Option<&str>) -> Result<(), CallError> {
+    /// prove that it is invalid, so the error is retryable if the fetch fails, has to wait or outlasts `timeout`.
+    fn refetch_keys(&self, id: Option<&str>, timeout: Duration) -> Result<(), CallError> {
         let create_error = || {
             CallError::system(SystemCode::Unavailable, "the login service's keys are not available; retry")
         };
@@ -165,9 +180,24 @@ impl KeySet {
             let is_removed = state.removed_ids.iter().any(|removed_id| Some(&**removed_id) == id);
             return if is_removed { Ok(()) } else { Err(create_error()) };
         }
-        let has_succeeded = self.update_keys(&mut state);
+        // No other caller starts a thread before this one has the lock.
         state.refetch_at = Instant::now() + REFETCH_INTERVAL;
-        has_succeeded.then_some(()).ok_or_else(create_error)
+        drop(state);
+        let (key_set, (sender, receiver)) =
+            (self.weak_self.upgrade().ok_or_else(create_error)?, mpsc::channel());
+        let run_fetch = move || {
+            let mut state = key_set.fetch_state.lock();
+            let has_succeeded = key_set.update_keys(&mut state);
+            state.refetch_at = Instant::now() + REFETCH_INTERVAL;
+            drop(state);
+            // The send fails only if the caller's timeout has passed.
+            _ = sender.send(has_succeeded);
+        };
+        std::thread::Builder::new()
+            .name("jwks-fetch".to_owned())
+            .spawn(run_fetch)
+            .map_err(|_| create_error())?;
+        (receiver.recv_timeout(timeout) == Ok(true)).then_some(()).ok_or_else(create_error)
     }
 
     /// Returns the claims of `token` and its key, or `None` if none of the current keys has signed it.
@@ -214,13 +244,22 @@ impl KeySet {
 
 impl TokenAuthority for KeySet {
     fn verify_token(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
+        self.verify_token_within(token, now_ms, Duration::MAX)
+    }
+
+    fn verify_token_within(
+        &self,
+        token: &str,
+        now_ms: u64,
+        timeout: Duration,
+    ) -> Result<Identity, CallError> {
         let header = jsonwebtoken::decode_header(token).map_err(|_| create_format_error())?;
         let id = header.kid.as_deref();
         // A token without an id may be from a new key too.
         let is_key_known = id.is_some() && self.keys.read().iter().any(|key| key.has_id(id));
         let mut claims = self.decode_claims(token, &header)?;
         if claims.is_none() && !is_key_known {
-            self.refetch_keys(id)?;
+            self.refetch_keys(id, timeout)?;
             claims = self.decode_claims(token, &header)?;
         }
         let (mut claims, fingerprint) = claims.ok_or_else(|| {
@@ -257,4 +296,40 @@ fn create_client(url: &Url) -> Result<Client, Box<dyn Error>> {
     let builder =
         Client::builder().use_preconfigured_tls(tls_config).redirect(reqwest::redirect::Policy::none());
     Ok(if is_loopback { builder.no_proxy() } else { builder }.build()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use curlew_gateway::TokenVerifier;
+    use curlew_gateway::delegation::{Refusal, check_request};
+    use curlew_protocol::link::{LinkRequest, LinkResponse};
+    use curlew_types::{Auth, ClusterSecret, Payload};
+
+    use super::*;
+
+    #[test]
+    fn a_link_does_not_wait_for_a_silent_login_service() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/keys", listener.local_addr().unwrap()).parse().unwrap();
+        let key_set = KeySet::new(&url, "login", &[], Duration::from_secs(3600)).unwrap();
+        let tokens = TokenVerifier::new(ClusterSecret::generate([1; 32]), Some(key_set));
+        // The header is {"alg":"RS256"}.
+        let claims = serde_json::json!({ "token": "eyJhbGciOiJSUzI1NiJ9.e30.AA", "iat_ms": 0 });
+        let claims = Payload::from_value(&claims).unwrap();
+        let auth = Arc::new(Auth { subject: Some("ann".into()), claims, ..Auth::ANONYMOUS });
+        let (sender, receiver) = mpsc::channel();
+        std::thread::spawn(move || {
+            sender.send(check_request(&tokens, &mut LinkRequest::CheckRevocation { id: 1, auth }, 0))
+        });
+        let _unanswered_fetch = listener.accept().unwrap();
+        let Ok(Err(Refusal::Respond(response))) = receiver.recv_timeout(Duration::from_secs(30)) else {
+            panic!("check_request waits for the fetch");
+        };
+        let LinkResponse::RevocationChecked { result: Err(error), .. } = *response else {
+            panic!("{response:?}")
+        };
+        assert_eq!(error.system_code(), Some(SystemCode::Unavailable));
+    }
 }

@@ -182,7 +182,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     let transport_config = TransportConfig::new(options.name, secret.clone());
     let addresses: Vec<_> = options.nodes.into_iter().map(Arc::from).collect();
     let node_authority = (secret.is_gateway_credential())
-        .then(|| Arc::new(NodeAuthority::new(transport_config.clone(), addresses.clone())));
+        .then(|| NodeAuthority::start(transport_config.clone(), addresses.clone()));
     let authority = match &node_authority {
         Some(_) if options.server.login.jwks_url.is_some() => {
             let reason = "nodes verify the tokens of a gateway with a gateway credential, so pass it to them";

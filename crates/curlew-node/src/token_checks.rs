@@ -3,12 +3,13 @@
 //!
 //! A node that is slow to answer may be paused, so the next node is asked too, and the first result counts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use curlew_gateway::delegation::delegate_token;
-use curlew_gateway::token::{Identity, read_unix_time_ms};
+use curlew_gateway::token::{Identity, KeyFingerprint, read_unix_time_ms};
 use curlew_gateway::{TokenAuthority, TokenVerifier};
 use curlew_types::{CallError, SystemCode};
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use rand::seq::SliceRandom;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::connector::{decode_messages, receive_messages, send_messages};
+use crate::machine_thread::spawn_thread;
 use crate::transport::{Connection, MessageSender, PolledConnection, TransportConfig, dial_token_checks};
 
 /// How long tokens are refused at once after no node could be dialed.
@@ -25,6 +27,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The learned addresses that are kept. Past it, they are learned anew.
 const MAX_ADDRESS_COUNT: usize = 64;
+/// How often a node is asked whether the keys of the gateway's tokens are still accepted.
+const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 type TokenResult = Result<Identity, CallError>;
 
@@ -94,10 +98,13 @@ pub(crate) struct NodeAuthority {
     /// The node that was last slow to answer. It is dialed last.
     slow_address: Mutex<Option<Arc<str>>>,
     redial_at: Mutex<Instant>,
+    /// For each accepted key, the latest expiry of its verified tokens, and the token that has it.
+    key_samples: Mutex<BTreeMap<KeyFingerprint, (u64, Arc<str>)>>,
+    generation: AtomicU64,
 }
 
 impl NodeAuthority {
-    pub fn new(config: TransportConfig, configured_addresses: Vec<Arc<str>>) -> Self {
+    fn new(config: TransportConfig, configured_addresses: Vec<Arc<str>>) -> Self {
         Self {
             config,
             configured_addresses,
@@ -105,7 +112,47 @@ impl NodeAuthority {
             idle_connections: Mutex::default(),
             slow_address: Mutex::default(),
             redial_at: Mutex::new(Instant::now()),
+            key_samples: Mutex::default(),
+            generation: AtomicU64::new(0),
         }
+    }
+
+    /// Creates an authority that notices the removal of a key, on a thread that lasts as long as the process.
+    pub fn start(config: TransportConfig, configured_addresses: Vec<Arc<str>>) -> Arc<Self> {
+        let authority = Arc::new(Self::new(config, configured_addresses));
+        let shared_authority = Arc::clone(&authority);
+        spawn_thread("key-checks", move || {
+            loop {
+                std::thread::sleep(KEY_CHECK_INTERVAL);
+                shared_authority.forget_removed_keys();
+            }
+        });
+        authority
+    }
+
+    /// Has a node verify one token of each key again. Only the key's removal makes it `invalid_token`.
+    fn forget_removed_keys(&self) {
+        let (samples, now_ms) = (self.key_samples.lock().clone(), read_unix_time_ms());
+        for (fingerprint, sample) in samples {
+            let is_removed = || {
+                self.request_verification(&sample.1)
+                    .is_err_and(|error| error.system_code() == Some(SystemCode::InvalidToken))
+            };
+            if sample.0 <= now_ms {
+                self.key_samples.lock().retain(|_, other| *other != sample);
+            } else if is_removed() {
+                self.key_samples.lock().remove(&fingerprint);
+                self.generation.fetch_add(1, Ordering::Release);
+            }
+        }
+    }
+
+    fn request_verification(&self, token: &str) -> TokenResult {
+        let (connection, result) = self.check_token(token).ok_or_else(|| {
+            CallError::system(SystemCode::Unavailable, "no node is reachable to verify the token")
+        })?;
+        self.idle_connections.lock().push(connection);
+        result
     }
 
     pub fn record_address(&self, address: Arc<str>) {
@@ -191,19 +238,22 @@ impl NodeAuthority {
 
 impl TokenAuthority for NodeAuthority {
     fn verify_token(&self, token: &str, _now_ms: u64) -> TokenResult {
-        let Some((connection, result)) = self.check_token(token) else {
-            return Err(CallError::system(
-                SystemCode::Unavailable,
-                "no node is reachable to verify the token",
-            ));
-        };
-        self.idle_connections.lock().push(connection);
-        result
+        let identity = self.request_verification(token)?;
+        if let Identity { key_fingerprint: Some(fingerprint), expires_ms: Some(expires_ms), .. } = identity {
+            let mut samples = self.key_samples.lock();
+            if samples.get(&fingerprint).is_none_or(|sample| sample.0 < expires_ms) {
+                samples.insert(fingerprint, (expires_ms, token.into()));
+            }
+        }
+        Ok(identity)
     }
 
-    /// A stale result does no harm, because nodes verify the token of every request again.
+    fn has_key(&self, fingerprint: KeyFingerprint) -> bool {
+        self.key_samples.lock().contains_key(&fingerprint)
+    }
+
     fn get_generation(&self) -> u64 {
-        0
+        self.generation.load(Ordering::Acquire)
     }
 }
 

@@ -254,14 +254,12 @@ fn remove_key_of_open_connection(has_gateway_credential: bool) -> Value {
     new_socket.send(json!({"query": {"id": 1, "name": "getContext"}}));
     assert_eq!(new_socket.read_frame("reply")["result"]["subject"], "ann");
     let mut frame = Value::Null;
-    for _ in 0..20 {
+    wait_until("the connection gets another frame than a heartbeat", || {
         // The connection may be closed already.
         drop(old_socket.0.send(json!({"ping": {}}).to_string().into()));
         frame = serde_json::from_slice(&old_socket.0.read().unwrap().into_data()).unwrap();
-        if frame.get("heartbeat").is_none() {
-            break;
-        }
-    }
+        frame.get("heartbeat").is_none()
+    });
     frame
 }
 
@@ -271,12 +269,6 @@ fn a_removed_key_closes_only_its_own_connections() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a connection to a gateway with a gateway credential outlives its key"
-)]
 fn a_removed_key_closes_its_connections_to_a_gateway_with_a_gateway_credential() {
-    assert!(
-        remove_key_of_open_connection(true).get("closed").is_some(),
-        "known issue: a connection to a gateway with a gateway credential outlives its key"
-    );
+    assert_eq!(remove_key_of_open_connection(true)["closed"]["error"]["code"], "token_expired");
 }
