@@ -12,11 +12,14 @@
 **Cost.** If most nodes' clocks are slow, new tokens wait for that difference. A new token also waits for the delay of the gateway's link, normally about a millisecond.
 A caller that fetches a new token for each attempt, from an issuer that is over 3 s ahead, gets `unavailable` until the clock is corrected.
 
-**What remains.** A gateway that has not yet heard from a node that serves has only its own clock, and holds the requests that it accepts.
-`fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known` is expected to fail.
-If the old token expires before the new one's issue time, neither may be used in between, and the connection closes: one would outlive its `exp`, or the other a revocation. The TypeScript client refreshes
+**The rest of TG3.** A gateway that has not yet heard from a node that serves has only its own clock, and holds the requests that it accepts. When a shard first learns
+the cluster time, it now refuses with `unavailable` the connections and held calls whose tokens were issued after it. Nothing has run under them by then. Admins stay exempt, for `init` and `recover`.
+`fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known` shows it for a WebSocket.
+
+**What remains of TG8.** If the old token expires before the new one's issue time, neither may be used in between, and the connection closes: one would outlive its `exp`, or the other a revocation. The TypeScript client refreshes
 at least 60 s early, unless a token lives under 4 minutes. `refresh_keeps_the_connection_if_the_issuers_lead_exceeds_the_old_tokens_lifetime` is expected to fail. The reproduction of TG8 has such a token,
-and passes once that lives for 100 s.
+and passes once that lives for 100 s. Suspending the connection, as for [an upload](bug-upload-outlasts-token.md), would gain nothing: it could serve no call and no event in that time,
+and would look alive to its user.
 
 **Tests.** In `tokens`: `fast_gateway_clock_does_not_activate_a_token_ahead_of_the_cluster_time`,
 `admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known` and `old_token_serves_calls_until_the_distant_issue_time_of_the_new_one`.

@@ -1,12 +1,22 @@
-# An upload that outlasts its token never arrives (K24, open)
+# An upload that outlasted its token never arrived (K24)
 
-It is known from slow-links.md. `authenticate` queues behind the upload, the gateway closes the connection at the token's expiry, and the client
-sends the whole call again. With tokens of 5 minutes, a call of 4 MiB needs about 14 KB/s.
+**Found** while measuring slow links (slow-links.md). With tokens of 5 minutes, a call of 4 MiB needed about 14 KB/s.
 
-| Option, none of them built | Why not |
+**Cause.** `authenticate` queues behind the upload, the gateway closed the connection at the token's expiry, and the client sent the whole call again.
+
+**Fix.** If a token expires while a large message is arriving, the gateway suspends the connection. It sends no later event, defers every message, and takes only `authenticate` and `ping`.
+The new token passes the usual checks, and the upload and the rooms' rules then run under it. The queued token may have expired as well. The gateway then sends `progress` with `needsToken`,
+and the three libraries fetch another. The connection closes 10 s after the last part of a large message, if no token has taken effect.
+
+| Option | Why not |
 |---|---|
 | Judge a message by the token at its first byte | A caller could hold a message open, and run it long after its token expired. |
-| Keep an expired connection, without events or calls, until the queued `authenticate` arrives | That token was fetched before the first one expired, and may have expired in the queue as well. |
-| Uploads in parts, with other frames between them | It would work. It needs a new frame, and pacing by acknowledgements in three clients, because a socket's buffers take all parts at once. |
+| Clients keep refreshing during an upload | A provider that returns a cached token would queue several frames a second. |
+| Uploads in parts, with other frames between them | It needs a new frame, and pacing by acknowledgements in three clients, because a socket's buffers take all parts at once. |
 
-`an upload that outlasts each token arrives` is expected to fail.
+**Cost.** One optional field. A connection can stay open past `exp`, with no rights. A client with a fixed token learns of the expiry only after its upload.
+The connection still closes at the expiry, and the upload restarts, if a join or a token check is in progress at that moment. On a gateway with a gateway credential it also
+does if a room's access function has to run again while it is suspended. A released library ignores `needsToken`, so it gains only if its queued token is still valid.
+
+**Tests.** `tokens::upload_that_outlasts_its_token_and_the_next_one_runs_under_a_third`, `upload_that_outlasts_its_token_gains_nothing_from_that_token`, and for each library
+`an upload that outlasts each token arrives`, which was expected to fail before.

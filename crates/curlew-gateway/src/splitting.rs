@@ -72,7 +72,7 @@ mod tests {
                 input = rest;
             }
             let mut decoded = FrameDecoder::default().decode(&output).unwrap();
-            decoded.retain(|frame| *frame != ServerFrame::Progress {});
+            decoded.retain(|frame| *frame != ServerFrame::Progress { needs_token: false });
             let [first, second, third, fourth] = frames;
             let (four_parts, two_parts) = (ServerFrame::Parts { count: 4 }, ServerFrame::Parts { count: 2 });
             assert_eq!(decoded, [first, four_parts, second, third, two_parts, fourth]);

@@ -80,7 +80,7 @@ pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(
         ServerFrame::Welcome { .. }
         | ServerFrame::Authenticated { .. }
         | ServerFrame::Parts { .. }
-        | ServerFrame::Progress {}
+        | ServerFrame::Progress { .. }
         | ServerFrame::Move { .. }
         | ServerFrame::Reply { .. }
         | ServerFrame::Events { .. } => Ok(()),

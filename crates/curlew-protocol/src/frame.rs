@@ -257,7 +257,11 @@ pub enum ServerFrame {
         count: u32,
     },
     /// More bytes of an incomplete message have arrived. See [`Features::progress`].
-    Progress {},
+    Progress {
+        /// The token expired during that message, and so has the one in `authenticate`. The client must send another.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        needs_token: bool,
+    },
     /// Advises the client to open another connection, and then to close this one. See [`Features::moves`].
     Move {
         /// `shutting_down`, `no_majority` or `unbalanced`.

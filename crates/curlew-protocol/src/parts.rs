@@ -31,7 +31,7 @@ impl FrameAssembler {
         self.bytes.extend_from_slice(message);
         self.remaining_count -= 1;
         if self.remaining_count > 0 {
-            return Ok(ServerFrame::Progress {});
+            return Ok(ServerFrame::Progress { needs_token: false });
         }
         encoding.decode(&std::mem::take(&mut self.bytes))
     }

@@ -76,7 +76,7 @@ export interface ServerFrame {
   left?: { room: string; error: ErrorBody };
   heartbeat?: OptionalPosition & { timeMs: number; behind?: boolean; pingId?: number };
   parts?: { count: number };
-  progress?: Record<string, never>;
+  progress?: { needsToken?: boolean };
   move?: { reason: string; urgent?: boolean; maxConnections?: number };
   unavailable?: { reason: string };
   closed?: { error: ErrorBody };

@@ -316,6 +316,7 @@ export class Transport {
     } else if (frame.welcome || !connection) {
       this.reconnect("the node did not send welcome as its first frame only");
     } else if (frame.parts || frame.progress) {
+      if (frame.progress?.needsToken) this.token.scheduleRefresh(0);
       this.listener.onTransfer(connection.liveness.recordTransfer());
     } else {
       if (frame.heartbeat) connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();

@@ -41,7 +41,10 @@ impl ClientCore {
             (Phase::Connecting { .. }, _) | (_, ServerFrame::Welcome { .. }) => {
                 self.handle_disconnected(now, "the node did not send welcome as its first frame only");
             }
-            (Phase::Open(connection), ServerFrame::Parts { .. } | ServerFrame::Progress {}) => {
+            (_, ServerFrame::Progress { needs_token: true }) => {
+                self.token.schedule_refresh(now, Some(Duration::ZERO), &mut self.rng);
+            }
+            (Phase::Open(connection), ServerFrame::Parts { .. } | ServerFrame::Progress { .. }) => {
                 self.requests.record_transfer(connection.liveness.record_transfer(now));
                 return self.cancel_needless_move();
             }

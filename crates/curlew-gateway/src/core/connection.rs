@@ -12,14 +12,14 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::batch::BATCH_BYTES;
 use super::byte_queue::ByteQueue;
 use super::history::HistoryState;
-use super::logins::{DeferredMessages, PendingToken};
+use super::logins::{DeferredMessages, PendingToken, Suspension};
 use super::operations::{Operation, OperationKind, OperationQueue};
 use super::output::{DisconnectReason, Output};
 use super::rooms::Listener;
 use super::schedule::{FlushState, Priority};
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
-use crate::token::{Identity, create_expiry_error};
+use crate::token::Identity;
 use crate::websocket::{self, MessageReader};
 use crate::wire::Format;
 
@@ -59,6 +59,7 @@ pub(super) struct Connection {
     pub history_state: HistoryState,
     pub operations: Option<Box<OperationQueue>>,
     pub pending_token: Option<Box<PendingToken>>,
+    pub suspension: Option<Box<Suspension>>,
     pub deferred_messages: Option<Box<DeferredMessages>>,
     /// The `behind` of the last heartbeat, while `outbox` may still hold it.
     pub queued_heartbeat_is_behind: Option<bool>,
@@ -155,6 +156,7 @@ impl Core {
             history_state: HistoryState::Idle,
             operations: None,
             pending_token: None,
+            suspension: None,
             deferred_messages: None,
             queued_heartbeat_is_behind: None,
             call_count: 0,
@@ -327,6 +329,9 @@ impl Core {
 
     pub(super) fn get_token_deadline(&self, connection: &Connection) -> Option<Duration> {
         let expires_ms = connection.identity.expires_ms.filter(|_| connection.phase != Phase::Closing)?;
+        if let Some(suspension) = &connection.suspension {
+            return Some(suspension.deadline);
+        }
         Some(
             self.now
                 .saturating_add(Duration::from_millis(expires_ms.saturating_sub(self.get_unix_time_ms()))),
@@ -355,7 +360,7 @@ impl Core {
             self.statistics.count_disconnection("stalled");
             self.finish_connection(id, false);
         } else if has_passed(self.get_token_deadline(connection)) {
-            self.close_with_error(id, create_expiry_error(), CloseCode::Policy);
+            self.handle_token_deadline(id);
         } else if has_passed(self.get_silence_deadline(connection)) {
             if connection.phase == Phase::AwaitingHello {
                 let message = format!("hello did not arrive within {:?}", self.config.hello_timeout);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_protocol::frame::{ClientFrame, PROTOCOL_VERSION, ServerFrame};
 use curlew_protocol::link::{Call, CallMode};
 use curlew_protocol::{Encoding, decode_client_frame};
-use curlew_types::limits::MAX_REQUESTS_PER_CONNECTION;
+use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_TOKEN_BYTES};
 use curlew_types::{Arguments, CallError, CallId, RoomAddress, SessionCall, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
@@ -26,9 +26,11 @@ use crate::wire::Format;
 /// The shortest time between a connection's `progress` frames.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// An incomplete message gets `progress` frames from this size on, so that small ones cost nothing.
-const MIN_PROGRESS_BYTES: usize = 4 << 10;
+pub(super) const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// A longer message is deferred without being decoded.
 const MAX_PING_BYTES: usize = 64;
+/// The same for `authenticate`.
+const MAX_AUTHENTICATE_BYTES: usize = MAX_TOKEN_BYTES + 64;
 
 impl Core {
     /// Handles bytes from the socket of connection `id`, and unmasks them in place.
@@ -68,7 +70,10 @@ impl Core {
             && self.now >= connection.progress_at
         {
             connection.progress_at = self.now + PROGRESS_INTERVAL;
-            self.send_frame(id, &ServerFrame::Progress {});
+            if let Some(suspension) = &mut connection.suspension {
+                suspension.deadline = self.now + self.config.hello_timeout;
+            }
+            self.send_frame(id, &ServerFrame::Progress { needs_token: false });
         }
     }
 
@@ -118,7 +123,15 @@ impl Core {
         let is_ping = || {
             bytes.len() <= MAX_PING_BYTES && matches!(encoding.decode(bytes), Ok(ClientFrame::Ping { .. }))
         };
-        if connection.is_deferring_messages() && !(connection.phase == Phase::Open && is_ping()) {
+        let is_awaited_token = || {
+            connection.suspension.is_some()
+                && connection.pending_token.is_none()
+                && bytes.len() <= MAX_AUTHENTICATE_BYTES
+                && matches!(encoding.decode(bytes), Ok(ClientFrame::Authenticate { .. }))
+        };
+        if connection.is_deferring_messages()
+            && !(connection.phase == Phase::Open && (is_ping() || is_awaited_token()))
+        {
             return self.defer_message(id, encoding, bytes);
         }
         let frame =

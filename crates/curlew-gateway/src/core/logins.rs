@@ -6,19 +6,21 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
+use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::{Authorization, LinkRequest};
 use curlew_types::limits::MAX_REQUEST_BYTES;
-use curlew_types::{CallError, Position, SystemCode};
+use curlew_types::{Auth, CallError, Position, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::{Connection, Phase};
+use super::frames::MIN_PROGRESS_BYTES;
 use super::operations::{Operation, OperationKind};
 use super::output::DisconnectReason;
 use super::requests::Requester;
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
 use crate::rate_limits::{Caller, RequestClass};
-use crate::token::Identity;
+use crate::token::{Identity, create_expiry_error};
 use crate::verifier::{MAX_ACTIVATION_DELAY, MAX_REFRESH_DELAY};
 
 /// What a waiting message counts besides its bytes.
@@ -45,6 +47,15 @@ pub(super) enum PendingToken {
     Revocation(Identity, Position),
 }
 
+/// The state of a connection whose token expired during a large message, behind which its `authenticate` waits.
+/// It gets no later event, and its messages are deferred, until a new token takes effect.
+pub(super) struct Suspension {
+    /// The frontier at the expiry.
+    pub since: Position,
+    /// When the connection closes, unless more of a large message arrives.
+    pub deadline: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct DeferredMessages {
     messages: VecDeque<(Encoding, Vec<u8>)>,
@@ -56,6 +67,7 @@ impl Connection {
     pub fn is_deferring_messages(&self) -> bool {
         !matches!(self.pending_token.as_deref(), None | Some(PendingToken::DistantIssueTime(..)))
             || self.phase == Phase::AwaitingStream
+            || self.suspension.is_some()
     }
 
     /// Returns the identity that replaces `identity` if a node finds no revocation of it.
@@ -123,6 +135,25 @@ impl Core {
         self.handle_deferred_messages(id);
     }
 
+    /// Closes connection `id`, whose token has expired, or suspends it if a large message is arriving.
+    pub(super) fn handle_token_deadline(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id];
+        let can_suspend = connection.features.progress
+            && connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES
+            && connection.phase == Phase::Open
+            && !connection.is_revoked
+            && !connection.is_deferring_messages()
+            && connection.pending_token.is_none()
+            && connection.operations.is_none();
+        match self.frontier.filter(|_| can_suspend) {
+            Some(frontier) => {
+                let deadline = self.now + self.config.hello_timeout;
+                connection.suspension = Some(Box::new(Suspension { since: frontier.position, deadline }));
+            }
+            None => self.close_with_error(id, create_expiry_error(), CloseCode::Policy),
+        }
+    }
+
     /// Closes the connections whose tokens were signed with a key that has since been removed.
     pub(super) fn close_connections_of_removed_keys(&mut self) {
         let generation = self.config.tokens.get_generation();
@@ -134,6 +165,18 @@ impl Core {
                 self.connections[id].check_identities(|identity| self.config.tokens.check_key(identity))
             {
                 self.close_with_error(id, error, CloseCode::Policy);
+            }
+        }
+    }
+
+    /// Refuses the connections and calls whose tokens were issued after the first known `cluster_time_ms`. Until
+    /// then only this process's clock has judged them, and nothing has run under them.
+    pub(super) fn refuse_early_tokens(&mut self, cluster_time_ms: u64) {
+        let is_early = |auth: &Auth| !auth.is_admin() && auth.get_issue_time_ms() > cluster_time_ms;
+        self.calls.fail_matching_held_calls(DisconnectReason::Unreachable, |call| is_early(&call.auth));
+        for id in self.connections.keys().collect::<Vec<_>>() {
+            if is_early(&self.connections[id].identity.auth) {
+                self.disconnect(id, DisconnectReason::Unreachable);
             }
         }
     }
@@ -152,8 +195,9 @@ impl Core {
     fn start_refresh_check(&mut self, id: ConnectionId, identity: Identity) {
         let (request_id, auth) = (self.requests.allocate_id(), identity.auth.clone());
         let frontier = self.frontier.expect("a connection is open only while the shard has a stream");
-        self.connections[id].pending_token =
-            Some(Box::new(PendingToken::Revocation(identity, frontier.position)));
+        let connection = &mut self.connections[id];
+        let since = connection.suspension.as_ref().map_or(frontier.position, |suspension| suspension.since);
+        connection.pending_token = Some(Box::new(PendingToken::Revocation(identity, since)));
         let request =
             LinkRequest::Authorize { id: request_id, auth, rooms: Vec::new(), query: None, after: None };
         if let Err(error) = self.submit_request(request_id, request, Requester::Refresh(id)) {
@@ -183,7 +227,7 @@ impl Core {
             return self.disconnect(id, DisconnectReason::EpochChanged);
         }
         let connection = &mut self.connections[id];
-        (connection.identity, connection.pending_token) = (identity, None);
+        (connection.identity, connection.pending_token, connection.suspension) = (identity, None, None);
         self.update_timer(id);
         let kind = OperationKind::Recheck { since };
         self.enqueue_operation(id, Operation { kind, rooms: Vec::new() });
@@ -206,8 +250,13 @@ impl Core {
         }
     }
 
-    /// Ends connection `id`, whose token is invalid or could not be checked.
+    /// Ends connection `id`, whose token is invalid or could not be checked. A suspended one may replace a token
+    /// that has expired behind its large message.
     pub(super) fn refuse_token(&mut self, id: ConnectionId, error: CallError) {
+        if self.connections[id].suspension.is_some() && error.system_code() == Some(SystemCode::TokenExpired)
+        {
+            return self.send_frame(id, &ServerFrame::Progress { needs_token: true });
+        }
         match DisconnectReason::from_token_error(&error) {
             Some(reason) => self.disconnect(id, reason),
             None => self.close_with_error(id, error, CloseCode::Policy),

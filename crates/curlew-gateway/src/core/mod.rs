@@ -238,10 +238,14 @@ impl Core {
             LinkResponse::Echo => self.flush_queue.hot_window.handle_probe_answer(now, link),
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
             LinkResponse::Status(status) => {
+                let had_cluster_time = self.upstream.has_cluster_time();
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
                 if self.upstream.has_cluster_time() {
                     let cluster_time_ms = self.upstream.get_cluster_time_ms(now);
                     self.config.tokens.record_cluster_time(cluster_time_ms, self.get_unix_time_ms());
+                    if !had_cluster_time {
+                        self.refuse_early_tokens(cluster_time_ms);
+                    }
                 }
                 if self.stream_link == Some(link) {
                     self.next_tick_at = self.next_tick_at.min(now);

@@ -140,7 +140,9 @@ impl Connection {
         match self.operations.as_ref().and_then(|queue| queue.running.as_ref()) {
             Some(running) => Some(running.hold),
             // The recheck that follows the refresh continues this hold.
-            None => self.get_refresh().map(|(_, since)| since.max(self.listener.position)),
+            None => (self.suspension.as_ref().map(|suspension| suspension.since))
+                .or_else(|| self.get_refresh().map(|(_, since)| since))
+                .map(|since| since.max(self.listener.position)),
         }
     }
 

@@ -189,7 +189,8 @@ impl Client {
     pub fn take_transcript(&mut self) -> Vec<String> {
         let describe_frame = |frame| match frame {
             ServerFrame::Welcome { .. } | ServerFrame::Heartbeat { .. } => None,
-            ServerFrame::Parts { .. } | ServerFrame::Progress {} => None,
+            ServerFrame::Parts { .. } | ServerFrame::Progress { needs_token: false } => None,
+            ServerFrame::Progress { needs_token: true } => Some("needs token".to_owned()),
             ServerFrame::Authenticated { .. } => Some("authenticated".to_owned()),
             ServerFrame::Reply { error: Some(error), .. } => Some(format!("error {}", error.code)),
             ServerFrame::Reply { seq, .. } => Some(format!("result {}", seq.unwrap())),

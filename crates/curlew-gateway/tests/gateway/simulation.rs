@@ -252,14 +252,26 @@ impl Simulation {
 
     /// Sends `frame` as the bytes of a WebSocket message.
     pub fn send_bytes(&mut self, index: usize, frame: &ClientFrame) {
-        let Client { encoding, connection: Some(connection), .. } = self.clients[index] else { return };
+        self.send_encoded(index, &mut self.encode_message(index, frame));
+    }
+
+    /// Sends `bytes`, which may be any part of a WebSocket message.
+    pub fn send_encoded(&mut self, index: usize, bytes: &mut [u8]) {
+        if let Some(connection) = self.clients[index].connection {
+            self.core.handle_bytes(self.now, connection, bytes);
+        }
+    }
+
+    /// Returns `frame` as a WebSocket message of client `index`.
+    pub fn encode_message(&self, index: usize, frame: &ClientFrame) -> Vec<u8> {
+        let encoding = self.clients[index].encoding;
         let (mut payload, mut bytes) = (Vec::new(), Vec::new());
         encoding.encode(frame, &mut payload).unwrap();
         let data = if encoding == Encoding::Json { Data::Text } else { Data::Binary };
         let mut message = Frame::message(payload, OpCode::Data(data), true);
         message.header_mut().mask = Some([1, 2, 3, 4]);
         message.format(&mut bytes).unwrap();
-        self.core.handle_bytes(self.now, connection, &mut bytes);
+        bytes
     }
 
     /// Runs for `duration_ms`, and returns the transcript of client `index`.

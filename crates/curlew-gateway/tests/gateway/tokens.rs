@@ -196,13 +196,14 @@ fn old_token_serves_calls_until_the_distant_issue_time_of_the_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a token was used before its issue time")]
 fn fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known() {
     let mut simulation = create_simulation_with_fast_clock(60_000);
     simulation.add_client(Some(mint_token("ann", &[], START_UNIX_TIME_MS + 60_000, HOUR)));
     simulation.join(0, &["a"]);
-    let transcript = simulation.read_transcript(0, 10);
-    assert_ne!(transcript, ["joined 0"], "known issue: a token was used before its issue time");
+    simulation.add_client(Some(mint_token("bob", &[], OLD_TIME_MS, HOUR)));
+    simulation.join(1, &["a"]);
+    assert_eq!(simulation.read_transcript(0, 10), ["unavailable unreachable"]);
+    assert_eq!(simulation.read_transcript(1, 0), ["joined 0"]);
 }
 
 #[test]
@@ -381,4 +382,52 @@ fn random_refreshes_revocations_and_stalls_never_open_a_private_room() {
             assert!(!simulation.clients[0].rooms.contains("private"), "seed {seed}");
         }
     }
+}
+
+/// Starts a listener of the room `private`, whose token expires during the 30 s that its large query takes to arrive.
+/// An event commits after that expiry.
+fn upload_past_expiry() -> Simulation {
+    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, Duration::from_secs(2));
+    let mut simulation = start_listener(token, "private");
+    let args = Payload::from_value(&json!({ "text": "x".repeat(150_000) })).unwrap();
+    let query = ClientFrame::Query { id: 9, name: "readSeq".into(), args, after: None };
+    for (index, part) in simulation.encode_message(0, &query).chunks_mut(5_000).enumerate() {
+        simulation.send_encoded(0, part);
+        if index == 5 {
+            simulation.cluster.commit(&["private"], &json!(null));
+        }
+        assert_eq!(simulation.read_transcript(0, 1_000), [""; 0]);
+    }
+    simulation
+}
+
+#[test]
+fn upload_that_outlasts_its_token_and_the_next_one_runs_under_a_third() {
+    let mut simulation = upload_past_expiry();
+    let create_refresh = |lifetime| ClientFrame::Authenticate {
+        token: mint_token("ann", &["member"], START_UNIX_TIME_MS, lifetime),
+    };
+    simulation.send_bytes(0, &create_refresh(Duration::from_secs(4)));
+    assert_eq!(simulation.read_transcript(0, 100), ["needs token"]);
+    simulation.send_bytes(0, &create_refresh(HOUR));
+    let mut transcript = simulation.read_transcript(0, 100);
+    transcript.sort();
+    assert_eq!(transcript, ["authenticated", "private 1", "result 1"]);
+}
+
+#[test]
+fn upload_that_outlasts_its_token_gains_nothing_from_that_token() {
+    assert_eq!(upload_past_expiry().read_transcript(0, 10_000), ["closed token_expired"]);
+
+    let mut simulation = upload_past_expiry();
+    let token = mint_token("ann", &[], START_UNIX_TIME_MS, HOUR);
+    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+    let mut transcript = simulation.read_transcript(0, 100);
+    transcript.sort();
+    assert_eq!(transcript, ["authenticated", "left private access_denied", "result 1"]);
+
+    let mut simulation = upload_past_expiry();
+    let token = mint_token("bob", &["member"], START_UNIX_TIME_MS, HOUR);
+    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+    assert_eq!(simulation.read_transcript(0, 100), ["closed invalid_token"]);
 }

@@ -332,6 +332,8 @@ class Transport:
         elif name == "welcome" or connection is None:
             self._reconnect("the node did not send welcome as its first frame only")
         elif name in ("parts", "progress"):
+            if fields.get("needsToken"):
+                self._token.schedule_refresh(0)
             self._listener.handle_transfer(connection.liveness.record_transfer())
         else:
             if name == "heartbeat":

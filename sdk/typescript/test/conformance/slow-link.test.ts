@@ -106,23 +106,13 @@ test.concurrent.for(DRIVER_NAMES)(
   },
 );
 
-// `authenticate` queues behind the upload, so each connection ends with `token_expired` first.
-test.fails("known issue: an upload that outlasts each token arrives", async (context) => {
-  const fetchToken = () => cluster.mintToken("3s");
-  const client = await TestedClient.start("typescript-json", cluster, context, {
-    bytesPerS: BYTES_PER_S,
-    fetchToken,
-  });
+// The upload takes 10 s, so the `authenticate` that queues behind it has expired too.
+test.concurrent.for(DRIVER_NAMES)("%s: an upload that outlasts each token arrives", async (name, context) => {
+  const fetchToken = () => cluster.mintToken("4s");
+  const client = await TestedClient.start(name, cluster, context, { bytesPerS: BYTES_PER_S, fetchToken });
   await client.waitForStatus("connected");
-  let hasCommitted = false;
   const args = { key: client.key, text: LARGE_TEXT.repeat(2), count: 0 };
-  client.sendRequest({ op: "mutate", name: "emitText", args }).then(
-    () => (hasCommitted = true),
-    () => {},
-  );
-  const countLosses = () => client.states.filter(({ status }) => status === "reconnecting").length;
-  await vi.waitUntil(() => hasCommitted || countLosses() >= 2, WAIT_OPTIONS);
-  expect(hasCommitted).toBe(true);
+  await client.sendRequest({ op: "mutate", name: "emitText", args });
 });
 
 test("a browser sends and receives a large message without a reconnect or a timeout", async (context) => {

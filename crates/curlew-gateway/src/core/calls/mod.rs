@@ -403,7 +403,12 @@ impl CallTable {
 
     /// Refuses the calls that no node has.
     pub fn fail_held_calls(&mut self, reason: DisconnectReason) {
-        for id in self.list_ids(|pending| pending.attempt == Attempt::AwaitingRoute) {
+        self.fail_matching_held_calls(reason, |_| true);
+    }
+
+    pub fn fail_matching_held_calls(&mut self, reason: DisconnectReason, matches: impl Fn(&Call) -> bool) {
+        for id in self.list_ids(|pending| pending.attempt == Attempt::AwaitingRoute && matches(&pending.call))
+        {
             self.answer_call(id, Err(reason.to_error()), None, None);
         }
     }
