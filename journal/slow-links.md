@@ -22,5 +22,5 @@ parts or reports counts. Counting from the previous frame of any kind would let 
 The gateway's own timers already followed bytes, except the 30 s for an HTTP body, which refused anything over 1.5 MB at this rate. That is
 now a minimum rate. Rust's `HttpClient` had a fixed time for the whole attempt.
 
-Not solved: `authenticate` queues behind an upload, so a message that takes longer than a token's whole life never arrives. That needs
-uploads in parts, with other frames between them.
+Not solved here: `authenticate` queues behind an upload, so a message that took longer than a token's whole life never arrived. See
+bug-upload-outlasts-token.md.
