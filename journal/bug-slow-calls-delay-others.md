@@ -1,4 +1,4 @@
-# Slow mutations delayed other callers (K22: open; NC3, NC4, TE1, TE2: fixed)
+# Slow mutations delayed other callers (K22, NC3, NC4, TE1, TE2, TE7)
 
 K22 was in the documents' caveats, and an independent model tester of recorded histories reproduced it. An independent model tester of the core found the others.
 
@@ -27,8 +27,24 @@ An independent model tester of the executor then found three faults in it.
 | TE7 | A call with over 64 scans still delayed writers of other rows. | It reserved the whole table. |
 
 Holding every later task would have delayed unrelated tasks, and letting tasks ignore reservations would have left K22 for them. Wrong data and starvation are worse
-than a bounded delay, so the reservations are removed. After two conflicts, a call again runs on the executor's thread, in at most a quarter of its time. TE7 is part of K22 again.
+than a bounded delay, so the reservations were removed.
+
+## The second fix of K22
+
+That comparison was wrong: a serial run delays every task too, so holding the later tasks is no worse than it. The reservations are back, with each fault's cause removed.
+
+- **TE1.** A task that writes to the reservation returns to its queue, and no task starts until the reservation ends. Calls still pass.
+- **TE2.** Calls that wait for a reservation or for a serial run are in one queue.
+- **TE7.** The ranges are merged and searched by bisection, so their number has no limit of its own.
+
+A slow result that writes to another call's reservation counts as a conflict, so it reaches the same queue.
+
+**Open.** If the reserved run reads other rows than the run before it, and those change too, the call runs on the executor's thread. What it will read is not known before it runs, and further
+reservations would delay the same writers again without a bound. Built-in commands and deploys ignore reservations, with the same result.
+
+**Cost.** A contended call runs on a worker three times in place of two. Each write during a reservation is checked against it, and a call that waits runs twice.
 
 **Tests.** In `curlew-replica`, TE1: `a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order`. TE2: `a_slow_task_whose_reads_keep_moving_commits_beside_conflicting_slow_calls`.
-NC4: `slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record`. `a_slow_call_that_keeps_conflicting_runs_serially` and `a_slow_task_that_keeps_conflicting_runs_serially` are restored.
-K22, expected to fail: `a_slow_call_that_keeps_conflicting_takes_only_a_trial_on_the_executors_thread`. In `curlew-script`, NC3: `the_top_level_runs_again_after_a_crash_but_not_after_a_timeout`.
+NC4: `slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record`.
+K22: `a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads`. TE7, in `curlew-state`: `a_reservation_covers_exactly_the_keys_of_its_ranges`.
+Expected to fail: `slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread`. In `curlew-script`, NC3: `the_top_level_runs_again_after_a_crash_but_not_after_a_timeout`.

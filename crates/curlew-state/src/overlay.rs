@@ -9,6 +9,7 @@ use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::deploy::BackfillPace;
 use crate::encoding::{decode_value, split_numbered_key};
 use crate::outcomes::RootIndex;
+use crate::speculation::SlowRun;
 use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::transaction::Buffers;
 use crate::{
@@ -84,8 +85,8 @@ pub struct Overlay {
     oldest_speculation_seq: Option<Seq>,
     /// What a speculator's overlay holds instead of a record.
     pub(crate) speculation: Option<Speculation>,
-    /// See [`Prediction::name_tasks_after_run`](crate::Prediction::name_tasks_after_run).
-    pub(crate) run_number: Option<u64>,
+    /// See [`Prediction::set_slow_run`](crate::Prediction::set_slow_run).
+    pub(crate) slow_run: Option<SlowRun>,
     /// Scratch space for the encoding of that record.
     pub(crate) record_body: Vec<u8>,
 }
@@ -114,7 +115,7 @@ impl Overlay {
             backfill_pace: BackfillPace::default(),
             oldest_speculation_seq: None,
             speculation: None,
-            run_number: None,
+            slow_run: None,
             record_body: Vec::new(),
         }
     }

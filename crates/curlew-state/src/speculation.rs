@@ -13,7 +13,7 @@ use crate::encoding::encode_value;
 use crate::revocations::write_pending_revocation;
 use crate::rows::read_serial;
 use crate::store::{Footprint, REVOCATIONS_TREE, SERIALS_TREE};
-use crate::{CallOrigin, Origin, Overlay, TaskKey, Version};
+use crate::{CallOrigin, Origin, Overlay, Reservation, TaskKey, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,14 +45,22 @@ pub struct Prediction {
     seq: Seq,
     /// The highest serial keys before it.
     highest_serials: SerialCounts,
-    run_number: Option<u64>,
+    slow_run: Option<SlowRun>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SlowRun {
+    number: u64,
+    pub start_ms: u64,
 }
 
 impl Prediction {
-    /// Names the transaction's unkeyed tasks after its version and `run_number`, in place of its record, so that it may
-    /// get any number. Of the runs on one version that may commit, each needs its own `run_number`, within a million.
-    pub fn name_tasks_after_run(self, run_number: u64) -> Self {
-        Self { run_number: Some(run_number), ..self }
+    /// Lets the transaction's record get any number, and a time after the cluster time `start_ms` at which it starts.
+    ///
+    /// Its unkeyed tasks are named after its version and `number`. Of the runs on one version that may commit, each needs
+    /// its own `number`, within a million. A recurring task's next occurrence is the first after `start_ms`.
+    pub fn set_slow_run(self, number: u64, start_ms: u64) -> Self {
+        Self { slow_run: Some(SlowRun { number, start_ms }), ..self }
     }
 }
 
@@ -63,6 +71,8 @@ pub struct Speculation {
     /// The number that its record must get, if its effects depend on that.
     required_seq: Option<Seq>,
     time_ms: u64,
+    /// Whether its effects or its result depend on `time_ms`.
+    has_read_time: bool,
     footprint: Footprint,
     growth_bytes: i64,
     serial_counts: SerialCounts,
@@ -71,6 +81,16 @@ pub struct Speculation {
 }
 
 impl Speculation {
+    /// Returns what it has read.
+    pub fn create_reservation(&self) -> Reservation {
+        Reservation::new(&self.footprint)
+    }
+
+    /// Returns whether it writes to `reservation`.
+    pub fn has_written_to(&self, reservation: &Reservation) -> bool {
+        reservation.covers_footprint(&self.footprint)
+    }
+
     /// Returns the encoded size of its record.
     pub fn get_record_bytes(&self) -> usize {
         self.footprint.get_record().len()
@@ -100,12 +120,17 @@ impl Speculator {
         execute: impl FnOnce(&mut Overlay),
     ) -> Option<Speculation> {
         self.0.store.begin_speculation(prediction.seq);
-        self.0.run_number = prediction.run_number;
+        self.0.slow_run = prediction.slow_run;
         for (table, serial) in prediction.highest_serials.list_counts() {
             self.0.store.predict_value(SERIALS_TREE, &table.0.to_be_bytes(), &encode_value(&serial));
         }
         execute(&mut self.0);
         self.0.speculation.take()
+    }
+
+    /// Returns whether the last transaction depended on its time, even if it did not commit.
+    pub fn has_read_time(&self) -> bool {
+        self.0.store.has_read_time()
     }
 }
 
@@ -136,14 +161,14 @@ impl Overlay {
         Prediction {
             seq: Seq(self.last_seq().0 + earlier_record_count as u64 + 1),
             highest_serials,
-            run_number: None,
+            slow_run: None,
         }
     }
 
     /// Returns the key of the unkeyed task that is change `index` of the open record.
     pub(crate) fn create_task_key(&self, index: u32) -> TaskKey {
         const INDEX_COUNT: u32 = (MAX_TASK_CHANGES_PER_CALL as u32 + 1).next_power_of_two();
-        let Some(run_number) = self.run_number else {
+        let Some(SlowRun { number: run_number, .. }) = self.slow_run else {
             return TaskKey::Unkeyed { seq: self.last_seq().next(), index };
         };
         // The first range of indexes is that of the version's own last record.
@@ -162,6 +187,7 @@ impl Overlay {
             base_seq: self.base().seq(),
             required_seq,
             time_ms,
+            has_read_time: self.store.has_read_time(),
             footprint,
             growth_bytes: self.growth_bytes,
             serial_counts: std::mem::take(&mut self.serial_counts),
@@ -181,17 +207,9 @@ impl Overlay {
             && self.commit_late_speculation(speculation, call, speculation.time_ms)
     }
 
-    /// Like [`Overlay::commit_speculation`], but the transaction may have seen an earlier time than its record's, which
-    /// is at least `time_ms`.
-    pub fn commit_late_speculation(
-        &mut self,
-        speculation: &Speculation,
-        call: Option<&CallOrigin>,
-        time_ms: u64,
-    ) -> bool {
-        let Speculation {
-            base_seq, required_seq, footprint, growth_bytes, serial_counts, large_result, ..
-        } = speculation;
+    /// Returns whether anything but its time keeps `speculation` from being committed now.
+    pub fn has_conflict(&self, speculation: &Speculation) -> bool {
+        let Speculation { base_seq, required_seq, footprint, growth_bytes, large_result, .. } = speculation;
         let is_within_budget = |(origin, result): &(Origin, CallResult)| {
             self.base().check_result_budget(origin, result, false).is_ok()
         };
@@ -199,11 +217,24 @@ impl Overlay {
             && self.has_capacity_for_growth(*growth_bytes)
             && large_result.as_deref().is_none_or(is_within_budget)
             && self.store.is_unchanged_since(*base_seq, footprint);
-        if !is_valid {
+        !is_valid
+    }
+
+    /// Like [`Overlay::commit_speculation`], but the record gets `time_ms`, or the last record's time if that is later. If
+    /// the transaction depends on its time, that must be between the times of these two records.
+    pub fn commit_late_speculation(
+        &mut self,
+        speculation: &Speculation,
+        call: Option<&CallOrigin>,
+        time_ms: u64,
+    ) -> bool {
+        let Speculation { footprint, growth_bytes, serial_counts, has_read_time, .. } = speculation;
+        let time_ms = time_ms.max(self.time_ms());
+        let has_missed_time = *has_read_time && !(self.time_ms()..=time_ms).contains(&speculation.time_ms);
+        if has_missed_time || self.has_conflict(speculation) {
             return false;
         }
         self.store.install_writes(footprint);
-        let time_ms = time_ms.max(self.time_ms()).max(speculation.time_ms);
         if time_ms > speculation.time_ms {
             // Applying a revocation gives it the record's time.
             for subject in footprint.list_written_keys(REVOCATIONS_TREE) {

@@ -2,15 +2,24 @@
 
 use std::time::Duration;
 
-use curlew_state::{CallOrigin, DueTask, Overlay};
+use curlew_state::{CallOrigin, DueTask, Overlay, Reservation};
 use curlew_types::{CallError, ErrorOutcome};
 
+use super::reruns::RerunCause;
 use super::runner::{Inputs, Runner, Unrecorded};
-use super::slow_calls::{RerunCause, SlowResult};
+use super::slow_calls::SlowResult;
 use crate::Mutation;
 
 /// The error of a record that is to be logged, or the refusal of a call, which adds no record.
 pub(super) type Ending = Result<Option<CallError>, CallError>;
+
+/// Why a run on the executor's thread was discarded.
+#[derive(Debug)]
+pub(super) enum Interruption {
+    TimeLimit,
+    /// It wrote to what a slow call has reserved.
+    Reservation,
+}
 
 pub(super) enum AdmittedWork<'a> {
     Call(&'a Mutation, CallOrigin),
@@ -18,22 +27,23 @@ pub(super) enum AdmittedWork<'a> {
 }
 
 impl AdmittedWork<'_> {
-    /// Runs it on this thread. With `None`, it has passed `time_limit` and left no trace.
+    /// Runs it on this thread. After an interruption, it has left no trace.
     pub fn run_work(
         self,
         runner: &mut Runner,
         overlay: &mut Overlay,
         inputs: Inputs,
         time_limit: Option<Duration>,
-    ) -> Option<Ending> {
+    ) -> Result<Ending, Interruption> {
         let result = match self {
             Self::Call(call, origin) => runner.run_call(overlay, inputs, call, origin, time_limit),
             Self::Task(task) => runner.run_task(overlay, inputs, task, time_limit),
         };
         match result {
-            Ok(error) => Some(Ok(error)),
-            Err(Unrecorded::Refused(error)) => Some(Err(error)),
-            Err(Unrecorded::Overdue(_)) => None,
+            Ok(error) => Ok(Ok(error)),
+            Err(Unrecorded::Refused(error)) => Ok(Err(error)),
+            Err(Unrecorded::Overdue(_)) => Err(Interruption::TimeLimit),
+            Err(Unrecorded::Reserved) => Err(Interruption::Reservation),
         }
     }
 
@@ -51,7 +61,8 @@ impl AdmittedWork<'_> {
         self,
         overlay: &mut Overlay,
         time_ms: u64,
-        SlowResult { bundle_hash, speculation, ending, task, .. }: SlowResult,
+        SlowResult { bundle_hash, speculation, ending, task, .. }: &SlowResult,
+        reservation: Option<&Reservation>,
     ) -> Result<Ending, RerunCause> {
         let origin = match &self {
             Self::Call(call, origin) => {
@@ -64,10 +75,10 @@ impl AdmittedWork<'_> {
             Self::Task(current) if task.as_ref() != Some(current) => return Err(RerunCause::Conflict),
             Self::Task(_) => None,
         };
-        if bundle_hash != overlay.base().bundle().map(|bundle| bundle.hash) {
+        if *bundle_hash != overlay.base().bundle().map(|bundle| bundle.hash) {
             return Err(RerunCause::Deploy);
         }
-        match (ending, speculation) {
+        match (ending.clone(), speculation) {
             // A refusal has no effects, and held on a version that followed the call's arrival and its predecessors.
             (Err(Unrecorded::Refused(error)), _) => Ok(Err(error)),
             // Running it again would take the whole limit again.
@@ -77,12 +88,18 @@ impl AdmittedWork<'_> {
                 Ok(Err(error))
             }
             (Err(Unrecorded::Overdue(error)), _) => Ok(self.commit_failure(overlay, time_ms, error)),
-            (Ok(error), Some(speculation))
-                if overlay.commit_late_speculation(&speculation, origin, time_ms) =>
-            {
-                Ok(Ok(error))
+            (Err(Unrecorded::Reserved), _) | (Ok(_), None) => Err(RerunCause::Conflict),
+            (Ok(error), Some(speculation)) => {
+                if reservation.is_some_and(|reservation| speculation.has_written_to(reservation)) {
+                    Err(RerunCause::Conflict)
+                } else if overlay.commit_late_speculation(speculation, origin, time_ms) {
+                    Ok(Ok(error))
+                } else if overlay.has_conflict(speculation) {
+                    Err(RerunCause::Conflict)
+                } else {
+                    Err(RerunCause::MissedTime)
+                }
             }
-            (Ok(_), _) => Err(RerunCause::Conflict),
         }
     }
 }

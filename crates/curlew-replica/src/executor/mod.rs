@@ -10,12 +10,14 @@ mod admitted;
 mod answers;
 mod attempt_index;
 mod blame;
+mod contended_calls;
 mod deploy;
 mod entered_sessions;
 mod large_records;
 mod pipeline;
 mod profiles;
 mod queue;
+mod reruns;
 mod runner;
 mod scheduler;
 mod slow_calls;
@@ -186,8 +188,8 @@ impl Executor {
             return false;
         }
         // A job leaves when the step ends, so no code runs in that step.
-        let slow_calls = &mut self.scheduler.slow_calls;
-        if !slow_calls.is_empty() && slow_calls.start_run(now, time_ms, &pipeline.overlay, outbox)
+        let Scheduler { slow_calls, profiles, .. } = &mut self.scheduler;
+        if !slow_calls.is_empty() && slow_calls.start_run((now, time_ms), pipeline, profiles, outbox)
             || self.scheduler.fill_window(now, time_ms, pipeline, outbox)
         {
             return true;
@@ -202,6 +204,7 @@ impl Executor {
             return false;
         }
         let time_ms = next_item.map_or(time_ms, |item| item.inputs.time_ms);
+        let time_ms = self.scheduler.slow_calls.limit_time_ms(time_ms);
         match overlay.advance_deploy(time_ms) {
             DeployAdvance::Idle => {}
             advance => return advance == DeployAdvance::Recorded,
@@ -210,9 +213,11 @@ impl Executor {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
-        } else if let Some((call, turn)) =
-            self.scheduler.slow_calls.pop_turn(now, pipeline.large_records.has_capacity(now))
-        {
+        } else if let Some((call, turn)) = self.scheduler.slow_calls.pop_turn(
+            now,
+            time_ms.max(overlay.time_ms()),
+            pipeline.large_records.has_capacity(now),
+        ) {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
             self.scheduler.execute_item(now, pipeline, outbox);
@@ -315,7 +320,7 @@ impl StateMachine for Executor {
         let get_task_time_ms = || self.scheduler.get_next_task_time_ms(&pipeline.overlay);
         let time_ms =
             self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms(get_task_time_ms)).flatten();
-        let turn_time = self.scheduler.slow_calls.get_next_turn_time().filter(|turn_at| *turn_at > now);
+        let turn_time = self.scheduler.slow_calls.get_next_turn_time(now, clock);
         let pause_end = Some(pipeline.large_records.get_pause_end()).filter(|end| *end > now);
         [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time, pause_end]
             .into_iter()

@@ -36,6 +36,8 @@ pub(super) struct Profile {
     pub record_bytes: usize,
     /// The moving average of the runs on the executor's own thread.
     pub run_time: Option<Duration>,
+    /// The duration of its last run on a worker that depended on its time.
+    pub timed_run_time: Option<Duration>,
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
     pub serial_counts: SerialCounts,
     serial_lead: u8,
@@ -126,6 +128,10 @@ impl Profiles {
 
     pub fn get_task_profile(&self, handler: TaskId) -> Option<&Profile> {
         self.task_ids.get(&handler).map(|id| &self.profiles[id.0])
+    }
+
+    pub fn get_timed_run_time(&self, id: ProfileId) -> Option<Duration> {
+        self.profiles[id.0].timed_run_time
     }
 
     pub fn get_mut(&mut self, id: ProfileId) -> &mut Profile {

@@ -1,10 +1,11 @@
 //! Runs one call or task on an overlay.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
 use curlew_script::{CallContext, Interpreter};
-use curlew_state::{CallOrigin, DueTask, Overlay, Version};
+use curlew_state::{CallOrigin, DueTask, Overlay, Reservation, Transaction, Version};
 use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
@@ -22,10 +23,13 @@ pub(super) struct Inputs {
 }
 
 /// Why a run left no trace on the overlay.
+#[derive(Clone)]
 pub(super) enum Unrecorded {
     Refused(CallError),
     /// It failed after the time limit that it was given.
     Overdue(CallError),
+    /// It wrote to the runner's reservation.
+    Reserved,
 }
 
 impl From<CallError> for Unrecorded {
@@ -36,11 +40,17 @@ impl From<CallError> for Unrecorded {
 
 pub(super) struct Runner {
     interpreter: SharedInterpreter,
+    /// What the next run must not write to.
+    pub reservation: Option<Rc<Reservation>>,
 }
 
 impl Runner {
     pub fn new(interpreter: SharedInterpreter) -> Self {
-        Self { interpreter }
+        Self { interpreter, reservation: None }
+    }
+
+    fn has_written_to_reservation(&self, transaction: &Transaction<'_>) -> bool {
+        self.reservation.as_ref().is_some_and(|reservation| transaction.has_written_to(reservation))
     }
 
     /// Adds the record of `call`, and returns the error of its procedure if that has a bug. Without
@@ -82,6 +92,7 @@ impl Runner {
         {
             (Err(error), true) if time_limit.is_some() => return Err(Unrecorded::Overdue(error)),
             (Err(error), _) if error.outcome == ErrorOutcome::NotExecuted => return Err(error.into()),
+            (Ok(_), _) if self.has_written_to_reservation(&transaction) => return Err(Unrecorded::Reserved),
             (result, _) => result,
         };
         let error = result.as_ref().err().filter(|error| is_application_bug(error)).cloned();
@@ -107,6 +118,7 @@ impl Runner {
         let interpreter = &mut *self.interpreter.borrow_mut();
         let result = match interpreter.run_with_time_limit(time_limit.unwrap_or(Duration::MAX), run_handler) {
             (Err(error), true) if time_limit.is_some() => return Err(Unrecorded::Overdue(error)),
+            (Ok(_), _) if self.has_written_to_reservation(&transaction) => return Err(Unrecorded::Reserved),
             (result, _) => result,
         };
         let error = result.as_ref().err().cloned();

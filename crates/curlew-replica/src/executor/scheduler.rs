@@ -1,5 +1,6 @@
 //! Chooses the next call or task for the window, and executes the item at its front.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
@@ -11,15 +12,16 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SpeculationCounts;
-use super::admitted::AdmittedWork;
+use super::admitted::{AdmittedWork, Interruption};
 use super::blame::BlamedWork;
 use super::entered_sessions::EnteredSessions;
 use super::large_records::MIN_LARGE_BYTES;
 use super::pipeline::Pipeline;
 use super::profiles::{Profile, ProfileId, Profiles};
 use super::queue::CallQueue;
+use super::reruns::Reruns;
 use super::runner::{Inputs, Runner};
-use super::slow_calls::{RerunCause, SlowCall, SlowCalls, Turn};
+use super::slow_calls::{SlowCall, SlowCalls, Turn};
 use super::task_selector::{SelectedTask, TaskOrder, TaskSelector};
 use super::turns::{Turns, WorkKind};
 use super::window::{Item, Window, Work};
@@ -39,6 +41,8 @@ enum Progress {
     Recorded(Option<CallError>),
     /// It is a slow call, and takes another turn.
     Postponed,
+    /// It is a task that has written to the reservation.
+    Suspended,
 }
 
 /// What a turn did.
@@ -83,7 +87,7 @@ pub(super) struct Scheduler {
     pub counts: SpeculationCounts,
     /// Whether a call or task has had its last turn, with or without a record, since this was last cleared.
     pub has_finished_work: bool,
-    profiles: Profiles,
+    pub profiles: Profiles,
     random: ChaCha8Rng,
     last_run: Option<LastRun>,
     /// Whether that run had [`Turn::Serial`].
@@ -128,7 +132,7 @@ impl Scheduler {
                 self.profiles.get_mut(id).record_run(run_time);
             }
             if std::mem::take(&mut self.has_run_slow_call) && started_at < self.shared_until {
-                self.slow_calls.pause_serial_calls(now, run_time);
+                self.slow_calls.contended.pause_turns(now, run_time);
             }
             let procedure = profile.filter(|_| flow_ids.is_some()).map(|id| &self.profiles.get_mut(id).name);
             outbox.record(Measurement::Executed { procedure, run_time });
@@ -189,6 +193,7 @@ impl Scheduler {
 
     fn may_add_task(&self, pipeline: &Pipeline) -> bool {
         match self.calls.peek() {
+            _ if self.slow_calls.contended.are_tasks_suspended() => false,
             Some(_) => self.turns.is_turn_of_tasks(),
             None => pipeline.has_capacity_for_task(self.window.len()),
         }
@@ -246,12 +251,17 @@ impl Scheduler {
 
     /// Returns the cluster time from which the tasks have work for this thread.
     pub fn get_next_task_time_ms(&self, overlay: &Overlay) -> Option<u64> {
+        if self.slow_calls.contended.are_tasks_suspended() {
+            return None;
+        }
         self.task_selector.get_next_time_ms(create_task_filter(overlay, &self.profiles, &self.slow_calls))
     }
 
     /// Adds the record of the window's next item, unless it is a duplicate, refused, too early or a cancelled task.
     pub fn execute_item(&mut self, now: Duration, pipeline: &mut Pipeline, outbox: &mut Outbox) {
-        self.put_earliest_task_first(&pipeline.overlay);
+        if !self.slow_calls.contended.are_tasks_suspended() {
+            self.put_earliest_task_first(&pipeline.overlay);
+        }
         let (item, last_seq) =
             (self.window.pop().expect("the window has an item"), pipeline.overlay.last_seq());
         if std::mem::replace(&mut self.last_profile, item.profile) != item.profile {
@@ -311,17 +321,17 @@ impl Scheduler {
         (call, turn): (SlowCall, Turn),
         outbox: &mut Outbox,
     ) {
-        let time_ms = call.choose_time_ms(time_ms);
+        let time_ms = call.choose_time_ms(time_ms).max(turn.get_min_time_ms());
         let (work, inputs) = (call.work.clone(), Inputs { time_ms, random_seed: call.random_seed });
         let item =
             Item { work, inputs, profile: Some(call.profile), charged_time: Duration::ZERO, entered_at: now };
         let (is_serial, is_large) = (matches!(turn, Turn::Serial), matches!(turn, Turn::Large));
-        let last_seq = pipeline.overlay.last_seq();
+        let (last_seq, is_returned) = (pipeline.overlay.last_seq(), matches!(turn, Turn::Returned { .. }));
         let ending = match &item.work {
             Work::Call(received) => self.execute_call(now, pipeline, (&item, turn), received, outbox),
             Work::Task(task) => self.execute_task(now, pipeline, (&item, turn), task, outbox),
         };
-        if ending.has_run && (is_serial || is_large) {
+        if ending.has_run && !is_returned {
             (self.last_run, self.has_run_slow_call) = (Some(LastRun::new(&item, now)), is_serial);
         }
         if is_large && pipeline.overlay.last_seq() > last_seq {
@@ -343,7 +353,8 @@ impl Scheduler {
         if self.slow_calls.has_attempt(&item.work) {
             return TurnEnding::default();
         }
-        let Some(handler) = overlay.get_runnable_handler(&selected.position) else {
+        let is_suspended = matches!(turn, Turn::First) && self.slow_calls.contended.are_tasks_suspended();
+        let Some(handler) = overlay.get_runnable_handler(&selected.position).filter(|_| !is_suspended) else {
             self.task_selector.return_task(overlay, selected);
             return TurnEnding::default();
         };
@@ -354,6 +365,10 @@ impl Scheduler {
         let progress = self.run_work(now, pipeline, (item, turn), AdmittedWork::Task(&task), outbox);
         match progress.expect("a task is never refused") {
             Progress::Postponed => return TurnEnding { has_run: true, is_executed: false },
+            Progress::Suspended => {
+                self.task_selector.return_task(&pipeline.overlay, selected);
+                return TurnEnding { has_run: true, is_executed: false };
+            }
             Progress::Recorded(_) if pipeline.overlay.last_seq() == last_seq => {
                 let run_time = item.profile.and_then(|id| self.profiles.get_mut(id).run_time);
                 let blocked = SelectedTask { handler, ..selected.clone() };
@@ -407,7 +422,7 @@ impl Scheduler {
                 }
                 self.has_finished_work |= !matches!(progress, Ok(Progress::Postponed));
                 match progress {
-                    Ok(Progress::Postponed) => return ending,
+                    Ok(Progress::Postponed | Progress::Suspended) => return ending,
                     // The record may only start the deploy.
                     Ok(Progress::Recorded(_)) if &*call.name == DEPLOY_PROCEDURE => {
                         answers.add_decision(overlay, received.clone(), None);
@@ -473,12 +488,15 @@ impl Scheduler {
                 .commit_failure(overlay, inputs.time_ms, CallError::from_node_crash())
                 .map(Progress::Recorded);
         }
+        self.runner.reservation = None;
         let Some(profile_id) = item.profile else {
             let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, None));
-            return ending.expect("only a time limit abandons a run").map(Progress::Recorded);
+            return ending
+                .expect("only a time limit or a reservation interrupts a run")
+                .map(Progress::Recorded);
         };
         let (profile, min_base_seq) = (self.profiles.get_mut(profile_id), overlay.last_seq());
-        let create_slow_call = |profile: &Profile, conflict_count| SlowCall {
+        let create_slow_call = |profile: &Profile, reruns| SlowCall {
             work: item.work.clone(),
             share: if let Work::Call(queued) = &item.work {
                 queued.share.clone()
@@ -487,7 +505,7 @@ impl Scheduler {
             },
             profile: profile_id,
             random_seed: inputs.random_seed,
-            conflict_count,
+            reruns,
             min_base_seq,
         };
         let argument_bytes = if let Work::Call(queued) = &item.work { queued.summary.size_bytes } else { 0 };
@@ -496,7 +514,7 @@ impl Scheduler {
             && argument_bytes.max(profile.record_bytes) >= MIN_LARGE_BYTES
             && (!large_records.has_capacity(now) || self.slow_calls.has_large_calls())
         {
-            self.slow_calls.push_large(create_slow_call(profile, 0), outbox);
+            self.slow_calls.push_large(create_slow_call(profile, Reruns::default()), outbox);
             return Ok(Progress::Postponed);
         }
         let time_limit = if is_shared { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT };
@@ -505,33 +523,53 @@ impl Scheduler {
             && !profile.name.starts_with(RESERVED_PREFIX);
         let max_trial_count = self.window.config.map_or(0, |config| config.max_slow_trial_count);
         let caller = item.work.get_caller();
+        let reservation = self.slow_calls.contended.get_reservation();
         // An error postpones the work.
         let ending = match turn {
-            Turn::Returned { result, run_time, conflict_count } => {
+            Turn::Returned { result, run_time, reruns, .. } => {
                 if run_time < time_limit {
                     profile.slow_callers.clear();
                 } else {
-                    self.failure_log.log_slow_run(inputs.time_ms, &profile.name, run_time, conflict_count);
+                    self.failure_log.log_slow_run(
+                        inputs.time_ms,
+                        &profile.name,
+                        run_time,
+                        reruns.conflict_count,
+                    );
                 }
-                let ending = work.commit_slow_result(overlay, inputs.time_ms, *result);
-                ending.map_err(|cause| conflict_count + u8::from(cause == RerunCause::Conflict))
+                if result.required_time_ms.is_some() && result.speculation.is_some() {
+                    profile.timed_run_time = Some(run_time);
+                }
+                let ending =
+                    work.commit_slow_result(overlay, inputs.time_ms, &result, reservation.map(Rc::as_ref));
+                ending.map_err(|cause| reruns.add_run(cause, run_time, result.speculation.as_ref()))
             }
-            _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(0),
+            _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(Reruns::default()),
             _ => {
                 let time_limit = may_move.then_some(time_limit);
+                self.runner.reservation = reservation.filter(|_| may_move).cloned();
                 let ending = id.run_work(|| work.run_work(&mut self.runner, overlay, inputs, time_limit));
                 match ending {
-                    None => profile.slow_callers.push(caller.clone()),
-                    Some(_) if may_move => profile.slow_callers.clear(),
-                    Some(_) => {}
+                    Err(Interruption::TimeLimit) => profile.slow_callers.push(caller.clone()),
+                    Err(Interruption::Reservation) => {
+                        let is_task = matches!(item.work, Work::Task(_));
+                        self.slow_calls.contended.record_delay(is_task);
+                        if is_task {
+                            return Ok(Progress::Suspended);
+                        }
+                        self.slow_calls.push_held(create_slow_call(profile, Reruns::default()), outbox);
+                        return Ok(Progress::Postponed);
+                    }
+                    Ok(_) if may_move => profile.slow_callers.clear(),
+                    Ok(_) => {}
                 }
-                ending.ok_or(0)
+                ending.map_err(|_| Reruns::default())
             }
         };
         match ending {
             Ok(ending) => ending.map(Progress::Recorded),
-            Err(conflict_count) => {
-                self.slow_calls.push(create_slow_call(profile, conflict_count), outbox);
+            Err(reruns) => {
+                self.slow_calls.push(create_slow_call(profile, reruns), outbox);
                 Ok(Progress::Postponed)
             }
         }
@@ -540,8 +578,11 @@ impl Scheduler {
     /// Commits a worker's result for `item` if there is a valid one, and returns whether it did.
     fn commit_attempt(&mut self, overlay: &mut Overlay, item: &Item, call: Option<&CallOrigin>) -> bool {
         let Some(attempt) = self.window.get_attempt() else { return false };
-        let is_valid =
-            attempt.as_ref().is_some_and(|speculation| overlay.commit_speculation(speculation, call));
+        let reservation = self.slow_calls.contended.get_reservation();
+        let is_valid = attempt.as_ref().is_some_and(|speculation| {
+            !reservation.is_some_and(|reservation| speculation.has_written_to(reservation))
+                && overlay.commit_speculation(speculation, call)
+        });
         *if is_valid { &mut self.counts.valid_count } else { &mut self.counts.repeated_count } += 1;
         if let Some(id) = item.profile {
             self.profiles.get_mut(id).record_speculation(is_valid);

@@ -2,23 +2,29 @@
 //! their first turn until their last. This module calls both *slow calls*.
 //!
 //! A slow call waits for a worker, which runs it on a committed version. It then takes another turn, with every check of
-//! the first. After a few conflicts it runs on the executor's thread after all, within a share of that thread's time.
+//! the first. After a few conflicts it moves to `contended_calls`.
+//!
+//! No call may see an earlier time than a record before it. So a run gets a time at which it is expected to have ended. If
+//! its result depends on that time, it waits until then, and takes its turn before any later record.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
 use curlew_state::{Admission, DueTask, Overlay, SerialCounts, Speculation};
-use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES};
+use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PENDING_MUTATIONS};
 use curlew_types::{CallError, Seq, SystemCode};
 
 use super::blame::WorkId;
+use super::contended_calls::ContendedCalls;
 use super::large_records::MIN_LARGE_BYTES;
-use super::profiles::ProfileId;
+use super::pipeline::Pipeline;
+use super::profiles::{ProfileId, Profiles};
+use super::reruns::Reruns;
 use super::runner::{Inputs, Unrecorded};
 use super::speculation::{SlowJob, SpeculationJob};
 use super::window::Work;
-use crate::{Outbox, Output};
+use crate::{ClockOffset, Outbox, Output};
 
 const MAX_WAITING_COUNT: usize = 4_096;
 /// With this many tasks of one declaration waiting, the others stay in the state.
@@ -26,20 +32,12 @@ const MAX_WAITING_TASK_COUNT: usize = 32;
 /// What a byte of a large record is charged. It is about the time that replicating and applying it takes.
 const TIME_PER_LARGE_BYTE: Duration = Duration::from_nanos(10);
 const MAX_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS);
-/// After this many conflicts, a call runs on the executor's thread.
-const MAX_CONFLICT_COUNT: u8 = 2;
-/// After a slow call on the executor's thread, other work has this many times as long.
-const SERIAL_PAUSE_FACTOR: u32 = 3;
+/// A result waits for its time if that is at most twice its run time and this much away. Otherwise another run is quicker.
+const MIN_TIME_WAIT: Duration = Duration::from_millis(20);
+/// A result waits this much longer for its time, if the estimate of cluster time has moved back.
+const MAX_CLOCK_WAIT: Duration = Duration::from_millis(50);
 /// The overlay keeps the writes of this many applied records to validate a result. An older one counts as a conflict.
 const MAX_RETAINED_RECORDS: u64 = 1 << 16;
-
-/// Why a worker's result cannot be used.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum RerunCause {
-    Conflict,
-    /// A deploy has replaced the code that it ran.
-    Deploy,
-}
 
 pub(super) struct SlowCall {
     pub work: Work,
@@ -47,7 +45,7 @@ pub(super) struct SlowCall {
     pub profile: ProfileId,
     /// Every run keeps it.
     pub random_seed: [u8; 32],
-    pub conflict_count: u8,
+    pub reruns: Reruns,
     /// The last record before its last turn. A run on an earlier version would often conflict.
     pub min_base_seq: Seq,
 }
@@ -95,6 +93,8 @@ pub struct SlowResult {
     /// The hash of the code that it ran.
     pub(super) bundle_hash: Option<u128>,
     pub(super) speculation: Option<Speculation>,
+    /// The time that it saw, if it depends on that.
+    pub(super) required_time_ms: Option<u64>,
     /// What [`Runner::run_call`](super::runner::Runner::run_call) returned.
     pub(super) ending: Result<Option<CallError>, Unrecorded>,
     /// The attempt that it ran, if that was a task's.
@@ -107,13 +107,17 @@ pub(super) enum Turn {
     First,
     /// The call has waited for being large, and may still move to a worker.
     Large,
-    /// It commits the result if that is valid. The worker took `run_time`.
-    Returned { result: Box<SlowResult>, run_time: Duration, conflict_count: u8 },
+    /// It commits the result if that is valid. The worker took `run_time`. The turn's time is at least `min_time_ms`.
+    Returned { result: Box<SlowResult>, run_time: Duration, reruns: Reruns, min_time_ms: u64 },
     /// It runs the call to its end.
     Serial,
 }
 
 impl Turn {
+    pub fn get_min_time_ms(&self) -> u64 {
+        if let Self::Returned { min_time_ms, .. } = self { *min_time_ms } else { 0 }
+    }
+
     fn get_record_bytes(&self) -> usize {
         let Self::Returned { result, .. } = self else { return 0 };
         result.speculation.as_ref().map_or(0, Speculation::get_record_bytes)
@@ -125,6 +129,23 @@ struct Run {
     call: Option<SlowCall>,
     base_seq: Seq,
     started_at: Duration,
+    /// How far its time was in the future.
+    lead: Duration,
+}
+
+struct ReturnedCall {
+    call: SlowCall,
+    turn: Turn,
+    /// The version that its result has read.
+    base_seq: Seq,
+    /// Set if it returned before the time that it saw. It then waits for that time, but not past this deadline.
+    deadline: Option<Duration>,
+}
+
+impl ReturnedCall {
+    fn is_due(&self, now: Duration, time_ms: u64) -> bool {
+        self.deadline.is_none_or(|deadline| now >= deadline || time_ms >= self.turn.get_min_time_ms())
+    }
 }
 
 #[derive(Default)]
@@ -134,12 +155,16 @@ pub(super) struct SlowCalls {
     waiting: FairQueue<SlowCall>,
     /// The calls that wait until fewer large records are pending.
     large: FairQueue<SlowCall>,
+    /// The calls whose last run missed its time. They go first, or an overload would leave workers only for first runs.
+    missed: VecDeque<SlowCall>,
+    pub contended: ContendedCalls,
+    /// The calls that have written to the reservation, and run again after it.
+    held: FairQueue<SlowCall>,
+    /// Whether a large result could not wait for its turn among large records. No new run starts until one may be added.
+    has_excess_large_record: bool,
     job_count: u64,
     runs: BTreeMap<u64, Run>,
-    /// Each with the version that its result has read.
-    returned: VecDeque<(SlowCall, Turn, Seq)>,
-    serial: VecDeque<SlowCall>,
-    next_serial_at: Duration,
+    returned: VecDeque<ReturnedCall>,
     /// The number of attempts of each call in any of the above.
     attempt_counts: BTreeMap<WorkId, usize>,
 }
@@ -153,14 +178,12 @@ fn refuse_as_overloaded(call: &SlowCall, outbox: &mut Outbox) {
 
 /// It never refuses a task, which no caller would send again. [`SlowCalls::has_task_backlog`] bounds those.
 fn push_within_limits(
-    queue: &mut FairQueue<SlowCall>,
+    (queue, max_count): (&mut FairQueue<SlowCall>, usize),
     attempt_counts: &mut BTreeMap<WorkId, usize>,
     call: SlowCall,
     outbox: &mut Outbox,
 ) {
-    if matches!(call.work, Work::Call(_))
-        && !queue.has_capacity_for(&call, MAX_WAITING_COUNT, MAX_PENDING_BYTES)
-    {
+    if matches!(call.work, Work::Call(_)) && !queue.has_capacity_for(&call, max_count, MAX_PENDING_BYTES) {
         return refuse_as_overloaded(&call, outbox);
     }
     *attempt_counts.entry(call.work.get_id()).or_default() += 1;
@@ -197,26 +220,61 @@ impl SlowCalls {
 
     /// Holds `call` until it has run on a worker or may run serially, or refuses it.
     pub fn push(&mut self, call: SlowCall, outbox: &mut Outbox) {
-        if call.conflict_count >= MAX_CONFLICT_COUNT {
-            *self.attempt_counts.entry(call.work.get_id()).or_default() += 1;
-            self.serial.push_back(call);
-        } else {
-            push_within_limits(&mut self.waiting, &mut self.attempt_counts, call, outbox);
+        if !call.reruns.is_contended() && !call.reruns.has_missed_time() {
+            return push_within_limits(
+                (&mut self.waiting, MAX_WAITING_COUNT),
+                &mut self.attempt_counts,
+                call,
+                outbox,
+            );
         }
+        *self.attempt_counts.entry(call.work.get_id()).or_default() += 1;
+        if call.reruns.is_contended() { self.contended.push_call(call) } else { self.missed.push_back(call) }
     }
 
     /// Holds `call` until another large record may be added, or refuses it.
     pub fn push_large(&mut self, call: SlowCall, outbox: &mut Outbox) {
-        push_within_limits(&mut self.large, &mut self.attempt_counts, call, outbox);
+        push_within_limits((&mut self.large, MAX_WAITING_COUNT), &mut self.attempt_counts, call, outbox);
+    }
+
+    /// Holds `call`, which is no task, until the reservation ends, or refuses it.
+    pub fn push_held(&mut self, call: SlowCall, outbox: &mut Outbox) {
+        push_within_limits((&mut self.held, MAX_PENDING_MUTATIONS), &mut self.attempt_counts, call, outbox);
+    }
+
+    /// Removes the call that a worker is to run next, if one is free.
+    fn pop_runnable(&mut self, now: Duration, time_ms: u64, overlay: &Overlay) -> Option<SlowCall> {
+        // The limit counts the calls that wait for the executor's thread or a reservation, and so bounds them.
+        let busy_count =
+            self.runs.len() + self.returned.iter().filter(|call| call.is_due(now, time_ms)).count();
+        let free_count = self.max_running_count.checked_sub(busy_count).filter(|count| *count > 0)?;
+        let has_base = |call: &SlowCall| call.min_base_seq <= overlay.base().seq();
+        if self.held.is_empty() {
+            self.contended.start_reservation(now, overlay);
+        }
+        if let Some(call) = self.contended.get_reserving_call() {
+            return call.take_if(|call| has_base(call));
+        } else if !self.missed.is_empty() {
+            return self.missed.pop_front_if(|call| has_base(call));
+        }
+        let is_ready = self.contended.len() / 2 < free_count
+            && !self.has_excess_large_record
+            && self.waiting.peek().is_some_and(has_base);
+        is_ready.then(|| self.waiting.pop()).flatten()
     }
 
     /// Sends the next call to a worker if one is free, and returns whether a call has left the queue.
-    pub fn start_run(&mut self, now: Duration, time_ms: u64, overlay: &Overlay, outbox: &mut Outbox) -> bool {
-        let base = overlay.base();
-        // The limit counts the calls that wait for the executor's thread, and so bounds them.
-        let is_ready = self.runs.len() + self.returned.len() + self.serial.len() / 2 < self.max_running_count
-            && self.waiting.peek().is_some_and(|call| call.min_base_seq <= base.seq());
-        let Some(mut call) = is_ready.then(|| self.waiting.pop()).flatten() else { return false };
+    pub fn start_run(
+        &mut self,
+        (now, time_ms): (Duration, u64),
+        Pipeline { overlay, large_records, .. }: &Pipeline,
+        profiles: &Profiles,
+        outbox: &mut Outbox,
+    ) -> bool {
+        self.has_excess_large_record &= !large_records.has_capacity(now);
+        let (base, time_ms) = (overlay.base(), time_ms.max(overlay.time_ms()));
+        let Some(mut call) = self.pop_runnable(now, time_ms, overlay) else { return false };
+        let base_seq = base.seq();
         call.record_wait(now, &self.waiting);
         let is_finished = match &call.work {
             Work::Call(received) => matches!(
@@ -226,44 +284,70 @@ impl SlowCalls {
             Work::Task(task) => overlay.get_runnable_handler(&task.position).is_none(),
         };
         if is_finished {
-            self.returned.push_back((call, Turn::First, base.seq()));
+            self.returned.push_back(ReturnedCall { call, turn: Turn::First, base_seq, deadline: None });
             return true;
         }
         self.job_count += 1;
-        let time_ms = call.choose_time_ms(time_ms.max(overlay.time_ms()));
+        let lead = call.reruns.get_lead(profiles.get_timed_run_time(call.profile));
+        let start_ms = call.choose_time_ms(time_ms);
         outbox.push(Output::SpeculationWorker(SpeculationJob::from(SlowJob {
             id: self.job_count,
             base: base.clone(),
             work: call.work.share_with_worker(),
-            inputs: Inputs { time_ms, random_seed: call.random_seed },
+            inputs: Inputs { time_ms: start_ms + lead.as_millis() as u64, random_seed: call.random_seed },
             prediction: overlay
                 .predict_turn(0, &SerialCounts::default(), &SerialCounts::default())
-                .name_tasks_after_run(self.job_count),
+                .set_slow_run(self.job_count, start_ms),
         })));
-        self.runs.insert(self.job_count, Run { call: Some(call), base_seq: base.seq(), started_at: now });
+        self.runs.insert(self.job_count, Run { call: Some(call), base_seq, started_at: now, lead });
         true
     }
 
     pub fn finish_run(&mut self, now: Duration, result: Box<SlowResult>) {
-        if let Some(Run { call: Some(call), base_seq, started_at }) = self.runs.remove(&result.job_id) {
-            let (run_time, conflict_count) = (now.saturating_sub(started_at), call.conflict_count);
-            let turn = Turn::Returned { result, run_time, conflict_count };
-            self.waiting.charge(&call, run_time + TIME_PER_LARGE_BYTE * turn.get_record_bytes() as u32);
-            self.returned.push_back((call, turn, base_seq));
-        }
+        let Some(Run { call: Some(call), base_seq, started_at, lead }) = self.runs.remove(&result.job_id)
+        else {
+            return;
+        };
+        let (run_time, reruns) = (now.saturating_sub(started_at), call.reruns.clone());
+        let wait = lead.saturating_sub(run_time);
+        // A refusal is never repeated.
+        let may_wait = wait <= run_time * 2 + MIN_TIME_WAIT || result.speculation.is_none();
+        let min_time_ms = result.required_time_ms.filter(|_| may_wait);
+        let deadline = (min_time_ms.is_some() && !wait.is_zero()).then_some(now + wait + MAX_CLOCK_WAIT);
+        let turn = Turn::Returned { result, run_time, reruns, min_time_ms: min_time_ms.unwrap_or(0) };
+        self.waiting.charge(&call, run_time + TIME_PER_LARGE_BYTE * turn.get_record_bytes() as u32);
+        self.returned.push_back(ReturnedCall { call, turn, base_seq, deadline });
     }
 
-    /// Removes the next call that is to take a turn at `now`. It has a large record only if `may_be_large`.
-    pub fn pop_turn(&mut self, now: Duration, may_be_large: bool) -> Option<(SlowCall, Turn)> {
+    /// Returns `time_ms`, or the earlier time for which a result waits. No record may pass that.
+    pub fn limit_time_ms(&self, time_ms: u64) -> u64 {
+        let waiting_calls = self.returned.iter().filter(|call| call.deadline.is_some());
+        waiting_calls.map(|call| call.turn.get_min_time_ms()).fold(time_ms, u64::min)
+    }
+
+    /// Removes the next call that is to take a turn at `now`, which is cluster time `time_ms`. It has a large record only
+    /// if `may_be_large`, or if it would otherwise miss its time.
+    pub fn pop_turn(&mut self, now: Duration, time_ms: u64, may_be_large: bool) -> Option<(SlowCall, Turn)> {
         if self.is_empty() {
             return None;
         }
-        let is_ready = |turn: &Turn| may_be_large || turn.get_record_bytes() < MIN_LARGE_BYTES;
-        let index = self.returned.iter().position(|(_, turn, _)| is_ready(turn));
-        let (call, turn) = if let Some((call, turn, _)) = index.and_then(|index| self.returned.remove(index))
+        let is_excess = |turn: &Turn| !may_be_large && turn.get_record_bytes() >= MIN_LARGE_BYTES;
+        let ready_calls = self.returned.iter().enumerate().filter(|(_, call)| {
+            call.is_due(now, time_ms) && (call.turn.get_min_time_ms() > 0 || !is_excess(&call.turn))
+        });
+        // Those that depend on no time go last.
+        let earliest = ready_calls.min_by_key(|(_, call)| call.turn.get_min_time_ms().wrapping_sub(1));
+        let index = earliest.map(|(index, _)| index);
+        let (call, turn) = if let Some(returned) = index.and_then(|index| self.returned.remove(index)) {
+            self.has_excess_large_record |= is_excess(&returned.turn);
+            self.contended.end_reservation(now, &returned.call);
+            (returned.call, returned.turn)
+        } else if let Some(mut call) =
+            self.contended.get_reservation().is_none().then(|| self.held.pop()).flatten()
         {
-            (call, turn)
-        } else if let Some(call) = self.serial.pop_front_if(|_| now >= self.next_serial_at) {
+            call.record_wait(now, &self.held);
+            (call, Turn::First)
+        } else if let Some(call) = self.contended.pop_call(now, false) {
             (call, Turn::Serial)
         } else {
             let mut call = may_be_large.then(|| self.large.pop()).flatten()?;
@@ -279,20 +363,19 @@ impl SlowCalls {
         self.large.charge(call, TIME_PER_LARGE_BYTE * size_bytes as u32);
     }
 
-    /// Notes that a slow call has just held the executor's thread for `run_time` while other work waited.
-    pub fn pause_serial_calls(&mut self, now: Duration, run_time: Duration) {
-        self.next_serial_at = now + run_time * SERIAL_PAUSE_FACTOR;
-    }
-
-    /// Returns when [`Self::pop_turn`] has a call even without an input.
-    pub fn get_next_turn_time(&self) -> Option<Duration> {
-        (!self.serial.is_empty()).then_some(self.next_serial_at)
+    /// Returns when, after `now`, a call may take a turn or start a run even without an input.
+    pub fn get_next_turn_time(&self, now: Duration, clock: ClockOffset) -> Option<Duration> {
+        let due_times = self
+            .returned
+            .iter()
+            .filter_map(|call| Some(call.deadline?.min(clock.to_monotonic(call.turn.get_min_time_ms()))));
+        due_times.chain(self.contended.get_next_turn_time()).filter(|time| *time > now).min()
     }
 
     /// Returns the oldest version whose results are to be validated once `applied_seq` is applied.
     pub fn get_oldest_base_seq(&self, applied_seq: Seq) -> Option<Seq> {
         let running_seqs = self.runs.values().filter(|run| run.call.is_some()).map(|run| run.base_seq);
-        let seqs = running_seqs.chain(self.returned.iter().map(|(_, _, seq)| *seq));
+        let seqs = running_seqs.chain(self.returned.iter().map(|call| call.base_seq));
         seqs.filter(|seq| seq.0 + MAX_RETAINED_RECORDS > applied_seq.0).min()
     }
 
@@ -300,9 +383,12 @@ impl SlowCalls {
         let is_expired = |call: &SlowCall| call.is_expired(now);
         let mut expired = self.waiting.take_expired(is_expired);
         expired.extend(self.large.take_expired(is_expired));
-        let (serial_expired, serial): (Vec<_>, Vec<_>) = self.serial.drain(..).partition(is_expired);
-        self.serial.extend(serial);
-        expired.extend(serial_expired);
+        expired.extend(self.held.take_expired(is_expired));
+        expired.extend(self.contended.take_calls(is_expired));
+        // A second run follows at once, unless nothing commits.
+        expired.extend(std::iter::from_fn(|| {
+            self.missed.pop_front_if(|call| call.is_expired(now.saturating_sub(MAX_WAIT)))
+        }));
         for call in expired {
             self.forget_attempt(&call);
             refuse_as_overloaded(&call, outbox);
@@ -313,11 +399,13 @@ impl SlowCalls {
     pub fn redirect_all(&mut self, outbox: &mut Outbox) {
         self.attempt_counts.clear();
         let running = self.runs.values_mut().filter_map(|run| run.call.take());
-        let returned = self.returned.drain(..).map(|(call, ..)| call);
-        for call in running
-            .chain(returned)
-            .chain(self.serial.drain(..))
-            .chain(std::iter::from_fn(|| self.waiting.pop().or_else(|| self.large.pop())))
+        let returned = self.returned.drain(..).map(|returned| returned.call);
+        for call in
+            running.chain(returned).chain(self.missed.drain(..)).chain(self.contended.take_all()).chain(
+                std::iter::from_fn(|| {
+                    self.waiting.pop().or_else(|| self.large.pop()).or_else(|| self.held.pop())
+                }),
+            )
         {
             if let Work::Call(received) = call.work {
                 outbox.redirect(received.address, false);

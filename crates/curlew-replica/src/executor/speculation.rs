@@ -199,10 +199,12 @@ impl SpeculationWorker {
     fn run_slow_call(&mut self, SlowJob { id, base, work, inputs, prediction }: SlowJob) -> SlowResult {
         self.log_gate.is_open.set(true);
         let bundle_hash = base.bundle().map(|bundle| bundle.hash);
+        let mut speculator = Speculator::new(base);
         let (speculation, ending, task) =
-            self.run_work(&mut Speculator::new(base), (&work, inputs, &prediction), Duration::MAX);
+            self.run_work(&mut speculator, (&work, inputs, &prediction), Duration::MAX);
         self.log_gate.is_open.set(false);
-        SlowResult { job_id: id, bundle_hash, speculation, ending, task }
+        let required_time_ms = speculator.has_read_time().then_some(inputs.time_ms);
+        SlowResult { job_id: id, bundle_hash, speculation, required_time_ms, ending, task }
     }
 
     fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {

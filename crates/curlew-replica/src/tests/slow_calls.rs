@@ -162,6 +162,13 @@ impl Leader {
         self.send_input(ExecutorInput::Calls(vec![receive_call(self.now, call)]));
     }
 
+    fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.send_input(ExecutorInput::Calls(Vec::new()));
+        }
+    }
+
     fn schedule_spins(&mut self, number: u64, count: usize, is_endless: bool) {
         let arguments = format!(r#"{{"count":{count},"isEndless":{is_endless}}}"#);
         self.send_call(create_json_call("scheduleSpins", 3, number, &arguments));
@@ -216,16 +223,50 @@ fn two_attempts_of_a_slow_call_commit_once() {
 }
 
 #[test]
-fn a_slow_call_that_keeps_conflicting_runs_serially() {
-    let leader = run_conflicting_call();
-    assert_eq!((leader.list_outcomes(), leader.jobs.len()), (vec![(10, "1"), (11, "2"), (1, "3")], 0));
+fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads() {
+    let mut leader = run_conflicting_call();
+    leader.send_call(create_add(12, 1));
+    leader.send_call(create_json_call("add", 3, 20, r#"{"id":2,"line":""}"#));
+    assert_eq!(leader.list_outcomes(), [(10, "1"), (11, "2"), (20, "1")]);
+    leader.run_job();
+    assert_eq!(leader.list_outcomes()[3..], [(1, "3"), (12, "4")]);
+    assert_eq!((leader.jobs.len(), leader.serial_time.get()), (0, SLOW_TIME));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow call that keeps conflicting delays all others")]
-fn a_slow_call_that_keeps_conflicting_takes_only_a_trial_on_the_executors_thread() {
-    let serial_time = run_conflicting_call().serial_time.get();
-    assert!(serial_time == SLOW_TIME, "known issue: a slow call that keeps conflicting delays all others");
+fn a_reservation_ends_with_its_permit() {
+    let mut leader = run_conflicting_call();
+    leader.send_call(create_add(12, 1));
+    leader.grant_permit(2);
+    leader.send_call(create_add(12, 1));
+    assert_eq!((leader.list_outcomes()[2], leader.redirect_count), ((12, "3"), 2));
+}
+
+/// Returns a leader on which a slow task has committed, although each of its runs read another row that then changed.
+fn run_task_with_moving_reads() -> Leader {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("scheduleSpinAtCursor", 3, 1, "{}"));
+    // Each run reads the counter that counter 0 names.
+    for id in 0..3 {
+        leader.send_call(create_add(10 + 2 * id, 100 + id));
+        leader.send_call(create_add(11 + 2 * id, 0));
+        leader.run_job();
+    }
+    leader.advance_time(Duration::from_secs(1));
+    assert!(leader.jobs.is_empty() && leader.task_outcomes == ["cursor"]);
+    leader
+}
+
+#[test]
+fn slow_work_whose_reads_keep_moving_runs_serially() {
+    assert_eq!(run_task_with_moving_reads().serial_time.get(), 2 * SLOW_TIME);
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow work whose reads keep moving delays all others")]
+fn slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread() {
+    let serial_time = run_task_with_moving_reads().serial_time.get();
+    assert!(serial_time == SLOW_TIME, "known issue: slow work whose reads keep moving delays all others");
 }
 
 /// Returns a leader on which two runs of slow call 1 on a worker have conflicted.
@@ -243,6 +284,10 @@ fn run_conflicting_call() -> Leader {
 fn a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order() {
     let mut leader = run_conflicting_call();
     leader.send_call(create_json_call("scheduleWriterAndSuccessor", 3, 20, "{}"));
+    leader.send_call(create_add(21, 2));
+    assert_eq!((leader.list_outcomes()[3], leader.task_outcomes.len()), ((21, "1"), 0));
+    leader.run_job();
+    assert_eq!(leader.list_outcomes()[4], (1, "3"));
     assert_eq!(leader.task_outcomes, ["writer", "successor"]);
 }
 
@@ -289,9 +334,13 @@ fn slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record() {
     (1..=2).for_each(|number| {
         leader.send_call(create_json_call("spinAndSchedule", 4 + u128::from(number), number, "{}"))
     });
-    leader.send_call(create_add(10, 1));
-    (0..2).for_each(|_| leader.run_job());
-    assert_eq!((leader.outcomes.len(), leader.jobs.len(), leader.serial_time.get()), (3, 0, 2 * SLOW_TIME));
+    // The first runs miss their times.
+    for number in [10, 11] {
+        leader.send_call(create_add(number, 1));
+        (0..2).for_each(|_| leader.run_job());
+    }
+    leader.advance_time(5 * SLOW_TIME);
+    assert_eq!((leader.outcomes.len(), leader.jobs.len(), leader.serial_time.get()), (4, 0, 2 * SLOW_TIME));
     assert_eq!(leader.state.publish().get_task_backlog().pending_count, 4);
 }
 
@@ -375,7 +424,7 @@ fn a_slow_task_that_was_cancelled_does_not_commit() {
 }
 
 #[test]
-fn a_slow_task_that_keeps_conflicting_runs_serially() {
+fn a_slow_task_that_keeps_conflicting_commits_ahead_of_the_conflicting_calls() {
     let mut leader = Leader::start();
     leader.schedule_spins(1, 1, false);
     for number in [10, 11] {
@@ -383,8 +432,9 @@ fn a_slow_task_that_keeps_conflicting_runs_serially() {
         leader.run_job();
     }
     leader.send_call(create_add(12, 1));
+    leader.run_job();
     assert_eq!(leader.task_outcomes, ["spin1"]);
-    assert_eq!(leader.list_outcomes()[3], (12, "4"));
+    assert_eq!((leader.list_outcomes()[3], leader.serial_time.get()), ((12, "4"), SLOW_TIME));
 }
 
 #[test]
@@ -441,27 +491,67 @@ fn arguments_that_were_checked_before_a_deploy_are_not_used() {
     assert!(call.get_checked_arguments(&overlay).is_none());
 }
 
-#[test]
-#[should_panic(expected = "known issue: a slow call's ctx.now is before an earlier call's")]
-fn a_slow_call_sees_no_earlier_time_than_the_call_before_it() {
+/// Returns a leader on which call 1 has missed its time, and its second run has not returned.
+fn run_overtaken_call() -> Leader {
     let mut leader = Leader::start();
     leader.send_call(create_json_call("getTimeSlowly", 1, 1, "{}"));
     leader.send_call(create_json_call("getTime", 2, 10, "{}"));
     leader.run_job();
-    let times_ms = Vec::from_iter(leader.outcomes.iter().map(|(_, text)| text.parse::<u64>().unwrap()));
-    assert!(times_ms.len() == 2 && leader.record_times_ms.is_sorted());
-    assert!(times_ms.is_sorted(), "known issue: a slow call's ctx.now is before an earlier call's");
+    leader
 }
 
 #[test]
-fn each_run_of_a_backlog_of_slow_calls_that_read_the_time_commits_beside_other_writes() {
+fn a_slow_call_sees_no_earlier_time_than_the_call_before_it() {
+    let mut leader = run_overtaken_call();
+    for number in 11..20 {
+        leader.send_call(create_json_call("getTime", 2, number, "{}"));
+        assert!(leader.outcomes.iter().any(|outcome| outcome.0 == number));
+        if !leader.jobs.is_empty() {
+            leader.run_job();
+        }
+    }
+    let times_ms = Vec::from_iter(leader.outcomes.iter().map(|(_, text)| text.parse::<u64>().unwrap()));
+    assert_eq!((times_ms.len(), leader.serial_time.get()), (11, SLOW_TIME));
+    assert!(times_ms.is_sorted(), "{times_ms:?}");
+    assert_eq!(times_ms, leader.record_times_ms);
+}
+
+#[test]
+fn a_result_commits_at_its_time_although_cluster_time_has_moved_back() {
+    let mut leader = run_overtaken_call();
+    leader.run_job();
+    leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS - 20_000, Duration::ZERO)));
+    assert_eq!(leader.outcomes.len(), 1);
+    leader.advance_time(2 * SLOW_TIME);
+    assert_eq!(leader.outcomes[1], (1, leader.record_times_ms[1].to_string()));
+}
+
+#[test]
+fn a_call_that_is_much_quicker_than_the_last_does_not_wait_for_that_ones_duration() {
     let mut leader = Leader::start();
-    (1..=10).for_each(|number| leader.send_call(create_json_call("getTimeSlowly", 1, number, "{}")));
-    for number in 20..30 {
+    leader.send_call(create_json_call("getTimeSlowly", 1, 1, "{}"));
+    leader.now += 8 * SLOW_TIME;
+    leader.run_job();
+    leader.send_call(create_json_call("getTimeSlowly", 1, 2, "{}"));
+    (0..2).for_each(|_| leader.run_job());
+    leader.advance_time(SLOW_TIME);
+    assert_eq!(leader.outcomes.len(), 2);
+    assert!(leader.record_times_ms[1] <= START_MS + leader.now.as_millis() as u64);
+}
+
+#[test]
+fn each_later_run_of_a_backlog_of_slow_calls_that_read_the_time_commits_beside_other_writes() {
+    let mut leader = Leader::start();
+    (1..=10).for_each(|number| {
+        leader.send_call(create_json_call("getTimeSlowly", 100 + u128::from(number), number, "{}"))
+    });
+    // The first run on each of the two workers has no estimate of its duration, and so misses its time.
+    for number in 20..32 {
         leader.send_call(create_add(number, 1));
         leader.run_job();
     }
-    assert_eq!((leader.outcomes.len(), leader.jobs.len()), (20, 0));
+    leader.advance_time(10 * SLOW_TIME);
+    assert_eq!((leader.outcomes.len(), leader.jobs.len()), (22, 0));
 }
 
 #[test]

@@ -39,13 +39,17 @@ pub(super) fn decode_value(payload: &Payload) -> Value {
     payload.to_value().expect("the application's values are JSON")
 }
 
-/// Returns the `ctx.now` that `effects` show, if they depend on it.
-fn find_run_time_ms(mutation: &Mutation, effects: &[Effect<'_>]) -> Option<u64> {
+/// Returns the `ctx.now` that `effects` show, if they depend on it. A cron occurrence shows only a range of times,
+/// of which this is the closest to `previous_time_ms`.
+fn find_run_time_ms(mutation: &Mutation, effects: &[Effect<'_>], previous_time_ms: u64) -> Option<u64> {
     let (Mutation::AcceptJob { delay_ms, .. } | Mutation::ScheduleTick { every_ms: delay_ms, .. }) = mutation
     else {
         return None;
     };
     effects.iter().find_map(|effect| match effect {
+        Effect::WriteTask { task: Some(task), .. } if task.recurrence.get_cron().is_some() => {
+            Some(previous_time_ms.clamp(task.due_ms - delay_ms, task.due_ms - 1))
+        }
         Effect::WriteTask { task: Some(task), .. } => Some(task.due_ms - delay_ms),
         _ => None,
     })
@@ -110,6 +114,7 @@ impl History {
         coverage: &mut Coverage,
     ) {
         let Record { seq, time_ms, origin, result, effects } = record;
+        let previous_time_ms = self.records.last().map_or(0, |record| record.time_ms);
         let code = result.as_ref().err().and_then(|error| error.system_code());
         let is_blamed = result.as_ref().is_err_and(|error| error.is_node_crash());
         let expected: Expected = match &origin {
@@ -145,12 +150,12 @@ impl History {
                     self.model.finish_deploy(version, time_ms, result.is_err())
                 } else {
                     let mutation = calls.get_mutation(call);
-                    let run_time_ms = find_run_time_ms(mutation, &effects)
+                    let run_time_ms = find_run_time_ms(mutation, &effects, previous_time_ms)
                         .filter(|_| self.has_slow_calls)
                         .unwrap_or(time_ms);
                     assert!(
-                        run_time_ms <= time_ms,
-                        "the call of record {seq} saw a later time than its record's"
+                        (previous_time_ms..=time_ms).contains(&run_time_ms),
+                        "the call of record {seq} saw a time before the previous record's or after its own"
                     );
                     self.model.run_mutation(mutation, run_time_ms)
                 }

@@ -48,6 +48,7 @@ pub(super) struct ReadSet {
     /// The keys whose predicted values were read, with those values.
     predictions: Vec<u8>,
     pub has_read_seq: bool,
+    pub has_read_time: bool,
 }
 
 impl ReadSet {
@@ -87,7 +88,7 @@ impl ReadSet {
         self.ranges.clear();
         self.whole_trees.clear();
         self.predictions.clear();
-        (self.last_range_offset, self.has_read_seq) = (None, false);
+        (self.last_range_offset, self.has_read_seq, self.has_read_time) = (None, false, false);
     }
 }
 

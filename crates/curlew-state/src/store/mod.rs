@@ -5,6 +5,7 @@ mod footprint;
 mod partitions;
 mod pending;
 mod prefetch;
+mod reservation;
 mod write_log;
 
 pub use curlew_btree::TreeId;
@@ -14,6 +15,7 @@ pub(crate) use footprint::{Footprint, append_access, list_accesses};
 pub(crate) use partitions::{APPLICATION_PARTITION_COUNT, Partitions, Trees, TreesLoader, find_partition};
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList, write_prefetched};
+pub use reservation::Reservation;
 use write_log::PendingCursor;
 pub(crate) use write_log::hash_key;
 

@@ -7,7 +7,7 @@ use curlew_types::Seq;
 
 use super::footprint::{Footprint, ReadSet, append_access, list_accesses};
 use super::write_log::{Write, WriteLog, hash_key};
-use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
+use super::{ReadStore, Reservation, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
 
@@ -78,6 +78,16 @@ impl PendingStore {
         self.reads.is_some()
     }
 
+    /// Notes that the open record's effects or result depend on its time.
+    pub(crate) fn track_time_read(&self) {
+        self.track_read(|reads| reads.has_read_time = true);
+    }
+
+    /// Returns whether the last speculation depends on its time.
+    pub(crate) fn has_read_time(&self) -> bool {
+        self.reads.as_ref().is_some_and(|reads| reads.borrow().has_read_time)
+    }
+
     /// Starts to track the reads of a record that is expected to become `seq`. No record may be finished.
     pub(crate) fn begin_speculation(&mut self, seq: Seq) {
         self.last_seq = Seq(seq.0 - 1);
@@ -115,6 +125,12 @@ impl PendingStore {
             && footprint.list_read_hashes().all(is_key_unchanged)
             && footprint.list_read_predictions().all(|(tree, key, value)| self.get(tree, key) == value)
             && footprint.list_read_ranges().all(is_range_unchanged)
+    }
+
+    /// Returns whether the open record has written to `reservation`.
+    pub(crate) fn has_written_to(&self, reservation: &Reservation) -> bool {
+        let mut writes = self.writes.list_writes().rev().take_while(|write| write.seq > self.last_seq);
+        writes.any(|write| reservation.covers_write(&write))
     }
 
     /// Makes the writes of `footprint` in the open record.

@@ -206,7 +206,7 @@ impl WriteLog {
     }
 
     /// Returns all writes, oldest first.
-    pub fn list_writes(&self) -> impl Iterator<Item = Write<'_>> + Clone {
+    pub fn list_writes(&self) -> impl DoubleEndedIterator<Item = Write<'_>> + Clone {
         (self.entries.first_index..self.entries.get_end_index()).map(|index| self.entries.get_write(index))
     }
 

@@ -47,6 +47,7 @@ impl Transaction<'_> {
             )));
         }
         self.usage.charge_output(Resource::Events, subject.len())?;
+        overlay.store.track_time_read();
         let issue_time_ms =
             if caller.subject.as_deref() == Some(subject) { caller.get_issue_time_ms() } else { 0 };
         let time_ms = issue_time_ms.clamp(self.time_ms, self.time_ms + MAX_REVOCATION_LEAD_MS);

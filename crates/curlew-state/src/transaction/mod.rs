@@ -26,7 +26,7 @@ use usage::{Resource, Usage};
 
 use crate::rows::IndexChanges;
 use crate::size_limit::is_exempt_command;
-use crate::store::{ReadStore, StoreCursor, TreeId};
+use crate::store::{ReadStore, Reservation, StoreCursor, TreeId};
 use crate::{Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
@@ -171,10 +171,17 @@ impl<'a> Transaction<'a> {
 
     /// Returns the cluster time, which is constant during the transaction.
     pub fn time_ms(&self) -> u64 {
-        if let Source::Version(_, Some(tracker)) = self.source {
-            tracker.add_time();
+        match &self.source {
+            Source::Version(_, Some(tracker)) => tracker.add_time(),
+            Source::Version(_, None) => {}
+            Source::Overlay(overlay) => overlay.store.track_time_read(),
         }
         self.time_ms
+    }
+
+    /// Returns whether the transaction has written to `reservation`.
+    pub fn has_written_to(&self, reservation: &Reservation) -> bool {
+        matches!(&self.source, Source::Overlay(overlay) if overlay.store.has_written_to(reservation))
     }
 
     /// Returns whether the transaction may write.

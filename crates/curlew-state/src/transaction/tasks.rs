@@ -90,6 +90,7 @@ pub(super) fn record_failure(
 ) {
     let task = read_occurring_task(overlay, occurrence, time_ms);
     let schema = overlay.base().catalog().get_task_by_id(task.handler).expect("a stored task is declared");
+    overlay.store.track_time_read();
     let mut task = task.record_failure(error, time_ms, schema.retry);
     record_task_write(overlay, occurrence.key.clone(), Some(task.clone()));
     // A failure cannot be refused, so it takes no further space at the size limit. Its record still has the error.
@@ -105,7 +106,9 @@ impl Transaction<'_> {
     /// take precedence.
     pub(crate) fn consume_occurrence(&mut self, occurrence: &TaskOccurrence) {
         let overlay = self.source.get_overlay().expect("a task's transaction is writable");
-        let next = read_occurring_task(overlay, occurrence, self.time_ms).advance_occurrence(self.time_ms);
+        // An occurrence that falls due during a slow run is not missed, although the run's time may follow it.
+        let start_ms = overlay.slow_run.map_or(self.time_ms, |run| run.start_ms);
+        let next = read_occurring_task(overlay, occurrence, start_ms).advance_occurrence(start_ms);
         record_task_write(overlay, occurrence.key.clone(), next);
         self.occurrence = Some(occurrence.clone());
     }
@@ -123,6 +126,7 @@ impl Transaction<'_> {
         })?;
         let arguments = check_payload(&schema.args, arguments, Dialect::Native)
             .map_err(|error| convert_type_error(error.in_field(&schema.name)))?;
+        overlay.store.track_time_read();
         let (due_ms, recurrence) = options.resolve_times(self.time_ms)?;
         let index = self.usage.get_count(Resource::TaskChanges) as u32;
         let create_key = || Ok(overlay.create_task_key(index));

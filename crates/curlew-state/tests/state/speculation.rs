@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
+use crate::tasks::schedule_task;
 
 /// Runs the operations that `seed` selects, and returns all that they read.
 fn run_procedure(transaction: &mut Transaction<'_>, seed: u64) -> CallResult {
@@ -110,6 +111,42 @@ fn an_insert_with_a_serial_key_is_valid_if_the_earlier_inserts_were_predicted() 
     assert_eq!(validities, [true, true, false, true]);
     let notes = fixture.overlay.begin(fixture.time_ms).scan_json("notes", &ScanOptions::default());
     assert_eq!(Vec::from_iter(notes.iter().map(|note| note["id"].as_u64().unwrap())), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_speculation_that_depends_on_its_time_commits_only_between_the_records_around_that_time() {
+    type Operation = fn(&mut Transaction<'_>);
+    let operations: [(Operation, bool); 4] = [
+        (|_| {}, false),
+        (|transaction| _ = transaction.time_ms(), true),
+        (|transaction| transaction.revoke_subject("ann", &Auth::ANONYMOUS).unwrap(), true),
+        (
+            |transaction| {
+                let options = ScheduleOptions { key: Some("key"), ..Default::default() };
+                schedule_task(transaction, options).unwrap()
+            },
+            true,
+        ),
+    ];
+    for (operation, has_read_time) in operations {
+        // The run's time is at offset 10.
+        for (previous_ms, own_ms, is_between) in
+            [(10, 10, true), (5, 20, true), (11, 20, false), (5, 9, false)]
+        {
+            let mut fixture = Fixture::new();
+            let (prediction, start_ms) = (predict_notes(&fixture, 0, 0), fixture.time_ms);
+            fixture.time_ms += 10;
+            let (speculation, call) = speculate_call(&mut fixture, &prediction, |transaction| {
+                operation(transaction);
+                Value::Null
+            });
+            fixture.overlay.commit_time(start_ms + previous_ms);
+            let is_valid =
+                fixture.overlay.commit_late_speculation(&speculation, Some(&call), start_ms + own_ms);
+            assert_eq!(is_valid, is_between || !has_read_time);
+            assert_eq!(fixture.drain().time_ms(), start_ms + if is_valid { own_ms } else { previous_ms });
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,62 @@
+//! What a slow call's runs on workers have come to, and how that changes its next run.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use curlew_state::{Reservation, Speculation};
+
+/// After this many conflicts, a call's next run has a reservation. After one more, it runs on the executor's thread.
+const RESERVING_CONFLICT_COUNT: u8 = 2;
+/// After this many results that missed their time, a call runs on the executor's thread.
+const MAX_MISS_COUNT: u8 = 4;
+/// Covers the passage of a job and its result between threads.
+const LEAD_MARGIN: Duration = Duration::from_millis(5);
+
+/// Why a worker's result cannot be used.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RerunCause {
+    Conflict,
+    /// It depends on its time, which a record has passed or which is still far off.
+    MissedTime,
+    /// A deploy has replaced the code that it ran.
+    Deploy,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Reruns {
+    pub conflict_count: u8,
+    miss_count: u8,
+    /// The cause and the duration of the last run.
+    last_run: Option<(RerunCause, Duration)>,
+    /// What the next run is to reserve. A contended call without one runs on the executor's thread.
+    pub reservation: Option<Rc<Reservation>>,
+}
+
+impl Reruns {
+    /// Counts a run that took `run_time` and is to be repeated.
+    pub fn add_run(self, cause: RerunCause, run_time: Duration, speculation: Option<&Speculation>) -> Self {
+        let conflict_count = self.conflict_count + u8::from(cause == RerunCause::Conflict);
+        let miss_count = self.miss_count + u8::from(cause == RerunCause::MissedTime);
+        let reservation = speculation
+            .filter(|_| conflict_count == RESERVING_CONFLICT_COUNT && miss_count < MAX_MISS_COUNT)
+            .map(|speculation| Rc::new(speculation.create_reservation()));
+        Self { conflict_count, miss_count, last_run: Some((cause, run_time)), reservation }
+    }
+
+    /// Returns whether the next run must delay other work, by a reservation or on the executor's thread.
+    pub fn is_contended(&self) -> bool {
+        self.conflict_count >= RESERVING_CONFLICT_COUNT || self.miss_count >= MAX_MISS_COUNT
+    }
+
+    pub fn has_missed_time(&self) -> bool {
+        matches!(self.last_run, Some((RerunCause::MissedTime, _)))
+    }
+
+    /// Returns how far the time of the next run is to be in the future, so that the run ends before it.
+    /// `expected_time` is the estimate for a first run.
+    pub fn get_lead(&self, expected_time: Option<Duration>) -> Duration {
+        let run_time = self.last_run.map(|(_, run_time)| run_time).or(expected_time);
+        let quarter_count = 5 + u32::from(self.miss_count).pow(2);
+        run_time.map_or(Duration::ZERO, |run_time| run_time * quarter_count / 4 + LEAD_MARGIN)
+    }
+}
