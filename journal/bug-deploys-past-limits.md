@@ -43,7 +43,7 @@ Tests: `deploy_limits::a_new_nested_field_must_not_take_*`.
 
 ## Still open
 
-No fix was built for these three. Each has a test that is expected to fail.
+No fix was built for these two. Each has a test that is expected to fail.
 
 - **K23: a deploy rewrites every task of a changed declaration in one record,** about 1 s for 400,000. Filling in defaults when a task
   is read was considered, but a later deploy could then change the default that a stored task sees. A sound fix pages both the check
@@ -51,6 +51,3 @@ No fix was built for these three. Each has a test that is expected to fail.
 - **The rest of P4: a new top-level field takes a row that is within its default's size of 1 MiB past the limit.** The same check would
   make the commonest deploy read every row, for rows that a few more bytes from the application would break as well.
   Test: `deploy_limits::a_stored_row_can_be_written_after_a_deploy_adds_a_top_level_field`.
-- **A stored row for which a new `publish` throws can be neither changed nor deleted,** because its old value is published too.
-  Ignoring that error would leave the row in live lists whose query returned it, which is a wrong answer in place of a rejection.
-  Test: `deploys::a_stored_row_for_which_a_new_publish_throws_can_be_deleted`, end to end.

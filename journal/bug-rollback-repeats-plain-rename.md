@@ -10,12 +10,16 @@ Cost: every deploy that renames decodes the retained catalogs once. Someone who 
 
 Test: `renames::a_rollback_does_not_repeat_a_rename_whose_former_name_was_reused_later` in curlew-state.
 
-## What the fix broke (TR5, open)
+## What the fix broke (TR5)
 
 An independent model tester of the fixes changed a field's type twice: add `newPrice`, drop `price`, rename `newPrice` to `price`. The second
 rename gets `invalid_deploy`, which the first release accepted. Its history has the same shape as the rollback above: the same two names, on other data.
 
-Refusing only if the earlier declaration also has the same type was considered, and not built. An old source with one edit to that type would again move
-live data without a warning, and a migration back to an earlier type would still be refused. A refusal loses nothing, and two renames through an unused name avoid it, so the fix stays.
+A field's rename is now refused only if the field has the type that it had in a catalog with the earlier rename. An unedited old source always has that type. One in which
+that very field's type was edited is accepted: its author has looked at the declaration with the `renamedFrom`, and the rename itself loses no data.
 
-`renames::a_field_can_migrate_twice_through_the_same_temporary_name` is expected to fail.
+**Open:** a migration to a type that the field has had through the same temporary name, and a repeated rename of a table or a task. Their manifests and histories can equal a rollback's,
+so no check can tell them apart. A refusal loses nothing, and two renames through an unused name avoid it.
+
+Test: `renames::a_field_can_migrate_to_another_type_through_the_same_temporary_name`.
+`renames::a_field_can_repeat_a_migration_through_the_same_temporary_name` is expected to fail.

@@ -24,9 +24,10 @@ ahead of the scanner, in a queue of its declaration, or with the scheduler, whic
 - While the scanner is inside a large burst, a second one looks at the later milliseconds. It only finds tasks sooner, so it may skip any.
 - Blocked tasks have their own queue for each declaration. A retry that is blocked again delays the next by ten times its run time, and one that succeeds delays nothing.
   A blocked attempt [counts as progress](bug-slow-results.md).
-- A mutation's task keeps a past time. A task's successor is still raised to the next millisecond, or a chain would starve the rest. Such successors therefore still run in the
-  order of their keys, which docs/tasks.md now says, and an expected failure shows. Spreading them over the next milliseconds would only put them behind tasks that are due then,
-  so a fix needs the due time in the stored index.
+- A mutation's task keeps a past time. A task's successor is still raised to the next millisecond, or a chain would starve the rest. The index orders such successors by key.
+  When the first task of a millisecond takes its turn, the leader therefore reads up to 8,000 tasks of that millisecond, and runs those with earlier due times first, in the order of those times.
+  Spreading them over the next milliseconds would have put them behind tasks that are due then, and the due time in the stored index would have changed the state's hash.
+  It costs one more read of each such task. Test: `tasks_that_a_task_schedules_for_past_times_run_in_the_order_of_those_times`.
 
 A stored index by declaration would be simpler still, but changes the format and the state's hash. Holding all due positions would take about as much memory as the tasks.
 

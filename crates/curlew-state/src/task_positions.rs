@@ -59,6 +59,28 @@ impl Overlay {
         })
     }
 
+    /// Returns the attempts at `time_ms` that a task has scheduled for a time before its own, in the order of those times.
+    /// It reads at most `max_count` attempts.
+    pub fn list_postponed_tasks(&self, time_ms: u64, max_count: usize) -> Vec<(TaskPosition, TaskId)> {
+        let (start, end) = (time_ms.to_be_bytes(), time_ms.saturating_add(1).to_be_bytes());
+        let mut keys =
+            self.store.range(TASKS_BY_TIME_TREE, KeyRange::between(&start, &end), Direction::Ascending);
+        let mut tasks = Vec::new();
+        for _ in 0..max_count {
+            let Some((position, _)) = keys.get_entry() else { break };
+            let task = self.store.get(TASKS_TREE, split_numbered_key(position).1);
+            // These are the first five fields of `Task`.
+            let (_, handler, _, due_ms, attempt): (Option<u64>, TaskId, &[u8], u64, u32) =
+                decode_value(task.expect("each time index entry has its task"));
+            if attempt == 1 && due_ms + 1 < time_ms {
+                tasks.push((due_ms, TaskPosition(Key::from_slice(position)), handler));
+            }
+            keys.advance();
+        }
+        tasks.sort_unstable();
+        tasks.into_iter().map(|(_, position, handler)| (position, handler)).collect()
+    }
+
     /// Returns the positions that transactions have given to tasks since the last call, even if that was undone.
     ///
     /// The first call returns `None`, and so does the first after a deploy, which can change any task.

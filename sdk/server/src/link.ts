@@ -3,7 +3,7 @@
 import { type Declaration, isDeclaration } from "./declarations.js";
 import { AppError } from "./errors.js";
 import { describeApplication } from "./manifest.js";
-import { mapRows } from "./publish.js";
+import { mapRows, type PublishedRow } from "./publish.js";
 
 /** The version of the object that `linkApplication` returns. Bundles are stored, so they outlive a release. */
 const BUNDLE_FORMAT_VERSION = 1;
@@ -18,7 +18,7 @@ export function linkApplication(exports: object): object {
     names.set(value, name);
   }
   const declarations = Object.fromEntries(Array.from(names, ([declaration, name]) => [name, declaration]));
-  const publisher = { handler: (_: unknown, rows: [string, never][]) => mapRows(declarations, names, rows) };
+  const publisher = { handler: (_: unknown, rows: PublishedRow[]) => mapRows(declarations, names, rows) };
   return {
     formatVersion: BUNDLE_FORMAT_VERSION,
     declarations: { ...declarations, "(publish)": publisher },

@@ -32,13 +32,19 @@ export function publishTo<R extends Room>(room: R, key: RoomKey<R>, view?: View)
   return new PublishTarget(room, key, view);
 }
 
-/** Returns the `[room, key, view]` list of each `[table, row]`, as `Transaction::publish_changes` reads it. */
+/** A row's value before or after a call. */
+export type PublishedRow = [tableName: string, row: never, isPrevious: boolean];
+
+/**
+ * Returns the `[room, key, view]` list of each row, as `Transaction::publish_changes` reads it. It is `null` for a
+ * previous value that `publish` throws for, which was stored before that function was deployed.
+ */
 export function mapRows(
   declarations: { readonly [name: string]: Declaration },
   names: ReadonlyMap<Declaration, string>,
-  rows: readonly [string, never][],
+  rows: readonly PublishedRow[],
 ): unknown[] {
-  return rows.map(([tableName, row]) => {
+  const mapRow = (tableName: string, row: never): unknown[] => {
     const result = (declarations[tableName] as Table).publish?.(row) ?? [];
     return (Array.isArray(result) ? result : [result]).map((target: unknown) => {
       if (!(target instanceof PublishTarget) || target.room?.kind !== "room" || !names.has(target.room)) {
@@ -48,5 +54,13 @@ export function mapRows(
       }
       return [names.get(target.room), target.key ?? null, target.view ?? null];
     });
+  };
+  return rows.map(([tableName, row, isPrevious]) => {
+    try {
+      return mapRow(tableName, row);
+    } catch (error) {
+      if (isPrevious) return null;
+      throw error;
+    }
   });
 }

@@ -12,8 +12,8 @@ use curlew_state::{Overlay, Reservation};
 
 use super::slow_calls::SlowCall;
 
-/// After a turn that has delayed other work, that work has this many times as long.
-const PAUSE_FACTOR: u32 = 3;
+/// After a serial run, which delays all other work, that work has this many times as long.
+const SERIAL_PAUSE_FACTOR: u32 = 3;
 
 struct ActiveReservation {
     reads: Rc<Reservation>,
@@ -80,18 +80,18 @@ impl ContendedCalls {
         self.active.as_mut().map(|active| &mut active.call).filter(|call| call.is_some())
     }
 
-    /// Ends the reservation if it is that of `call`.
+    /// Ends the reservation if it is that of `call`. Any work that it has delayed then has as long.
     pub fn end_reservation(&mut self, now: Duration, call: &SlowCall) {
         if let Some(active) = self.active.take_if(|_| call.reruns.reservation.is_some())
             && (active.has_delayed_call || active.has_delayed_task)
         {
-            self.pause_turns(now, now.saturating_sub(active.started_at));
+            self.next_turn_at = now + now.saturating_sub(active.started_at);
         }
     }
 
-    /// Notes that a turn has just delayed other work by `delay`.
+    /// Notes that a serial run has just delayed other work by `delay`.
     pub fn pause_turns(&mut self, now: Duration, delay: Duration) {
-        self.next_turn_at = now + delay * PAUSE_FACTOR;
+        self.next_turn_at = now + delay * SERIAL_PAUSE_FACTOR;
     }
 
     pub fn get_next_turn_time(&self) -> Option<Duration> {

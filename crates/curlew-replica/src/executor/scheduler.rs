@@ -279,13 +279,15 @@ impl Scheduler {
         self.finish_turn(now, pipeline, (item, ending), last_seq);
     }
 
-    /// If the window's next item was selected as the earliest task, puts ahead of it one that a record has since
-    /// scheduled for an earlier time.
+    /// If the window's next item was selected as the earliest task, puts ahead of it one that was scheduled for an
+    /// earlier time.
     fn put_earliest_task_first(&mut self, overlay: &Overlay) {
         let &Item { ref work, inputs, entered_at, .. } = self.window.peek().expect("the window has an item");
         let Work::Task(SelectedTask { position, order: TaskOrder::Earliest, .. }) = work else { return };
         let is_eligible = create_task_filter(overlay, &self.profiles, &self.slow_calls);
-        let Some(task) = self.task_selector.select_earlier_task(position, is_eligible) else { return };
+        let Some(task) = self.task_selector.select_earlier_task(overlay, position, is_eligible) else {
+            return;
+        };
         let profile = Some(self.profiles.find_task_id(overlay.base().catalog(), task.handler));
         let (work, inputs) = (Work::Task(task), Inputs { random_seed: self.draw_seed(), ..inputs });
         self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use curlew_state::{Overlay, TaskPosition};
 use curlew_types::TaskId;
+use curlew_types::limits::MAX_TASK_CHANGES_PER_CALL;
 
 use super::task_queue::{MAX_LISTED_COUNT, TaskQueue, TaskScanner};
 
@@ -22,6 +23,8 @@ const MAX_ORDERED_COUNT: usize = 32;
 /// A scan reads one index entry for each microsecond since the last one, within these bounds.
 const MIN_SCAN_COUNT: usize = 256;
 const MAX_SCAN_COUNT: usize = 2_048;
+/// The tasks of one millisecond that are searched for those which a task has scheduled for a past time.
+const MAX_SORTED_COUNT: usize = 2 * MAX_TASK_CHANGES_PER_CALL;
 /// About the time that reading an entry takes.
 const TIME_PER_ENTRY: Duration = Duration::from_nanos(300);
 /// The least delay before a task that the size limit has blocked runs again.
@@ -135,6 +138,10 @@ pub(super) struct TaskSelector {
     was_earliest_turn: bool,
     /// The declaration that had the last turn of the rotation.
     last_handler: Option<TaskId>,
+    /// The latest millisecond in which a task has had its turn as the earliest.
+    sorted_ms: u64,
+    /// Its tasks that a task has scheduled for past times, which the index orders only by key. Each is in its queue too.
+    postponed: std::vec::IntoIter<(TaskPosition, TaskId)>,
 }
 
 impl TaskSelector {
@@ -215,14 +222,31 @@ impl TaskSelector {
         Some(task)
     }
 
-    /// Removes the earliest task whose declaration `is_eligible`, if it precedes `position`.
+    /// Returns a task whose declaration `is_eligible` and that must precede the one at `position`, which is about to run.
     pub fn select_earlier_task(
         &mut self,
+        overlay: &Overlay,
         position: &TaskPosition,
         is_eligible: impl Fn(TaskId) -> bool,
     ) -> Option<SelectedTask> {
-        let (_, handler) = self.find_earliest(is_eligible).filter(|(start, _)| *start < position)?;
-        self.pop_earliest(handler)
+        if let Some((_, handler)) = self.find_earliest(&is_eligible).filter(|(start, _)| *start < position) {
+            return self.pop_earliest(handler);
+        }
+        let run_at_ms = position.get_run_at_ms();
+        if run_at_ms > self.sorted_ms {
+            self.sorted_ms = run_at_ms;
+            self.postponed = overlay.list_postponed_tasks(run_at_ms, MAX_SORTED_COUNT).into_iter();
+        } else if run_at_ms < self.sorted_ms {
+            return None;
+        }
+        let (earlier, handler) = self.postponed.find(|(other, handler)| {
+            overlay.get_task_handler(other) == Some(*handler) && is_eligible(*handler)
+        })?;
+        (earlier != *position).then_some(SelectedTask {
+            position: earlier,
+            handler,
+            order: TaskOrder::Overtaking,
+        })
     }
 
     fn find_earliest(&self, is_eligible: impl Fn(TaskId) -> bool) -> Option<(&TaskPosition, TaskId)> {

@@ -159,14 +159,11 @@ fn tasks_that_a_mutation_schedules_for_past_times_run_in_the_order_of_those_time
 }
 
 #[test]
-#[should_panic(expected = "known issue: a task's overdue successors run in the order of their keys")]
 fn tasks_that_a_task_schedules_for_past_times_run_in_the_order_of_those_times() {
     let mut fixture = Fixture::start();
     fixture.schedule_tasks("seedOverdue", "seed", 1, 0, 1);
     fixture.run_until(20);
-    assert!(fixture.has_committed("a") && fixture.has_committed("b"));
-    let is_ordered = fixture.run_times_ms["b"] < fixture.run_times_ms["a"];
-    assert!(is_ordered, "known issue: a task's overdue successors run in the order of their keys");
+    assert_eq!(fixture.leader.committed[2..], ["b", "a"]);
 }
 
 /// Bursts exceed the queues' memory, windows go stale, and pauses and the size limit come and go.

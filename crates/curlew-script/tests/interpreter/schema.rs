@@ -175,6 +175,32 @@ fn rooms_get_each_published_row_once_and_a_removal_when_it_leaves() {
     }
 }
 
+#[test]
+fn a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table() {
+    let create_source = |publish: &str| {
+        format!(
+            "export const zone = room({{ key: t.int(), events: {{}} }});
+            export const jobs = table({{ id: t.int(), zone: t.nullable(t.int()) }}, {{ primaryKey: 'id', publish: {publish} }});
+            export const fill = mutation({{ handler: (ctx) => [null, 1, null].forEach((zone, id) => ctx.db.insert(jobs, {{ id, zone }})) }});
+            export const remove = mutation({{ handler: (ctx) => [0, 1].map((id) => ctx.db.delete(jobs, id)) }});
+            export const move = mutation({{ handler: (ctx) => void ctx.db.update(jobs, 2, {{ zone: 5 }}) }});"
+        )
+    };
+    for publish in ["(row) => publishTo(zone, row.zone.valueOf())", "(row) => publishTo(zone, row.zone)"] {
+        let mut fixture = Fixture::create_empty();
+        fixture.deploy_source(&create_source("() => null")).unwrap();
+        fixture.call("fill", "{}").unwrap();
+        fixture.deploy_source(&create_source(publish)).unwrap();
+        for (name, address) in [("remove", "zone:1"), ("move", "zone:5")] {
+            fixture.events.clear();
+            fixture.call(name, "{}").unwrap();
+            let events =
+                Vec::from_iter(fixture.events.iter().map(|event| format!("{} {}", event.room, event.name)));
+            assert_eq!(events, [&format!("{address} $change"), "$deploys $deploy", "$deploys:jobs $deploy"]);
+        }
+    }
+}
+
 /// Runs the next task at its time or `delay_ms` later, and returns its due time in minutes from the start.
 fn run_next_task(fixture: &mut Fixture, delay_ms: u64) -> u64 {
     fixture.time_ms = fixture.overlay.get_next_task_time_ms().unwrap() + delay_ms;

@@ -1,9 +1,9 @@
 //! Turns a call's changes to the rows of published tables into events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_types::msgpack::{self, NULL_BYTE, Reader, Token};
-use curlew_types::{CHANGE_EVENT, CallError, Catalog, Payload, TableSchema, TypeError};
+use curlew_types::{CHANGE_EVENT, CallError, Catalog, DEPLOY_EVENT, Payload, TableSchema, TypeError};
 
 use super::{Resource, Transaction, convert_type_error};
 use crate::references::get_linked_table;
@@ -29,8 +29,11 @@ impl Transaction<'_> {
 
     /// Checks the references of the rows that the call wrote, and emits the changes of published ones.
     ///
-    /// `map_rows` runs the tables' `publish` functions. It gets an array of `[table, row]`, and returns
+    /// `map_rows` runs the tables' `publish` functions. It gets an array of `[table, row, isPrevious]`, and returns
     /// for each an array of `[room, key, view]`, where `view` is null for the row itself.
+    ///
+    /// A deploy can leave a stored row without valid targets. The rooms that have it are then unknown, so its change makes
+    /// the table's lists reload, as a deploy does.
     pub fn publish_changes(
         &mut self,
         map_rows: impl FnOnce(&mut Self, &Payload) -> Result<Payload, CallError>,
@@ -43,13 +46,16 @@ impl Transaction<'_> {
         let targets = map_rows(self, &encode_rows(&changes))?;
         let mut targets = Reader::new(&targets.0);
         read_length(&mut targets).map_err(convert_type_error)?;
+        let mut reloaded_tables = BTreeSet::new();
         for change in &changes {
-            let mut read_views = |value| {
-                read_views(&catalog, &mut targets, value).map_err(|error| {
-                    convert_type_error(error.in_field("publish").in_field(&change.table.name))
-                })
-            };
-            let (old_views, new_views) = (read_views(&change.old_value)?, read_views(&change.new_value)?);
+            let mut read_views = |value| read_views(&catalog, &mut targets, value);
+            let old_views = read_views(&change.old_value).unwrap_or_else(|_| {
+                reloaded_tables.insert(&*change.table.name);
+                Views::new()
+            });
+            let new_views = read_views(&change.new_value).map_err(|error| {
+                convert_type_error(error.in_field("publish").in_field(&change.table.name))
+            })?;
             let mut has_left_room = false;
             for address in old_views.keys().filter(|address| !new_views.contains_key(*address)) {
                 self.emit_change(change, address, &[NULL_BYTE])?;
@@ -61,6 +67,13 @@ impl Transaction<'_> {
                 .filter(|(address, view)| has_left_room || old_views.get(*address) != Some(view))
             {
                 self.emit_change(change, address, view)?;
+            }
+        }
+        if !reloaded_tables.is_empty() {
+            for address in Catalog::list_deploy_addresses(reloaded_tables) {
+                self.buffers.room = address;
+                self.buffers.value = vec![NULL_BYTE];
+                self.push_event("publish", DEPLOY_EVENT)?;
             }
         }
         Ok(())
@@ -107,10 +120,12 @@ fn encode_rows(changes: &[RowChange<'_>]) -> Payload {
     let mut output = Vec::new();
     let (header, mut row_count) = (msgpack::PendingHeader::reserve(&mut output), 0);
     for change in changes {
-        for value in change.old_value.iter().chain(&change.new_value) {
-            msgpack::write_array_len(&mut output, 2);
+        for (value, is_previous) in [(&change.old_value, true), (&change.new_value, false)] {
+            let Some(value) = value else { continue };
+            msgpack::write_array_len(&mut output, 3);
             msgpack::write_str(&mut output, &change.table.name);
             output.extend_from_slice(&value.0);
+            msgpack::write_bool(&mut output, is_previous);
             row_count += 1;
         }
     }
@@ -126,6 +141,7 @@ fn read_length(reader: &mut Reader<'_>) -> Result<u32, TypeError> {
 }
 
 /// Reads the targets of `value`, which has none if it is absent. The first target in a room counts.
+/// `targets` passes them even if they are invalid.
 fn read_views<'a>(
     catalog: &Catalog,
     targets: &mut Reader<'a>,
@@ -133,6 +149,7 @@ fn read_views<'a>(
 ) -> Result<Views<'a>, TypeError> {
     let mut views = Views::new();
     let Some(value) = value else { return Ok(views) };
+    let targets = &mut Reader::new(targets.skip_value()?);
     for _ in 0..read_length(targets)? {
         read_length(targets)?;
         let room = catalog.get_room(targets.read_key()?);

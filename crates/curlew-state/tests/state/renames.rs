@@ -146,8 +146,20 @@ fn a_rollback_does_not_repeat_a_rename_whose_former_name_was_reused_later() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second migration through the same temporary name is refused")]
-fn a_field_can_migrate_twice_through_the_same_temporary_name() {
+fn a_field_can_migrate_to_another_type_through_the_same_temporary_name() {
+    migrate_field(["string", "int"]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a migration that repeats an earlier one is refused")]
+fn a_field_can_repeat_a_migration_through_the_same_temporary_name() {
+    let Err(error) = migrate_field(["string", "string"]) else { return };
+    assert!(error.message.contains("already applied renamedFrom"), "{error}");
+    panic!("known issue: a migration that repeats an earlier one is refused");
+}
+
+/// Gives a field each of `type_names` through one temporary field, and returns the outcome of the second rename.
+fn migrate_field(type_names: [&str; 2]) -> Result<(), curlew_types::CallError> {
     let mut fixture = Fixture::new();
     let mut deploy_fields = |fields: &[&Value], allow_drop: &[&str]| {
         let mut manifest = create_manifest();
@@ -156,7 +168,7 @@ fn a_field_can_migrate_twice_through_the_same_temporary_name() {
     };
     let mut field = json!({ "name": "price", "type": { "nullable": "int" } });
     deploy_fields(&[&field], &[]).unwrap();
-    let [first_result, second_result] = ["string", "int"].map(|type_name| {
+    let [first_result, second_result] = type_names.map(|type_name| {
         let temporary_field = json!({ "name": "newPrice", "type": { "nullable": type_name } });
         field.as_object_mut().unwrap().remove("renamedFrom");
         deploy_fields(&[&field, &temporary_field], &[]).unwrap();
@@ -165,11 +177,5 @@ fn a_field_can_migrate_twice_through_the_same_temporary_name() {
         deploy_fields(&[&field], &[])
     });
     first_result.unwrap();
-    if let Err(error) = &second_result {
-        assert!(error.message.contains("already applied renamedFrom"), "{error}");
-    }
-    assert!(
-        second_result.is_ok(),
-        "known issue: a second migration through the same temporary name is refused"
-    );
+    second_result
 }

@@ -27,7 +27,15 @@ impl Catalog {
     /// Returns the addresses of the rooms that get an event when a deploy replaces this catalog.
     pub fn list_deploy_rooms(&self) -> impl Iterator<Item = String> {
         let tables = self.tables().filter(|table| table.is_published);
-        let addresses = tables.map(|table| format!("{DEPLOYS_ROOM}{ADDRESS_SEPARATOR}{}", table.name));
+        Self::list_deploy_addresses(tables.map(|table| &*table.name))
+    }
+
+    /// Returns the addresses of the rooms that tell the lists of the tables with `table_names` to reload.
+    pub fn list_deploy_addresses<'a>(
+        table_names: impl IntoIterator<Item = &'a str>,
+    ) -> impl Iterator<Item = String> {
+        let addresses =
+            table_names.into_iter().map(|name| format!("{DEPLOYS_ROOM}{ADDRESS_SEPARATOR}{name}"));
         [DEPLOYS_ROOM.to_owned()].into_iter().chain(addresses)
     }
 

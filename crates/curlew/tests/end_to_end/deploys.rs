@@ -89,7 +89,6 @@ fn a_deploy_cannot_strand_a_pending_task() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stored row for which publish throws cannot be deleted")]
 fn a_stored_row_for_which_a_new_publish_throws_can_be_deleted() {
     let (cluster, admin) = start_cluster_with_notes();
     let publish =
@@ -98,7 +97,7 @@ fn a_stored_row_for_which_a_new_publish_throws_can_be_deleted() {
         + "export const remove = mutation({ args: { id: t.int() }, handler: (ctx, { id }) => ctx.db.delete(notes, id) });";
     deploy_source(&cluster, &source, &[]).unwrap();
     assert_eq!(admin.call("remove", json!({ "id": 2 })), true);
-    let _ = admin.send("remove", json!({ "id": 1 }));
+    assert_eq!(admin.call("remove", json!({ "id": 1 })), true);
     let rows = admin.call("scan", "{}");
-    assert_eq!(rows[0]["id"], 3, "known issue: a stored row for which publish throws cannot be deleted");
+    assert_eq!(rows[0]["id"], 3);
 }

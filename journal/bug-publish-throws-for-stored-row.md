@@ -1,0 +1,15 @@
+# A stored row for which a new `publish` throws could be neither changed nor deleted
+
+**Found** while the bugs of [deploys past limits](bug-deploys-past-limits.md) were fixed. After a deploy whose `publish` throws for a stored row, or gives it an invalid room key, every write to that row was rejected.
+
+**Cause.** A change maps the row's previous value too, to learn which rooms it leaves, and any error there rejected the call.
+
+**Fix.** An error for a previous value means that its rooms are unknown. The call then sends the new value to its rooms, and `$deploy` to `$deploys` and `$deploys:TABLE`, on which live lists
+query again. Only ignoring the error would have left the row in the lists whose query had returned it. Other rows of the call are published as usual, and an error for a new value still rejects it.
+
+The bundle's own code catches the exception, so a time limit still ends the call. Calling the interpreter once more for each row was rejected, since a failed run may have abandoned it.
+
+**Cost.** Each such write reloads the table's lists, and the listeners of `$deploys`. A bundle that an earlier release built still rejects the call if `publish` throws, until it is deployed again.
+A previous value whose view cannot be encoded at all still rejects it.
+
+**Tests.** `deploys::a_stored_row_for_which_a_new_publish_throws_can_be_deleted`, end to end, and `schema::a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table` in `curlew-script`.
