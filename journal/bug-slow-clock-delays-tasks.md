@@ -11,6 +11,8 @@ The first attempt took the greatest of all samples. The simulator failed it, sin
 
 **What is left.** A clock that is slow by less than the age of the last record gives the same two reports as a correct clock beside a fast one. Following the greater
 would run tasks early in that case, so no rule can be right in both. Tasks are then late by at most that age, until a third voter answers.
+A second look found one more source of evidence: each node could store its last offset to the cluster time. That needs a new stored field, and misleads in the usual case, where the clock was set or
+reset while the node was down. It was not built.
 
 The reproduction now sets the clock back after `init`. Before a cluster has a time, a node that is an hour slow refuses the admin's token as issued in the future.
 

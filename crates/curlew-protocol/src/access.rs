@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use curlew_types::{Access, Auth, CallError, Cursor, RoomAddress, Seq};
+use curlew_types::{Access, Auth, CallError, Cursor, Position, RoomAddress, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::link::RequestId;
@@ -27,6 +27,8 @@ pub struct AccessCheck {
     pub auth: Arc<Auth>,
     /// The room.
     pub room: RoomAddress,
+    /// The earlier verdicts cover the events through this position.
+    pub through: Position,
 }
 
 /// A gateway's message about access.
@@ -77,11 +79,12 @@ pub enum AccessVerdict {
     Watched,
     /// Allowed for the events through this record. What the rule read may have changed already.
     AllowedThrough(Seq),
-    /// Refused on the version that ends with this record.
-    Refused(Seq, CallError),
+    /// Refused on the node's version, and allowed for the events through this position.
+    Refused(Position, CallError),
     /// The rule did not run. The gateway asks again later.
     Postponed,
-    /// The rule gave no verdict. The gateway ends the connection, so that its resume decides.
+    /// The rule gave no verdict. If the request had other checks, the gateway sends this one alone. Otherwise it ends
+    /// the connection, so that its resume decides.
     Failed,
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId};
 use curlew_protocol::link::LinkResponse;
 use curlew_script::{CallContext, Interpreter};
-use curlew_state::{Dependencies, ReadTracker, Version};
-use curlew_types::{AccessDecision, Auth, CallError, Cursor, RoomAddress, SystemCode};
+use curlew_state::{Dependencies, ReadTracker, Transaction, Version};
+use curlew_types::{AccessDecision, Auth, CallError, Cursor, Position, RoomAddress, Seq, SystemCode};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -57,17 +57,49 @@ impl RuleEvaluator<'_> {
 
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
     fn check_room(&mut self, auth: &Auth, address: &str) -> Result<Dependencies, CallError> {
-        let (room, key) = self.version.catalog().parse_room_address(address)?;
         let tracker = ReadTracker::default();
+        self.run_rule(&mut self.version.begin_tracked(self.time_ms, &tracker), auth, address)?;
+        Ok(tracker.into_dependencies())
+    }
+
+    /// Returns the position through which the listener of `check`, whom the version refuses, may get events.
+    /// That is the end of the record that withdrew its access, as far as the node knows the states before it.
+    fn find_withdrawal(&mut self, check: &AccessCheck) -> Position {
+        let version = self.version;
+        let mut through = check.through.min(version.cursor().position);
+        let first_seq = if through.is_record_end() { through.seq.0 } else { through.seq.0.saturating_sub(1) };
+        let mut candidates = first_seq.max(version.get_earliest_past_seq().0)..version.seq().0;
+        // The change that caused the check is usually the withdrawal, so the bisection starts there.
+        let mut seq = Seq(candidates.start);
+        while !candidates.is_empty() {
+            let run_rule =
+                |transaction: &mut Transaction<'_>| self.run_rule(transaction, &check.auth, &check.room);
+            if version.read_past_state(seq, run_rule) == Some(Ok(())) {
+                (candidates.start, through) = (seq.next().0, Position::end_of(seq.next()));
+            } else {
+                candidates.end = seq.0;
+            }
+            seq = Seq(candidates.start.midpoint(candidates.end));
+        }
+        through
+    }
+
+    fn run_rule(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        auth: &Auth,
+        address: &str,
+    ) -> Result<(), CallError> {
+        let catalog = Arc::clone(transaction.catalog());
+        let (room, key) = catalog.parse_room_address(address)?;
         if room.access.check(auth, address)? == AccessDecision::RunFunction {
-            let mut transaction = self.version.begin_tracked(self.time_ms, &tracker);
             let context = CallContext { auth, random_seed: self.random.random() };
             self.blamed_work
                 .run_unless_blamed(WorkId::from_hash(("access", &auth.subject, address)), || {
-                    self.interpreter.check_room_access(&mut transaction, room, &key, &context)
+                    self.interpreter.check_room_access(transaction, room, &key, &context)
                 })?;
         }
-        Ok(tracker.into_dependencies())
+        Ok(())
     }
 }
 
@@ -109,7 +141,7 @@ impl AccessJob {
         let (cursor, time_ms) =
             (evaluator.version.cursor(), evaluator.time_ms.max(evaluator.version.time_ms()));
         let (mut has_timed_out, mut refusal_bytes) = (false, 0);
-        let mut run_check = |AccessCheck { auth, room, .. }: &AccessCheck| {
+        let mut run_check = |check @ AccessCheck { auth, room, .. }: &AccessCheck| {
             // A job has little more than one time limit, and its answer is bounded.
             if has_timed_out || refusal_bytes >= MAX_REFUSAL_BYTES {
                 return Err(AccessVerdict::Postponed);
@@ -121,7 +153,7 @@ impl AccessJob {
                 if has_timed_out {
                     AccessVerdict::Failed
                 } else {
-                    AccessVerdict::Refused(cursor.position.seq, error)
+                    AccessVerdict::Refused(evaluator.find_withdrawal(check), error)
                 }
             })
         };

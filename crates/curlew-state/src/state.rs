@@ -1,9 +1,9 @@
 //! The committed state and its one writer, which applies batches and publishes versions.
 
 use curlew_btree::{MemoryConfig, MemoryUsage};
-use curlew_types::Epoch;
+use curlew_types::{Access, Epoch};
 
-use crate::apply::{BatchSpan, apply_writes};
+use crate::apply::{BatchSpan, WriteTracking, apply_writes};
 use crate::batch::{BatchView, RecordView, decode_view};
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
@@ -12,7 +12,7 @@ use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
 use crate::pauses::write_pause;
 use crate::revocations::apply_revocation;
-use crate::store::{METADATA_TREE, Partitions, Trees, WriteStore};
+use crate::store::{METADATA_TREE, Partitions, Trees, UndoChunk, UndoLog, WriteStore, list_changed_trees};
 use crate::watch::TreeSet;
 use crate::{Applied, Batch, BatchError, BatchId, Effect, StateConfig, Version, rows};
 
@@ -25,6 +25,7 @@ pub struct State {
     /// See [`Self::compute_stored_hash`].
     stored_hash_offset: u128,
     watched_trees: TreeSet,
+    undo_log: UndoLog,
     /// See [`Self::set_keeping_up`].
     is_keeping_up: bool,
 }
@@ -62,6 +63,7 @@ impl State {
             return;
         }
         self.metadata.epoch = epoch;
+        self.undo_log = UndoLog::default();
         self.metadata.set_limits(config, self.metadata.size_limit);
         let Partitions { history, outcomes, .. } = self.trees.split_partitions();
         let Metadata { seq, outcome_bytes, history: summary, epoch_config, config, .. } = &mut self.metadata;
@@ -108,6 +110,9 @@ impl State {
         if predecessor != self.metadata.last_batch_id {
             return Ok((Applied { batch_id, is_skipped: true, records: Vec::new() }, 0));
         }
+        let is_deploy = group.other_effects.iter().any(|(_, effect)| matches!(effect, Effect::Deploy { .. }));
+        let (previous_seq, replaced_deployment) =
+            (self.metadata.seq, is_deploy.then(|| self.deployment.clone()));
         self.start_batch(batch_id, &group);
         let mut spans = vec![BatchSpan::new(None, &group, self.metadata.time_ms)];
         // A staged deploy reads the rows after each batch.
@@ -123,15 +128,27 @@ impl State {
         }
         self.trees.allow_cells(self.metadata.size_limit.memory_bytes);
         let Self { trees, metadata, deployment, watched_trees, is_keeping_up, .. } = self;
-        let records = apply_writes(
+        let keeps_values = deployment.catalog.rooms().any(|room| room.access == Access::Function);
+        let (records, values) = apply_writes(
             &group,
             &spans,
             trees,
             metadata,
             &deployment.catalog,
-            *watched_trees,
+            WriteTracking { watched_trees: *watched_trees, keeps_values },
             !*is_keeping_up,
         );
+        let has_writes = !group.row_writes.is_empty() || !group.task_writes.is_empty();
+        self.undo_log.push_chunk(UndoChunk {
+            previous_seq,
+            times_ms: group.records.iter().map(|record| record.time_ms).collect(),
+            values,
+            has_lost_values: has_writes && !keeps_values,
+            lost_trees: (replaced_deployment.iter())
+                .flat_map(|previous| list_changed_trees(&previous.catalog, &self.deployment.catalog))
+                .collect(),
+            replaced_deployment,
+        });
         self.deployment.finish_batch(&mut self.trees, bytes);
         Ok((Applied { batch_id: self.metadata.last_batch_id, is_skipped: false, records }, spans.len() - 1))
     }
@@ -146,7 +163,12 @@ impl State {
     /// Returns the current state as an immutable version.
     pub fn publish(&mut self) -> Version {
         self.trees.put(METADATA_TREE, &[], &encode_value(&self.metadata));
-        Version::new(self.trees.take_snapshot(), self.metadata, self.deployment.clone())
+        Version::new(
+            self.trees.take_snapshot(),
+            self.metadata,
+            self.deployment.clone(),
+            self.undo_log.clone(),
+        )
     }
 
     /// Returns the memory of the trees, with what older versions pin.

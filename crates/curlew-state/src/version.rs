@@ -13,7 +13,7 @@ use crate::metadata::Metadata;
 use crate::outcomes::{self, Admission, Outcome};
 use crate::rows::{get_table_tree, read_serial};
 use crate::size_limit::{SizeLimit, count_data_bytes};
-use crate::store::TreeId;
+use crate::store::{TreeId, UndoLog};
 use crate::{BatchId, CallOrigin, ReadTracker, StateConfig, Transaction};
 
 /// The entries that one thread hashes at a time, at most and on average.
@@ -30,16 +30,26 @@ struct Contents {
     metadata: Metadata,
     deployment: Deployment,
     data_bytes: u64,
+    undo_log: UndoLog,
 }
 
 impl Version {
-    pub(crate) fn new(trees: Snapshot, metadata: Metadata, deployment: Deployment) -> Self {
+    pub(crate) fn new(
+        trees: Snapshot,
+        metadata: Metadata,
+        deployment: Deployment,
+        undo_log: UndoLog,
+    ) -> Self {
         let data_bytes = count_data_bytes(&trees);
-        Self(Arc::new(Contents { trees, metadata, deployment, data_bytes }))
+        Self(Arc::new(Contents { trees, metadata, deployment, data_bytes, undo_log }))
     }
 
     pub(crate) fn metadata(&self) -> &Metadata {
         &self.0.metadata
+    }
+
+    pub(crate) fn deployment(&self) -> &Deployment {
+        &self.0.deployment
     }
 
     /// Returns the last applied record.
@@ -178,6 +188,20 @@ impl Version {
     /// Like [`Self::begin`], and adds the transaction's reads to `tracker`.
     pub fn begin_tracked<'a>(&'a self, time_ms: u64, tracker: &'a ReadTracker) -> Transaction<'a> {
         Transaction::new_read_only(self, time_ms.max(self.time_ms()), Some(tracker))
+    }
+
+    /// Returns the earliest `seq` for [`Self::read_past_state`]. It grows as the node applies records.
+    pub fn get_earliest_past_seq(&self) -> Seq {
+        self.0.undo_log.get_start_seq().unwrap_or(self.seq())
+    }
+
+    /// Runs `read` on the application, rows and keyed tasks after the earlier record `seq`, at the time of the next
+    /// record. Returns `None` if the node no longer knows that state, or the part of it that was read. Rows and tasks
+    /// are known only while the application has a room with an access function.
+    pub fn read_past_state<T>(&self, seq: Seq, read: impl FnOnce(&mut Transaction<'_>) -> T) -> Option<T> {
+        let state = self.0.undo_log.rewind_version(self, seq)?;
+        let result = read(&mut Transaction::new_past(&state));
+        (!state.has_read_lost_tree.get()).then_some(result)
     }
 }
 

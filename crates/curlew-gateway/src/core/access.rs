@@ -20,10 +20,10 @@ impl Core {
     /// Queues the checks that are due on the stream link.
     pub(super) fn send_access_requests(&mut self) {
         let Some(frontier) = self.frontier.filter(|_| self.is_streaming) else { return };
-        let create_check = |membership, grant| {
+        let create_check = |membership, grant, through| {
             let (id, room) = self.rooms.get_membership(membership);
             let auth = self.connections[id].identity.auth.clone();
-            AccessCheck { grant, auth, room: self.rooms.get_address(room) }
+            AccessCheck { grant, auth, room: self.rooms.get_address(room), through }
         };
         while let Some(request) = self.grants.take_request(self.now, frontier, create_check) {
             self.upstream.send(LinkRequest::Access(request));

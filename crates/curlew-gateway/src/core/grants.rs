@@ -30,6 +30,8 @@ const ORIGIN: Position = Position::end_of(Seq(0));
 struct Hold {
     through: Position,
     stage: Stage,
+    /// Whether its check gets a request of its own, because a request with other checks has failed.
+    is_isolated: bool,
 }
 
 enum Stage {
@@ -154,7 +156,7 @@ impl Grants {
             (Stage::Background, &mut self.background_queue)
         };
         queue.push_back(membership);
-        self.holds.insert(membership, Hold { through, stage });
+        self.holds.insert(membership, Hold { through, stage, is_isolated: false });
         // Stale entries must not accumulate behind a slow queue.
         if self.background_queue.len() > 2 * self.holds.len() + MAX_CHECKS_PER_REQUEST {
             let mut seen = BTreeSet::new();
@@ -209,7 +211,9 @@ impl Grants {
     /// Returns the hold and the urgency of `membership`, if it awaits the verdict on `grant`.
     fn get_check(&self, membership: MembershipKey, grant: GrantId) -> Option<(Position, bool)> {
         match self.holds.get(&membership)? {
-            &Hold { through, stage: Stage::Checking { grant: awaited, is_urgent } } if awaited == grant => {
+            &Hold { through, stage: Stage::Checking { grant: awaited, is_urgent }, .. }
+                if awaited == grant =>
+            {
                 Some((through, is_urgent))
             }
             _ => None,
@@ -230,7 +234,7 @@ impl Grants {
         &mut self,
         now: Duration,
         frontier: Cursor,
-        create_check: impl Fn(MembershipKey, GrantId) -> AccessCheck,
+        create_check: impl Fn(MembershipKey, GrantId, Position) -> AccessCheck,
     ) -> Option<AccessRequest> {
         if !self.released.is_empty() {
             return Some(AccessRequest::Release(std::mem::take(&mut self.released)));
@@ -248,7 +252,10 @@ impl Grants {
         }
         // No two requests have the same first grant.
         let &(GrantId(id), _) = memberships.first()?;
-        let checks = memberships.iter().map(|&(grant, membership)| create_check(membership, grant)).collect();
+        let checks = memberships
+            .iter()
+            .map(|&(grant, membership)| create_check(membership, grant, self.holds[&membership].through))
+            .collect();
         self.requests.insert(id, memberships);
         let after = Cursor { position: frontier.position.max(self.newest_position), ..frontier };
         Some(AccessRequest::Check { id, checks, after })
@@ -261,11 +268,18 @@ impl Grants {
         while memberships.len() < MAX_CHECKS_PER_REQUEST
             && let Some(membership) = queue.pop_front()
         {
-            let Some(Hold { stage, .. }) = self.holds.get_mut(&membership) else { continue };
+            let Some(Hold { stage, is_isolated, .. }) = self.holds.get_mut(&membership) else { continue };
             if matches!((&stage, is_urgent), (Stage::Urgent, true) | (Stage::Background, false)) {
+                if *is_isolated && !memberships.is_empty() {
+                    queue.push_front(membership);
+                    break;
+                }
                 self.last_id += 1;
                 *stage = Stage::Checking { grant: GrantId(self.last_id), is_urgent };
                 memberships.push((GrantId(self.last_id), membership));
+                if *is_isolated {
+                    break;
+                }
             }
         }
         memberships
@@ -280,7 +294,7 @@ impl Grants {
         verdicts: Vec<AccessVerdict>,
         get_member: impl Fn(MembershipKey) -> (ConnectionId, bool),
     ) -> Vec<(ConnectionId, Consequence)> {
-        let mut consequences = Vec::new();
+        let (mut consequences, has_several_checks) = (Vec::new(), verdicts.len() > 1);
         for ((grant, membership), verdict) in self.requests.remove(&id).into_iter().flatten().zip(verdicts) {
             let Some((through, is_urgent)) = self.get_check(membership, grant) else {
                 self.released.extend((verdict == AccessVerdict::Watched).then_some(grant));
@@ -298,14 +312,21 @@ impl Grants {
                 AccessVerdict::AllowedThrough(seq) => {
                     self.queue_check(membership, through.max(Position::end_of(seq)), has_unread);
                 }
-                AccessVerdict::Refused(seq, error) => {
-                    let through = through.min(Position::end_of(seq));
-                    self.holds.insert(membership, Hold { through, stage: Stage::Refused(Box::new(error)) });
+                AccessVerdict::Refused(through, error) => {
+                    self.holds.insert(
+                        membership,
+                        Hold { through, stage: Stage::Refused(Box::new(error)), is_isolated: false },
+                    );
                     self.refusals.insert((connection, membership));
                 }
                 AccessVerdict::Postponed => {
                     self.postponed_until = now + POSTPONEMENT_DELAY;
                     self.queue_check(membership, through, is_urgent);
+                }
+                // The checks of a request share one time limit, which the others may have used up.
+                AccessVerdict::Failed if has_several_checks => {
+                    self.queue_check(membership, through, is_urgent);
+                    self.holds.entry(membership).and_modify(|hold| hold.is_isolated = true);
                 }
                 AccessVerdict::Failed => consequence = Consequence::Disconnect,
             }
@@ -323,7 +344,7 @@ impl Grants {
         let first_key = MembershipKey::from(slotmap::KeyData::from_ffi(0));
         let refusals = self.refusals.range((connection, first_key)..).take_while(|(id, _)| *id == connection);
         let describe_refusal = |&(_, membership): &(_, MembershipKey)| match &self.holds[&membership] {
-            Hold { through, stage: Stage::Refused(error) } => (membership, *through, &**error),
+            Hold { through, stage: Stage::Refused(error), .. } => (membership, *through, &**error),
             _ => unreachable!("a refused membership stays refused until it ends"),
         };
         refusals.map(describe_refusal).collect()

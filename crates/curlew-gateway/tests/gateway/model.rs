@@ -5,11 +5,12 @@
 //! The rule of rooms named `guarded…` reads [`Cluster::is_banned`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::token::TokenKey;
 use curlew_gateway::{GatewayConfig, LinkTarget, TokenVerifier, Topology};
-use curlew_protocol::access::{AccessRequest, AccessResponse, AccessVerdict};
+use curlew_protocol::access::{AccessCheck, AccessRequest, AccessResponse, AccessVerdict};
 use curlew_protocol::link::{
     Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role,
     STREAM_WINDOW_BYTES, UnavailableReason,
@@ -80,6 +81,8 @@ pub struct Cluster {
     pub outcomes: BTreeMap<CallId, (CallResult, Cursor)>,
     pub history_page_count: usize,
     pub is_banned: bool,
+    /// A request with an access check of this subject passes its time limit.
+    pub slow_subject: Option<Arc<str>>,
     /// An authorization of more rooms exceeds its time limit.
     pub max_authorized_room_count: usize,
     revocations: Vec<Revocation>,
@@ -95,6 +98,7 @@ impl Cluster {
             time_ms: 0,
             history_page_count: 0,
             is_banned: false,
+            slow_subject: None,
             max_authorized_room_count: usize::MAX,
             revocations: Vec::new(),
         }
@@ -280,16 +284,17 @@ impl NodeLink {
             }
             LinkRequest::Access(AccessRequest::Check { id, checks, .. }) => {
                 let seq = cluster.get_applied_seq(self.node);
-                let verdict = if cluster.is_banned {
-                    AccessVerdict::Refused(seq, CallError::system(SystemCode::AccessDenied, "banned"))
-                } else {
-                    AccessVerdict::AllowedThrough(seq)
+                let is_timed_out = checks.iter().any(|check| check.auth.subject == cluster.slow_subject);
+                let create_verdict = |check: &AccessCheck| match () {
+                    () if is_timed_out && cluster.slow_subject.is_some() => AccessVerdict::Failed,
+                    () if cluster.is_banned => AccessVerdict::Refused(
+                        check.through.min(Position::end_of(seq)),
+                        CallError::system(SystemCode::AccessDenied, "banned"),
+                    ),
+                    () => AccessVerdict::AllowedThrough(seq),
                 };
-                self.responses.push(LinkResponse::Access(AccessResponse::repeat_verdict(
-                    id,
-                    verdict,
-                    checks.len(),
-                )));
+                let verdicts = checks.iter().map(create_verdict).collect();
+                self.responses.push(LinkResponse::Access(AccessResponse::Checked { id, verdicts }));
             }
             LinkRequest::Access(request) => unreachable!("{request:?}: the model starts no watch"),
             LinkRequest::Acknowledge { window_bytes } => {

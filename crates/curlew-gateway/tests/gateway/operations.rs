@@ -113,6 +113,24 @@ fn rooms_that_exceed_one_time_limit_together_are_refreshed_and_resumed() {
 }
 
 #[test]
+fn slow_access_check_disconnects_only_its_own_listener() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    for index in 0..40 {
+        let token = mint_token(&format!("user{index}"), &[], START_UNIX_TIME_MS, Duration::from_secs(3600));
+        simulation.add_client(Some(token));
+        simulation.join(index, &["guarded"]);
+    }
+    simulation.run_for_ms(100);
+    simulation.cluster.slow_subject = Some("user7".into());
+    simulation.cluster.commit(&["guarded"], &json!(null));
+    simulation.run_for_ms(500);
+    for index in 0..40 {
+        let last_line = if index == 7 { "unavailable overloaded" } else { "guarded 1" };
+        assert_eq!(simulation.read_transcript(index, 0), ["joined 0", last_line]);
+    }
+}
+
+#[test]
 fn left_follows_the_end_of_the_record_that_withdraws_access() {
     let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
     simulation.add_client(None);

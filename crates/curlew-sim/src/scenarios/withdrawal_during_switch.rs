@@ -1,8 +1,6 @@
 //! A gateway's stream stops at one record, the next withdraws its listeners' access, and the stream moves to
 //! a node that knows nothing of what their access function read. That node replays the later events.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use curlew_gateway::token::TokenKey;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 
@@ -66,9 +64,7 @@ fn a_withdrawal_by_a_deploy_is_not_missed() {
 
 /// A deploy that keeps the guest's access makes a check pending, and the check runs only after the withdrawal.
 #[test]
-#[should_panic(expected = "known issue: a listener misses its last permitted events")]
 fn a_withdrawal_during_a_pending_check_loses_no_earlier_event() {
-    let has_missed_event = AtomicBool::new(false);
     run_scenario::<3>(|world, [leader, follower, _]| {
         let token =
             TokenKey::new(&SECRET).mint(&GUEST.to_string(), &[], world.get_time_ms() - 10_000, ms(600_000));
@@ -93,10 +89,6 @@ fn a_withdrawal_during_a_pending_check_loses_no_earlier_event() {
         world.wait_until("the guest has left", |world| {
             has_frame(world, |frame| matches!(frame, ServerFrame::Left { .. }))
         });
-        has_missed_event.fetch_or(
-            !has_frame(world, |frame| matches!(frame, ServerFrame::Events { .. })),
-            Ordering::Relaxed,
-        );
+        assert!(has_frame(world, |frame| matches!(frame, ServerFrame::Events { .. })));
     });
-    assert!(!has_missed_event.into_inner(), "known issue: a listener misses its last permitted events");
 }

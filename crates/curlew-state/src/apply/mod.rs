@@ -22,7 +22,9 @@ use crate::batch::{BatchView, OriginView};
 use crate::history::HistoryWriter;
 use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
-use crate::store::{DeferringStore, KeyList, Partitions, TASKS_TREE, Trees, write_prefetched};
+use crate::store::{
+    DeferringStore, KeyList, Partitions, ReadStore, ReplacedValues, TASKS_TREE, Trees, write_prefetched,
+};
 use crate::tasks::write_encoded_task;
 use crate::watch::TreeSet;
 
@@ -61,6 +63,15 @@ impl BatchSpan {
     }
 }
 
+/// What applying notes about the writes to rows, indexes and tasks, for rooms' access functions.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteTracking {
+    /// The trees whose written keys each record lists.
+    pub(crate) watched_trees: TreeSet,
+    /// Whether the replaced values are returned.
+    pub(crate) keeps_values: bool,
+}
+
 /// Applies all of `batch` but its `other_effects`, which `metadata` and `catalog` must already reflect. It is the
 /// concatenation of `spans`.
 pub(crate) fn apply_writes(
@@ -69,9 +80,9 @@ pub(crate) fn apply_writes(
     trees: &mut Trees,
     metadata: &mut Metadata,
     catalog: &Catalog,
-    watched_trees: TreeSet,
+    tracking: WriteTracking,
     can_use_helpers: bool,
-) -> Vec<AppliedRecord> {
+) -> (Vec<AppliedRecord>, Vec<ReplacedValues>) {
     let Partitions { application, history, outcomes, system } = trees.split_partitions();
     let config = metadata.config;
     let mut history = HistoryWriter {
@@ -81,8 +92,8 @@ pub(crate) fn apply_writes(
         max_bytes: config.max_history_bytes,
     };
     let mut outcomes = OutcomeAccounting { trees: outcomes, total_bytes: &mut metadata.outcome_bytes };
-    let tables = TableWriter::new(batch, catalog, watched_trees, application);
-    let mut records = Vec::new();
+    let tables = TableWriter::new(batch, catalog, tracking, application);
+    let (mut records, mut task_values) = (Vec::new(), tracking.keeps_values.then(ReplacedValues::default));
     let item_count =
         batch.records.len() + batch.row_writes.len() + batch.task_writes.len() + batch.events.len();
     // The longest jobs come first, so that each has a thread that prefers it.
@@ -104,13 +115,14 @@ pub(crate) fn apply_writes(
                 }
                 outcomes.trees.reclaim_memory();
             },
-            &mut || records = list_applied_records(batch, watched_trees),
-            &mut || write_tasks(system, batch),
+            &mut || records = list_applied_records(batch, tracking.watched_trees),
+            &mut || write_tasks(system, batch, task_values.as_mut()),
         ],
         can_use_helpers && item_count >= MIN_SHARED_ITEM_COUNT,
     );
-    tables.add_written_keys(&mut records);
-    records
+    let mut values = tables.add_written_keys(&mut records);
+    values.extend(task_values);
+    (records, values)
 }
 
 fn run_jobs<const COUNT: usize>(jobs: [&mut (dyn FnMut() + Send); COUNT], should_share: bool) {
@@ -122,13 +134,16 @@ fn run_jobs<const COUNT: usize>(jobs: [&mut (dyn FnMut() + Send); COUNT], should
     }
 }
 
-fn write_tasks(trees: &mut Forest, batch: &BatchView<'_>) {
+fn write_tasks(trees: &mut Forest, batch: &BatchView<'_>, mut values: Option<&mut ReplacedValues>) {
     if batch.task_writes.is_empty() {
         return;
     }
     let mut index_writes = KeyList::default();
     let writes = batch.task_writes.iter().map(|write| (TASKS_TREE, write.key, write));
     write_prefetched(trees, writes, |trees, _, key, write| {
+        if let Some(values) = &mut values {
+            values.push_value(write.record_index, TASKS_TREE, key, trees.get(TASKS_TREE, key));
+        }
         write_encoded_task(
             &mut DeferringStore { trees, index_writes: &mut index_writes },
             key,

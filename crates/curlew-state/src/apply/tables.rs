@@ -9,12 +9,15 @@ use std::sync::{Mutex, OnceLock};
 use curlew_btree::Forest;
 use curlew_types::Catalog;
 
+use super::WriteTracking;
 use super::pool::spin_until;
 use super::report::AppliedRecord;
 use crate::batch::BatchView;
 use crate::rows::{IndexChanges, get_table_tree};
-use crate::store::{APPLICATION_PARTITION_COUNT, KeyList, WriteStore, find_partition, write_prefetched};
-use crate::watch::{TreeSet, WrittenKeys};
+use crate::store::{
+    APPLICATION_PARTITION_COUNT, KeyList, ReplacedValues, WriteStore, find_partition, write_prefetched,
+};
+use crate::watch::WrittenKeys;
 
 /// What follows from the row writes of one partition.
 #[derive(Default)]
@@ -23,12 +26,13 @@ struct RowChanges {
     index_writes: [KeyList<bool>; APPLICATION_PARTITION_COUNT],
     /// Each with the index of its record.
     written_keys: Vec<(usize, WrittenKeys)>,
+    replaced_values: ReplacedValues,
 }
 
 pub(super) struct TableWriter<'a> {
     batch: &'a BatchView<'a>,
     catalog: &'a Catalog,
-    watched_trees: TreeSet,
+    tracking: WriteTracking,
     /// A job's panic poisons its lock, so that no other job continues with a half-changed tree.
     forests: [Mutex<&'a mut Forest>; APPLICATION_PARTITION_COUNT],
     row_changes: [OnceLock<RowChanges>; APPLICATION_PARTITION_COUNT],
@@ -40,13 +44,13 @@ impl<'a> TableWriter<'a> {
     pub(super) fn new(
         batch: &'a BatchView<'a>,
         catalog: &'a Catalog,
-        watched_trees: TreeSet,
+        tracking: WriteTracking,
         forests: &'a mut [Forest; APPLICATION_PARTITION_COUNT],
     ) -> Self {
         Self {
             batch,
             catalog,
-            watched_trees,
+            tracking,
             forests: forests.each_mut().map(Mutex::new),
             row_changes: Default::default(),
             has_started: Default::default(),
@@ -78,6 +82,7 @@ impl<'a> TableWriter<'a> {
     fn write_rows(&self, partition: usize) -> RowChanges {
         let mut forest = self.forests[partition].lock().expect("no other job has panicked");
         let (mut changes, mut index_changes) = (RowChanges::default(), IndexChanges::default());
+        let WriteTracking { watched_trees, keeps_values } = self.tracking;
         let writes = (self.batch.row_writes.iter())
             .filter(|write| find_partition(get_table_tree(write.table)) == partition);
         write_prefetched(
@@ -90,15 +95,22 @@ impl<'a> TableWriter<'a> {
                     index_changes
                         .compute(schema, old_row, write.row)
                         .expect("the executor checked the row's keys");
+                    if keeps_values {
+                        changes.replaced_values.push_value(write.record_index, tree, key, old_row);
+                    }
                     write.row.into()
                 });
                 if changes.written_keys.last().is_none_or(|(index, _)| *index != write.record_index) {
                     changes.written_keys.push((write.record_index, WrittenKeys::default()));
                 }
                 let (_, written_keys) = changes.written_keys.last_mut().expect("the record has an entry");
-                written_keys.add_key(self.watched_trees, tree, || key);
+                written_keys.add_key(watched_trees, tree, || key);
                 for (tree, key, is_added) in index_changes.list_writes() {
-                    written_keys.add_key(self.watched_trees, tree, || key);
+                    written_keys.add_key(watched_trees, tree, || key);
+                    if keeps_values {
+                        let old_value = (!is_added).then_some(&[][..]);
+                        changes.replaced_values.push_value(write.record_index, tree, key, old_value);
+                    }
                     changes.index_writes[find_partition(tree)].push_key(tree, key, is_added);
                 }
             },
@@ -106,12 +118,16 @@ impl<'a> TableWriter<'a> {
         changes
     }
 
-    /// Adds the keys of rows and indexes to the batch's `records`, after every job has run.
-    pub(super) fn add_written_keys(self, records: &mut [AppliedRecord]) {
+    /// Adds the keys of rows and indexes to the batch's `records`, after every job has run. Returns the values that
+    /// the writes replaced.
+    pub(super) fn add_written_keys(self, records: &mut [AppliedRecord]) -> Vec<ReplacedValues> {
+        let mut values = Vec::new();
         for changes in self.row_changes.into_iter().filter_map(OnceLock::into_inner) {
             for (record_index, written_keys) in changes.written_keys {
                 records[record_index].written_keys.merge(written_keys);
             }
+            values.extend(self.tracking.keeps_values.then_some(changes.replaced_values));
         }
+        values
     }
 }

@@ -6,6 +6,7 @@ mod partitions;
 mod pending;
 mod prefetch;
 mod reservation;
+mod undo_log;
 mod write_log;
 
 pub use curlew_btree::TreeId;
@@ -16,6 +17,7 @@ pub(crate) use partitions::{APPLICATION_PARTITION_COUNT, Partitions, Trees, Tree
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList, write_prefetched};
 pub use reservation::Reservation;
+pub(crate) use undo_log::{PastState, ReplacedValues, UndoChunk, UndoLog, list_changed_trees};
 use write_log::PendingCursor;
 pub(crate) use write_log::hash_key;
 

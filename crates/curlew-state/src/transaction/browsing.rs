@@ -93,6 +93,7 @@ impl Transaction<'_> {
     pub(super) fn describe_application(&self) -> CallResult {
         let version = match &self.source {
             Source::Version(version, _) => version,
+            Source::Past(state) => &state.version,
             Source::Overlay(overlay) => overlay.base(),
         };
         let catalog = version.catalog();

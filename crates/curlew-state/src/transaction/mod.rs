@@ -26,7 +26,7 @@ use usage::{Resource, Usage};
 
 use crate::rows::IndexChanges;
 use crate::size_limit::is_exempt_command;
-use crate::store::{ReadStore, Reservation, StoreCursor, TreeId};
+use crate::store::{PastState, ReadStore, Reservation, StoreCursor, TreeId};
 use crate::{Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
@@ -66,6 +66,7 @@ impl Deref for CatalogReference<'_> {
 
 enum Source<'a> {
     Version(&'a Version, Option<&'a ReadTracker>),
+    Past(&'a PastState),
     Overlay(&'a mut Overlay),
 }
 
@@ -84,7 +85,7 @@ impl Source<'_> {
     fn get_overlay(&mut self) -> Result<&mut Overlay, CallError> {
         match self {
             Self::Overlay(overlay) => Ok(overlay),
-            Self::Version(..) => {
+            Self::Version(..) | Self::Past(_) => {
                 Err(CallError::system(SystemCode::ProcedureFailed, "a query or an access rule cannot write"))
             }
         }
@@ -98,6 +99,7 @@ impl ReadStore for Source<'_> {
                 tracker.inspect(|tracker| tracker.add_key(tree, key));
                 version.store().get(tree, key)
             }
+            Self::Past(state) => state.get(tree, key),
             Self::Overlay(overlay) => overlay.store.get(tree, key),
         }
     }
@@ -108,6 +110,7 @@ impl ReadStore for Source<'_> {
                 tracker.inspect(|tracker| keys.iter().for_each(|key| tracker.add_key(tree, key)));
                 version.store().get_many(tree, keys)
             }
+            Self::Past(state) => state.get_many(tree, keys),
             Self::Overlay(overlay) => overlay.store.get_many(tree, keys),
         }
     }
@@ -118,6 +121,7 @@ impl ReadStore for Source<'_> {
                 tracker.inspect(|tracker| tracker.add_range(tree, range));
                 version.store().range(tree, range, direction)
             }
+            Self::Past(state) => state.range(tree, range, direction),
             Self::Overlay(overlay) => overlay.store.range(tree, range, direction),
         }
     }
@@ -135,6 +139,11 @@ impl<'a> Transaction<'a> {
             Source::Version(version, tracker),
             time_ms,
         )
+    }
+
+    pub(crate) fn new_past(state: &'a PastState) -> Self {
+        let catalog = CatalogReference::Version(&state.deployment.catalog);
+        Self::new(catalog, Buffers::default(), Source::Past(state), state.time_ms)
     }
 
     pub(crate) fn new_writable(overlay: &'a mut Overlay, time_ms: u64) -> Self {
@@ -165,6 +174,7 @@ impl<'a> Transaction<'a> {
     pub fn bundle(&self) -> Option<&Arc<Bundle>> {
         match &self.source {
             Source::Version(version, _) => version.bundle(),
+            Source::Past(state) => state.deployment.bundle.as_ref(),
             Source::Overlay(overlay) => overlay.base().bundle(),
         }
     }
@@ -173,7 +183,7 @@ impl<'a> Transaction<'a> {
     pub fn time_ms(&self) -> u64 {
         match &self.source {
             Source::Version(_, Some(tracker)) => tracker.add_time(),
-            Source::Version(_, None) => {}
+            Source::Version(_, None) | Source::Past(_) => {}
             Source::Overlay(overlay) => overlay.store.track_time_read(),
         }
         self.time_ms

@@ -11,6 +11,7 @@ mod history;
 mod model;
 mod outcome_budgets;
 mod outcomes;
+mod past_states;
 mod readers;
 mod renames;
 mod revocations;

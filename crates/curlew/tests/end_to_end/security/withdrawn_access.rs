@@ -1,8 +1,10 @@
 //! A listener whose access to a room is withdrawn while it listens.
 
-use curlew_protocol::access::AccessResponse;
+use std::sync::Arc;
+
+use curlew_protocol::access::{AccessCheck, AccessRequest, AccessResponse, AccessVerdict, GrantId};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
-use curlew_types::Cursor;
+use curlew_types::{Auth, Cursor, Payload};
 
 use super::gateway_credential::{dial_with_credential, send_link_request};
 use super::*;
@@ -217,10 +219,54 @@ fn an_event_stream_and_the_listen_command_are_told_and_keep_their_other_rooms() 
     ann.open_events("room=team", &headers).unwrap_err().expect_error(403, "access_denied", "not_executed");
 }
 
+/// Calls the mutation `name`, and returns the end of its record.
+fn call_for_cursor(admin: &Caller, name: &str, arguments: Value) -> Cursor {
+    admin.send(name, arguments).body["cursor"].as_str().unwrap().parse().unwrap()
+}
+
 /// Posts a message to `room`, and returns the end of its record.
 fn post_for_cursor(admin: &Caller, room: &str) -> Cursor {
-    let response = admin.send("post", json!({"addresses": [room], "text": "text"}));
-    response.body["cursor"].as_str().unwrap().parse().unwrap()
+    call_for_cursor(admin, "post", json!({"addresses": [room], "text": "text"}))
+}
+
+#[test]
+fn a_late_check_allows_the_events_through_the_record_that_withdrew_access() {
+    let (cluster, admin) = start_application(1);
+    let put_seat = |is_active| {
+        call_for_cursor(&admin, "putSeat", json!({"id": 1, "subject": "ann", "isActive": is_active}))
+    };
+    let through = put_seat(true).position;
+    let post_messages = || [(); 5].map(|()| post_for_cursor(&admin, "lobby"))[4];
+    post_messages();
+    let team_end = call_for_cursor(&admin, "ban", json!({"subject": "ann"}));
+    post_messages();
+    let desk_end = put_seat(false);
+    let queue_end = call_for_cursor(&admin, "scheduleBan", json!({}));
+    let before_deploy = post_messages();
+    let source = SOURCE.replace("ctx.auth.subject === subject", "false");
+    cluster.deploy(create_application(&source).path()).unwrap();
+    let after_deploy = post_for_cursor(&admin, "lobby");
+    let after = post_messages();
+
+    let claims = json!({"token": cluster.mint_token("ann", &[]).unwrap(), "iat_ms": 0});
+    let claims = Payload::from_value(&claims).unwrap();
+    let auth = Arc::new(Auth { subject: Some("ann".into()), claims, ..Auth::ANONYMOUS });
+    let link = &mut dial_with_credential(&cluster);
+    send_link_request(link, &LinkRequest::StartStream { after: None, is_movable: false }, |response| {
+        matches!(response, LinkResponse::StreamStarted { .. }).then_some(())
+    });
+    let ends = ["team", "desk", "queue", "own:bob", "own:ann"].map(|room| {
+        let checks = vec![AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through }];
+        let request = LinkRequest::Access(AccessRequest::Check { id: 1, checks, after });
+        let verdicts = send_link_request(link, &request, |response| match response {
+            LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) => Some(verdicts),
+            _ => None,
+        });
+        let [AccessVerdict::Refused(end, _)] = verdicts[..] else { panic!("{room}: {verdicts:?}") };
+        end
+    });
+    assert_eq!(ends[..4], [team_end.position, desk_end.position, queue_end.position, through]);
+    assert!(before_deploy.position < ends[4] && ends[4] < after_deploy.position, "{ends:?}");
 }
 
 #[test]

@@ -1,0 +1,118 @@
+//! The states between published versions, on which rooms' access rules run to find a withdrawal.
+
+use curlew_state::{ScanOptions, ScheduleOptions, Transaction};
+use curlew_types::Seq;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::tasks::{KEYED, schedule_task};
+
+fn create_guarded_manifest() -> Value {
+    let mut manifest = create_manifest();
+    manifest["rooms"][0]["access"] = "function".into();
+    manifest
+}
+
+fn create_guarded_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.deploy(create_guarded_manifest(), &[]).unwrap();
+    fixture
+}
+
+/// Reads the jobs by their key and by an index, and a task.
+fn read_everything(transaction: &mut Transaction<'_>) -> Value {
+    let by_zone = ScanOptions { index: Some("byZone"), ..ScanOptions::default() };
+    let jobs = [ScanOptions::default(), by_zone].map(|options| transaction.scan_json("jobs", &options));
+    json!([jobs, transaction.get_task("key").unwrap().map(|task| task.due_ms)])
+}
+
+fn write_randomly(transaction: &mut Transaction<'_>, random: &mut ChaCha8Rng) {
+    for _ in 0..random.random_range(0..4) {
+        let id = random.random_range(0..6);
+        transaction.delete(transaction.get_table_id("jobs"), &encode(json!(id))).unwrap();
+        if random.random() {
+            transaction.insert_json("jobs", json!({ "id": id, "zone": random.random_range(0..3) })).unwrap();
+        }
+    }
+    match random.random_range(0..4) {
+        0 => {
+            schedule_task(transaction, ScheduleOptions { delay_ms: Some(1_000), ..KEYED }).unwrap();
+        }
+        1 => _ = transaction.cancel_task("key").unwrap(),
+        _ => {}
+    }
+}
+
+#[test]
+fn each_past_state_equals_the_one_that_its_record_left() {
+    let (mut fixture, mut random) = (create_guarded_fixture(), ChaCha8Rng::seed_from_u64(1));
+    let (first_seq, mut expected_states) = (fixture.drain().seq(), Vec::new());
+    for _ in 0..300 {
+        fixture.time_ms += 1;
+        let state = fixture.execute(|transaction| {
+            let state = read_everything(transaction);
+            write_randomly(transaction, &mut random);
+            state
+        });
+        expected_states.push((state, fixture.time_ms));
+        if random.random_ratio(1, 8) {
+            fixture.take_batches();
+        }
+    }
+    fixture.take_batches();
+    apply_in_groups(&mut fixture.state, &fixture.batches[fixture.applied_batch_count..], 3);
+    let version = fixture.state.publish();
+    for (seq, expected) in (first_seq.0..).zip(expected_states) {
+        let state = version.read_past_state(Seq(seq), |past| (read_everything(past), past.time_ms()));
+        assert_eq!(state, Some(expected), "after record {seq}");
+    }
+    assert_eq!(version.read_past_state(version.seq(), read_everything), None);
+}
+
+#[test]
+fn a_state_before_a_deploy_has_its_application_and_no_dropped_table() {
+    let mut fixture = create_guarded_fixture();
+    fixture.execute(|transaction| transaction.insert_json("jobs", json!({ "id": 1, "zone": 1 })).unwrap());
+    let (previous, mut manifest) = (fixture.drain(), create_guarded_manifest());
+    manifest["tables"].as_array_mut().unwrap().pop();
+    fixture.deploy(manifest, &["notes"]).unwrap();
+    let version = fixture.drain();
+    let state =
+        version.read_past_state(previous.seq(), |past| (read_everything(past), past.bundle().unwrap().hash));
+    assert_eq!(state, Some((read_everything(&mut previous.begin(0)), previous.bundle().unwrap().hash)));
+    assert_eq!(
+        version.read_past_state(previous.seq(), |past| past.scan_json("notes", &ScanOptions::default())),
+        None
+    );
+}
+
+#[test]
+fn rows_that_were_written_without_an_access_function_have_no_past() {
+    let mut fixture = Fixture::new();
+    let seq = fixture.drain().seq();
+    fixture.execute(|transaction| transaction.insert_json("jobs", json!({ "id": 1, "zone": 1 })).unwrap());
+    assert_eq!(fixture.drain().read_past_state(seq, read_everything), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the state before 8 MiB of replaced rows is unknown")]
+fn a_past_state_outlasts_large_writes() {
+    let mut fixture = create_guarded_fixture();
+    let seq = fixture.drain().seq();
+    for id in 1..=20 {
+        let note = json!({ "text": "x".repeat(500_000) });
+        fixture.execute(|transaction| transaction.insert_json("notes", note).unwrap());
+        fixture.execute(|transaction| {
+            transaction.delete(transaction.get_table_id("notes"), &encode(json!(id))).unwrap()
+        });
+        fixture.drain();
+    }
+    let version = fixture.drain();
+    assert!(version.read_past_state(version.get_earliest_past_seq(), read_everything).is_some());
+    assert!(
+        version.read_past_state(seq, read_everything).is_some(),
+        "known issue: the state before 8 MiB of replaced rows is unknown"
+    );
+}

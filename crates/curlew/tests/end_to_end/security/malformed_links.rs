@@ -1,0 +1,145 @@
+//! Malformed link messages from the holder of a gateway credential, which a node does not trust.
+
+use std::sync::Arc;
+
+use curlew_node::WireRequest;
+use curlew_node::transport::Connection;
+use curlew_protocol::access::{AccessCheck, AccessRequest, GrantId};
+use curlew_protocol::codec::{encode_link_message, take_link_message};
+use curlew_protocol::link::{Call, CallMode, GatewayLoad, LinkRequest, LinkResponse};
+use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Payload, SessionCall, SessionId};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::gateway_credential::dial_with_credential;
+use super::*;
+
+const MESSAGE_COUNT: usize = 3_000;
+/// `u64::MAX` as a link encodes it.
+const MAX_NUMBER: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
+
+const SOURCE: &str = r#"
+const fields = { text: t.string(), numbers: t.array(t.int()), extra: t.json() };
+export const notes = table({ id: t.serial(), ...fields }, { primaryKey: "id" });
+export const feed = room({ key: t.int(), events: { note: t.json() }, access: (ctx) => ctx.db.get(notes, 1) !== null });
+export const echo = query({ args: fields, access: "public", handler: (ctx, args) => args });
+export const save = mutation({
+  args: fields,
+  access: "public",
+  handler(ctx, args) {
+    ctx.emit(feed, 1, "note", args.extra);
+    return ctx.db.insert(notes, args);
+  },
+});
+"#;
+
+fn create_arguments() -> Value {
+    json!({"text": "é", "numbers": [1, 70_000], "extra": {"a": [null, 1.5, {"b": "c"}]}})
+}
+
+/// Returns a valid request of each kind. The ids of calls follow from `number`.
+fn list_requests(auth: &Arc<Auth>, cursor: Cursor, number: u64) -> Vec<LinkRequest> {
+    let dialect = [Dialect::Json, Dialect::Native][number as usize % 2];
+    let arguments = Arguments { payload: Payload::from_value(&create_arguments()).unwrap(), dialect };
+    let (after, epoch, sent_ms, rooms) =
+        (Some(cursor), cursor.epoch, read_unix_time_ms(), vec!["feed:1".into()]);
+    let create_call = |name: &str, mode, refusal| {
+        let call =
+            Call { auth: auth.clone(), name: name.into(), arguments: arguments.clone(), mode, refusal };
+        LinkRequest::Call { id: 1, call }
+    };
+    let create_http_mode = |call_id| CallMode::Any { call_id, fingerprint: 1, after, epoch, sent_ms };
+    let session_mode = CallMode::Session {
+        call_id: CallId::Session { session: SessionId(number.into()), number: 1 },
+        order: SessionCall { previous: 0, lowest: 1 },
+        epoch,
+        first_sent_ms: sent_ms,
+    };
+    let refusal = Box::new(CallError::app("refused", "text", Some(arguments.payload.clone())));
+    let check = AccessCheck {
+        grant: GrantId(1),
+        auth: auth.clone(),
+        room: "feed:1".into(),
+        through: cursor.position,
+    };
+    let query = Some(("echo".into(), arguments.clone()));
+    vec![
+        create_call("echo", CallMode::Query { after }, None),
+        create_call("save", create_http_mode(CallId::Generated(number.into())), None),
+        create_call("save", create_http_mode(CallId::Key(number.to_string().into())), None),
+        create_call("save", session_mode.clone(), None),
+        create_call("save", session_mode.clone(), Some(refusal)),
+        create_call(curlew_types::ACKNOWLEDGE_PROCEDURE, session_mode, None),
+        LinkRequest::Authorize { id: 1, auth: auth.clone(), rooms: rooms.clone(), query, after },
+        LinkRequest::StartStream { after, is_movable: true },
+        LinkRequest::Subscribe { id: 1, rooms: rooms.clone() },
+        LinkRequest::Unsubscribe { rooms: rooms.clone() },
+        LinkRequest::Acknowledge { window_bytes: 1 },
+        LinkRequest::ReadHistory { id: 1, rooms, after: cursor.position, max_bytes: 100 },
+        LinkRequest::Access(AccessRequest::Check { id: 1, checks: vec![check], after: cursor }),
+        LinkRequest::Access(AccessRequest::Release(vec![GrantId(1)])),
+        LinkRequest::ReportLoad(GatewayLoad { gateway_id: 1, is_embedded: false, connection_count: 1 }),
+        LinkRequest::CheckRevocation { id: 1, auth: auth.clone() },
+        LinkRequest::Probe { id: 1 },
+        LinkRequest::RelayToLeader,
+    ]
+}
+
+/// Encodes `request`, and replaces a byte of it by another, or a number by the largest.
+fn encode_damaged(request: &LinkRequest, random: &mut StdRng) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_link_message(&WireRequest::Plain(request.clone()), &mut bytes);
+    let index = random.random_range(0..bytes.len());
+    if random.random() {
+        bytes[index] = random.random();
+    } else {
+        let last_index = (index..bytes.len()).find(|&index| bytes[index] < 0x80).unwrap_or(index);
+        bytes.splice(index..=last_index, MAX_NUMBER);
+    }
+    bytes
+}
+
+/// Sends `request_bytes`, and waits until the node has taken them. Returns `None` if it closes the link instead.
+fn send_and_confirm(link: &mut Connection, link_version: u8, request_bytes: &[u8]) -> Option<()> {
+    let mut confirmation = vec![link_version];
+    encode_link_message(&WireRequest::Plain(LinkRequest::Echo), &mut confirmation);
+    link.get_sender().send([&[link_version], request_bytes].concat()).ok()?;
+    link.get_sender().send(confirmation).ok()?;
+    loop {
+        let message = link.receive_message().ok()?;
+        let mut rest = &message[1..];
+        while !rest.is_empty() {
+            if let LinkResponse::Echo = take_link_message(&mut rest).unwrap() {
+                return Some(());
+            }
+        }
+    }
+}
+
+#[test]
+fn damaged_requests_of_every_kind_leave_the_node_and_its_data_intact() {
+    let mut cluster = start_empty_cluster(1);
+    cluster.deploy(create_application(SOURCE).path()).unwrap();
+    let admin = create_caller(&cluster, "root", "admin");
+    let cursor: Cursor =
+        admin.send("save", create_arguments()).body["cursor"].as_str().unwrap().parse().unwrap();
+    let claims = json!({"token": cluster.mint_token("ann", &[]).unwrap(), "iat_ms": 0});
+    let claims = Payload::from_value(&claims).unwrap();
+    let auths =
+        [Auth::ANONYMOUS, Auth { subject: Some("ann".into()), claims, ..Auth::ANONYMOUS }].map(Arc::new);
+    let (mut random, mut link) = (StdRng::seed_from_u64(1), dial_with_credential(&cluster));
+    let link_version = link.receive_message().unwrap()[0];
+    for number in 0..MESSAGE_COUNT {
+        let requests = list_requests(auths.choose(&mut random).unwrap(), cursor, number as u64);
+        let bytes = encode_damaged(requests.choose(&mut random).unwrap(), &mut random);
+        if send_and_confirm(&mut link, link_version, &bytes).is_none() {
+            link = dial_with_credential(&cluster);
+        }
+    }
+    let row_id = admin.call("save", create_arguments())["id"].as_u64().unwrap();
+    assert!(row_id > 10, "too few damaged calls were still valid, and reached the executor: {row_id}");
+    cluster.nodes_mut()[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(admin.call("echo", create_arguments()), create_arguments());
+}
