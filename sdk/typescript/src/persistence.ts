@@ -6,6 +6,7 @@ import type { JoinOptions } from "./rooms.ts";
 import { sleep } from "./shared-key.ts";
 import { type ClientStore, planAdoptions } from "./store.ts";
 import {
+  applyTakeover,
   copyAppState,
   getLocalId,
   type SavedMutation,
@@ -183,8 +184,11 @@ export class Persistence {
 
   private reportTakeover(): void {
     const { takeover } = this.options.store;
-    if (takeover && takeover !== this.reportedTakeover) this.listener.onTakeover(takeover);
+    if (takeover === undefined || takeover === this.reportedTakeover) return;
     this.reportedTakeover = takeover;
+    this.listener.onTakeover(takeover);
+    // A final state that was captured during the write has copies of the mutations.
+    this.finalState?.then(({ mutations }) => applyTakeover(mutations, takeover)).catch(() => {});
   }
 
   private async pollStore(): Promise<void> {

@@ -7,6 +7,7 @@
 import { createSessionId } from "./platform.ts";
 import { type KeyValueStorage, SharedKey, sleep } from "./shared-key.ts";
 import {
+  applyTakeover,
   createValueFormat,
   getLocalId,
   type SavedMutation,
@@ -47,12 +48,30 @@ export interface Adoption {
 /** Returns a local id that is above all earlier ones, and at least `minimumId`. */
 export type IdAllocator = (minimumId: number) => number;
 
-/** Groups `orphans` by owner, and allocates their local ids. */
+/** Allocates local ids in the order of `orphans`, and groups them by owner. */
 export function planAdoptions(orphans: StoredMutation[], allocateId: IdAllocator): Adoption[] {
-  return [...new Set(orphans.map(({ owner }) => owner))].map((owner) => {
-    const mutations = orphans.filter((mutation) => mutation.owner === owner);
-    return { owner, mutations, localIds: mutations.map(({ id }) => allocateId(id)) };
+  const localIds = orphans.map(({ id }) => allocateId(id));
+  return [...new Set(orphans.map(({ owner }) => owner))].map((owner) => ({
+    owner,
+    mutations: orphans.filter((mutation) => mutation.owner === owner),
+    localIds: localIds.filter((_, index) => orphans[index]?.owner === owner),
+  }));
+}
+
+/** Returns `mutations` with `ownMutations` for those of `owner`. Each keeps its position, and new ones are appended. */
+function replaceMutations(
+  mutations: StoredMutation[],
+  owner: string,
+  ownMutations: StoredMutation[],
+): StoredMutation[] {
+  const remaining = new Map(ownMutations.map((mutation) => [getLocalId(mutation), mutation]));
+  const keptMutations = mutations.flatMap((mutation) => {
+    if (mutation.owner !== owner) return mutation;
+    const replacement = remaining.get(getLocalId(mutation));
+    remaining.delete(getLocalId(mutation));
+    return replacement ?? [];
   });
+  return [...keptMutations, ...remaining.values()];
 }
 
 /** What earlier clients saved under one key, and where one new client saves. */
@@ -140,7 +159,10 @@ export class ClientStore<AppState = unknown> {
     const { owner } = this;
     let isShared = false;
     let adoptedMutations: StoredMutation[] = [];
+    const { writtenMutations, lastWrittenId, lastSendableId } = this;
     await this.sharedKey.updateValue((oldValue) => {
+      // The function is called again only after an attempt that wrote nothing.
+      Object.assign(this, { writtenMutations, lastWrittenId, lastSendableId });
       this.detectTakeover(oldValue, mutations);
       const keptMutations = mutations.filter((mutation) => !this.isTaken(getLocalId(mutation)));
       const value = this.applyAdoptions(oldValue, adoptions);
@@ -150,10 +172,11 @@ export class ClientStore<AppState = unknown> {
       const ownMutations = [...keptMutations, ...adoptedMutations]
         .map((mutation) => ({ ...mutation, owner, subject: state.subject, isReleased }))
         .sort((left, right) => getLocalId(left) - getLocalId(right));
-      this.recordWrite(ownMutations);
-      const otherMutations = value.mutations.filter((mutation) => mutation.owner !== owner);
-      isShared = otherMutations.length + adoptions.length > 0 || (isReleased && ownMutations.length > 0);
-      return { ...value, ...state, mutations: [...otherMutations, ...ownMutations] };
+      const newMutations = replaceMutations(value.mutations, owner, ownMutations);
+      this.recordWrite(newMutations.filter((mutation) => mutation.owner === owner));
+      const otherCount = newMutations.length - ownMutations.length;
+      isShared = otherCount + adoptions.length > 0 || (isReleased && ownMutations.length > 0);
+      return { ...value, ...state, mutations: newMutations };
     });
     if (isShared && !this.sharedKey.hasGlobalLocks) {
       await sleep(VERIFICATION_DELAY_MS);
@@ -226,11 +249,8 @@ export class ClientStore<AppState = unknown> {
     this.seenTakeoverCount = countTakeovers(value);
     const lastTakenId = Math.max(0, ...ids);
     if (this.isTaken(lastTakenId)) return;
-    const { lastSendableId } = this;
-    const session = createSessionId();
-    this.takeover = { lastTakenId, lastSendableId, session };
-    for (const mutation of mutations)
-      if (getLocalId(mutation) > lastSendableId) mutation.body.session = session;
+    this.takeover = { lastTakenId, lastSendableId: this.lastSendableId, session: createSessionId() };
+    applyTakeover(mutations, this.takeover);
   }
 
   /** Returns the mutations of `subject` whose owners have ended. A mutation with an unknown subject matches any. */
@@ -252,20 +272,23 @@ export class ClientStore<AppState = unknown> {
     for (const { owner, mutations: expectedMutations, localIds } of adoptions) {
       const orphans = value.mutations.filter((mutation) => mutation.owner === owner);
       if (String(orphans.map(getCallId)) !== String(expectedMutations.map(getCallId))) continue;
-      const otherMutations = value.mutations.filter((mutation) => mutation.owner !== owner);
       // Overlapping writes can leave one mutation with two owners.
-      const ownCallIds = new Set(otherMutations.filter(({ owner }) => owner === this.owner).map(getCallId));
-      const adoptedMutations = orphans
-        .map((mutation, index) => setLocalId(mutation, localIds[index] as number))
-        .filter((mutation) => !ownCallIds.has(getCallId(mutation)))
-        .map((mutation) => ({ ...mutation, owner: this.owner, isReleased: false }));
+      const ownCallIds = new Set(value.mutations.filter(({ owner }) => owner === this.owner).map(getCallId));
+      let orphanIndex = 0;
+      const mutations = value.mutations.flatMap((mutation) => {
+        if (mutation.owner !== owner) return mutation;
+        const adopted = setLocalId(mutation, localIds[orphanIndex++] as number);
+        return ownCallIds.has(getCallId(mutation))
+          ? []
+          : { ...adopted, owner: this.owner, isReleased: false };
+      });
       for (const localId of localIds) this.unclaimedIds.add(localId);
-      const lastId = getLocalId(orphans[orphans.length - 1] as StoredMutation);
+      const lastId = orphans.reduce((maximum, mutation) => Math.max(maximum, getLocalId(mutation)), 0);
       const takeovers = [...(value.takeovers ?? []), { owner, lastId }].slice(-MAX_TAKEOVER_COUNT);
       const evictedTakeoverCount = countTakeovers(value) + 1 - takeovers.length;
       value = {
         ...value,
-        mutations: [...otherMutations, ...adoptedMutations],
+        mutations,
         takeovers,
         evictedTakeoverCount,
       };

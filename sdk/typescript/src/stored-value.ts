@@ -51,6 +51,7 @@ export type StoredMutation = SavedMutation & {
 /** The mutations are those of every client. The rest of the state is that of the client that saved last. */
 export interface StoredValue extends Omit<SavedState, "mutations"> {
   revision?: number;
+  /** In the order of their first writes. */
   mutations: StoredMutation[];
   /** Each tells `owner`, in case it still runs, that its mutations up to the local id `lastId` are another client's. */
   takeovers?: { owner: string | undefined; lastId: number }[];
@@ -66,6 +67,12 @@ export interface Takeover {
   lastSendableId: number;
   /** Their new session. In the old one, the cluster would refuse the taken mutations after any later one. */
   session: string;
+}
+
+/** Moves those of `mutations` that were never sent to the new session of `takeover`. */
+export function applyTakeover(mutations: SavedMutation[], { lastSendableId, session }: Takeover): void {
+  for (const mutation of mutations)
+    if (getLocalId(mutation) > lastSendableId) mutation.body.session = session;
 }
 
 /** Gives every string a prefix, so that a `bigint`, a `Uint8Array` and -0 can have their own. */
@@ -87,9 +94,14 @@ function untagValue(_key: string, value: unknown): unknown {
   return value.startsWith("b") ? Uint8Array.from(text === "" ? [] : text.split(","), Number) : text;
 }
 
+/** Returns a text that differs for any two values that a call or the saved state can hold. */
+export function encodeTaggedJson(value: object): string {
+  return JSON.stringify(value, tagValue);
+}
+
 /** A write waits for other clients' updates, and the application's state must not change meanwhile. */
 export function copyAppState(appState: unknown): unknown {
-  return JSON.parse(JSON.stringify({ appState }, tagValue), untagValue).appState;
+  return JSON.parse(encodeTaggedJson({ appState }), untagValue).appState;
 }
 
 export function createValueFormat(key: string): ValueFormat<StoredValue> {
@@ -105,10 +117,7 @@ export function createValueFormat(key: string): ValueFormat<StoredValue> {
     },
     stringify(value) {
       const hasNewFields = value.mutations.some(({ localId, body }) => localId ?? body.failure);
-      return JSON.stringify(
-        { ...value, version: hasNewFields ? FORMAT_VERSION : FIRST_FORMAT_VERSION },
-        tagValue,
-      );
+      return encodeTaggedJson({ ...value, version: hasNewFields ? FORMAT_VERSION : FIRST_FORMAT_VERSION });
     },
   };
 }

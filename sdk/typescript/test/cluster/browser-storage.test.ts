@@ -99,15 +99,15 @@ test("a page that is left in the middle of a write does not block the next", asy
   expect(await listValues("interrupted")).toEqual(createRange(0, 10));
 });
 
-test("tabs without Web Locks lose no mutation when their writes overlap", async () => {
+async function openTabsWithoutLocks(): Promise<[Page, Page]> {
   const context = await (await launchBrowser()).newContext();
   await context.addInitScript("delete Navigator.prototype.locks");
-  const pageUrl = await serveClientPage();
-  const [slowTab, fastTab] = [await context.newPage(), await context.newPage()];
-  for (const tab of [slowTab, fastTab]) await startClient(tab, pageUrl, "unlocked", false);
-  await slowTab.evaluate("client.saveState()");
-  // The slow tab's next write gets the value that it reads now, and continues after the other tab has closed.
-  await slowTab.evaluate(`new Promise((onRead) => {
+  return [await context.newPage(), await context.newPage()];
+}
+
+/** Appends `value`. Its write gets the stored value that it reads now, and continues when the page calls `resume`. */
+async function startPausedAppend(tab: Page, value: number): Promise<void> {
+  await tab.evaluate(`new Promise((onRead) => {
     const { getItem } = Storage.prototype;
     const resumed = new Promise((resolve) => (window.resume = resolve));
     Storage.prototype.getItem = function (key) {
@@ -116,14 +116,46 @@ test("tabs without Web Locks lose no mutation when their writes overlap", async 
       onRead();
       return resumed.then(() => text);
     };
-    append(0);
+    window.pausedAppend = append(${value}).catch(() => {});
   })`);
+}
+
+test("tabs without Web Locks lose no mutation when their writes overlap", async () => {
+  const pageUrl = await serveClientPage();
+  const [slowTab, fastTab] = await openTabsWithoutLocks();
+  for (const tab of [slowTab, fastTab]) await startClient(tab, pageUrl, "unlocked", false);
+  await slowTab.evaluate("client.saveState()");
+  await startPausedAppend(slowTab, 0);
   await fastTab.evaluate("append(1).catch(() => {}), client.close(), client.saveState()");
   await fastTab.close();
   await slowTab.evaluate("resume(), client.saveState()");
   await startClient(slowTab, pageUrl, "unlocked", true);
   await slowTab.evaluate("append(2)");
   expect((await listValues("unlocked")).sort()).toEqual([0, 1, 2]);
+});
+
+test("a write that loses to a takeover moves its mutation out of the taken session", async () => {
+  const pageUrl = await serveClientPage();
+  const [oldTab, newTab] = await openTabsWithoutLocks();
+  await startClient(oldTab, pageUrl, "raced", true);
+  await oldTab.evaluate("append(0)");
+  // The mutation with the value 1 is saved, and its frame is lost.
+  await oldTab.evaluate(`new Promise((onSend) => {
+    const { send } = WebSocket.prototype;
+    window.isDropping = true;
+    WebSocket.prototype.send = function (frame) {
+      if (isDropping && frame.includes('"value":1')) onSend();
+      else send.call(this, frame);
+    };
+    append(1).catch(() => (isDropping = false));
+  })`);
+  await oldTab.evaluate("client.saveState()");
+  await startPausedAppend(oldTab, 2);
+  await startClient(newTab, pageUrl, "raced", false);
+  await oldTab.evaluate("resume(), pausedAppend");
+  await startClient(newTab, pageUrl, "raced", true);
+  await newTab.evaluate("append(3)");
+  expect((await listValues("raced")).sort()).toEqual([0, 1, 2, 3]);
 });
 
 test("a value that only localStorage has is loaded", async () => {

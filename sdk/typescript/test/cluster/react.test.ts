@@ -31,9 +31,26 @@ function Shop({ shop }: { shop: number }) {
   );
 }
 
+function Orders({ rooms }: { rooms: string }) {
+  useLiveList<Order>({ rooms, query: { name: "listOrders", args: { shop: 1n } }, table: "orders" });
+  return null;
+}
+
 async function waitForTexts(...texts: string[]): Promise<void> {
   for (const text of texts) await screen.findByText(text, undefined, WAIT_OPTIONS);
 }
+
+test("a list whose query has a bigint argument follows its other options", async () => {
+  const { client } = await startOrderCluster(1);
+  const join = vi.spyOn(client, "join");
+  const createPage = (rooms: string) =>
+    createElement(CurlewProvider, { client }, createElement(Orders, { rooms }));
+  const listJoinedRooms = () => join.mock.calls.flatMap(([rooms]) => rooms);
+  const { rerender } = render(createPage("shop:1"));
+  await vi.waitFor(() => expect(listJoinedRooms()).toContain("shop:1"), WAIT_OPTIONS);
+  rerender(createPage("shop:2"));
+  await vi.waitFor(() => expect(listJoinedRooms()).toContain("shop:2"), WAIT_OPTIONS);
+});
 
 test("a component follows its list, its props, its mutations and the connection", async () => {
   const { client } = await startOrderCluster(1);

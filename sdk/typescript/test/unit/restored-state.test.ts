@@ -261,6 +261,45 @@ test("remove deletes the mutations and the application's state", async () => {
   expect(storage.text).not.toContain("secret");
 });
 
+/** Returns an offline client, and another that has taken over its mutation `first`. */
+async function startTakeover(firstStorage: TestStorage, storage: TestStorage): Promise<[Harness, Harness]> {
+  const oldHarness = await startAnn(firstStorage);
+  settleCall(oldHarness.client.mutate("first"));
+  await vi.advanceTimersByTimeAsync(10);
+  return [oldHarness, await startAnn(shareStorage(storage))];
+}
+
+async function closeAndRestart(harnesses: Harness[], storage: TestStorage) {
+  for (const { client } of harnesses) {
+    client.close();
+    await vi.advanceTimersByTimeAsync(100);
+  }
+  await vi.advanceTimersByTimeAsync(500);
+  return commitMutations(await connectAnn(await startAnn(shareStorage(storage))));
+}
+
+test("mutations that a takeover gave two owners are restored in the order of their calls", async () => {
+  const storage = new TestStorage();
+  const harnesses = await startTakeover(shareStorage(storage), storage);
+  settleCall(harnesses[0].client.mutate("second"));
+  await vi.advanceTimersByTimeAsync(100);
+  expect((await closeAndRestart(harnesses, storage)).map(({ name }) => name)).toEqual(["first", "second"]);
+});
+
+test("a client that closes during the write that finds a takeover leaves the taken session", async () => {
+  const storage = new TestStorage();
+  const slowStorage = shareStorage(storage);
+  const harnesses = await startTakeover(slowStorage, storage);
+  slowStorage.setItem = async (key, text) => {
+    await new Promise((resolve) => setTimeout(resolve, 20));
+    await storage.setItem(key, text);
+  };
+  settleCall(harnesses[0].client.mutate("second"));
+  await vi.advanceTimersByTimeAsync(10);
+  const sessions = (await closeAndRestart(harnesses, storage)).map(({ session }) => session);
+  expect(new Set(sessions).size).toBe(2);
+});
+
 test.fails("known issue: without locks, a delayed write keeps the mutation of a client that has ended", async () => {
   const storage = new TestStorage();
   const slowStorage = shareStorage(storage);
