@@ -11,7 +11,16 @@ They cannot be dropped at once, because a later frame may replace some of them. 
 
 **Cost.** A restarted node no longer has that older log for a slow follower, which may then need a checkpoint.
 
-**Still open.** The log after the checkpoint is loaded whole, since the applier reads only from memory. The schedule keeps it below 4 GiB. It passes the
-retention plus 256 MiB when the state is large or checkpoints fall behind. A fix needs a replay from the files, which was not attempted.
+## The log after the checkpoint
 
-**Tests.** `only_the_uncovered_and_the_newest_entries_are_loaded`. `the_entries_after_the_checkpoint_stay_within_the_memory_limit` is expected to fail.
+It was still loaded whole, up to 4 GiB, since the applier read only from memory. Recovery now keeps only the size and the hash of an older entry that the stored state shows to be committed. Consensus treats it as
+evicted, and reads it back for the applier as it does for a follower. Memberships keep their data, and uncommitted entries are always loaded.
+
+A running node evicted only applied entries, so new ones piled up during a long replay. It now evicts whatever is committed and durable.
+
+One node with 1.5 GiB of log and no checkpoint, restarted with `--memory-limit 1GiB`, peaked at 1,557 MiB before and 803 MiB after, with the same rows. It was ready after 3.1 and 3.9 s (one run each, debug profile, loaded machine).
+
+**Cost.** That part of the log is read twice. If a segment becomes unreadable in between, the node warns and retries every 2 s, and applies nothing. A restart then finds the damage.
+
+**Tests.** In `curlew-storage`: `only_the_uncovered_and_the_newest_entries_are_loaded`, and `the_entries_after_the_checkpoint_stay_within_the_memory_limit`, which was expected to fail and now also stores a commit index.
+In `curlew-consensus`: `restart_replays_the_log_from_the_wal_within_the_memory_limit` and `entries_that_wait_for_a_slow_applier_are_evicted`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_storage::{Wal, WalContents, WalRecovery};
+use curlew_storage::{LoadLimit, Wal, WalContents, WalRecovery};
 use curlew_types::LogIndex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -43,6 +43,15 @@ pub enum StoredLog {
 }
 
 impl StoredLog {
+    /// Returns the limit that loads what a running node keeps in memory: the newest `memory_bytes` of the log, and
+    /// whatever is not known to be committed.
+    pub fn create_load_limit(checkpoint_index: LogIndex, memory_bytes: u64) -> LoadLimit {
+        let read_commit_index = |bytes: &[u8]| {
+            LogIndex(StoredState::decode(bytes).ok().flatten().map_or(0, |state| state.commit_index))
+        };
+        LoadLimit { memory_bytes, checkpoint_index, read_commit_index, data_kind: DATA_KIND }
+    }
+
     /// Separates the open log, if there is one, from its contents. Without one,
     /// [`crate::Output::CreateWal`] precedes the first write.
     pub fn split(recovery: WalRecovery) -> (Option<Wal>, Self) {
@@ -177,8 +186,11 @@ impl Consensus {
         self.peers.sync_records = state.sync_records;
         self.writes.resume(state.term, state.vote, sync_count);
         self.writes.are_files_copied = is_copied;
-        let commit_index =
-            state.commit_index.max(if is_connected { checkpoint.index } else { log.get_base().index });
+        let commit_index = state.commit_index.max(log.get_evicted_index()).max(if is_connected {
+            checkpoint.index
+        } else {
+            0
+        });
         let membership = (log.get_memberships().iter().rev())
             .find(|membership| (checkpoint.index..=commit_index).contains(&membership.position.index))
             .map_or_else(|| Arc::clone(&applied.membership), Arc::clone);
@@ -220,6 +232,7 @@ fn is_same_history(log: &Log, history: History, applied: &AppliedState) -> bool 
 
 fn build_log(contents: WalContents) -> Option<Log> {
     let mut log = Log::new(LogPosition { term: contents.base.term.0, index: contents.base.index.0 });
+    let mut evicted = contents.evicted.into_iter();
     for stored in contents.entries {
         let last = log.get_last();
         let entry = WireEntry {
@@ -230,7 +243,10 @@ fn build_log(contents: WalContents) -> Option<Log> {
         if stored.index.0 != last.index + 1 || !is_valid_entry(&entry, stored.index.0, last.term) {
             return None;
         }
-        log.put(stored.index.0, entry);
+        match evicted.next() {
+            Some(summary) => log.push_evicted(summary, entry),
+            None => log.put(stored.index.0, entry),
+        }
     }
     Some(log)
 }

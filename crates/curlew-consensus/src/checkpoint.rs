@@ -86,11 +86,10 @@ impl Consensus {
         }
     }
 
-    /// Frees the memory of the applied, durable entries before the newest `memory_bytes` of the log. A leader
-    /// reads them from the WAL for a follower that needs them. `memory_bytes` is at least the retention.
+    /// Frees the memory of the committed, durable entries before the newest `memory_bytes` of the log. They are
+    /// read from the WAL for the applier or a follower that needs them. `memory_bytes` is at least the retention.
     pub fn evict_entries(&mut self, memory_bytes: u64) {
-        let through_index = (self.applier.applied_index.min(self.get_durable_index()))
-            .min(self.get_log().find_index_retaining(memory_bytes));
+        let through_index = self.get_durable_index().min(self.get_log().find_index_retaining(memory_bytes));
         self.raft.mut_store().evict(through_index);
     }
 

@@ -12,6 +12,7 @@ use crate::admin::Operation;
 use crate::api::{Config, Output};
 use crate::checkpoint::CatchUp;
 use crate::election::Election;
+use crate::entry_reader::EntryReader;
 use crate::founding::Founding;
 use crate::leader::Leadership;
 use crate::log::Log;
@@ -82,6 +83,8 @@ pub struct Consensus {
 pub(crate) struct ApplierProgress {
     pub emitted_index: u64,
     pub applied_index: u64,
+    /// Supplies the entries after `emitted_index`.
+    pub reader: EntryReader,
     /// The `run_time` since which the applier has had work and made no progress.
     pub waiting_since: Duration,
     /// `Output::DiscardAppliedState` is not yet confirmed.
@@ -172,7 +175,7 @@ impl Consensus {
     pub fn read_committed(&self, first_index: LogIndex) -> impl Iterator<Item = CommittedEntry> {
         let log = self.get_log();
         (first_index.0.max(log.get_evicted_index() + 1)..=self.get_commit_index())
-            .map(|index| log.get_committed_entry(index))
+            .map(|index| log.build_committed_entry(index, log.get_entry(index).clone()))
     }
 
     /// Returns the size of the log in memory.
@@ -311,8 +314,12 @@ impl Consensus {
         let ApplierProgress { emitted_index, applied_index, .. } = self.applier;
         let entries: Vec<_> = (emitted_index + 1..=self.get_commit_index())
             .take_while(|index| log.count_bytes(applied_index, index - 1) < MAX_UNAPPLIED_BYTES)
-            .map(|index| log.get_committed_entry(index))
+            .map_while(|index| {
+                Some(log.build_committed_entry(index, self.applier.reader.take_entry(log, index)?))
+            })
             .collect();
+        let next_index = emitted_index + entries.len() as u64 + 1;
+        self.outputs.extend(self.applier.reader.begin_read(log, self.run_time, next_index));
         if entries.is_empty() {
             return;
         }

@@ -15,6 +15,7 @@ mod checkpoint;
 mod consensus;
 mod contradiction;
 mod election;
+mod entry_reader;
 mod follower;
 mod founding;
 mod group;

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_storage::DataSummary;
 use curlew_types::{Epoch, LogIndex, Term};
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::membership::{CommittedEntry, EntryPayload, LogPosition, Membership};
 use crate::message::WireEntry;
@@ -52,7 +52,7 @@ pub(crate) struct Log {
     base_offset: u64,
     base_digest: Option<u64>,
     entries: VecDeque<StoredEntry>,
-    /// The entries up to this index have no data in memory. They are committed, durable and emitted.
+    /// The entries up to this index have no data in memory. They are committed and durable.
     evicted_index: u64,
     /// The decoded configurations among `entries`, in index order.
     memberships: VecDeque<Arc<Membership>>,
@@ -160,6 +160,17 @@ impl Log {
 
     /// Stores `entry` at `index`, and drops what was there and after it.
     pub fn put(&mut self, index: u64, entry: WireEntry) {
+        self.store_entry(index, DataSummary::compute(&entry.data), entry);
+    }
+
+    /// Appends an entry that is evicted, like all before it. Only a membership needs its data.
+    pub fn push_evicted(&mut self, summary: DataSummary, entry: WireEntry) {
+        let index = self.get_last_index() + 1;
+        self.store_entry(index, summary, entry);
+        self.evict(index);
+    }
+
+    fn store_entry(&mut self, index: u64, summary: DataSummary, entry: WireEntry) {
         assert!(
             self.get_evicted_index() < index && index <= self.get_last_index() + 1,
             "index {index} leaves a gap"
@@ -173,9 +184,8 @@ impl Log {
             self.memberships.push_back(Arc::new(membership));
         }
         let start_offset = self.entries.back().map_or(self.base_offset, |stored| stored.end_offset);
-        let end_offset = start_offset + entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
-        let digest =
-            if entry.data.is_empty() { self.get_digest(index - 1) } else { Some(xxh3_64(&entry.data)) };
+        let end_offset = start_offset + summary.size_bytes + ENTRY_OVERHEAD_BYTES;
+        let digest = if summary.size_bytes == 0 { self.get_digest(index - 1) } else { Some(summary.hash) };
         self.entries.push_back(StoredEntry { entry, digest, end_offset });
     }
 
@@ -190,16 +200,15 @@ impl Log {
         self.base_offset = end_offset;
     }
 
-    /// Returns the retained entry at `index` as the applier sees it.
-    pub fn get_committed_entry(&self, index: u64) -> CommittedEntry {
-        let entry = self.get_entry(index);
+    /// Returns `entry`, which is retained at `index`, as the applier sees it.
+    pub fn build_committed_entry(&self, index: u64, entry: WireEntry) -> CommittedEntry {
         let membership =
             entry.is_membership.then(|| self.find_membership_after(index - 1).cloned()).flatten();
         let payload = match &membership {
             Some(membership) if membership.is_founding() => {
                 EntryPayload::Epoch(Epoch(membership.history.epoch))
             }
-            None if !entry.data.is_empty() => EntryPayload::Data(entry.data.clone()),
+            None if !entry.data.is_empty() => EntryPayload::Data(entry.data),
             _ => EntryPayload::Empty,
         };
         CommittedEntry { index: LogIndex(index), term: Term(entry.term), payload, membership }

@@ -1,18 +1,14 @@
 //! What a leader sends each follower: entries from memory or from the WAL, and the commit index.
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
 use curlew_storage::LogEntry;
 use curlew_types::LogIndex;
 use raft::ProgressState;
 
-use crate::api::Output;
 use crate::consensus::Consensus;
+use crate::entry_reader::EntryReader;
 use crate::log::Log;
 use crate::membership::{LogPosition, RaftId};
 use crate::message::{GroupMessage, WireEntry};
-use crate::writes::MEMBERSHIP_KIND;
 
 /// The unacknowledged bytes after which nothing more is sent to a follower.
 const MAX_BYTES_IN_FLIGHT: u64 = 4 << 20;
@@ -20,8 +16,6 @@ const MAX_BYTES_IN_FLIGHT: u64 = 4 << 20;
 const MAX_APPEND_BYTES: u64 = 512 << 10;
 /// The size of a probe, which has no entry if the first is larger. Probes are repeated, and often rejected.
 const MAX_PROBE_BYTES: u64 = 64 << 10;
-/// The time after which a read of the WAL is requested again.
-const WAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the leader has sent one follower, beyond what `raft` tracks.
 #[derive(Default)]
@@ -29,42 +23,21 @@ pub(crate) struct Replication {
     /// The latest round before the last append. Heartbeat responses up to it say nothing about that append.
     append_round: u64,
     sent_commit_index: u64,
-    /// Consecutive evicted entries that were read from the WAL and are not sent yet.
-    loaded_entries: VecDeque<LogEntry>,
-    /// The first index of the pending read of the WAL, and its deadline in `run_time`.
-    pending_read: Option<(u64, Duration)>,
+    reader: EntryReader,
 }
 
 impl Replication {
     /// Returns the entries from `first_index` that fit `max_bytes`, as far as their data is in memory.
     fn take_entries(&mut self, log: &Log, first_index: u64, max_bytes: u64) -> Vec<WireEntry> {
-        while self.loaded_entries.pop_front_if(|entry| entry.index.0 < first_index).is_some() {}
         (first_index..=log.get_last_index())
             .take_while(|&index| log.count_bytes(first_index - 1, index) <= max_bytes)
-            .map_while(|index| {
-                if index > log.get_evicted_index() {
-                    return Some(log.get_entry(index).clone());
-                }
-                let LogEntry { term, kind, data, .. } =
-                    self.loaded_entries.pop_front_if(|entry| entry.index.0 == index)?;
-                Some(WireEntry { term: term.0, is_membership: kind == MEMBERSHIP_KIND, data })
-            })
+            .map_while(|index| self.reader.take_entry(log, index))
             .collect()
-    }
-
-    /// Returns whether a read from `first_index` must be requested, and if so notes it as pending.
-    fn begin_read(&mut self, run_time: Duration, first_index: u64) -> bool {
-        let is_pending =
-            self.pending_read.is_some_and(|(index, deadline)| index == first_index && run_time < deadline);
-        if !is_pending {
-            self.pending_read = Some((first_index, run_time + WAL_READ_TIMEOUT));
-        }
-        !is_pending
     }
 }
 
 impl Consensus {
-    /// Answers an [`Output::ReadWal`]. `entries` is empty if the read failed.
+    /// Answers an [`crate::Output::ReadWal`]. `entries` is empty if the read failed.
     pub fn handle_wal_read(&mut self, first_index: LogIndex, mut entries: Vec<LogEntry>) {
         let log = self.raft.store();
         // Two entries with the same index and term are the same entry.
@@ -74,14 +47,17 @@ impl Consensus {
                 && log.contains(LogPosition { term: entry.term.0, index: *index })
         };
         entries.truncate(entries.iter().zip(first_index.0..).take_while(is_expected).count());
+        self.needs_flush = true;
+        if self.applier.reader.finish_read(first_index.0, &entries) {
+            tracing::warn!(
+                index = first_index.0,
+                "cannot read the log to apply it; if this repeats, restart the node"
+            );
+        }
         let Some(leadership) = &mut self.leadership else { return };
         for replication in leadership.followers.values_mut().map(|follower| &mut follower.replication) {
-            if replication.pending_read.is_none_or(|(index, _)| index != first_index.0) {
-                continue;
-            }
-            if !entries.is_empty() {
-                (replication.loaded_entries, replication.pending_read) = (entries.clone().into(), None);
-            } else if first_index.0 > log.get_base().index {
+            if replication.reader.finish_read(first_index.0, &entries) && first_index.0 > log.get_base().index
+            {
                 tracing::warn!(
                     index = first_index.0,
                     "the log is unreadable, and a checkpoint will replace it"
@@ -89,7 +65,6 @@ impl Consensus {
                 self.catch_up.unreadable_index = self.catch_up.unreadable_index.max(first_index.0);
             }
         }
-        self.needs_flush = true;
     }
 
     /// Handles the follower `id`'s answer to the heartbeat of `round`, which tells whether its log held the
@@ -161,9 +136,7 @@ impl Consensus {
         let max_bytes = if is_probing { MAX_PROBE_BYTES } else { MAX_APPEND_BYTES.max(first_entry_bytes) };
         let entries = replication.take_entries(log, previous.index + 1, max_bytes);
         if entries.is_empty() && !is_probing {
-            if replication.begin_read(self.run_time, previous.index + 1) {
-                self.outputs.push_back(Output::ReadWal { first_index: LogIndex(previous.index + 1) });
-            }
+            self.outputs.extend(replication.reader.begin_read(log, self.run_time, previous.index + 1));
             return None;
         }
         let previous_digest = log.get_digest(previous.index);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_consensus::{AppliedState, Config, Consensus, LocalCheckpoint, StartError, StoredLog};
 use curlew_state::State;
-use curlew_storage::{CheckpointStore, Disk, LoadLimit, StorageError, Wal, check_directory};
+use curlew_storage::{CheckpointStore, Disk, StorageError, Wal, check_directory};
 use curlew_types::parallel::RunParallel;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,7 +63,7 @@ pub fn boot_from_disk(
         }
         Err(error) => return Err(error.into()),
     };
-    let limit = LoadLimit { checkpoint_index: applied.index, memory_bytes: config.get_log_memory_bytes() };
+    let limit = StoredLog::create_load_limit(applied.index, config.get_log_memory_bytes());
     let (wal, log) = StoredLog::split(Wal::open_with_limit(Arc::clone(&disk), config.wal, limit)?);
     let mut random = ChaCha8Rng::from_seed(config.derive_seed("consensus"));
     let (name, peers, timeouts) = (config.name.clone(), config.peers.clone(), config.timeouts);

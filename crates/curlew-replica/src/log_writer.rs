@@ -147,7 +147,7 @@ impl StateMachine for LogWriter {
 pub enum LogMaintainerInput {
     /// The log has segments to prepare or delete.
     Maintain(WalMaintenance),
-    /// A follower needs entries that the driver has evicted.
+    /// A follower or the applier needs entries that the driver has evicted.
     Read(WalRead),
 }
 

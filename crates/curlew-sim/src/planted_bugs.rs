@@ -196,7 +196,11 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "replicate-evicted-entries-without-data",
         edits: &[
-            ("curlew-consensus/src/replication.rs", "if index > log.get_evicted_index() {", "if index > 0 {"),
+            (
+                "curlew-consensus/src/entry_reader.rs",
+                "if index > log.get_evicted_index() {",
+                "if index > 0 {",
+            ),
             ("curlew-consensus/src/log.rs", "assert!(index > self.evicted_index,", "assert!(index > 0,"),
         ],
     },

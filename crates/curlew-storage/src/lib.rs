@@ -27,6 +27,6 @@ pub use transfer::{
     TransferServer,
 };
 pub use wal::{
-    LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance, WalRead,
-    WalRecovery,
+    DataSummary, LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalMaintenance,
+    WalRead, WalRecovery,
 };

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::link::Role;
+use curlew_storage::Wal;
 use curlew_types::LogIndex;
 use rand::Rng;
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
+use super::node::WAL_CONFIG;
 use crate::message::{GroupMessage, WireEntry};
-use crate::{Consensus, EntryPayload, Refused, Writable};
+use crate::{Consensus, EntryPayload, LocalCheckpoint, Refused, StoredLog, Writable};
 
 fn propose_in(
     cluster: &mut Cluster,
@@ -171,6 +173,46 @@ fn checkpoint_replaces_evicted_entries_that_are_damaged_in_the_wal() {
     cluster.wait_until_converged();
     assert_eq!(cluster.get_count("checkpoint installed"), 1);
     assert!(!cluster.get_process(leader).consensus.needs_checkpoint());
+}
+
+#[test]
+fn restart_replays_the_log_from_the_wal_within_the_memory_limit() {
+    let mut cluster = Cluster::start(3, 1);
+    for _ in 0..100 {
+        cluster.commit(10);
+        cluster.run_for(milliseconds(25));
+    }
+    for index in 0..3 {
+        let node = &mut cluster.nodes[index];
+        node.crash();
+        node.start(cluster.now, index as u64);
+        let process = node.process.as_mut().unwrap();
+        process.wal = None;
+        let limit = StoredLog::create_load_limit(LogIndex(0), 1280);
+        let (wal, log) =
+            StoredLog::split(Wal::open_with_limit(node.disk.to_shared(), WAL_CONFIG, limit).unwrap());
+        let config = process.consensus.config.clone();
+        process.consensus = Consensus::new(config, log, LocalCheckpoint::Absent, Duration::ZERO).unwrap();
+        process.wal = wal;
+        assert!(process.consensus.get_retained_bytes() < 4000);
+        cluster.call(index, |_, _| {});
+    }
+    cluster.wait_until_converged();
+    cluster.commit(1);
+    assert_eq!(cluster.get_count("WAL read failed") + cluster.get_count("checkpoint installed"), 0);
+}
+
+#[test]
+fn entries_that_wait_for_a_slow_applier_are_evicted() {
+    let mut cluster = Cluster::start(3, 1);
+    let follower = (cluster.get_leader() + 1) % 3;
+    cluster.nodes[follower].apply_latency = seconds(1);
+    cluster.commit(100);
+    cluster.run_for(milliseconds(100));
+    cluster.call(follower, |consensus, _| consensus.evict_entries(1280));
+    assert_eq!(cluster.get_process(follower).consensus.get_retained_bytes(), 1280);
+    cluster.nodes[follower].apply_latency = milliseconds(0);
+    cluster.wait_until_converged();
 }
 
 #[test]

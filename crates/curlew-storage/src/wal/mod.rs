@@ -99,19 +99,51 @@ pub struct WalContents {
     pub base: LogPosition,
     /// The consecutive entries after `base`.
     pub entries: Vec<LogEntry>,
+    /// One for each of the leading `entries` that are past the [`LoadLimit`]. Those of its `data_kind` have no data.
+    pub evicted: Vec<DataSummary>,
     /// The last state, if any batch had one.
     pub state: Option<Bytes>,
     /// The number of completed syncs. It is at least the last value that [`Wal::sync`] returned.
     pub sync_count: u64,
 }
 
-/// The old entries that [`Wal::open_with_limit`] leaves out of [`WalContents`]. They stay on disk.
+/// What stays in memory of an entry's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DataSummary {
+    /// The data's size.
+    pub size_bytes: u64,
+    /// Its XXH3-64 hash.
+    pub hash: u64,
+}
+
+impl DataSummary {
+    /// Summarizes `data`.
+    pub fn compute(data: &[u8]) -> Self {
+        Self { size_bytes: data.len() as u64, hash: xxhash_rust::xxh3::xxh3_64(data) }
+    }
+}
+
+/// The old entries that [`Wal::open_with_limit`] does not load. They stay on disk.
 #[derive(Clone, Copy, Debug)]
 pub struct LoadLimit {
-    /// Every entry after this index is loaded.
-    pub checkpoint_index: LogIndex,
-    /// So are the newest entries of this total size.
+    /// The newest entries of this total size are loaded.
     pub memory_bytes: u64,
+    /// The older entries up to this index are left out of [`WalContents`].
+    pub checkpoint_index: LogIndex,
+    /// Returns, for a state, the index up to which the remaining older entries are listed without their data.
+    pub read_commit_index: fn(&[u8]) -> LogIndex,
+    /// Listed entries of any other kind keep their data.
+    pub data_kind: u8,
+}
+
+impl LoadLimit {
+    /// Loads every entry.
+    pub const NONE: Self = Self {
+        memory_bytes: u64::MAX,
+        checkpoint_index: LogIndex(0),
+        read_commit_index: |_| LogIndex(0),
+        data_kind: 0,
+    };
 }
 
 /// What [`Wal::open`] found.
@@ -158,11 +190,7 @@ impl Wal {
     ///
     /// A directory with foreign files or an unknown format version is refused and left unchanged.
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<WalRecovery> {
-        Self::open_with_limit(
-            disk,
-            config,
-            LoadLimit { checkpoint_index: LogIndex(0), memory_bytes: u64::MAX },
-        )
+        Self::open_with_limit(disk, config, LoadLimit::NONE)
     }
 
     /// Like [`Wal::open`], but never holds more of the log than `limit` and one segment in memory.

@@ -4,13 +4,15 @@
 //! marker notes its number, or if the header of any later frame survives. Otherwise it is a torn tail.
 
 use bytes::Bytes;
+use curlew_types::LogIndex;
 
 use super::maintenance::SharedLog;
 use super::marker::{Anchor, Marker};
 use super::segment::{self, FIRST_FRAME_OFFSET, Frame, SegmentHeader};
 use super::tail::{IndexRange, LogTail};
 use super::{
-    ActiveSegment, LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents, WalRecovery,
+    ActiveSegment, DataSummary, LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents,
+    WalRecovery,
 };
 use crate::directory::{Directory, File};
 use crate::envelope::Enveloped;
@@ -35,9 +37,9 @@ fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Res
     let mut replay = Replay { is_copy: marker.file.get_identity()? != anchor.identity, ..Replay::default() };
     for number in anchor.first_segment..=anchor.last_segment {
         replay.replay_segment(directory, &anchor, number)?;
-        replay.free_covered_entries(limit);
+        replay.evict_entries(limit);
     }
-    let Replay { tail, base, mut entries, freed_count, is_copy, mut open_segments, .. } = replay;
+    let Replay { tail, base, mut entries, mut evicted, is_copy, mut open_segments, .. } = replay;
     if tail.sync_count < noted_sync_count || (tail.sync_count == 0 && anchor.first_segment > 1) {
         let name = open_segments.first().map_or(FileName::Marker, |segment| segment.file.name);
         let detail = format!("the log ends at sync {}, but later syncs had completed", tail.sync_count);
@@ -70,10 +72,14 @@ fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Res
 
     let OpenSegment { file, header, next_offset, .. } = open_segments.swap_remove(0);
     let active = ActiveSegment { file, header, next_offset, has_partial_frame: false };
-    let last_freed = entries.drain(..freed_count).next_back();
+    let covered_count =
+        entries[..evicted.len()].partition_point(|entry| entry.index <= limit.checkpoint_index);
+    evicted.drain(..covered_count);
+    let last_freed = entries.drain(..covered_count).next_back();
     let contents = WalContents {
         base: last_freed.map_or(base, |entry| LogPosition { index: entry.index, term: entry.term }),
         entries,
+        evicted,
         state: tail.end.state.clone(),
         sync_count: tail.sync_count,
     };
@@ -101,9 +107,9 @@ struct Replay {
     tail: LogTail,
     base: LogPosition,
     entries: Vec<LogEntry>,
-    /// The number of leading `entries` whose data is freed. They stay, because a later batch may replace some.
-    freed_count: usize,
-    /// The size of the data of `entries`.
+    /// See [`WalContents::evicted`]. Covered entries stay too, because a later batch may replace some.
+    evicted: Vec<DataSummary>,
+    /// The size of the data of the `entries` after those.
     data_bytes: u64,
     is_copy: bool,
     /// The segment of the last valid frame, and those after it.
@@ -200,18 +206,22 @@ impl Replay {
     }
 
     fn truncate_entries(&mut self, entry_count: usize) {
-        self.data_bytes -= count_data_bytes(&self.entries[entry_count..]);
+        self.data_bytes -= count_data_bytes(&self.entries[entry_count.max(self.evicted.len())..]);
         self.entries.truncate(entry_count);
-        self.freed_count = self.freed_count.min(entry_count);
+        self.evicted.truncate(entry_count);
     }
 
-    fn free_covered_entries(&mut self, limit: LoadLimit) {
-        while let Some(entry) = self.entries.get_mut(self.freed_count)
-            && entry.index <= limit.checkpoint_index
+    fn evict_entries(&mut self, limit: LoadLimit) {
+        let commit_index = self.tail.end.state.as_deref().map_or(LogIndex(0), limit.read_commit_index);
+        while let Some(entry) = self.entries.get_mut(self.evicted.len())
+            && entry.index <= limit.checkpoint_index.max(commit_index)
             && self.data_bytes - entry.data.len() as u64 >= limit.memory_bytes
         {
-            self.data_bytes -= std::mem::take(&mut entry.data).len() as u64;
-            self.freed_count += 1;
+            self.data_bytes -= entry.data.len() as u64;
+            self.evicted.push(DataSummary::compute(&entry.data));
+            if entry.kind == limit.data_kind || entry.index <= limit.checkpoint_index {
+                entry.data = Bytes::new();
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
-//! Opening a log without loading the old entries that a checkpoint covers.
+//! Opening a log without loading its old entries.
 
-use curlew_storage::{LoadLimit, LogEntry, MemoryDisk, Wal, WalBatch, WalRecovery};
+use curlew_storage::{DataSummary, LoadLimit, LogEntry, MemoryDisk, Wal, WalBatch, WalRecovery};
 use curlew_types::{LogIndex, Term};
 use rand::Rng;
 
@@ -17,7 +17,8 @@ fn only_the_uncovered_and_the_newest_entries_are_loaded() {
         }
         drop(wal);
         let checkpoint_index = random.random_range(model.compacted_index..=model.get_last_index());
-        let limit = LoadLimit { checkpoint_index: LogIndex(checkpoint_index), memory_bytes: 100 };
+        let limit =
+            LoadLimit { checkpoint_index: LogIndex(checkpoint_index), memory_bytes: 100, ..LoadLimit::NONE };
         let Ok(WalRecovery::Intact(_, contents)) = Wal::open_with_limit(disk.to_shared(), WAL_CONFIG, limit)
         else {
             panic!("seed {seed}: the log is not intact");
@@ -30,24 +31,40 @@ fn only_the_uncovered_and_the_newest_entries_are_loaded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart loads the whole log after the checkpoint")]
 fn the_entries_after_the_checkpoint_stay_within_the_memory_limit() {
-    let disk = MemoryDisk::new(1);
-    let mut wal = Wal::create(disk.to_shared(), WAL_CONFIG).unwrap();
-    for index in (1..=100).map(LogIndex) {
-        let entry = LogEntry { index, term: Term(1), kind: 0, data: vec![1; 100].into() };
-        wal.append(&WalBatch { entries: vec![entry], ..WalBatch::default() });
-        wal.sync().unwrap();
-    }
-    drop(wal);
-    let limit = LoadLimit { checkpoint_index: LogIndex(1), memory_bytes: 1000 };
-    let Ok(WalRecovery::Intact(_, contents)) = Wal::open_with_limit(disk.to_shared(), WAL_CONFIG, limit)
-    else {
-        panic!("the log is not intact");
+    let create_entry = |index: u8| LogEntry {
+        index: LogIndex(index.into()),
+        term: Term(1),
+        kind: u8::from(index == 7),
+        data: vec![index; 100].into(),
     };
-    let loaded_bytes: u64 = contents.entries.iter().map(|entry| entry.data.len() as u64).sum();
-    assert!(
-        loaded_bytes <= limit.memory_bytes + WAL_CONFIG.max_segment_bytes,
-        "known issue: a restart loads the whole log after the checkpoint"
-    );
+    // Entries after the commit index are loaded whatever their size.
+    for (max_commit_index, last_evicted_index) in [(100, 90), (50, 50)] {
+        let disk = MemoryDisk::new(1);
+        let mut wal = Wal::create(disk.to_shared(), WAL_CONFIG).unwrap();
+        for index in 1..=100 {
+            let state = Some(vec![index.min(max_commit_index)].into());
+            wal.append(&WalBatch { entries: vec![create_entry(index)], state, reset: None });
+            wal.sync().unwrap();
+        }
+        drop(wal);
+        let limit = LoadLimit {
+            memory_bytes: 1000,
+            checkpoint_index: LogIndex(1),
+            read_commit_index: |state| LogIndex(state[0].into()),
+            data_kind: 0,
+        };
+        let Ok(WalRecovery::Intact(_, contents)) = Wal::open_with_limit(disk.to_shared(), WAL_CONFIG, limit)
+        else {
+            panic!("the log is not intact");
+        };
+        let mut expected = Vec::from_iter((2..=100).map(create_entry));
+        let evicted = &mut expected[..last_evicted_index - 1];
+        assert_eq!(
+            contents.evicted,
+            Vec::from_iter(evicted.iter().map(|entry| DataSummary::compute(&entry.data)))
+        );
+        evicted.iter_mut().filter(|entry| entry.kind == 0).for_each(|entry| entry.data.clear());
+        assert_eq!(contents.entries, expected);
+    }
 }
