@@ -14,5 +14,14 @@ the overload, and the earlier rule applies until that backlog ends. Without that
 **Tests.** In `curlew-gateway`: `a_flood_refuses_no_pipelined_call_of_other_callers`, which counted 3,703 refusals before. The two tests that went with the old admission control are back,
 on the credits: `one_callers_backlog_refuses_no_other_caller_from_its_onset` and `one_callers_backlog_refuses_no_other_callers_pipelined_calls`.
 
-**Open.** The tester's script passed in one full run and failed in the next, on a loaded machine: 6 of 1,902 calls of the light callers were refused. The likely cause, not confirmed
-in that run, is the wait of 1 s. `a_flood_refuses_no_call_of_other_callers_on_a_slow_node` shows that cause, and is expected to fail.
+## The wait of 1 s was too short
+
+The tester's script still failed now and then, with 6 of 1,902 light calls refused. A copy that printed each refusal's wait confirmed the cause at a load average of 190: the gateway refused them after 1.00 s,
+mostly in the flood's first second. A flood's first calls reach the node before the window opens, and no credit returns until they have run.
+
+A light caller's call may now wait 6 s, which is a second longer than the node holds those calls. Sending it without a credit was rejected: an overload by many callers would then move to the node's queue.
+In six runs of that copy, with 16 floods, light calls waited up to 1.3 s and none was refused. The cost is that such a call is refused later if the node is stuck.
+
+`a_flood_refuses_no_call_of_other_callers_on_a_slow_node` was expected to fail, and `a_light_call_outlasts_the_calls_that_a_flood_sent_before_the_window_opened` is new.
+
+The audit only counted these refusals (K32). Its fairness promise now covers the flooded procedure's other callers too.

@@ -6,7 +6,7 @@ from pathlib import Path
 from curlew_audit.checks.availability import measure_notice_delays_s
 from curlew_audit.checks.calls import group_operations
 from curlew_audit.checks.guards import is_final_refusal
-from curlew_audit.history import FLOODING_SUBJECT, Finding, History
+from curlew_audit.history import Finding, History
 
 PROMISES = {
     "durable": "An acknowledged write is never lost or rolled back",
@@ -44,7 +44,7 @@ PROMISES = {
     "export": "An export is one committed state, with every earlier write",
     "backup": "A restore has the backup's state and outcomes, and old cursors get a gap",
     "revocation": "A revoked token gets no later commit, read or event; a new one works",
-    "fairness": "One caller's overload gets no call of another procedure refused",
+    "fairness": "One caller's overload gets no other caller's call refused",
     "withdrawal": "A listener gets no event after the record that withdrew its access",
     "record_ends": "The state at each end of a record is a committed one",
     "honest_refusal": "A committed call's retry is never refused for good: after an expiry, a revocation or a deploy",
@@ -108,10 +108,6 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
         "sampled records": history.logged_subjects.total(),
         "overloaded session calls": sum(
             each.session_call_id is not None and each.error.get("code") == "overloaded"
-            for each in history.guard_attempts
-        ),
-        "refusals of the flooded procedure's other callers": sum(
-            each.client != FLOODING_SUBJECT and "more calls of this procedure" in each.error.get("message", "")
             for each in history.guard_attempts
         ),
         "pauses": len(history.pauses),

@@ -165,6 +165,12 @@ def refuse_call_during_flood(history: History) -> None:
     update_attempt(history, READ, response=OVERLOADED, http_status=429)
 
 
+def refuse_flooded_procedure(history: History) -> None:
+    history.faults.append(Fault("overload_by_one_caller", 2.5, 3, keeps_majority=True))
+    error = {**OVERLOADED["error"], "message": "the cluster gets more calls of this procedure than it can run"}
+    history.guard_attempts.append(replace(history.attempts[READ], response={"error": error}, http_status=429))
+
+
 def add_token_use(history: History, *fields: object) -> None:
     history.revoked_tokens[0].uses.append(TokenUse(*fields))
 
@@ -250,6 +256,7 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("revocation", lambda history: add_token_use(history, "query", "n1", 2.6, 3, 19, None)),
     ("revocation", lambda history: add_token_use(history, "query", "n1", 1, 1.5, None, "token_revoked")),
     ("fairness", refuse_call_during_flood),
+    ("fairness", refuse_flooded_procedure),
     ("session_order", commit_abandoned_call_late),
     ("same_outcome", lambda history: refuse_retry(history, "call_expired", "unknown")),
     ("withdrawal", lambda history: vars(history.withdrawals[0]).update(last_event_seq=31)),

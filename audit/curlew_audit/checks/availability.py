@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from curlew_audit.checks.calls import group_operations
-from curlew_audit.history import Fault, Finding, History, Isolation
+from curlew_audit.history import FLOODING_SUBJECT, Attempt, Fault, Finding, History, Isolation
 
 NOTICE_DEADLINE_S = 2
 # The documents promise progress without a bound. This is several times their longest failover timer.
@@ -59,10 +59,19 @@ def check_progress(history: History) -> Iterator[Finding]:
                 yield Finding("progress", f"no write settled for {stall_s:.1f} s in {fault}", is_deadline_miss=True)
 
 
+def list_shed_attempts(history: History) -> list[Attempt]:
+    """Returns the calls of the flooded procedure that a gateway refused to other callers than the flooding one."""
+    return [
+        each
+        for each in history.guard_attempts
+        if each.client != FLOODING_SUBJECT and "more calls of this procedure" in each.error.get("message", "")
+    ]
+
+
 def check_fairness(history: History) -> Iterator[Finding]:
     """The flooding caller's attempts are not recorded, and no other caller has more than 64 pending."""
     for fault in history.faults:
         if fault.name == "overload_by_one_caller":
-            for attempt in itertools.chain(history.attempts, history.market_attempts):
+            for attempt in itertools.chain(history.attempts, history.market_attempts, list_shed_attempts(history)):
                 if fault.start_s < attempt.sent_s < fault.end_s and attempt.error.get("code") == "overloaded":
                     yield Finding("fairness", f"refused {attempt.sent_s - fault.start_s:.2f} s into a flood: {attempt}")

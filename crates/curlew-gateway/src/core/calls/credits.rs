@@ -9,7 +9,7 @@ use std::time::Duration;
 use curlew_protocol::link::RequestId;
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
 use curlew_types::limits::{
-    MAX_RETRY_AFTER_MS, OVERLOAD_GRACE_MS, STANDING_BACKLOG_MS, TARGET_QUEUE_DELAY_MS,
+    MAX_MUTATION_WAIT_MS, MAX_RETRY_AFTER_MS, OVERLOAD_GRACE_MS, STANDING_BACKLOG_MS, TARGET_QUEUE_DELAY_MS,
 };
 
 use super::demand::CallerDemand;
@@ -17,6 +17,9 @@ use super::demand::CallerDemand;
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
 /// A backlog is a burst until it has lasted this long, and overload afterwards.
 const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
+/// How long a light caller's call may wait. A flood's first calls reach the node before there are credits, and can hold
+/// all of them for as long as the node lets a call wait.
+const MAX_LIGHT_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS + OVERLOAD_GRACE_MS);
 /// How often an overloaded queue refuses the calls that have waited for longer than `TARGET_DELAY`.
 const SHED_INTERVAL: Duration = Duration::from_millis(5);
 /// How often the counts behind the retry hint are halved.
@@ -210,7 +213,8 @@ impl CreditWindow {
         let is_light =
             |caller: &Caller| self.demand.is_light(caller) || pipelining_callers.contains_key(caller);
         let excess = self.waiting.take_expired(|call| {
-            now >= call.queued_at + timeout && (now >= call.queued_at + GRACE || !is_light(&call.caller))
+            now >= call.queued_at + timeout
+                && (now >= call.queued_at + MAX_LIGHT_WAIT || !is_light(&call.caller))
         });
         if !excess.is_empty() {
             (self.congested_at, self.refused_at) = (now, Some(now));
@@ -409,10 +413,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a light caller's call is refused after a second")]
     fn a_flood_refuses_no_call_of_other_callers_on_a_slow_node() {
         let (refused_count, _) = count_refusals_beside_flood(6, 1, 40);
-        assert_eq!(refused_count, 0, "known issue: a light caller's call is refused after a second");
+        assert_eq!(refused_count, 0);
+    }
+
+    #[test]
+    fn a_light_call_outlasts_the_calls_that_a_flood_sent_before_the_window_opened() {
+        let mut window = CreditWindow::new(Duration::ZERO, 1_000);
+        window.resize(Duration::ZERO, 1, 2 * TARGET_DELAY, 2 * TARGET_DELAY);
+        window.push_call(Duration::ZERO, 1, Some("light".into()));
+        let node_timeout = Duration::from_millis(MAX_MUTATION_WAIT_MS);
+        assert!(window.pop_call().is_none() && window.take_excess(node_timeout).is_empty());
+        assert_eq!(window.take_excess(MAX_LIGHT_WAIT), [1]);
     }
 
     #[test]
