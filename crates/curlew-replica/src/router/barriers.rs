@@ -1,9 +1,11 @@
 //! Holds requests until the node has applied everything that they must see.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use curlew_types::limits::CALL_TIMEOUT_MS;
+use curlew_queue::{Caller, is_within_share};
+use curlew_types::limits::{CALL_TIMEOUT_MS, MAX_PENDING_BYTES, MAX_WAITING_QUERIES};
 use curlew_types::{Cursor, LogIndex, Seq};
 
 /// A request waits for a read barrier that was requested after it arrived. If it carries a cursor,
@@ -19,12 +21,23 @@ pub(super) struct Barriers<Request> {
     /// within a round, so that one gets a barrier only from `request_again`.
     last_urgent: u64,
     last_requested: u64,
+    total_bytes: usize,
+    /// The number and the size of each caller's waiting requests. The map's order is never used.
+    caller_sizes: HashMap<Caller, (usize, usize)>,
+}
+
+/// Whom a waiting request counts for, and its size.
+#[derive(Default)]
+pub(super) struct Usage {
+    pub caller: Caller,
+    pub size_bytes: usize,
 }
 
 struct Waiting<Request> {
     request: Request,
     after: Option<Cursor>,
     deadline: Duration,
+    usage: Usage,
 }
 
 /// A released request.
@@ -43,14 +56,22 @@ impl<Request> Barriers<Request> {
             last_arrival: 0,
             last_urgent: 0,
             last_requested: 0,
+            total_bytes: 0,
+            caller_sizes: HashMap::new(),
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.waiting.len()
+    /// Returns whether `caller` is within its share of the limits on waiting requests.
+    pub fn has_capacity_for(&self, caller: &Caller) -> bool {
+        let (count, size_bytes) = self.caller_sizes.get(caller).copied().unwrap_or_default();
+        is_within_share(count, self.waiting.len(), MAX_WAITING_QUERIES)
+            && is_within_share(size_bytes, self.total_bytes, MAX_PENDING_BYTES)
     }
 
-    pub fn insert(&mut self, now: Duration, request: Request, after: Option<Cursor>) {
+    pub fn insert(&mut self, now: Duration, request: Request, after: Option<Cursor>, usage: Usage) {
+        let (count, size_bytes) = self.caller_sizes.entry(usage.caller.clone()).or_default();
+        (*count, *size_bytes) = (*count + 1, *size_bytes + usage.size_bytes);
+        self.total_bytes += usage.size_bytes;
         self.last_arrival += 1;
         if let Some(after) = after {
             self.by_cursor.insert((after.position.seq, self.last_arrival), after);
@@ -58,7 +79,7 @@ impl<Request> Barriers<Request> {
             self.last_urgent = self.last_arrival;
         }
         let deadline = now + Duration::from_millis(CALL_TIMEOUT_MS);
-        self.waiting.insert(self.last_arrival, Waiting { request, after, deadline });
+        self.waiting.insert(self.last_arrival, Waiting { request, after, deadline, usage });
     }
 
     /// Returns the id of the barrier to request, if any request has arrived since the last one.
@@ -116,6 +137,13 @@ impl<Request> Barriers<Request> {
         if let Some(after) = waiting.after {
             self.by_cursor.remove(&(after.position.seq, arrival));
         }
+        self.total_bytes -= waiting.usage.size_bytes;
+        if let Entry::Occupied(mut entry) = self.caller_sizes.entry(waiting.usage.caller) {
+            match *entry.get() {
+                (1, _) => entry.remove(),
+                (count, size_bytes) => entry.insert((count - 1, size_bytes - waiting.usage.size_bytes)),
+            };
+        }
         waiting.request
     }
 }
@@ -137,9 +165,9 @@ mod tests {
     #[test]
     fn a_barrier_releases_only_requests_that_arrived_before_it() {
         let mut barriers = Barriers::new();
-        barriers.insert(Duration::ZERO, "early", None);
+        barriers.insert(Duration::ZERO, "early", None, Usage::default());
         let id = barriers.take_barrier_request().unwrap();
-        barriers.insert(Duration::ZERO, "late", None);
+        barriers.insert(Duration::ZERO, "late", None, Usage::default());
         barriers.record_barrier(id, LogIndex(7));
         assert!(release(&mut barriers, 6, cursor(1, 50)).is_empty());
         assert_eq!(release(&mut barriers, 7, cursor(1, 51)), ["early"]);
@@ -149,8 +177,8 @@ mod tests {
     #[test]
     fn only_a_cursor_of_the_same_epoch_replaces_the_barrier() {
         let mut barriers = Barriers::new();
-        barriers.insert(Duration::ZERO, "other epoch", Some(cursor(2, 10)));
-        barriers.insert(Duration::ZERO, "same epoch", Some(cursor(1, 10)));
+        barriers.insert(Duration::ZERO, "other epoch", Some(cursor(2, 10)), Usage::default());
+        barriers.insert(Duration::ZERO, "same epoch", Some(cursor(1, 10)), Usage::default());
         assert!(release(&mut barriers, 1, cursor(1, 9)).is_empty());
         assert_eq!(release(&mut barriers, 2, cursor(1, 10)), ["same epoch"]);
         assert_eq!(barriers.pop_expired(Duration::MAX), Some("other epoch"));

@@ -10,7 +10,7 @@ use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{Arguments, Auth, CallError, Cursor, RoomAddress, Seq, SystemCode, Term};
 use rand::Rng;
 
-use super::barriers::Released;
+use super::barriers::{Released, Usage};
 use super::bulk::BulkRequest;
 use super::streams::HistoryRequest;
 use super::{Router, describe_reason};
@@ -18,9 +18,6 @@ use crate::driver::AdminOperation;
 use crate::query_worker::{QueryRequest, QueryWork};
 use crate::route::{Route, choose_call_route, choose_join_route, choose_read_route};
 use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress};
-
-/// The requests that may wait for a read barrier.
-const MAX_WAITING_REQUESTS: usize = 65_536;
 
 /// The executor's refusal of a mutation. It holds only if this node still led after the mutation arrived.
 pub struct UnconfirmedRefusal {
@@ -51,6 +48,23 @@ enum RequestKind {
 }
 
 impl Request {
+    fn compute_usage(&self) -> Usage {
+        let (auth, size_bytes) = match &self.kind {
+            RequestKind::Call(call) => (&call.auth, call.arguments.payload.0.len()),
+            RequestKind::Authorize { auth, rooms, query, .. } => {
+                let room_bytes: usize = rooms.iter().map(|room| room.len()).sum();
+                (auth, room_bytes + query.as_ref().map_or(0, |(_, arguments)| arguments.payload.0.len()))
+            }
+            RequestKind::Refusal(refusal) => {
+                let mutation = &refusal.received.mutation;
+                (&mutation.auth, mutation.arguments.payload.0.len())
+            }
+            // Only admins send these.
+            RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => return Usage::default(),
+        };
+        Usage { caller: auth.get_caller().clone(), size_bytes }
+    }
+
     fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self.kind {
             RequestKind::Call(_) => outbox.refuse(self.address, error),
@@ -229,10 +243,14 @@ impl Router {
     fn follow_route(&mut self, now: Now, route: Route, request: Request, outbox: &mut Outbox) {
         match (route, request) {
             (Route::Refuse(error), request) => request.refuse(error, outbox),
-            (Route::Wait(_), request) if self.barriers.len() >= MAX_WAITING_REQUESTS => {
-                request.refuse(create_overloaded_error("too many reads are waiting on this node"), outbox);
-            }
-            (Route::Wait(after), request) => self.barriers.insert(now.monotonic, request, after),
+            (Route::Wait(after), request) => match request.compute_usage() {
+                usage if self.barriers.has_capacity_for(&usage.caller) => {
+                    self.barriers.insert(now.monotonic, request, after, usage)
+                }
+                _ => {
+                    request.refuse(create_overloaded_error("too many reads are waiting on this node"), outbox)
+                }
+            },
             (Route::Mutate, request) => outbox.redirect(request.address, false),
             (Route::Read, request) => self.start_read(now, request, outbox),
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, MemberStatus, Role};
 use curlew_state::StateConfig;
+use curlew_types::limits::MAX_PENDING_BYTES;
 use curlew_types::{Arguments, Auth, Dialect, Epoch, LogIndex, NodeName, Payload, Term};
 
 use super::{create_call, create_now, create_state};
@@ -148,4 +149,30 @@ fn a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier() {
         let requests = [join, LinkRequest::Call { id: 1, call }];
         assert_eq!(requests.map(has_requested_barrier), [expects_barrier; 2], "{name} {json}");
     }
+}
+
+#[test]
+fn large_queries_that_wait_for_a_barrier_fill_only_their_callers_share() {
+    const QUERY_BYTES: usize = 1 << 20;
+    let payload = Payload::from_json(format!(r#"{{"text":"{}"}}"#, "x".repeat(QUERY_BYTES))).unwrap();
+    let count_admitted = |router: &mut Router, subject: &str, query_count: usize| {
+        let call = Call {
+            auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
+            name: "findNull".into(),
+            arguments: Arguments { payload: payload.clone(), dialect: Dialect::Json },
+            mode: CallMode::Query { after: None },
+            refusal: None,
+        };
+        let requests =
+            (0..query_count as u64).map(|id| LinkRequest::Call { id, call: call.clone() }).collect();
+        let outputs = run_router(router, NOW, vec![RouterInput::LinkRequests(LINK, requests)]);
+        query_count - outputs.iter().filter(|output| matches!(output, Output::Link(..))).count()
+    };
+    let mut router = start_router();
+    run_router(&mut router, NOW, Vec::new());
+    let share_count = MAX_PENDING_BYTES / 4 * 3 / QUERY_BYTES;
+    assert_eq!(count_admitted(&mut router, "ann", 200), share_count);
+    assert_eq!(count_admitted(&mut router, "bob", 1), 1);
+    run_router(&mut router, NOW, vec![RouterInput::BarrierReached(share_count as u64 + 1, LogIndex(1))]);
+    assert_eq!(count_admitted(&mut router, "ann", 200), share_count);
 }
