@@ -26,3 +26,8 @@ One hash of each query's arguments, and one of each mutation's id. A recurring t
 
 `faults::procedures::a_query_in_which_a_node_crashed_does_not_run_on_the_next_node` and `tests::blamed_reads` in `curlew-replica`.
 `blamed_tasks_commit_as_failures_without_running` asserted that the next occurrence runs, which is the bug. It now asserts the opposite, and so does the simulator's model.
+
+## Open: gateway threads, applying and `verify`
+
+No fix was built. A committed record cannot be skipped without losing it, so blame cannot help the applier. `verify` hashes on all nodes at once, before any could warn another. A gateway thread may crash before it has
+parsed what would identify the request. `the_hash_of_a_verification_runs_as_work_that_a_crash_blames` is expected to fail; the other two have no test, since no input is known to crash them.

@@ -1,13 +1,14 @@
 //! Admins' reads in which a node has crashed fail on the other nodes, without running.
 
 use std::rc::Rc;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use curlew_protocol::admin::{BulkSessionId, LogPage, TableRequest};
 use curlew_protocol::link::LinkResponse;
 use curlew_script::Interpreter;
 use curlew_state::{BatchId, Overlay};
-use curlew_types::parallel::run_serially;
+use curlew_types::parallel::{RunParallel, run_serially};
 use curlew_types::{CallError, Seq};
 
 use super::{EPOCH, START_MS, TestHost, create_now, create_state};
@@ -65,4 +66,19 @@ fn only_the_blamed_export_fails() {
     };
     assert!(open_export(blamed_tables).unwrap_err().is_node_crash());
     assert!(open_export(vec!["texts".to_owned()]).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crash in `verify` blames no request")]
+fn the_hash_of_a_verification_runs_as_work_that_a_crash_blames() {
+    static HAS_WORK_ID: OnceLock<bool> = OnceLock::new();
+    let run_parallel: RunParallel = |count, run| {
+        HAS_WORK_ID.get_or_init(|| WorkId::get_running().is_some());
+        run_serially(count, run);
+    };
+    let interpreter = Rc::new(Interpreter::new(TestHost(|_: &str| {})).into());
+    let (input, mut outbox) =
+        (InspectorInput::ComputeHash(create_state().publish()), Outbox::new("n1".into()));
+    Inspector::new(run_parallel, interpreter).handle_input(create_now(Duration::ZERO), input, &mut outbox);
+    assert!(HAS_WORK_ID.get().unwrap(), "known issue: a crash in `verify` blames no request");
 }
