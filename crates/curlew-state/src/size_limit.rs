@@ -1,6 +1,6 @@
 //! The replicated limit that keeps the state within the nodes' memory.
 //!
-//! The *data* is the rows, indexes, tasks and revocations. Its size follows from their entries alone, so it is the same on
+//! The *data* is the rows, indexes, tasks and revocations, and the retained catalogs if they are large. Its size follows from their entries alone, so it is the same on
 //! every node. The leader checks it before it orders a record. Applying a record never does.
 
 use curlew_btree::{Snapshot, TreeView};
@@ -8,7 +8,8 @@ use curlew_types::{CallError, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE,
 use serde::{Deserialize, Serialize};
 
 use crate::store::{
-    FIRST_APPLICATION_TREE, REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, TASKS_BY_TIME_TREE, TASKS_TREE, TreeId,
+    CATALOGS_TREE, FIRST_APPLICATION_TREE, REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, TASKS_BY_TIME_TREE,
+    TASKS_TREE, TreeId,
 };
 use crate::{CallOrigin, Effect, Origin, Overlay, StateConfig, Version};
 
@@ -19,9 +20,10 @@ const ENTRY_OVERHEAD_BYTES: usize = 4;
 const PROCESS_RESERVE_BYTES: u64 = 256 << 20;
 /// Old versions may pin half the size of the state, and at least this much.
 const MIN_PINNED_BYTES: u64 = 512 << 20;
-/// What the history and the outcomes have to themselves. Any more shares the allowance for old versions,
-/// which is then larger still, and which only a checkpoint under heavy writes uses.
-const MAX_EXCLUSIVE_BUDGET_BYTES: u64 = 2 << 30;
+/// The memory for ten bytes of data. An old version takes five, and two are for whatever else grows with a node.
+const MEMORY_BYTES_PER_TEN_DATA_BYTES: u64 = 17;
+/// The retained catalogs count as data beyond this size, which ordinary schemas never reach.
+const UNCOUNTED_CATALOG_BYTES: u64 = 64 << 20;
 /// Only revocations may use a reserve above the limit, of the limit divided by this.
 const REVOCATION_RESERVE_DIVISOR: u64 = 16;
 const MIN_REVOCATION_RESERVE_BYTES: u64 = 1 << 20;
@@ -48,9 +50,12 @@ impl SizeLimit {
         let config = limit.fit_config(config);
         let budget_bytes =
             config.max_history_bytes + config.max_outcome_table_bytes + config.max_large_outcome_bytes;
-        let free_bytes = (memory_bytes.saturating_sub(log_bytes))
-            .saturating_sub(PROCESS_RESERVE_BYTES + budget_bytes.min(MAX_EXCLUSIVE_BUDGET_BYTES));
-        let max_data_bytes = (free_bytes / 3 * 2).min(free_bytes.saturating_sub(MIN_PINNED_BYTES));
+        // An old version may add half of the state, which includes the history and the outcomes.
+        let rule_bytes =
+            memory_bytes.saturating_sub(budget_bytes / 2 * 3) / MEMORY_BYTES_PER_TEN_DATA_BYTES * 10;
+        let free_bytes = memory_bytes.saturating_sub(log_bytes).saturating_sub(PROCESS_RESERVE_BYTES);
+        let max_state_bytes = (free_bytes / 3 * 2).min(free_bytes.saturating_sub(MIN_PINNED_BYTES));
+        let max_data_bytes = rule_bytes.min(max_state_bytes.saturating_sub(budget_bytes));
         // A node that is too small for every reserve at once still holds some data.
         Self { max_data_bytes: max_data_bytes.max(memory_bytes / 8), ..limit }
     }
@@ -95,12 +100,14 @@ fn count_tree_bytes(tree: TreeView<'_>) -> u64 {
 }
 
 pub(crate) fn count_data_bytes(trees: &Snapshot) -> u64 {
-    (trees.list_trees())
-        .filter(|(id, _)| {
-            *id >= FIRST_APPLICATION_TREE || TASK_TREES.contains(id) || REVOCATION_TREES.contains(id)
-        })
-        .map(|(_, tree)| count_tree_bytes(tree))
-        .sum()
+    let count_bytes = |(id, tree)| match id {
+        CATALOGS_TREE => count_tree_bytes(tree).saturating_sub(UNCOUNTED_CATALOG_BYTES),
+        _ if id >= FIRST_APPLICATION_TREE || TASK_TREES.contains(&id) || REVOCATION_TREES.contains(&id) => {
+            count_tree_bytes(tree)
+        }
+        _ => 0,
+    };
+    trees.list_trees().map(count_bytes).sum()
 }
 
 /// Returns whether `call` is a command that may grow the data past the limit. An import is not one.

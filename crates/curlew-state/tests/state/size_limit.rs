@@ -207,8 +207,6 @@ fn little_memory_shrinks_the_history() {
 fn derived_limit_leaves_memory_for_everything_else() {
     let get_limit =
         |memory_bytes| SizeLimit::from_memory(memory_bytes, 512 << 20, StateConfig::default()).max_data_bytes;
-    // A machine with 32 GiB has about this much for processes. 120 million dispatch rows count for about 19 GB.
-    assert!(get_limit(32_100 << 20) > 20_000_000_000);
     for memory_bytes in [2 << 30, 4 << 30, 16 << 30, 256 << 30] {
         let (data_bytes, budget_bytes) = (get_limit(memory_bytes), (memory_bytes / 4).min(4 << 30));
         assert!(data_bytes + (512 << 20) + budget_bytes + (512 << 20) < memory_bytes);
@@ -217,16 +215,28 @@ fn derived_limit_leaves_memory_for_everything_else() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the default data limit does not cover every budget at once")]
 fn derived_limit_covers_full_budgets_during_a_checkpoint() {
-    let (memory_bytes, log_bytes, config) = (16 << 30, 512 << 20, StateConfig::default());
-    let data_bytes = SizeLimit::from_memory(memory_bytes, log_bytes, config).max_data_bytes;
-    let budget_bytes =
-        config.max_history_bytes + config.max_outcome_table_bytes + config.max_large_outcome_bytes;
-    // A checkpoint's old version may add half.
-    let peak_bytes = data_bytes * 3 / 2 + budget_bytes + log_bytes;
-    assert!(
-        peak_bytes <= memory_bytes,
-        "known issue: the default data limit does not cover every budget at once"
-    );
+    let log_bytes = 512 << 20;
+    for memory_bytes in [3 << 30, 4 << 30, 8 << 30, 16 << 30, 32 << 30, 256 << 30] {
+        let data_bytes =
+            SizeLimit::from_memory(memory_bytes, log_bytes, StateConfig::default()).max_data_bytes;
+        let state_bytes = data_bytes + (memory_bytes / 4).min(4 << 30);
+        // A checkpoint's old version may add half.
+        assert!(state_bytes * 3 / 2 + log_bytes < memory_bytes, "{memory_bytes}");
+    }
+}
+
+#[test]
+fn derived_limit_is_that_of_the_sizing_rule() {
+    let get_limit = |data_bytes: u64| {
+        let memory_bytes = data_bytes / 10 * 17 + (6 << 30);
+        SizeLimit::from_memory(memory_bytes, 512 << 20, StateConfig::default()).max_data_bytes
+    };
+    for data_bytes in [7_000_000_000, 18_000_000_000, 500_000_000_000] {
+        assert_eq!(get_limit(data_bytes), data_bytes);
+    }
+    // Smaller nodes have smaller budgets.
+    for data_bytes in [0, 1_000_000_000, 6_000_000_000] {
+        assert!(get_limit(data_bytes) >= data_bytes);
+    }
 }
