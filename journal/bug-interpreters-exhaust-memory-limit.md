@@ -20,7 +20,7 @@ Cost: a large call can be rejected because of others, which spends an attempt if
 
 Tests: `size_limits::a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node` and `size_limits::concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit`, end to end.
 
-## What the fix broke (TR6, partly fixed)
+## What the fix broke (TR6)
 
 An independent model tester of the fixes ran eight anonymous queries of 100 MB on a node of 2 GiB. About half of another caller's mutations of 40 MB were
 rejected with `memory_limit_exceeded`, and so were most queries. The budget was first come, first served for all threads.
@@ -31,5 +31,20 @@ From 2 GiB on, the reserve holds one call of the largest size. A second exempt c
 
 Cost: concurrent large queries are rejected sooner. In the reproduction 95% of them are, up from 87%, while every mutation and task commits.
 
-What remains: callers have no shares of the budget. Large queries still get other large queries rejected, and also mutations and tasks that together need more than the reserve.
-`size_limits::large_queries_that_fit_the_node_together_are_not_rejected` is expected to fail.
+## Calls wait for memory (the rest of TR6)
+
+Large queries still got other large queries rejected. Waiting had been rejected for fear of a deadlock, but the exempt call needs nothing more and ends within its time limit. So a call that finds the budget empty
+now waits, in order, to become the exempt one. The executor's thread goes first. A trial run of at most 50 ms does not wait: it ends as overdue, and is repeated on a worker.
+
+Two things failed on the way. Moving only the engine's deadline left the request's limit of 1.5 s, and a quarter of the tester's queries got `time_limit_exceeded`; the interpreter's clock now leaves the wait out.
+And the executor told an overdue run by the clock, which would have recorded a stopped trial as a failure; it now uses the error's code.
+
+In the tester's script, all 96 queries then succeeded, where 95% had been rejected. The cost: waiting calls hold their threads, and a mutation that runs alone can delay all writes for one more call's time.
+A call that has waited 8 s is still rejected, which takes over eight large calls of nearly a second each.
+
+`large_queries_that_fit_the_node_together_are_not_rejected` was expected to fail. `concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit` waited for a rejection, and now requires none, and a peak resident size within the limit.
+
+## Open: a follower's copies of the top level
+
+Only the leader checks them. Its peers' reports could carry their limits, but a node that joins later, or restarts with less memory, would still have to load the stored bundle. Nothing was built.
+`a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_a_follower` is expected to fail.

@@ -16,11 +16,8 @@ use crate::rate_limits::get_network;
 const KEY_PURPOSE: &str = "token";
 
 /// One for each group of addresses.
-pub(crate) static ANONYMOUS_AUTHS: LazyLock<[Arc<Auth>; ADDRESS_GROUP_COUNT]> = LazyLock::new(|| {
-    let create_auth =
-        |index| Auth { address_group: Some(format!("addresses {index}").into()), ..Auth::ANONYMOUS };
-    std::array::from_fn(|index| Arc::new(create_auth(index)))
-});
+pub(crate) static ANONYMOUS_AUTHS: LazyLock<[Arc<Auth>; ADDRESS_GROUP_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|index| Arc::new(Auth::from_address_group(index))));
 
 /// A caller whose token, if it has one, was verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

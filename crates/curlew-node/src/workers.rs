@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use curlew_replica::{
     Executor, Inspector, LogGate, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker,
 };
-use curlew_script::{Host, Interpreter, LogLevel, mark_query_thread, read_running_time};
+use curlew_script::{
+    Host, Interpreter, LogLevel, mark_executor_thread, mark_query_thread, read_running_time,
+};
 use curlew_types::parallel::RunParallel;
 
 use crate::dispatcher::Dispatcher;
@@ -26,6 +28,7 @@ pub(crate) fn spawn_workers(
     speculation_thread_count: usize,
 ) {
     spawn_worker("executor", dispatcher, move |dispatcher| {
+        mark_executor_thread();
         let mut executor =
             Executor::new(create_interpreter(Some(PreciseClock::start()), None), rand::random());
         if speculation_thread_count > 0 {

@@ -101,6 +101,7 @@ pub(crate) fn create_history(code: &str, source_map: &str) -> (Vec<Vec<u8>>, Ver
     for number in 1..=2 {
         let call = CallOrigin {
             subject: Some("ann".into()),
+            address_group: None,
             call_id: CallId::Generated(number.into()),
             order: None,
             first_sent_ms: 1,

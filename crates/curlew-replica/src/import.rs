@@ -168,6 +168,7 @@ mod tests {
             overlay.prepare_deploy(interpreter.describe_bundle(&code, &source_map).unwrap(), &[]).unwrap();
         let origin = CallOrigin {
             subject: None,
+            address_group: None,
             call_id: CallId::Generated(1),
             order: None,
             first_sent_ms: 1,

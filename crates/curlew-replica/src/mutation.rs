@@ -136,6 +136,7 @@ impl Mutation {
     pub(crate) fn to_origin(&self) -> CallOrigin {
         CallOrigin {
             subject: self.auth.subject.as_deref().map(Arc::from),
+            address_group: self.auth.get_address_group_index(),
             call_id: self.call_id.clone(),
             order: self.order,
             first_sent_ms: self.first_sent_ms,

@@ -1,5 +1,6 @@
 //! What an interpreter needs from the process around it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 /// The `console` method that wrote a line. `console.log` is `Info`.
@@ -24,4 +25,27 @@ pub trait Host {
     /// Receives a line of `console` output from the procedure, task or room `source`. The lines of one call are
     /// limited in number and length. `message` is the application's text, and may hold control characters.
     fn write_log(&self, level: LogLevel, source: &str, message: &str);
+}
+
+thread_local! {
+    /// It has no destructor, so a signal handler can read it.
+    static EXCLUDED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// A host whose clock leaves out the time for which this thread's calls have waited for memory.
+pub(crate) struct HostWithoutWaits<H>(pub H);
+
+impl<H: Host> Host for HostWithoutWaits<H> {
+    fn read_clock(&self) -> Duration {
+        self.0.read_clock().saturating_sub(EXCLUDED_TIME.get())
+    }
+
+    fn write_log(&self, level: LogLevel, source: &str, message: &str) {
+        self.0.write_log(level, source, message);
+    }
+}
+
+/// Sets this thread's [`HostWithoutWaits`] back by `wait_time`, which has just passed on it.
+pub(crate) fn exclude_wait(wait_time: Duration) {
+    EXCLUDED_TIME.set(EXCLUDED_TIME.get() + wait_time);
 }

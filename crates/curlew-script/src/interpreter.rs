@@ -14,6 +14,7 @@ use curlew_types::{
 use crate::Host;
 use crate::application::{self, Application, Entry, EvaluatedBundle, Invocation};
 use crate::bindings::PUBLISH_EXPORT;
+use crate::host::HostWithoutWaits;
 
 const CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
 /// The time for all calls of [`Interpreter::run_with_shared_limit`]. It leaves some after one that reaches its own limit.
@@ -44,20 +45,17 @@ pub struct Interpreter {
     shared_deadline: Duration,
     /// The time for one call, which only [`Self::run_with_time_limit`] lowers.
     time_limit: Duration,
-    /// The deadline of the last call.
-    last_deadline: Duration,
 }
 
 impl Interpreter {
     /// Creates an interpreter without a bundle.
     pub fn new(host: impl Host + 'static) -> Self {
         Self {
-            host: Rc::new(host),
+            host: Rc::new(HostWithoutWaits(host)),
             applications: Vec::new(),
             described: None,
             shared_deadline: Duration::MAX,
             time_limit: CALL_TIME_LIMIT,
-            last_deadline: Duration::MAX,
         }
     }
 
@@ -74,16 +72,17 @@ impl Interpreter {
         deadline.map(|_| result)
     }
 
-    /// Runs the one call of `run` with at most `time_limit`. Returns its result, and whether it failed after that time.
+    /// Runs the one call of `run` with at most `time_limit`. Returns its result, and whether that limit stopped it.
     pub fn run_with_time_limit(
         &mut self,
         time_limit: Duration,
         run: impl FnOnce(&mut Self) -> CallResult,
     ) -> (CallResult, bool) {
-        (self.time_limit, self.last_deadline) = (time_limit.min(CALL_TIME_LIMIT), Duration::MAX);
+        self.time_limit = time_limit.min(CALL_TIME_LIMIT);
         let result = run(self);
         self.time_limit = CALL_TIME_LIMIT;
-        let is_overdue = result.is_err() && self.host.read_clock() > self.last_deadline;
+        let is_overdue =
+            result.as_ref().is_err_and(|error| error.system_code() == Some(SystemCode::TimeLimitExceeded));
         (result, is_overdue)
     }
 
@@ -181,7 +180,6 @@ impl Interpreter {
         let index =
             self.find_application(transaction.bundle().ok_or_else(no_application)?, transaction.catalog())?;
         let deadline = self.compute_deadline()?;
-        self.last_deadline = deadline;
         let application = &mut self.applications[index];
         let result = entries.iter().try_fold(Payload::NULL, |_, &entry| {
             application.run_entry(&*self.host, transaction, entry, invocation, deadline)

@@ -26,7 +26,9 @@ mod source_map;
 mod test_file;
 mod web;
 
-pub use engine::{limit_call_memory, mark_query_thread, read_running_time, set_crash_handler};
+pub use engine::{
+    limit_call_memory, mark_executor_thread, mark_query_thread, read_running_time, set_crash_handler,
+};
 pub use host::{Host, LogLevel};
 pub use interpreter::{CallContext, Interpreter};
 pub use test_file::{TestBackend, TestFile};

@@ -170,6 +170,7 @@ impl Leader {
         let (session, number) = (SessionId((index as u128).reverse_bits()), self.call_numbers[index]);
         CallOrigin {
             subject: Some(format_driver_id(index as u64).into()),
+            address_group: None,
             call_id: CallId::Session { session, number },
             order: Some(SessionCall { previous: 0, lowest: number }),
             first_sent_ms: self.time_ms,

@@ -24,6 +24,7 @@ impl Leader {
         let call_id = CallId::Generated(self.overlay.last_seq().0.into());
         CallOrigin {
             subject: None,
+            address_group: None,
             call_id,
             order: None,
             first_sent_ms: 0,

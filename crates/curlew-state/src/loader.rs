@@ -103,6 +103,7 @@ mod tests {
                 ((number % 2 == 0).then(|| "ann".into()), Some(SessionCall { previous: 0, lowest: 1 }));
             let call = CallOrigin {
                 subject,
+                address_group: None,
                 call_id,
                 order,
                 first_sent_ms: 0,

@@ -2,18 +2,22 @@
 //!
 //! Outcomes with large results have one budget, and all other outcomes another. No stored outcome is ever
 //! evicted, since a retry must find it. Instead, the more of a budget a subject holds, the earlier it is refused.
+//!
+//! The callers without a token have one share. Past it, each group of their addresses still gets an equal part of it.
 
-use std::ops::{AddAssign, Sub, SubAssign};
+use std::ops::{AddAssign, Sub};
 
-use curlew_types::limits::MAX_SMALL_RESULT_BYTES;
+use curlew_types::limits::{ADDRESS_GROUP_COUNT, MAX_SMALL_RESULT_BYTES};
 use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallError, CallId, CallResult, RESERVED_PREFIX, SystemCode};
 use serde::{Deserialize, Serialize};
 
-use crate::outcomes::{get_subject_bytes, has_session};
+use crate::outcomes::{get_address_group_bytes, get_subject_bytes, has_session};
 use crate::{CallOrigin, Origin, Version};
 
-/// What a subject may still hold in the last eighth of a budget.
+/// The share at which the halving ends.
 const MIN_SHARE_BYTES: u64 = 1 << 10;
+/// The share in the last eighth of a budget. It admits a subject that has one session.
+const LAST_SHARE_BYTES: u64 = 256;
 
 /// The sizes of some outcomes by budget, or a change of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,20 +48,16 @@ impl AddAssign for OutcomeBytes {
     }
 }
 
-impl SubAssign for OutcomeBytes {
-    fn sub_assign(&mut self, other: Self) {
-        *self = *self - other;
-    }
-}
-
 struct Budget {
     used_bytes: u64,
     max_bytes: u64,
     max_share_bytes: u64,
+    /// The part of the budget's second half over which the share halves.
+    halving_bytes: u64,
 }
 
 impl Budget {
-    /// Returns what one subject may hold now. From half of the budget to seven eighths, that halves in equal
+    /// Returns what one subject may hold now. From half of the budget on, that halves in equal
     /// steps from `max_share_bytes` to [`MIN_SHARE_BYTES`], so each step takes twice as many subjects to fill.
     fn compute_share_bytes(&self, is_admin: bool) -> u64 {
         let half_bytes = self.max_bytes / 2;
@@ -67,10 +67,17 @@ impl Budget {
         if self.used_bytes >= self.max_bytes {
             return 0;
         }
+        if self.used_bytes >= self.max_bytes / 8 * 7 {
+            return LAST_SHARE_BYTES.min(self.max_share_bytes);
+        }
         let step_count = u64::from((self.max_share_bytes / MIN_SHARE_BYTES).max(1).ilog2());
-        let step_index = (self.used_bytes - half_bytes) * step_count / (self.max_bytes / 8 * 3).max(1);
+        let step_index = (self.used_bytes - half_bytes) * step_count / self.halving_bytes.max(1);
         self.max_share_bytes >> step_index.min(step_count)
     }
+}
+
+fn is_within_group_share(group_bytes: i64, share_bytes: u64) -> bool {
+    (group_bytes as u64) < share_bytes / ADDRESS_GROUP_COUNT as u64
 }
 
 fn is_admin_command(call: &CallOrigin, is_admin: bool) -> bool {
@@ -103,11 +110,10 @@ impl Version {
     /// of the small outcomes. Only an admin's own outcomes count against an admin.
     pub fn is_outcome_table_full(&self, call: &CallOrigin, is_admin: bool) -> bool {
         let used_bytes = self.metadata().outcome_bytes.small as u64;
-        let budget = Budget {
-            used_bytes,
-            max_bytes: self.config().max_outcome_table_bytes,
-            max_share_bytes: self.config().max_outcome_bytes_per_subject,
-        };
+        let max_bytes = self.config().max_outcome_table_bytes;
+        let max_share_bytes = self.config().max_outcome_bytes_per_subject;
+        // A subject can pass its share by one outcome, so the last quarter is for subjects that hold almost nothing.
+        let budget = Budget { used_bytes, max_bytes, max_share_bytes, halving_bytes: max_bytes / 4 };
         let share_bytes = budget.compute_share_bytes(is_admin);
         if used_bytes < share_bytes || is_admin_command(call, is_admin) {
             return false;
@@ -117,7 +123,19 @@ impl Version {
             return false;
         }
         // A session's next outcome usually replaces its last, so new sessions and keys are refused first.
-        !(has_session(self.store(), call) && (held_bytes / 2 < share_bytes || is_final_acknowledgement(call)))
+        let is_established = has_session(self.store(), call);
+        let allowed_bytes = if is_established { share_bytes.saturating_mul(2) } else { share_bytes };
+        !(held_bytes < allowed_bytes
+            || (is_established && is_final_acknowledgement(call))
+            || self
+                .find_group_bytes(call)
+                .is_some_and(|bytes| is_within_group_share(bytes.small, allowed_bytes)))
+    }
+
+    /// Returns the size of the outcomes of `call`'s address group, if it has one.
+    fn find_group_bytes(&self, call: &CallOrigin) -> Option<OutcomeBytes> {
+        let address_group = call.address_group.filter(|_| call.subject.is_none())?;
+        Some(get_address_group_bytes(self.store(), address_group))
     }
 
     /// Fails if `result` is a call's large result, and its subject's share of those has no capacity for it.
@@ -134,10 +152,15 @@ impl Version {
             return Ok(());
         }
         let max_bytes = self.config().max_large_outcome_bytes;
-        let budget =
-            Budget { used_bytes: self.large_outcome_bytes(), max_bytes, max_share_bytes: max_bytes / 2 };
-        let held_bytes = get_subject_bytes(self.store(), call.subject.as_deref()).large as u64;
-        if held_bytes + result_bytes as u64 <= budget.compute_share_bytes(is_admin) {
+        let (used_bytes, halving_bytes) = (self.large_outcome_bytes(), max_bytes / 8 * 3);
+        let share_bytes = Budget { used_bytes, max_bytes, max_share_bytes: max_bytes / 2, halving_bytes }
+            .compute_share_bytes(is_admin);
+        let fits_share = |held_bytes: i64| held_bytes as u64 + result_bytes as u64 <= share_bytes;
+        if fits_share(get_subject_bytes(self.store(), call.subject.as_deref()).large)
+            || (self.find_group_bytes(call)).is_some_and(|bytes| {
+                is_within_group_share(bytes.large, share_bytes) && fits_share(bytes.large)
+            })
+        {
             return Ok(());
         }
         let message = format!(

@@ -5,6 +5,9 @@
 //! so most calls update one entry. That outcome *spills* into an entry of its own only if the client
 //! still awaits it when the next call runs.
 //!
+//! The outcome of a caller without a subject is followed by one byte, its address group, if its record has one.
+//! It counts for that group as well as for all such callers.
+//!
 //! Every value starts with its
 //! expiry time, and admission ignores an entry from that time on. So when an entry is actually
 //! removed affects no decision, and the executor's overlay never has to remove any.
@@ -19,12 +22,12 @@ use serde::{Deserialize, Serialize};
 pub use self::pending::PreparedAdmission;
 pub(crate) use self::pending::RootIndex;
 use crate::StateConfig;
-use crate::batch::{OriginView, RecordView};
+use crate::batch::{OriginView, RecordView, ResultView};
 use crate::encoding::{
     Key, Value, append_encoded, build_numbered_key, decode_value, encode_value, split_numbered_key,
 };
 use crate::outcome_budget::OutcomeBytes;
-use crate::record::CallOrigin;
+use crate::record::{CallOrigin, StoredCaller};
 use crate::store::{KeyList, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE, WriteStore};
 
 const SESSION_KIND: u8 = 0;
@@ -185,6 +188,14 @@ pub(crate) fn get_subject_bytes(store: &impl ReadStore, subject: Option<&str>) -
     store.get(SUBJECT_BYTES_TREE, &encode_value(&subject)).map(decode_value).unwrap_or_default()
 }
 
+fn build_group_key(address_group: u8) -> Value {
+    encode_value(&StoredCaller::<&str>::AddressGroup(address_group))
+}
+
+pub(crate) fn get_address_group_bytes(store: &impl ReadStore, address_group: u8) -> OutcomeBytes {
+    store.get(SUBJECT_BYTES_TREE, &build_group_key(address_group)).map(decode_value).unwrap_or_default()
+}
+
 /// Returns whether `call` belongs to a session that has an entry.
 pub(crate) fn has_session(store: &impl ReadStore, call: &CallOrigin) -> bool {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
@@ -268,15 +279,51 @@ struct CallRecord<'a> {
     time_ms: u64,
     /// The encoded [`CallResult`].
     result: &'a [u8],
+    address_group: Option<u8>,
+}
+
+/// A change in the size of one subject's entries.
+#[derive(Default)]
+struct SizeChange {
+    bytes: OutcomeBytes,
+    /// The part of `bytes` for each address group.
+    group_bytes: Vec<(u8, OutcomeBytes)>,
+}
+
+/// What an entry counts for, and its address group.
+type EntrySize = (OutcomeBytes, Option<u8>);
+
+impl SizeChange {
+    fn add_entry(&mut self, (bytes, address_group): EntrySize) {
+        self.bytes += bytes;
+        let Some(address_group) = address_group else { return };
+        match self.group_bytes.iter_mut().find(|(group, _)| *group == address_group) {
+            Some((_, group_bytes)) => *group_bytes += bytes,
+            None => self.group_bytes.push((address_group, bytes)),
+        }
+    }
+
+    fn remove_entry(&mut self, (bytes, address_group): EntrySize) {
+        self.add_entry((OutcomeBytes::ZERO - bytes, address_group));
+    }
 }
 
 /// What [`write_outcome`] changed, for [`OutcomeAccounting::add_outcome`].
 struct OutcomeWrite {
     is_root_new: bool,
     expires_ms: u64,
-    added_bytes: OutcomeBytes,
+    change: SizeChange,
     /// The session's low mark, if the spilled outcomes below it are to be freed now.
     low_mark: Option<u64>,
+}
+
+/// Returns the address group at the end of `value`, in which a `Head` precedes the outcome.
+fn find_address_group<'a, Head: Deserialize<'a>>(key: &[u8], value: &'a [u8]) -> Option<u8> {
+    let has_subject = key[1] != 0;
+    if has_subject {
+        return None;
+    }
+    split_value::<(Head, StoredOutcome<ResultView<'_>>)>(value).1.first().copied()
 }
 
 fn compute_entry_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {
@@ -288,12 +335,20 @@ fn compute_entry_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {
     }
 }
 
-fn compute_root_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {
+/// Measures an entry that holds no session.
+fn measure_outcome(key: &[u8], value: &[u8]) -> EntrySize {
+    (compute_entry_bytes(key, value), find_address_group::<u64>(key, value))
+}
+
+fn measure_root(key: &[u8], value: &[u8]) -> EntrySize {
+    if key[0] != SESSION_KIND {
+        return measure_outcome(key, value);
+    }
     let mut bytes = compute_entry_bytes(key, value);
-    if key[0] == SESSION_KIND && bytes.large == 0 {
+    if bytes.large == 0 {
         bytes.small = bytes.small.max(MIN_SESSION_BYTES as i64);
     }
-    bytes
+    (bytes, find_address_group::<(u64, Session)>(key, value))
 }
 
 /// Stores the outcome of an admitted call, and advances its session.
@@ -305,8 +360,7 @@ fn write_outcome(
 ) -> OutcomeWrite {
     let time_ms = call.time_ms;
     let expires_ms = compute_expiry_ms(config, call.call_id, time_ms);
-    let (mut is_root_new, mut added_bytes, mut low_mark, mut spilled) =
-        (false, OutcomeBytes::ZERO, None, None);
+    let (mut is_root_new, mut change, mut low_mark, mut spilled) = (false, SizeChange::default(), None, None);
     let mut value = Value::new();
     append_encoded(&mut value, &expires_ms);
     store.update(OUTCOMES_TREE, root_key, |old_root| {
@@ -327,21 +381,26 @@ fn write_outcome(
         let outcome_head: StoredOutcome<()> = (call.seq, call.fingerprint.to_le_bytes(), ());
         append_encoded(&mut value, &outcome_head);
         value.extend_from_slice(call.result);
+        value.extend(call.address_group);
         is_root_new = old_root.is_none();
-        added_bytes = compute_root_bytes(root_key, &value)
-            - old_root.map_or(OutcomeBytes::ZERO, |old| compute_root_bytes(root_key, old));
+        change.add_entry(measure_root(root_key, &value));
+        if let Some(old_root) = old_root {
+            change.remove_entry(measure_root(root_key, old_root));
+        }
         Change::Put(&value)
     });
     if let Some((number, value)) = spilled {
         let key = build_spilled_key(root_key, number);
         // A session that once expired may still hold an outcome with this number.
         store.update(OUTCOMES_TREE, &key, |old_value| {
-            added_bytes += compute_entry_bytes(&key, &value)
-                - old_value.map_or(OutcomeBytes::ZERO, |old| compute_entry_bytes(&key, old));
+            change.add_entry(measure_outcome(&key, &value));
+            if let Some(old_value) = old_value {
+                change.remove_entry(measure_outcome(&key, old_value));
+            }
             Change::Put(&value)
         });
     }
-    OutcomeWrite { is_root_new, expires_ms, added_bytes, low_mark }
+    OutcomeWrite { is_root_new, expires_ms, change, low_mark }
 }
 
 /// Tracks the table's size and removes entries. Only the committed trees need it.
@@ -358,6 +417,7 @@ impl OutcomeAccounting<'_> {
             if let OriginView::Call(call) = &record.origin {
                 let (RecordView { seq, time_ms, result, .. }, order, fingerprint) =
                     (record, call.order, call.fingerprint);
+                let (subject, address_group) = call.caller.into_parts();
                 let record = CallRecord {
                     call_id: &call.call_id,
                     order,
@@ -365,8 +425,9 @@ impl OutcomeAccounting<'_> {
                     seq: *seq,
                     time_ms: *time_ms,
                     result,
+                    address_group,
                 };
-                calls.push_key(OUTCOMES_TREE, &build_root_key(call.subject, &call.call_id), record);
+                calls.push_key(OUTCOMES_TREE, &build_root_key(subject, &call.call_id), record);
             }
         }
         let mut subjects = KeyList::default();
@@ -386,7 +447,7 @@ impl OutcomeAccounting<'_> {
     /// Schedules the expiry of a stored outcome, and frees what its session no longer needs. Returns the bytes
     /// that the caller must count for its subject.
     fn add_outcome(&mut self, root_key: &[u8], write: OutcomeWrite, time_ms: u64) -> OutcomeBytes {
-        let OutcomeWrite { is_root_new, expires_ms, mut added_bytes, low_mark } = write;
+        let OutcomeWrite { is_root_new, expires_ms, mut change, low_mark } = write;
         // An existing root keeps its earlier index entry, which `remove_expired` moves when it is due.
         if is_root_new {
             self.trees.put(OUTCOME_EXPIRY_TREE, &build_numbered_key(expires_ms, root_key), &[]);
@@ -394,11 +455,12 @@ impl OutcomeAccounting<'_> {
         if let Some(low_mark) = low_mark {
             // A client that awaits no more calls than it may send has all of them freed at once.
             let mut budget = 2 * MAX_REQUESTS_PER_CONNECTION;
-            added_bytes -= self.remove_session_outcomes(root_key, &mut budget, |number, expires_ms| {
+            self.remove_session_outcomes(root_key, &mut budget, &mut change, |number, expires_ms| {
                 number < low_mark || expires_ms <= time_ms
             });
         }
-        added_bytes
+        self.count_group_bytes(&change);
+        change.bytes
     }
 
     /// Removes entries that have expired by `time_ms`, in about `budget` steps.
@@ -427,12 +489,14 @@ impl OutcomeAccounting<'_> {
         let (snapshot, mut root_key) = (self.trees.take_snapshot(), Key::new());
         snapshot.get_tree(OUTCOMES_TREE).range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
             let is_spilled = !root_key.is_empty() && key.starts_with(&root_key);
+            let mut change = SizeChange::default();
             if is_spilled {
-                self.add_subject_bytes(key, compute_entry_bytes(key, value));
+                change.add_entry(measure_outcome(key, value));
             } else {
                 root_key = Key::from_slice(key);
-                self.add_subject_bytes(key, compute_root_bytes(key, value));
+                change.add_entry(measure_root(key, value));
             }
+            self.count_change(key, &change);
         });
     }
 
@@ -455,40 +519,39 @@ impl OutcomeAccounting<'_> {
 
     /// Removes a root, after its session's outcomes. Returns false if `budget` ran out first.
     fn remove_root(&mut self, root_key: &[u8], budget: &mut usize) -> bool {
-        let mut removed_bytes = OutcomeBytes::ZERO;
+        let mut change = SizeChange::default();
         if root_key[0] == SESSION_KIND {
-            removed_bytes += self.remove_session_outcomes(root_key, budget, |_, _| true);
+            self.remove_session_outcomes(root_key, budget, &mut change, |_, _| true);
         }
         let is_complete = *budget > 0;
         if is_complete {
-            removed_bytes += self
-                .trees
-                .get(OUTCOMES_TREE, root_key)
-                .map_or(OutcomeBytes::ZERO, |root| compute_root_bytes(root_key, root));
+            if let Some(root) = self.trees.get(OUTCOMES_TREE, root_key) {
+                change.remove_entry(measure_root(root_key, root));
+            }
             self.trees.delete(OUTCOMES_TREE, root_key);
         }
-        self.add_subject_bytes(root_key, OutcomeBytes::ZERO - removed_bytes);
+        self.count_change(root_key, &change);
         is_complete
     }
 
-    /// Removes a session's lowest spilled outcomes while `should_remove(number, expires_ms)`. Returns their size.
+    /// Removes a session's lowest spilled outcomes while `should_remove(number, expires_ms)`. Notes them in `change`.
     fn remove_session_outcomes(
         &mut self,
         session_key: &[u8],
         budget: &mut usize,
+        change: &mut SizeChange,
         should_remove: impl Fn(u64, u64) -> bool,
-    ) -> OutcomeBytes {
+    ) {
         let mut start = Key::from_slice(session_key);
         start.push(0);
         let mut last_number = None;
-        let mut removed_bytes = OutcomeBytes::ZERO;
         let mut cursor = self.trees.range(OUTCOMES_TREE, KeyRange::starting_at(&start), Direction::Ascending);
         while *budget > 0
             && let Some((key, value)) = cursor.get_entry()
             && let Some((number, _)) = key.strip_prefix(session_key).map(split_numbered_key)
             && should_remove(number, decode_value(value))
         {
-            removed_bytes += compute_entry_bytes(key, value);
+            change.remove_entry(measure_outcome(key, value));
             (last_number, *budget) = (Some(number), *budget - 1);
             cursor.advance();
         }
@@ -498,27 +561,40 @@ impl OutcomeAccounting<'_> {
             end.push(0);
             self.trees.remove_range(OUTCOMES_TREE, KeyRange::between(&start, &end));
         }
-        removed_bytes
     }
 
-    fn add_subject_bytes(&mut self, root_key: &[u8], added_bytes: OutcomeBytes) {
-        if added_bytes != OutcomeBytes::ZERO {
-            self.count_bytes(get_subject_key(root_key), added_bytes);
+    fn count_change(&mut self, root_key: &[u8], change: &SizeChange) {
+        if change.bytes != OutcomeBytes::ZERO {
+            self.count_bytes(get_subject_key(root_key), change.bytes);
+        }
+        self.count_group_bytes(change);
+    }
+
+    fn count_group_bytes(&mut self, change: &SizeChange) {
+        for (address_group, bytes) in
+            change.group_bytes.iter().filter(|(_, bytes)| *bytes != OutcomeBytes::ZERO)
+        {
+            self.update_count(&build_group_key(*address_group), *bytes);
         }
     }
 
     fn count_bytes(&mut self, subject_key: &[u8], added_bytes: OutcomeBytes) {
-        let add = |mut bytes: OutcomeBytes| {
-            bytes += added_bytes;
-            assert!(bytes.small >= 0 && bytes.large >= 0, "only counted bytes are removed");
-            bytes
-        };
-        *self.total_bytes = add(*self.total_bytes);
-        self.trees.update(SUBJECT_BYTES_TREE, subject_key, |value| {
-            let bytes = add(value.map_or(OutcomeBytes::ZERO, decode_value));
+        *self.total_bytes = add_counted_bytes(*self.total_bytes, added_bytes);
+        self.update_count(subject_key, added_bytes);
+    }
+
+    fn update_count(&mut self, key: &[u8], added_bytes: OutcomeBytes) {
+        self.trees.update(SUBJECT_BYTES_TREE, key, |value| {
+            let bytes = add_counted_bytes(value.map_or(OutcomeBytes::ZERO, decode_value), added_bytes);
             (bytes != OutcomeBytes::ZERO).then(|| encode_value(&bytes)).into()
         });
     }
+}
+
+fn add_counted_bytes(mut bytes: OutcomeBytes, added_bytes: OutcomeBytes) -> OutcomeBytes {
+    bytes += added_bytes;
+    assert!(bytes.small >= 0 && bytes.large >= 0, "only counted bytes are removed");
+    bytes
 }
 
 /// Returns the encoded subject that follows the kind in `root_key`, which is its key in `SUBJECT_BYTES_TREE`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use curlew_types::{CallId, CallResult, Seq, SessionCall, TableId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::tasks::{Task, TaskKey};
 use crate::{DeployStep, SizeLimit};
@@ -43,10 +43,13 @@ pub enum Origin {
 }
 
 /// Identifies a call, for admission and in its record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "StoredCallOrigin")]
 pub struct CallOrigin {
     /// The caller's subject, which scopes `call_id`.
     pub subject: Option<Arc<str>>,
+    /// Without a subject, the index of the address group that the outcome counts for. A retry may come from another.
+    pub address_group: Option<u8>,
     /// The call's id.
     pub call_id: CallId,
     /// A session call's relation to the session's other calls.
@@ -57,6 +60,47 @@ pub struct CallOrigin {
     pub procedure: Arc<str>,
     /// A hash of the procedure and its arguments, which tells a retry from a reuse of `call_id`.
     pub fingerprint: u128,
+}
+
+/// The encoding of a [`CallOrigin`]'s subject and address group. Earlier formats stored an optional subject,
+/// which has the encoding of the first two variants.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum StoredCaller<S> {
+    Anonymous,
+    Subject(S),
+    AddressGroup(u8),
+}
+
+impl<S> StoredCaller<S> {
+    /// Returns the subject and the address group.
+    pub(crate) fn into_parts(self) -> (Option<S>, Option<u8>) {
+        match self {
+            Self::Anonymous => (None, None),
+            Self::Subject(subject) => (Some(subject), None),
+            Self::AddressGroup(index) => (None, Some(index)),
+        }
+    }
+}
+
+type StoredCallOrigin = (StoredCaller<Arc<str>>, CallId, Option<SessionCall>, u64, Arc<str>, u128);
+
+impl From<StoredCallOrigin> for CallOrigin {
+    fn from((caller, call_id, order, first_sent_ms, procedure, fingerprint): StoredCallOrigin) -> Self {
+        let (subject, address_group) = caller.into_parts();
+        Self { subject, address_group, call_id, order, first_sent_ms, procedure, fingerprint }
+    }
+}
+
+impl Serialize for CallOrigin {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { subject, address_group, call_id, order, first_sent_ms, procedure, fingerprint } = self;
+        let caller = match (subject, address_group) {
+            (Some(subject), _) => StoredCaller::Subject(subject),
+            (None, Some(index)) => StoredCaller::AddressGroup(*index),
+            (None, None) => StoredCaller::Anonymous,
+        };
+        (caller, call_id, order, first_sent_ms, procedure, fingerprint).serialize(serializer)
+    }
 }
 
 /// One attempt at one occurrence of a task.

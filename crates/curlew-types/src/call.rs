@@ -8,6 +8,7 @@ use crate::{CallError, Payload, Seq, SessionId};
 
 /// The role that every access rule allows.
 pub const ADMIN_ROLE: &str = "admin";
+const ADDRESS_GROUP_PREFIX: &str = "addresses ";
 
 /// A procedure's return value, or its error.
 pub type CallResult = Result<Payload, CallError>;
@@ -29,6 +30,16 @@ impl Auth {
     /// The identity of a caller without a token.
     pub const ANONYMOUS: Self =
         Self { subject: None, roles: Vec::new(), claims: Payload::EMPTY_OBJECT, address_group: None };
+
+    /// Returns the identity of the callers without a token in the address group `index`.
+    pub fn from_address_group(index: usize) -> Self {
+        Self { address_group: Some(format!("{ADDRESS_GROUP_PREFIX}{index}").into()), ..Self::ANONYMOUS }
+    }
+
+    /// Returns the `index` that [`Self::from_address_group`] was given.
+    pub fn get_address_group_index(&self) -> Option<u8> {
+        self.address_group.as_deref()?.strip_prefix(ADDRESS_GROUP_PREFIX)?.parse().ok()
+    }
 
     /// Returns the name under which the caller gets its share of a node's capacity.
     pub fn get_caller(&self) -> &Option<Arc<str>> {

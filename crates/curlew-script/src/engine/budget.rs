@@ -7,6 +7,7 @@ use std::time::Duration;
 use curlew_types::limits::MAX_CALL_MEMORY_BYTES;
 
 use crate::Host;
+use crate::host::exclude_wait;
 
 /// The work between two readings of the clock. A unit is one element, character or byte.
 const WORK_PER_CHECK: usize = 64 * 1024;
@@ -88,6 +89,19 @@ impl Budget {
         self.late_tick_count.get() >= UNWIND_TICK_COUNT
     }
 
+    pub(super) fn get_remaining_time(&self) -> Duration {
+        self.deadline.get().saturating_sub(self.host.read_clock())
+    }
+
+    /// Runs `wait`, whose duration does not count against any time limit.
+    pub(super) fn exclude_time<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let (deadline, started_at) = (self.deadline.replace(Duration::MAX), self.host.read_clock());
+        let result = wait();
+        exclude_wait(self.host.read_clock().saturating_sub(started_at));
+        self.deadline.set(deadline);
+        result
+    }
+
     fn is_overdue(&self) -> bool {
         self.host.read_clock() > self.deadline.get()
     }
@@ -100,5 +114,36 @@ impl Budget {
         }
         self.unchecked_work.set(0);
         self.is_overdue()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LogLevel;
+    use crate::host::HostWithoutWaits;
+
+    struct ManualHost(Rc<Cell<Duration>>);
+
+    impl Host for ManualHost {
+        fn read_clock(&self) -> Duration {
+            self.0.get()
+        }
+
+        fn write_log(&self, _: LogLevel, _: &str, _: &str) {}
+    }
+
+    #[test]
+    fn a_wait_for_memory_moves_no_deadline_closer() {
+        let (clock, deadline) = (Rc::new(Cell::new(Duration::ZERO)), Duration::from_secs(1));
+        let budget = Budget::new(Rc::new(HostWithoutWaits(ManualHost(Rc::clone(&clock)))));
+        budget.reset(deadline);
+        budget.exclude_time(|| {
+            clock.set(5 * deadline);
+            assert!(!budget.is_overdue());
+        });
+        // A call's next function starts with the same deadline.
+        budget.reset(deadline);
+        assert_eq!(budget.get_remaining_time(), deadline);
     }
 }

@@ -88,6 +88,18 @@ impl Engine {
         self.timer.take_tick() && self.budget.count_tick()
     }
 
+    /// Waits for the shared memory that the running code lacks, or stops that code.
+    #[cold]
+    fn wait_for_memory(&self) {
+        /// Other calls wait behind a run with less time. It is repeated on a worker, with the whole time limit.
+        const MIN_REMAINING_TIME: Duration = Duration::from_millis(50);
+        if self.budget.get_remaining_time() <= MIN_REMAINING_TIME {
+            self.stop(Limit::Time);
+        } else if !self.budget.exclude_time(|| self.reservation.wait_for_memory()) {
+            self.stop(Limit::SharedMemory);
+        }
+    }
+
     /// Returns whether the allocator may grow to `used_bytes`. It never accepts more than `MAX_USED_BYTES`.
     pub(super) fn may_use(&self, used_bytes: usize) -> bool {
         if used_bytes > self.budget.get_allowed_bytes() {
@@ -96,7 +108,7 @@ impl Engine {
         let end = self.allocator.get_start() + used_bytes;
         // Stopped code unwinds without the shared budget, within its own small allowance.
         if self.budget.get_exceeded_limit().is_none() && !self.reservation.extend_to(end) {
-            self.stop(Limit::SharedMemory);
+            self.wait_for_memory();
         }
         if used_bytes > self.budget.get_allowed_bytes() {
             return false;

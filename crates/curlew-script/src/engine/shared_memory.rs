@@ -1,10 +1,15 @@
 //! The one budget from which all of a process's running calls take the memory beyond their runtimes' bases.
 //!
-//! One call at a time may leave the budget and grow to its own limit. Otherwise calls that grow together would all fail.
+//! One call at a time may leave the budget and grow to its own limit. The others that find it empty wait for their turn
+//! to do so, which cannot deadlock, because that call needs nothing more.
 //! Queries cannot take the last part of the budget, which is reserved for mutations and tasks.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::ThreadId;
+use std::time::Duration;
 
 use curlew_types::limits::MAX_CALL_MEMORY_BYTES;
 
@@ -19,14 +24,46 @@ const MAX_BASE_BYTES: usize = 16 << 20;
 const MIN_TOP_LEVEL_LIMIT_BYTES: usize = 16 << 20;
 /// The write reserve is half of the budget, and at most this.
 const MAX_WRITE_RESERVE_BYTES: usize = 4 * MAX_CALL_MEMORY_BYTES;
+/// How long a call waits to leave the budget. Its reply must still arrive within the call timeout.
+const MAX_EXEMPTION_WAIT: Duration = Duration::from_secs(8);
 
 static MAX_TOP_LEVEL_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
-static HAS_EXEMPT_CALL: AtomicBool = AtomicBool::new(false);
+static EXEMPTION: Mutex<Exemption> =
+    Mutex::new(Exemption { is_taken: false, waiting_threads: VecDeque::new() });
+static EXEMPTION_CHANGED: Condvar = Condvar::new();
 
 thread_local! {
     static IS_QUERY_THREAD: Cell<bool> = const { Cell::new(false) };
+    static IS_EXECUTOR_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The right to leave the budget.
+struct Exemption {
+    is_taken: bool,
+    waiting_threads: VecDeque<ThreadId>,
+}
+
+fn lock_exemption() -> MutexGuard<'static, Exemption> {
+    EXEMPTION.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Takes the exemption in its turn, and returns whether that came within `timeout`.
+fn take_exemption(timeout: Duration) -> bool {
+    let (mut exemption, thread_id) = (lock_exemption(), std::thread::current().id());
+    let index = if IS_EXECUTOR_THREAD.get() { 0 } else { exemption.waiting_threads.len() };
+    exemption.waiting_threads.insert(index, thread_id);
+    let must_wait =
+        |exemption: &mut Exemption| exemption.is_taken || exemption.waiting_threads[0] != thread_id;
+    let (mut exemption, _) = EXEMPTION_CHANGED
+        .wait_timeout_while(exemption, timeout, must_wait)
+        .unwrap_or_else(PoisonError::into_inner);
+    let has_turn = !must_wait(&mut exemption);
+    exemption.is_taken |= has_turn;
+    exemption.waiting_threads.retain(|waiting| *waiting != thread_id);
+    EXEMPTION_CHANGED.notify_all();
+    has_turn
 }
 
 /// Limits the running calls of the process to a share of `memory_bytes` and one call's limit, and the top level of a
@@ -41,6 +78,11 @@ pub fn limit_call_memory(memory_bytes: u64, interpreter_count: usize) {
 /// Excludes the calls of the current thread from the part of the budget that is reserved for mutations and tasks.
 pub fn mark_query_thread() {
     IS_QUERY_THREAD.set(true);
+}
+
+/// Lets the calls of the current thread, for which all writes wait, go first when the budget is empty.
+pub fn mark_executor_thread() {
+    IS_EXECUTOR_THREAD.set(true);
 }
 
 /// Returns the total of all reservations up to which a call of the current thread may extend its own.
@@ -92,11 +134,22 @@ impl Reservation {
             RESERVED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok();
         if is_reserved {
             self.reserved_bytes.set(required_bytes);
-        } else if !HAS_EXEMPT_CALL.swap(true, Ordering::Relaxed) {
+        }
+        is_reserved || self.leave_budget(Duration::ZERO)
+    }
+
+    /// Waits until the call may grow without the budget, and returns whether it may.
+    pub(super) fn wait_for_memory(&self) -> bool {
+        self.leave_budget(MAX_EXEMPTION_WAIT)
+    }
+
+    #[cold]
+    fn leave_budget(&self, timeout: Duration) -> bool {
+        if take_exemption(timeout) {
             self.release_memory();
             self.is_exempt.set(true);
         }
-        is_reserved || self.is_exempt.get()
+        self.is_exempt.get()
     }
 
     /// Returns the offset at which the base ends.
@@ -107,7 +160,8 @@ impl Reservation {
     /// Returns the reserved memory to the budget, and ends any exemption.
     pub(super) fn release_memory(&self) {
         if self.is_exempt.take() {
-            HAS_EXEMPT_CALL.store(false, Ordering::Relaxed);
+            lock_exemption().is_taken = false;
+            EXEMPTION_CHANGED.notify_all();
         }
         if self.reserved_bytes.get() > 0 {
             RESERVED_BYTES.fetch_sub(self.reserved_bytes.take(), Ordering::Relaxed);

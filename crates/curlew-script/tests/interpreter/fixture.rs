@@ -140,6 +140,7 @@ impl Fixture {
         self.last_id += 1;
         CallOrigin {
             subject: self.auth.subject.clone(),
+            address_group: None,
             call_id: CallId::Generated(self.last_id.into()),
             order: None,
             first_sent_ms: self.time_ms,

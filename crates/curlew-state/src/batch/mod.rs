@@ -9,11 +9,12 @@ mod view;
 use curlew_types::{CallResult, Seq, Term};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, decode_view};
+pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, ResultView, decode_view};
 use crate::encoding::append_encoded;
 use crate::record::{Effect, Origin, Record};
 
-const FORMAT_VERSION: u8 = 4;
+/// Version 4 has the same encoding, without address groups.
+const FORMAT_VERSION: u8 = 5;
 /// Earlier versions have the same encoding. Their batches were applied by the rules of [`ApplyRules::Version3`].
 const MIN_CURRENT_RULES_VERSION: u8 = 4;
 /// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.

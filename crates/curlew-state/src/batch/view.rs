@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_bytes::Bytes;
 
 use super::{ApplyRules, BatchError, HEADER_BYTES};
+use crate::record::StoredCaller;
 use crate::{DeployStep, Effect, Recurrence};
 
 /// The first byte of an encoded [`Effect::WriteTask`].
@@ -42,7 +43,8 @@ pub(crate) enum OriginView<'a> {
 /// A [`CallOrigin`](crate::CallOrigin).
 #[derive(Deserialize)]
 pub(crate) struct CallView<'a> {
-    pub(crate) subject: Option<&'a str>,
+    #[serde(borrow)]
+    pub(crate) caller: StoredCaller<&'a str>,
     pub(crate) call_id: CallId,
     pub(crate) order: Option<SessionCall>,
     _first_sent_ms: u64,
@@ -68,6 +70,8 @@ enum TaskKeyView<'a> {
 }
 
 type ErrorView<'a> = (ErrorSource, &'a str, &'a str, ErrorOutcome, Option<&'a Bytes>, Option<&'a str>);
+/// A `CallResult`.
+pub(crate) type ResultView<'a> = Result<&'a Bytes, ErrorView<'a>>;
 type TaskView<'a> = (Option<u64>, TaskId, &'a Bytes, u64, u32, Recurrence, Option<ErrorView<'a>>);
 
 /// An [`Effect::WriteRow`].
@@ -181,7 +185,7 @@ pub(crate) fn decode_view(bytes: &[u8]) -> Result<BatchView<'_>, BatchError> {
     };
     while !reader.0.is_empty() {
         let (seq, time_ms, origin) = reader.take_value()?;
-        let (decoded_result, result) = reader.take_encoded::<Result<&Bytes, ErrorView<'_>>>()?;
+        let (decoded_result, result) = reader.take_encoded::<ResultView<'_>>()?;
         let mut event_count = 0;
         for effect_index in 0..reader.take_value::<usize>()? {
             let record_index = batch.records.len();

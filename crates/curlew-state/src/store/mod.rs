@@ -39,7 +39,7 @@ pub(crate) const TASKS_BY_TIME_TREE: TreeId = 5;
 pub(crate) const OUTCOMES_TREE: TreeId = 6;
 /// A time, followed by the key of a session or an outcome that expires no earlier.
 pub(crate) const OUTCOME_EXPIRY_TREE: TreeId = 7;
-/// A subject to the size of its sessions and outcomes.
+/// A subject, or an address group of the callers without one, to the size of its sessions and outcomes.
 pub(crate) const SUBJECT_BYTES_TREE: TreeId = 8;
 /// A position to its history entry.
 pub(crate) const HISTORY_TREE: TreeId = 9;

@@ -27,7 +27,15 @@ pub fn create_failure() -> CallResult {
 
 pub fn create_call(call_id: CallId, first_sent_ms: u64) -> CallOrigin {
     let (subject, procedure) = (Some("ann".into()), "run".into());
-    CallOrigin { subject, call_id, order: None, first_sent_ms, procedure, fingerprint: 7 }
+    CallOrigin {
+        subject,
+        address_group: None,
+        call_id,
+        order: None,
+        first_sent_ms,
+        procedure,
+        fingerprint: 7,
+    }
 }
 
 pub fn create_manifest() -> Value {

@@ -1,7 +1,7 @@
 //! No caller can use up the outcome table for an admin or for other subjects.
 
-use curlew_state::{Admission, CallOrigin, StateConfig};
-use curlew_types::limits::SESSION_RETENTION_MS;
+use curlew_state::{Admission, CallOrigin, StateConfig, Version};
+use curlew_types::limits::{ADDRESS_GROUP_COUNT, SESSION_RETENTION_MS};
 use curlew_types::{
     ACKNOWLEDGE_PROCEDURE, CallError, CallId, CallResult, Payload, SessionCall, SessionId, SystemCode,
 };
@@ -136,6 +136,76 @@ fn sessions_and_keys_of_many_subjects_stop_no_other_subject() {
             fixture.run_call_as(&call, false, create_result(100)).err()
         });
         assert_eq!(error.unwrap().system_code(), Some(SystemCode::Overloaded));
+    }
+    fixture.run_session(Some("bob"), 100).unwrap();
+}
+
+#[test]
+fn one_address_group_stops_no_other() {
+    for result_bytes in [100, 4_000] {
+        let mut fixture = create_fixture();
+        let mut run_session = |address_group| {
+            let call = fixture.create_call_of(None, fixture.overlay.last_seq().0.into(), 1);
+            let call = CallOrigin { address_group: Some(address_group), ..call };
+            fixture.run_call_as(&call, false, create_result(result_bytes)).is_ok()
+        };
+        while run_session(0) {}
+        assert!((1..4).all(&mut run_session) && !run_session(0), "{result_bytes}");
+        for address_group in 0..ADDRESS_GROUP_COUNT as u8 {
+            while run_session(address_group) {}
+        }
+        fixture.run_session(Some("bob"), result_bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_session_that_changes_its_address_group_runs_once_and_leaves_no_count() {
+    let mut fixture = create_fixture();
+    let count_entries = |version: Version| version.trees().map(|(_, tree)| tree.len()).sum::<usize>();
+    fixture.idle_for(2 * SESSION_RETENTION_MS + 2_000);
+    let initial_entry_count = count_entries(fixture.drain());
+    for number in 1..60 {
+        let call = CallOrigin {
+            address_group: [Some(0), Some(7), None][number as usize % 3],
+            order: Some(SessionCall { previous: 0, lowest: number / 20 * 20 }),
+            ..fixture.create_call_of(None, 1, number)
+        };
+        let result = match number % 4 {
+            0 => Err(CallError::app("failed", "message", Some(Payload::EMPTY_OBJECT))),
+            size_factor => create_result(size_factor as usize * 500),
+        };
+        assert_eq!(fixture.run_call_as(&call, false, result.clone()), result);
+        let retry = CallOrigin { address_group: Some(3), ..call };
+        assert_eq!(fixture.drain().admit_call(&retry, fixture.time_ms), Admission::AlreadyExecuted);
+    }
+    fixture.idle_for(2 * SESSION_RETENTION_MS + 2_000);
+    assert_eq!((fixture.drain().outcome_bytes(), count_entries(fixture.drain())), (0, initial_entry_count));
+}
+
+/// The budget and the number of subjects are the real ones, divided by 200.
+#[test]
+fn two_hundred_thousand_subjects_cannot_fill_the_table() {
+    const SCALE: u64 = 200;
+    let default = StateConfig::default();
+    let mut fixture = Fixture::with_config(StateConfig {
+        max_outcome_table_bytes: default.max_outcome_table_bytes / SCALE,
+        max_outcome_bytes_per_subject: default.max_outcome_bytes_per_subject / SCALE,
+        ..default
+    });
+    for subject in (0..200_000 / SCALE).map(|index| format!("{index:036}")) {
+        // A subject that holds little more than one session then passes its share by the most.
+        let first_result = fixture.run_session(Some(&subject), 1);
+        first_result.unwrap_or_else(|error| panic!("{subject}: {error}"));
+        for number in 1.. {
+            let call = fixture.create_call_of(Some(&subject), 0, number);
+            let call = CallOrigin { order: Some(SessionCall { previous: 0, lowest: 1 }), ..call };
+            if fixture
+                .run_call_as(&call, false, create_result(if number == 1 { 650 } else { 1_020 }))
+                .is_err()
+            {
+                break;
+            }
+        }
     }
     fixture.run_session(Some("bob"), 100).unwrap();
 }

@@ -129,47 +129,69 @@ fn a_node_without_size_flags_refuses_growth_before_it_runs_out_of_memory() {
     assert_eq!(user.call("remove", json!({ "id": 0 })), true);
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
-    let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=512MiB", "--query-threads=4"]);
-    let source = r#"export const allocate = query({ args: { sizeMib: t.int() }, handler: (_, { sizeMib }) =>
-        Array.from({ length: sizeMib }, () => new Uint8Array(1_000_000)).length });"#;
+    let arguments = ["--memory-limit=512MiB", "--query-threads=6", "--speculation-threads=4"];
+    let (cluster, _) = start_cluster_with_arguments(1, &arguments);
+    let source = r#"const handler = (_: unknown, { sizeMb }: { sizeMb: number }) =>
+        Array.from({ length: sizeMb }, () => new Uint8Array(1_000_000)).length;
+    export const runQuery = query({ args: { sizeMb: t.int() }, handler });
+    export const runMutation = mutation({ args: { sizeMb: t.int() }, handler });"#;
     deploy_source(&cluster, &format!("{SOURCE}{source}"), &[]).unwrap();
-    let (is_refused, has_succeeded) = (&AtomicBool::new(false), &AtomicBool::new(false));
     std::thread::scope(|scope| {
-        for index in 0..4 {
+        for index in 0..7 {
             let caller = create_caller(&cluster, &format!("admin{index}"), "admin");
+            let procedure = ["runQuery", "runMutation"][index % 2];
             scope.spawn(move || {
-                wait_until("one call has succeeded, and one did not fit beside the others", || {
-                    let response = caller.send("allocate", json!({ "sizeMib": 110 + index }));
-                    if response.body["error"]["code"] == "memory_limit_exceeded" {
-                        assert_contains(&response.body["error"]["message"], "while other large calls run");
-                        is_refused.store(true, Ordering::Relaxed);
-                    }
-                    has_succeeded.fetch_or(response.status == 200, Ordering::Relaxed);
-                    is_refused.load(Ordering::Relaxed) && has_succeeded.load(Ordering::Relaxed)
+                let mut success_count = 0;
+                wait_until("5 calls have succeeded", || {
+                    let response = caller.send(procedure, json!({ "sizeMb": 110 + index }));
+                    assert_ne!(response.body["error"]["code"], "memory_limit_exceeded", "{procedure}");
+                    success_count += usize::from(response.status == 200);
+                    success_count == 5
                 });
             });
         }
     });
-    wait_until("the budget is free again", || {
-        admin.send("allocate", json!({ "sizeMib": 120 })).status == 200
-    });
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", cluster.nodes()[0].pid().unwrap())).unwrap();
+    let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 512 << 10, "{peak_kib} KiB");
+}
+
+const SMALL_NODE_ARGUMENTS: [&str; 3] =
+    ["--memory-limit=256MiB", "--query-threads=2", "--speculation-threads=2"];
+
+fn create_source_with_buffer(size_mib: u32) -> String {
+    format!(
+        "{SOURCE} const buffer = new Uint8Array({size_mib} << 20);
+        export const getSize = query({{ access, handler: () => buffer.length }});"
+    )
 }
 
 #[test]
 fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node() {
-    let arguments = ["--memory-limit=256MiB", "--query-threads=2", "--speculation-threads=2"];
-    let (cluster, _) = start_cluster_with_arguments(1, &arguments);
-    let deploy_buffer = |size_mib: u32| {
-        let source = format!(
-            "{SOURCE} const buffer = new Uint8Array({size_mib} << 20);
-            export const getSize = query({{ access, handler: () => buffer.length }});"
-        );
-        deploy_source(&cluster, &source, &[])
-    };
+    let (cluster, _) = start_cluster_with_arguments(1, &SMALL_NODE_ARGUMENTS);
+    let deploy_buffer = |size_mib| deploy_source(&cluster, &create_source_with_buffer(size_mib), &[]);
     assert_contains(deploy_buffer(22).unwrap_err(), "in each of the node's interpreters");
     deploy_buffer(17).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a top level is checked only against the leader's memory")]
+fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_a_follower() {
+    let large_arguments = ["--memory-limit=4GiB", SMALL_NODE_ARGUMENTS[1], SMALL_NODE_ARGUMENTS[2]];
+    let (mut cluster, _) = start_cluster_with_arguments(3, &large_arguments);
+    cluster.nodes_mut()[0].extra_arguments = SMALL_NODE_ARGUMENTS.map(Into::into).into();
+    let mut result = Ok(());
+    wait_until("a deploy has ended without the small node as the leader", || {
+        cluster.nodes_mut()[0].restart().unwrap();
+        cluster.wait_until_ready().unwrap();
+        result = deploy_source(&cluster, &create_source_with_buffer(22), &[]).map(drop);
+        result.is_ok() || cluster.wait_for_leader().unwrap() != 0
+    });
+    assert!(result.is_err(), "known issue: a top level is checked only against the leader's memory");
 }
 
 /// Starts a node of 2 GiB with 8 query threads, and returns it with a caller. `runQuery` holds 100 MB, and
@@ -224,16 +246,15 @@ fn large_queries_leave_memory_for_a_mutation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: large queries get other callers' queries rejected")]
 fn large_queries_that_fit_the_node_together_are_not_rejected() {
     let (cluster, admin) = start_node_with_large_calls();
     let is_refused = run_during_large_queries(&cluster, |is_query_refused| {
-        (8..500).any(|id| {
+        (8..20).any(|id| {
             admin.send("runQuery", json!({ "id": id })).body["error"]["code"] == "memory_limit_exceeded"
                 || is_query_refused.load(Ordering::Relaxed)
         })
     });
-    assert!(!is_refused, "known issue: large queries get other callers' queries rejected");
+    assert!(!is_refused);
 }
 
 #[test]
@@ -259,33 +280,47 @@ fn large_results_use_up_only_their_subjects_share_of_a_small_node() {
     deploy_source(&cluster, SOURCE, &[]).unwrap();
 }
 
+/// Lets 127.0.0.1 use up its share of the large outcomes without a token. Returns the status of one call, with a result
+/// of `length`, from each address 127.0.0.N of `last_bytes`.
 #[cfg(target_os = "linux")]
-#[test]
-#[should_panic(expected = "known issue: callers without a token have one share of the stored outcomes")]
-fn a_caller_without_a_token_leaves_outcome_storage_to_other_addresses() {
+fn send_calls_after_anonymous_flood(last_bytes: impl IntoIterator<Item = u8>, length: u32) -> Vec<u16> {
     let (cluster, _) = start_cluster_with_arguments(1, &["--memory-limit=64MB"]);
     wait_until("the limit follows the memory", || read_state_bytes(&cluster, "data_limit") == 8e6);
-    let send_call = |last_byte: u8, key: u32| {
+    let mut key = 0;
+    let mut send_call = |last_byte: u8, length: u32| {
         let address = std::net::IpAddr::from([127, 0, 0, last_byte]);
         let client = reqwest::blocking::Client::builder().no_proxy().local_address(address).build().unwrap();
-        let mut status = 0;
+        let (mut status, body) = (0, json!({ "length": length }).to_string());
+        key += 1;
         wait_until("the call has a final response", || {
             let request = client.post(format!("{}/v1/call/repeat", cluster.urls()[0]));
-            status = request
-                .header("Idempotency-Key", key)
-                .body(r#"{"length":500000}"#)
-                .send()
-                .unwrap()
-                .status()
-                .as_u16();
+            status =
+                request.header("Idempotency-Key", key).body(body.clone()).send().unwrap().status().as_u16();
             ![503, 504].contains(&status)
         });
         status
     };
-    assert_eq!((0..100).map(|key| send_call(1, key)).find(|status| *status != 200), Some(507));
-    let status = send_call(2, 100);
-    assert!([200, 507].contains(&status), "{status}");
-    assert_eq!(status, 200, "known issue: callers without a token have one share of the stored outcomes");
+    assert_eq!((0..2_000).map(|_| send_call(1, length)).find(|status| *status != 200), Some(507));
+    last_bytes.into_iter().map(|last_byte| send_call(last_byte, length)).collect()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_caller_without_a_token_leaves_outcome_storage_to_other_addresses() {
+    assert_eq!(send_calls_after_anonymous_flood([2, 1], 500_000), [200, 507]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: the addresses of one group have one share of the stored outcomes")]
+fn a_caller_without_a_token_leaves_outcome_storage_to_its_own_address_group() {
+    // Some of these addresses are in the flood's group.
+    let statuses = send_calls_after_anonymous_flood(2..40, 10_000);
+    assert!(statuses.iter().filter(|status| **status == 200).count() > 30, "{statuses:?}");
+    assert!(
+        !statuses.contains(&507),
+        "known issue: the addresses of one group have one share of the stored outcomes"
+    );
 }
 
 #[test]

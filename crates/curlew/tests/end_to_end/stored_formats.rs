@@ -72,6 +72,7 @@ impl Fixture {
         cluster.deploy(Path::new(STORED_DIRECTORY)).unwrap();
         admin.call("closeShop", json!({ "name": "west" }));
         admin.send("closeShop", json!({ "name": "west" })).expect_error(422, "unknown_shop", "rejected");
+        Caller::new(&cluster.urls()[0]).call("visit", "{}");
         store_data_directory(&mut cluster, "log");
         assert!(!fixture.get_path("log/checkpoint-manifest").exists());
 

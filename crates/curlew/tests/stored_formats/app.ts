@@ -73,6 +73,9 @@ export const closeShop = mutation({
   },
 });
 
+/** The outcome of a call without a token holds its address group. */
+export const visit = mutation({ access: "public", handler() {} });
+
 /** Reads every table through each of its trees, and the tasks without the times that move. */
 export const readContents = query({
   handler: (ctx) => ({

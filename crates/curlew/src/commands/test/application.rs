@@ -304,6 +304,7 @@ impl<'a> TestApplication<'a> {
     fn create_origin(&mut self, auth: &Auth, procedure: &str) -> CallOrigin {
         CallOrigin {
             subject: auth.subject.clone(),
+            address_group: None,
             call_id: CallId::Generated(self.random.random()),
             order: None,
             first_sent_ms: self.time_ms,
