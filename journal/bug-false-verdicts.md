@@ -11,3 +11,6 @@ Found by independent model testers of the operator's tools and of a backend's or
 | K30 | The index `"$ref:customer"` failed `tsc`, and a copy of the outbox example did not deploy. | The types knew only declared indexes. The example's `tsconfig.json` extended another example's. | The types accept the name (`sdk/server/test/schema.ts`), and the file stands alone. |
 
 The flag that makes a procedure fail on a rejected promise could not serve for tests: it stays set when the promise is awaited later, as in any `try { await .. }`.
+
+**A later find of the same kind.** An independent model tester of the operator's tools noted that `expect("a1").toContain(1)` passed, because the matcher converted its argument to a string.
+A string now contains only strings. `verdicts::a_false_assertion_fails_its_test` has the case.

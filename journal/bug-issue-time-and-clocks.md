@@ -42,4 +42,10 @@ The two voters cannot tell a slow clock from a fast one either.
 An independent model tester of the last changes found that a clock 1 s ahead made an export 100 times slower. Each page had a new token, and the gateway waits for a token's
 issue time. The first fix dated each token 5 s back. Another independent model tester broke it (TY1): with a clock 5 to 8 s ahead and a slow first request, no token was refused,
 so the signer never learned its lead and every page waited. Bulk commands now keep one issue time for 10 minutes. Cost: revoking the signer's subject
-ends a running bulk command. Test: `session_token_keeps_its_issue_time_for_an_interval`. No tester has tried this second fix.
+ends a running bulk command. Test: `session_token_keeps_its_issue_time_for_an_interval`.
+
+## UO4: a clock step during an import's check failed the import
+
+An independent model tester of the operator's tools found it in the second fix of TZ3. The check's requests keep their issue time, so no refusal reported the new lead, and the commit's WebSocket
+got a token from the future. Every WebSocket of a command now follows a probe of the cluster time. Cost: one more request for each, and up to 1 s if the first URL is frozen.
+Test: `websocket_client_gets_tokens_of_the_cluster_time_without_an_earlier_refusal`. A clock that is stepped back by an hour during a command still fails it with `token_expired`, which is true.

@@ -178,8 +178,8 @@ impl Connection {
     }
 
     /// Makes later tokens valid at once although this host's clock is ahead. Only HTTP reports the cluster time with
-    /// a refusal, so a command that uses nothing but a WebSocket calls this first.
-    pub async fn detect_clock_lead(&self) -> anyhow::Result<()> {
+    /// a refusal, so this precedes each WebSocket.
+    async fn detect_clock_lead(&self) -> anyhow::Result<()> {
         if matches!(self.credential, Credential::Signer(_)) {
             let client = self.create_http_client()?.with_timeout(CLOCK_PROBE_TIMEOUT);
             // A gateway checks the token, and then refuses the empty name. The WebSocket reports any other failure.
@@ -205,14 +205,16 @@ impl Connection {
     }
 
     /// Creates a client that starts with the first endpoint.
-    pub fn create_websocket_client(&self) -> Client {
+    pub async fn create_websocket_client(&self) -> anyhow::Result<Client> {
+        self.detect_clock_lead().await?;
         let (token, core) = (self.create_token_source(), self.create_core_config());
-        Client::new(self.endpoints.clone(), ClientOptions { token, core, ..ClientOptions::default() })
+        Ok(Client::new(self.endpoints.clone(), ClientOptions { token, core, ..ClientOptions::default() }))
     }
 
     /// As [`Self::create_websocket_client`], but it reads its socket only while it is polled.
-    pub fn create_websocket_driver(&self) -> Driver {
-        Driver::new(self.endpoints.clone(), self.create_token_source(), self.create_core_config())
+    pub async fn create_websocket_driver(&self) -> anyhow::Result<Driver> {
+        self.detect_clock_lead().await?;
+        Ok(Driver::new(self.endpoints.clone(), self.create_token_source(), self.create_core_config()))
     }
 
     fn create_core_config(&self) -> CoreConfig {
@@ -297,6 +299,14 @@ mod tests {
             let started_at_ms = expected_ms - interval_count * SESSION_TOKEN_INTERVAL_MS;
             assert_eq!(get_issue_time_ms(started_at_ms), expected_ms, "{interval_count} intervals");
         }
+    }
+
+    #[tokio::test]
+    async fn websocket_client_gets_tokens_of_the_cluster_time_without_an_earlier_refusal() {
+        let secret = ClusterSecret::generate([1; 32]);
+        let connection = connect_to_slow_gateway(&secret);
+        drop(connection.create_websocket_client().await.unwrap());
+        assert!(!is_early(&TokenKey::new(&secret), &connection.create_token().unwrap()));
     }
 
     #[tokio::test]

@@ -145,7 +145,7 @@ function createMatchers<T>(actual: T, isNegated: boolean): Matchers<T> {
       const sequence = getSequence();
       const isFound =
         typeof sequence === "string"
-          ? sequence.includes(String(expected))
+          ? typeof expected === "string" && sequence.includes(expected)
           : [...sequence].some((item) => !findDifference(item, expected, false));
       checkCondition(isFound, `contain ${formatValue(expected)}`);
     },

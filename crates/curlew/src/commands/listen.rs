@@ -25,8 +25,7 @@ pub struct Options {
 /// The socket is read only between two lines, so a slow output delays the stream and nothing is buffered.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let connection = options.connection.resolve()?;
-    connection.detect_clock_lead().await?;
-    let mut driver = connection.create_websocket_driver();
+    let mut driver = connection.create_websocket_driver().await?;
     let mut remaining_rooms = BTreeSet::from_iter(options.rooms.into_iter().map(RoomAddress::from));
     let now = driver.now();
     driver

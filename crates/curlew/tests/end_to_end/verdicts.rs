@@ -48,6 +48,7 @@ fn a_false_assertion_fails_its_test() {
         "return (function* () { expect(1).toBe(2); })();",
         "expect(new URL('https://a.test/x')).toEqual(new URL('https://a.test/y'));",
         "expect([new URLSearchParams('x=1')]).toContain(new URLSearchParams('x=2'));",
+        "expect('a1').toContain(1);",
         "expect({ error: new Error('x') }).toEqual({ error: new Error('y') });",
         "expect(new TypeError('x')).toEqual(new RangeError('x'));",
         "expect(new ArrayBuffer(1)).toEqual(new ArrayBuffer(2));",

@@ -28,7 +28,7 @@ pub async fn reserve_serials(
     }
     let arguments =
         ImportArguments { reserved_serials: highest_serials.into_iter().collect(), ..Default::default() };
-    let client = connection.create_websocket_client();
+    let client = connection.create_websocket_client().await?;
     let reply = client.mutate(IMPORT_PROCEDURE, Payload::from_value(&arguments)?).await;
     reply.result.map(drop).context("nothing was imported: cannot reserve the serial keys")
 }
@@ -65,7 +65,7 @@ async fn send_batches(
     inputs: &Inputs,
     spool: &mut Spool,
 ) -> anyhow::Result<(Vec<BatchOutcome>, Option<String>)> {
-    let (client, mut signals) = (connection.create_websocket_client(), StopSignals::register()?);
+    let (client, mut signals) = (connection.create_websocket_client().await?, StopSignals::register()?);
     let bar = create_row_bar("importing", spool.row_count);
     let (mut batches, mut pending) = (spool.read_batches()?, VecDeque::new());
     let (mut outcomes, mut stop_reason) = (Vec::new(), None);
