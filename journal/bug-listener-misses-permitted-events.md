@@ -27,7 +27,7 @@ A refusal runs the rule once more, or up to about 17 times if the hold is not th
 
 **What remains.** The listener still loses those events if the node does not know the state at its hold. The log starts at the node's checkpoint, reaches back over one deploy and 8 MiB,
 and lacks what a deploy dropped. It also lacks all rows once the application has no access function on a room. `a_past_state_outlasts_large_writes` is expected to fail.
-A token refresh that finds a room refused also leaves it at once, because `left` must precede `authenticated`.
+If a token refresh and a withdrawal overlap, the listener gets the events only up to the refresh.
 
 **Tests.** The simulator's `a_withdrawal_during_a_pending_check_loses_no_earlier_event`, which was expected to fail before. `a_late_check_allows_the_events_through_the_record_that_withdrew_access`
 covers a row, an index range, a task and a deploy, and `past_states` compares each past state with the one that its record left.

@@ -110,6 +110,14 @@ impl RunningOperation {
         }
     }
 
+    /// Returns whether it finishes only once the listener has its events through the hold. Those of a room that
+    /// a new token loses were permitted by the old one.
+    fn must_reach_hold(&self) -> bool {
+        let has_refusal =
+            self.authorization.as_ref().is_some_and(|authorization| !authorization.refused.is_empty());
+        matches!(self.kind, OperationKind::Join { .. }) || (self.kind.is_recheck() && has_refusal)
+    }
+
     /// Returns the error with which its complete authorization fails it, if there is one.
     fn find_error(&self, is_event_stream: bool) -> Option<&CallError> {
         let Authorization { refused, query_result, .. } = self.authorization.as_ref()?;
@@ -378,6 +386,9 @@ impl Core {
         }
         self.grants.record_version(position);
         running.request_id = None;
+        if running.must_reach_hold() {
+            running.hold = Position::end_of(running.hold.seq);
+        }
         if matches!(running.kind, OperationKind::Join { .. }) {
             running.hold = position;
         }
@@ -392,7 +403,7 @@ impl Core {
         let Connection { listener, operations, .. } = &mut self.connections[id];
         let running = operations.as_ref().and_then(|queue| queue.running.as_ref());
         let Some(running) = running.filter(|running| running.request_id.is_none()) else { return false };
-        if matches!(running.kind, OperationKind::Join { .. }) && listener.get_room_count() > 0 {
+        if running.must_reach_hold() && listener.get_room_count() > 0 {
             listener.skip_to(limit.position);
             if listener.position < running.hold {
                 if limit.position < running.hold {
@@ -404,6 +415,10 @@ impl Core {
         if !running.rooms.iter().all(|&key| self.rooms.is_confirmed(key)) {
             self.waiting_joins.insert((Position::end_of(Seq(0)), id));
             return false;
+        }
+        // A client discards the events of an open record when it leaves their room.
+        if running.kind.is_recheck() && running.must_reach_hold() && self.connections[id].has_open_record {
+            self.send_heartbeat(id);
         }
 
         let running = self.connections[id].take_running_operation().expect("the operation was just accessed");

@@ -431,3 +431,21 @@ fn upload_that_outlasts_its_token_gains_nothing_from_that_token() {
     simulation.send_bytes(0, &ClientFrame::Authenticate { token });
     assert_eq!(simulation.read_transcript(0, 100), ["closed invalid_token"]);
 }
+
+#[test]
+fn refresh_that_loses_a_room_first_delivers_its_earlier_events() {
+    let mut simulation = start_listener(mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR), "private");
+    simulation.set_capacity(0, 0);
+    for _ in 0..200 {
+        simulation.cluster.commit(&["private"], &json!("x".repeat(1_000)));
+    }
+    simulation.run_for_ms(300);
+    simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
+    simulation.run_for_ms(100);
+    simulation.cluster.commit(&["private"], &json!("after the refresh"));
+    simulation.set_capacity(0, usize::MAX);
+    let events = (1..=200).map(|seq| format!("private {seq}"));
+    let expected =
+        Vec::from_iter(events.chain(["left private access_denied", "authenticated"].map(String::from)));
+    assert_eq!(simulation.read_transcript(0, 300), expected);
+}
