@@ -25,3 +25,9 @@ In six runs of that copy, with 16 floods, light calls waited up to 1.3 s and non
 `a_flood_refuses_no_call_of_other_callers_on_a_slow_node` was expected to fail, and `a_light_call_outlasts_the_calls_that_a_flood_sent_before_the_window_opened` is new.
 
 The audit only counted these refusals (K32). Its fairness promise now covers the flooded procedure's other callers too.
+
+## Calls that no longer waited still counted
+
+That promise then failed: 15 refusals in two runs of floods alone, each after less than a second. A session's call lends its credit to the earlier ones, whose ids stay in the queue. They counted
+as waiting, so a session with six calls in flight passed the limit of eight. Only calls that still wait count now, at the cost of up to nine lookups for a caller whose calls all wait.
+The same two seeds then held through 14 floods. `calls_that_were_lent_a_credit_do_not_make_their_caller_heavy` shows it.

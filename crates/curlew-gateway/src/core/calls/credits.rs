@@ -180,11 +180,14 @@ impl CreditWindow {
     }
 
     /// Returns the callers with few waiting calls, each with their number, unless they cause this backlog together.
-    fn find_pipelining_callers(&mut self) -> HashMap<Caller, usize> {
+    fn find_pipelining_callers(&mut self, is_waiting: impl Fn(RequestId) -> bool) -> HashMap<Caller, usize> {
         // Only its sum and its keys are used, so the map's order cannot affect behaviour.
         let mut counts = HashMap::new();
         if self.shared_overload_since != Some(self.backlog_since) {
-            self.waiting.visit_items(|call| *counts.entry(call.caller.clone()).or_default() += 1);
+            self.waiting.visit_items(|call| {
+                let count = counts.entry(call.caller.clone()).or_default();
+                *count += usize::from(*count <= MAX_PIPELINED_COUNT && is_waiting(call.id));
+            });
             counts.retain(|_, count| *count <= MAX_PIPELINED_COUNT);
         }
         if counts.values().sum::<usize>() > MAX_TOTAL_PIPELINED_COUNT {
@@ -194,8 +197,9 @@ impl CreditWindow {
         counts
     }
 
-    /// Removes the calls that are to be refused.
-    pub fn take_excess(&mut self, now: Duration) -> Vec<RequestId> {
+    /// Removes the calls that are to be refused. The queue keeps the calls that were since lent a credit or answered,
+    /// for which `is_waiting` is false.
+    pub fn take_excess(&mut self, now: Duration, is_waiting: impl Fn(RequestId) -> bool) -> Vec<RequestId> {
         if now >= self.next_halving_at {
             self.next_halving_at = now + COUNT_HALF_LIFE;
             (self.sent_count, self.refused_count) = (self.sent_count / 2, self.refused_count / 2);
@@ -209,7 +213,7 @@ impl CreditWindow {
         let is_overdrawn = self.in_flight_count as f32 > 2.0 * self.credit_count.max(1.0);
         let timeout = if is_overdrawn { Duration::ZERO } else { TARGET_DELAY };
         // An overload by heavy callers is only a burst to the light ones, whose turn comes with one of the next credits.
-        let pipelining_callers = self.find_pipelining_callers();
+        let pipelining_callers = self.find_pipelining_callers(is_waiting);
         let is_light =
             |caller: &Caller| self.demand.is_light(caller) || pipelining_callers.contains_key(caller);
         let excess = self.waiting.take_expired(|call| {
@@ -301,7 +305,7 @@ mod tests {
                     while window.pop_call().is_some() {
                         self.node_queue.push_back((shard, now, window.take_credit()));
                     }
-                    totals.refused_count += window.take_excess(now).len();
+                    totals.refused_count += window.take_excess(now, |_| true).len();
                 }
                 let run_count = self.capacity.min(self.node_queue.len());
                 self.answers.extend(self.node_queue.drain(..run_count).map(|call| (call, now)));
@@ -329,7 +333,7 @@ mod tests {
                     window.take_credit();
                     window.return_credit();
                 }
-                refused.extend(window.take_excess(now));
+                refused.extend(window.take_excess(now, |_| true));
             }
             assert!(!refused.contains(&LIGHT_ID), "{heavy_caller_count} heavy callers");
             assert_eq!(light_sent_count, 24);
@@ -354,7 +358,7 @@ mod tests {
                 window.take_credit();
                 window.return_credit();
             }
-            for id in window.take_excess(now) {
+            for id in window.take_excess(now, |_| true) {
                 *if id == FLOOD_ID { &mut refusal_counts.1 } else { &mut refusal_counts.0 } += 1;
                 answered.extend((id != FLOOD_ID).then_some(id));
             }
@@ -381,7 +385,7 @@ mod tests {
                 }
                 light_count += 1;
             }
-            let refused = window.take_excess(now);
+            let refused = window.take_excess(now, |_| true);
             assert!(!refused.contains(&LIGHT_ID), "at {now:?}");
             (heavy_count, refused_count) = (699 - refused.len(), refused_count + refused.len());
         }
@@ -424,8 +428,17 @@ mod tests {
         window.resize(Duration::ZERO, 1, 2 * TARGET_DELAY, 2 * TARGET_DELAY);
         window.push_call(Duration::ZERO, 1, Some("light".into()));
         let node_timeout = Duration::from_millis(MAX_MUTATION_WAIT_MS);
-        assert!(window.pop_call().is_none() && window.take_excess(node_timeout).is_empty());
-        assert_eq!(window.take_excess(MAX_LIGHT_WAIT), [1]);
+        assert!(window.pop_call().is_none() && window.take_excess(node_timeout, |_| true).is_empty());
+        assert_eq!(window.take_excess(MAX_LIGHT_WAIT, |_| true), [1]);
+    }
+
+    #[test]
+    fn calls_that_were_lent_a_credit_do_not_make_their_caller_heavy() {
+        let mut window = CreditWindow::new(Duration::ZERO, 0);
+        window.take_credit();
+        (1..=20).for_each(|id| window.push_call(Duration::ZERO, id, Some("light".into())));
+        assert!(window.take_excess(GRACE, |id| id > 14).is_empty());
+        assert_eq!(window.take_excess(2 * GRACE, |_| true).len(), 20);
     }
 
     #[test]

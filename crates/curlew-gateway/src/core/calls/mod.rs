@@ -442,21 +442,22 @@ impl CallTable {
 
     fn advance_window(&mut self, now: Duration, share: &Share) {
         // A window's queue keeps the ids of the calls that were since lent a credit or answered.
-        let is_waiting = |table: &Self, id| {
-            table.pending.get(&id).is_some_and(|call| call.attempt == Attempt::AwaitingCredit)
+        let is_waiting = |pending: &BTreeMap<RequestId, PendingCall>, id| {
+            pending.get(&id).is_some_and(|call| call.attempt == Attempt::AwaitingCredit)
         };
         while let Some(id) = self.windows.get_mut(share).and_then(CreditWindow::pop_call) {
-            if is_waiting(self, id) {
+            if is_waiting(&self.pending, id) {
                 self.route_call(now, id, true);
             }
         }
         let window = self.windows.get_mut(share).expect("only this function removes a window");
-        let (excess, retry_after_ms) = (window.take_excess(now), window.get_retry_after_ms());
+        let excess = window.take_excess(now, |id| is_waiting(&self.pending, id));
+        let retry_after_ms = window.get_retry_after_ms();
         if window.is_idle(now) {
             self.windows.remove(share);
         }
         for id in excess {
-            if is_waiting(self, id) {
+            if is_waiting(&self.pending, id) {
                 *self.shed_counts.entry(share.clone()).or_default() += 1;
                 let message = "the cluster gets more calls of this procedure than it can run";
                 self.answer_call(
