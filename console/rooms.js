@@ -27,7 +27,8 @@ const TRANSIENT_CODES = ["overloaded", "unavailable"];
 
 /**
  * @typedef {{code: string, message: string}} Refusal
- * @typedef {{welcome?: {epoch: string}, joined?: {cursor: string}, heartbeat?: {cursor?: string, behind?: boolean},
+ * @typedef {{welcome?: {epoch: string, branch: number}, joined?: {cursor: string},
+ *   heartbeat?: {cursor?: string, branch?: number, behind?: boolean},
  *   events?: {room: string, items: [number, number, string, unknown][]}, gap?: {rooms: string[], reason: string, seq: number},
  *   left?: {room: string, error: Refusal}, reply?: {error: Refusal}}} Frame
  */
@@ -82,6 +83,7 @@ function readFrames(request, signal, handleFrame) {
 async function followRooms(rooms, signal, handleFrame) {
   const joinedRooms = new Set(rooms);
   let epoch = "";
+  let branch = 0;
   /** @type {string | undefined} */
   let cursor;
   while (!signal.aborted) {
@@ -89,9 +91,10 @@ async function followRooms(rooms, signal, handleFrame) {
     await readFrames(cursor ? { resume: { ...fields, cursor } } : { join: fields }, signal, (frame) => {
       if (frame.reply) throw new Error(frame.reply.error.message);
       epoch = frame.welcome?.epoch ?? epoch;
+      branch = (frame.welcome ?? frame.heartbeat)?.branch ?? branch;
       const [seq, index] = frame.events?.items.at(-1) ?? [];
       cursor = frame.events
-        ? `${epoch}-${seq}-${index}`
+        ? `${epoch}-${seq}-${index}-${branch}`
         : (frame.heartbeat?.cursor ?? cursor ?? frame.joined?.cursor);
       handleFrame(frame);
       if (frame.left && joinedRooms.delete(frame.left.room) && joinedRooms.size === 0)

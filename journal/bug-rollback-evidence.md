@@ -39,8 +39,15 @@ Only state outside the disk, such as a hardware counter, separates the runs.
 
 The same holds for a former sole voter that is restored with its old `--peers` and hears nobody: it equals a cluster that never grew.
 And a rollback of all disks equals a power loss at the time of the snapshot. A gap notice there needs a new epoch at every restart of the whole
-cluster, which would start epochs without a command and end every pending call as `unknown`. A cursor that also names its record's contents
-would do it, but cursors are a released format; that was not attempted.
+cluster, which would start epochs without a command and end every pending call as `unknown`. [Cursors that name a branch](bug-rollback-of-all-disks.md)
+now give the notice.
+
+A second model developer checked the argument for K1 and K2, and found no way around it.
+
+- The answering majority could wait longer, but any finite wait ends in both runs, and an infinite one fails run 2.
+- A client's cursor differs between the runs, but only if that client returns before the first new write. Anyone can forge one, so it must not stop a cluster. It now gets its holder a gap notice.
+- A standalone gateway's frontier is trusted. It already stays unready while the cluster is behind it, and now ends its streams once other records have taken those numbers. It holds no data, so
+  it cannot bring the write back, and the nodes would have to await every gateway before they serve.
 
 What changed for these is the aftermath: a node whose log has forked stops, and keeps its data ([bug-forked-logs.md](bug-forked-logs.md)).
 
@@ -55,8 +62,8 @@ member without an id is down. A node whose `--peers` lists as many absent strang
   `old_disk_waits_for_peers_that_its_membership_lacks`
 - `storage::files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place` and `files_from_before_a_renewal_are_copies_and_no_renewal_adopts_them`
 - `faults::copies_of_running_nodes_that_are_restored_in_place_wait_for_recover_and_give_a_gap_notice`
-- Expected to fail, in `consensus`: `old_disk_forms_no_majority_while_the_other_copies_are_unreachable`,
-  `former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone` and `rollback_of_all_disks_does_not_continue_the_epoch`
+- Expected to fail, in `consensus`: `old_disk_forms_no_majority_while_the_other_copies_are_unreachable` and
+  `former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone`
 
 The reproductions of K2 and K3 needed one changed step each, and kept their checks. In K2 the three nodes now refuse the call, and in K3 the
 operator runs `curlew recover`. Both restore with `cp`, so they no longer show the block-device case.

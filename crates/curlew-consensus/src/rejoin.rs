@@ -16,7 +16,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::NodeName;
+use curlew_types::{Branch, NodeName, Term};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,8 @@ pub(crate) struct Rejoin {
     /// A write that a forced recovery lacks although this history's majority outlived the command, or the default.
     /// No recovery without it supersedes this history.
     pub protected_position: LogPosition,
+    /// The term of the first leader that this boot has known, or 0 if its history started during this boot.
+    first_leader_term: Option<u64>,
     /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
     unconfirmed_until: Duration,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
@@ -79,6 +81,7 @@ impl Rejoin {
             fence_index: 0,
             resumption_term: 0,
             protected_position: LogPosition::default(),
+            first_leader_term: None,
             unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
             next_join_at: Duration::ZERO,
@@ -96,6 +99,12 @@ impl Consensus {
         self.advance_time(now);
         self.applier.is_discarding = false;
         self.needs_maintenance = true;
+    }
+
+    /// Returns the branch that this node starts as a leader, unless the last write has at least the returned term.
+    /// An earlier one may precede this boot, so a rollback of all disks may have removed its successors.
+    pub fn get_boot_branch(&self) -> (Branch, Term) {
+        (Branch::from_random(self.boot_id), Term(self.rejoin.first_leader_term.unwrap_or(self.raft.term)))
     }
 
     /// Returns the cluster that this node's data belongs to.
@@ -140,6 +149,9 @@ impl Consensus {
     }
 
     pub(crate) fn maintain_identity(&mut self) {
+        if self.raft.leader_id != raft::INVALID_ID {
+            self.rejoin.first_leader_term.get_or_insert(self.raft.term);
+        }
         let newest = Arc::clone(&self.newest_membership);
         if let Some(identity) = self.identity
             && self.condition.has_valid_id()
@@ -318,6 +330,10 @@ impl Consensus {
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
         (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
         self.rejoin.protected_position = LogPosition::default();
+        let member = &membership.members[&self.config.name];
+        if member.is_awaited || member.voter_id == Some(id) {
+            self.rejoin.first_leader_term = Some(0);
+        }
         self.majority_proof_at = None;
         (self.catch_up.needed_index, self.catch_up.replacement, self.rejoin.is_forked) = (None, None, false);
         self.write_identity();

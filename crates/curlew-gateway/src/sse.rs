@@ -11,7 +11,7 @@ use bytes::Bytes;
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::{CodecError, Encoding};
 use curlew_types::inline::Inline;
-use curlew_types::{CallError, Cursor, Epoch, Event, Seq};
+use curlew_types::{CallError, Cursor, Event, Seq};
 use hyper::header::{self, HeaderValue};
 use hyper::{Response, StatusCode};
 use serde::Serialize;
@@ -47,10 +47,10 @@ pub(crate) fn write_preamble(needs_head: bool, retry_ms: u32, output: &mut Vec<u
 }
 
 /// Appends the `message` event that carries `event`.
-pub(crate) fn write_message(event: &Event, epoch: Epoch, output: &mut Vec<u8>) -> Result<(), CodecError> {
+pub(crate) fn write_message(event: &Event, frontier: Cursor, output: &mut Vec<u8>) -> Result<(), CodecError> {
     let Event { position, room, name, data } = event;
     let message = MessageData { room, name, data: Inline(&data.0), seq: position.seq };
-    write_event("message", Some(&Cursor { epoch, position: *position }), &message, output)
+    write_event("message", Some(&Cursor { position: *position, ..frontier }), &message, output)
 }
 
 /// Appends the `end` event, which says that no more events of record `seq` follow.

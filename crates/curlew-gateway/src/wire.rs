@@ -4,7 +4,7 @@ use curlew_protocol::event_run::{append_event_item, append_event_run};
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
 use curlew_protocol::parts::FrameAssembler;
 use curlew_protocol::{CodecError, Encoding};
-use curlew_types::{CallError, Epoch, Event, GapReason, Position, SystemCode};
+use curlew_types::{CallError, Cursor, Event, GapReason, Position, SystemCode};
 
 use crate::{sse, websocket};
 
@@ -63,12 +63,12 @@ impl Format {
 
     /// Appends the bytes of `event` that do not depend on the other events of a write. It returns `false`
     /// and appends nothing if the event's value is invalid.
-    pub fn encode_item(self, event: &Event, epoch: Epoch, output: &mut Vec<u8>) -> bool {
+    pub fn encode_item(self, event: &Event, frontier: Cursor, output: &mut Vec<u8>) -> bool {
         let result = if let Self::WebSocket(encoding) = self {
             append_event_item(encoding, &event.into(), output)
         } else {
             let start = output.len();
-            sse::write_message(event, epoch, output).inspect_err(|_| output.truncate(start))
+            sse::write_message(event, frontier, output).inspect_err(|_| output.truncate(start))
         };
         result.inspect_err(|error| tracing::error!(%error, "a node sent an invalid event")).is_ok()
     }
@@ -97,14 +97,14 @@ impl Format {
     pub fn encode_events(
         self,
         events: &[Event],
-        epoch: Epoch,
+        frontier: Cursor,
         max_bytes: usize,
         classify_end: impl Fn(usize) -> RunEnd,
         output: &mut Vec<u8>,
     ) -> usize {
         let (max_length, mut items, mut item_count) = (output.len() + max_bytes, Vec::new(), 0);
         for (index, last_event) in events.iter().enumerate() {
-            let is_valid = self.encode_item(last_event, epoch, &mut items);
+            let is_valid = self.encode_item(last_event, frontier, &mut items);
             item_count += usize::from(is_valid);
             let is_full = output.len() + items.len() >= max_length;
             let ends_run = events.get(index + 1).is_none_or(|next| next.room != last_event.room);
@@ -183,7 +183,7 @@ mod tests {
         let classify_end = |_| RunEnd::Unmarked;
         Format::WebSocket(encoding).encode_events(
             &[event],
-            Epoch(1),
+            Cursor::end_of(curlew_types::Epoch(1), Seq(0)),
             MAX_RUN_BYTES,
             classify_end,
             &mut bytes,

@@ -7,7 +7,7 @@
 mod bulk;
 mod log_reader;
 
-use curlew_types::{Epoch, NodeName, Seq};
+use curlew_types::{Branch, EndedBranches, Epoch, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use self::bulk::*;
@@ -100,4 +100,9 @@ pub struct LogPage {
     pub applied_seq: Seq,
     /// The history that the sequence numbers belong to.
     pub epoch: Epoch,
+    /// The branch of record `applied_seq`.
+    pub branch: Option<Branch>,
+    /// The branches before it.
+    #[serde(default)]
+    pub ended_branches: EndedBranches,
 }

@@ -7,8 +7,8 @@ use std::ops::Not;
 use std::sync::Arc;
 
 use curlew_types::{
-    CallError, Cursor, Epoch, ErrorOutcome, ErrorSource, GapReason, NodeName, Payload, RoomAddress, Seq,
-    SessionId, inline,
+    Branch, CallError, Cursor, Epoch, ErrorOutcome, ErrorSource, GapReason, NodeName, Payload, RoomAddress,
+    Seq, SessionId, inline,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +158,9 @@ pub enum ServerFrame {
         name: NodeName,
         /// The cluster's epoch. The gateway ends the connection when it changes.
         epoch: Epoch,
+        /// The branch that the client names in the cursors of items, until a `heartbeat` has another.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        branch: Option<Branch>,
         /// The token's subject, which scopes the ids of mutations.
         #[serde(skip_serializing_if = "Option::is_none")]
         subject: Option<Arc<str>>,
@@ -242,6 +245,9 @@ pub enum ServerFrame {
         /// The stream's cursor. Absent while the connection is in no room, or its stream is inside a record.
         #[serde(skip_serializing_if = "Option::is_none")]
         cursor: Option<Cursor>,
+        /// Replaces the `branch` of `welcome`. Absent in the first branch.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        branch: Option<Branch>,
         /// Cluster time.
         time_ms: u64,
         /// Whether the stream is delayed: the gateway's node is catching up, or the listener's events are overdue.

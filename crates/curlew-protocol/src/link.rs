@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use curlew_queue::Share;
 use curlew_types::{
-    ACKNOWLEDGE_PROCEDURE, Arguments, Auth, CallError, CallId, CallResult, Cursor, Epoch, Event, Gap,
-    NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress, Seq, SessionCall,
+    ACKNOWLEDGE_PROCEDURE, Arguments, Auth, CallError, CallId, CallResult, Cursor, EndedBranches, Epoch,
+    Event, Gap, NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress, Seq, SessionCall,
 };
 use serde::{Deserialize, Serialize};
 
@@ -203,7 +203,7 @@ pub enum LinkResponse {
     Status(Box<LinkStatus>),
     /// The event stream starts, or restarts because the epoch changed. Subscriptions are kept.
     StreamStarted {
-        /// The frontier: `StartStream`'s `after` if it is of this epoch, or else the present.
+        /// The frontier: `StartStream`'s `after` if it is of this history, or else the present.
         frontier: Cursor,
     },
     /// The next part of the event stream. Also sent without events, to advance the frontier.
@@ -312,6 +312,8 @@ pub enum LinkResponse {
     },
     /// The next part of the text of a large `Admin` result. `Admin` carries the last part.
     AdminPart(String),
+    /// Part of the event stream: the end of a version in a new branch. It precedes every frontier in that branch.
+    BranchChanged(Cursor),
 }
 
 impl LinkResponse {
@@ -340,6 +342,8 @@ impl LinkResponse {
 pub struct Authorization {
     /// The end of the version that was read.
     pub cursor: Cursor,
+    /// The branches before that of `cursor`, by which the gateway checks the cursor of a resume.
+    pub ended_branches: EndedBranches,
     /// The rooms that the caller may not join.
     pub refused: Vec<(RoomAddress, CallError)>,
     /// Whether the access function of an allowed room read the state or the time.

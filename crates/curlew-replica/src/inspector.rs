@@ -113,6 +113,8 @@ fn format_log_page(
         lines,
         applied_seq: version.seq(),
         epoch: version.epoch(),
+        branch: version.cursor().branch,
+        ended_branches: version.read_ended_branches(),
     })
 }
 

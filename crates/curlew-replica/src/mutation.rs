@@ -9,7 +9,7 @@ use curlew_protocol::link::{Call, CallMode};
 use curlew_queue::{Caller, FlowIds, QueueItem, Share};
 use curlew_state::{Admission, CallOrigin, Overlay, PreparedAdmission, Version};
 use curlew_types::{
-    Arguments, Auth, CallError, CallId, Cursor, Epoch, Payload, Seq, SessionCall, SessionId, SystemCode,
+    Arguments, Auth, CallError, CallId, Epoch, Payload, Seq, SessionCall, SessionId, SystemCode,
     check_payload,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -166,7 +166,7 @@ impl Mutation {
                     "this idempotency key was already used with another procedure or other arguments",
                 ),
                 None => {
-                    outbox.reply(address, outcome.result, Some(Cursor::end_of(self.epoch, outcome.seq)));
+                    outbox.reply(address, outcome.result, Some(version.get_record_cursor(outcome.seq)));
                     return true;
                 }
             }

@@ -7,7 +7,7 @@ use curlew_protocol::link::{Authorization, Call, LinkResponse};
 use curlew_queue::Share;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
-use curlew_types::{Arguments, Auth, CallError, CallResult, ProcedureKind, RoomAddress};
+use curlew_types::{Arguments, Auth, CallError, CallResult, EndedBranches, ProcedureKind, RoomAddress};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -158,7 +158,16 @@ impl QueryRequest {
             let id = WorkId::from_hash(("query", &self.auth.subject, name, &arguments.payload));
             blamed_work.run_unless_blamed(id, || self.run_query(name, arguments, interpreter, random))
         });
-        Authorization { cursor: self.version.cursor(), refused, has_dependencies, query_result }
+        let is_join = matches!(self.work, QueryWork::Authorize(_));
+        let ended_branches =
+            if is_join { self.version.read_ended_branches() } else { EndedBranches::default() };
+        Authorization {
+            cursor: self.version.cursor(),
+            ended_branches,
+            refused,
+            has_dependencies,
+            query_result,
+        }
     }
 
     fn run_query(

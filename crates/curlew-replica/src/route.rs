@@ -25,6 +25,8 @@ pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed
     let after = after.filter(|after| after.epoch == end.epoch);
     let has_applied = after.is_some_and(|after| after.position <= end.position);
     match after {
+        // Its branch may start after this version.
+        Some(after) if has_applied && !passed_barrier && version.excludes_cursor(after) => Route::Wait(None),
         _ if has_applied => Route::Read,
         _ if !passed_barrier => Route::Wait(after),
         None => Route::Read,

@@ -83,7 +83,7 @@ impl<'a> LogFormatter<'a> {
     /// Returns `record` as one line of JSON, for admins. It fails with `log_compacted` if so many
     /// deploys have followed that the record's catalog is no longer kept.
     pub fn format_record(&mut self, record: &Record<'_>) -> Result<String, CallError> {
-        let cursor = Cursor::end_of(self.version.epoch(), record.seq);
+        let cursor = self.version.get_record_cursor(record.seq);
         let has_rows = record.effects.iter().any(|effect| matches!(effect, Effect::WriteRow { .. }));
         let catalog = if has_rows { self.load_catalog(record.seq) } else { None };
         let (mut mutations, mut events) = (Vec::new(), Vec::new());

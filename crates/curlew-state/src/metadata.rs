@@ -1,18 +1,22 @@
 //! The counters of the replicated state.
 
 use curlew_types::limits::MAX_LARGE_OUTCOME_BYTES;
-use curlew_types::{Epoch, Seq};
+use curlew_types::{Branch, EndedBranches, Epoch, Seq, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode_value;
+use crate::encoding::{decode_value, encode_value};
 use crate::history::HistorySummary;
 use crate::outcome_budget::OutcomeBytes;
+use crate::store::{METADATA_TREE, ReadStore, WriteStore};
 use crate::{BatchId, SizeLimit, StateConfig};
 
 /// The version of the layout of all trees. It is the first field of [`Metadata`].
 pub(crate) const STATE_FORMAT_VERSION: u32 = 3;
 
-/// The value of `METADATA_TREE`. It changes with every record, so the applier keeps it decoded and
+/// The key of [`EndedBranches`] in `METADATA_TREE`. It is absent in the first branch.
+const ENDED_BRANCHES_KEY: &[u8] = b"b";
+
+/// The value of the empty key of `METADATA_TREE`. It changes with every record, so the applier keeps it decoded and
 /// stores it once for each published version.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Metadata {
@@ -51,6 +55,37 @@ impl Metadata {
     pub(crate) fn set_limits(&mut self, epoch_config: StateConfig, size_limit: SizeLimit) {
         (self.epoch_config, self.size_limit) = (epoch_config, size_limit);
         self.config = size_limit.fit_config(epoch_config);
+    }
+
+    /// Makes `id` the last batch, before any of its records is counted.
+    pub(crate) fn set_last_batch(&mut self, store: &mut impl WriteStore, id: BatchId) {
+        let previous = std::mem::replace(&mut self.last_batch_id, id).get_branch();
+        if previous != id.get_branch() {
+            let mut branches = read_ended_branches(store);
+            branches.push(previous, self.seq);
+            store.put(METADATA_TREE, ENDED_BRANCHES_KEY, &encode_value(&branches));
+        }
+    }
+}
+
+pub(crate) fn read_ended_branches(store: &impl ReadStore) -> EndedBranches {
+    store.get(METADATA_TREE, ENDED_BRANCHES_KEY).map(decode_value).unwrap_or_default()
+}
+
+impl BatchId {
+    /// Returns the id of batch `batch_count` of a leader's `generation`. A later branch takes the upper half of
+    /// `number`, and the counters then wrap at 65,536, which is more than are ever pending.
+    pub fn new(term: Term, branch: Branch, generation: u32, batch_count: u32) -> Self {
+        let (upper, lower) = match branch {
+            Branch::FIRST => (generation & (u32::MAX >> 1), batch_count),
+            Branch(name) => (name, generation << 16 | batch_count & 0xffff),
+        };
+        Self { term, number: u64::from(upper) << 32 | u64::from(lower) }
+    }
+
+    /// Returns the branch of the batch's records.
+    pub fn get_branch(self) -> Branch {
+        Some(Branch((self.number >> 32) as u32)).filter(|branch| branch.is_random()).unwrap_or(Branch::FIRST)
     }
 }
 

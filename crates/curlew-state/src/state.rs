@@ -178,7 +178,7 @@ impl State {
 
     /// Advances the sequence number and the time past `batch`, and applies its `other_effects`.
     fn start_batch(&mut self, batch_id: BatchId, batch: &BatchView<'_>) {
-        self.metadata.last_batch_id = batch_id;
+        self.metadata.set_last_batch(&mut self.trees, batch_id);
         for &RecordView { seq, time_ms, .. } in &batch.records {
             assert_eq!(seq, self.metadata.seq.next(), "a record's seq must follow the last applied seq");
             assert!(

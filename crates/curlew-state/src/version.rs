@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use curlew_btree::{Direction, KeyRange, Snapshot, TreeView};
 use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
-use curlew_types::{CallId, Catalog, Cursor, Epoch, Seq, TableId};
+use curlew_types::{CallId, Catalog, Cursor, EndedBranches, Epoch, Seq, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::deploy::{Bundle, Deployment, StagedDeploy, find_catalog};
-use crate::metadata::Metadata;
+use crate::metadata::{Metadata, read_ended_branches};
 use crate::outcomes::{self, Admission, Outcome};
 use crate::rows::{get_table_tree, read_serial};
 use crate::size_limit::{SizeLimit, count_data_bytes};
@@ -64,7 +64,24 @@ impl Version {
 
     /// Returns the end of the last applied record.
     pub fn cursor(&self) -> Cursor {
-        Cursor::end_of(self.epoch(), self.seq())
+        Cursor { branch: Some(self.last_batch_id().get_branch()), ..Cursor::end_of(self.epoch(), self.seq()) }
+    }
+
+    /// Returns the end of the applied record `seq`, in its own branch.
+    pub fn get_record_cursor(&self, seq: Seq) -> Cursor {
+        let branch = self.read_ended_branches().find_branch(seq).or(self.cursor().branch);
+        Cursor { branch, ..Cursor::end_of(self.epoch(), seq) }
+    }
+
+    /// Returns the branches before that of [`Self::cursor`].
+    pub fn read_ended_branches(&self) -> EndedBranches {
+        read_ended_branches(self.store())
+    }
+
+    /// Returns whether `cursor` names a branch that this version lacks, or that it left before that position.
+    pub fn excludes_cursor(&self, cursor: Cursor) -> bool {
+        let current = self.cursor().branch;
+        cursor.branch != current && self.read_ended_branches().excludes_cursor(current, cursor)
     }
 
     /// Returns the cluster time of the last applied record.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Branch;
+
 macro_rules! define_counter {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
@@ -134,21 +136,25 @@ pub struct Cursor {
     pub epoch: Epoch,
     /// The position within that history.
     pub position: Position,
+    /// A branch that holds or follows the record of `position`, if the issuer named one.
+    pub branch: Option<Branch>,
 }
 
 impl Cursor {
-    /// Returns the cursor that follows every event of record `seq`.
+    /// Returns the cursor that follows every event of record `seq`, in the first branch.
     pub const fn end_of(epoch: Epoch, seq: Seq) -> Self {
-        Self { epoch, position: Position::end_of(seq) }
+        Self { epoch, position: Position::end_of(seq), branch: Some(Branch::FIRST) }
     }
 }
 
+/// A record's end has its branch in place of an index, because released Rust clients parse three numbers at most.
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{}", self.epoch, self.position.seq)?;
-        match self.position.index {
-            u32::MAX => Ok(()),
-            index => write!(formatter, "-{index}"),
+        match (self.position.index, self.branch) {
+            (u32::MAX, Some(Branch::FIRST)) => Ok(()),
+            (u32::MAX, Some(Branch(number))) | (number, None) => write!(formatter, "-{number}"),
+            (index, Some(Branch(number))) => write!(formatter, "-{index}-{number}"),
         }
     }
 }
@@ -158,11 +164,21 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse_parts = || {
-            let mut parts = text.splitn(3, '-');
+            let mut parts = text.splitn(4, '-');
             let epoch = parts.next()?.parse().ok()?;
             let seq = Seq(parts.next()?.parse().ok()?);
-            let index = parts.next().map_or(Some(u32::MAX), |part| part.parse().ok())?;
-            Some(Self { epoch, position: Position { seq, index } })
+            let mut parse_number = || parts.next().map(str::parse::<u32>).transpose().ok();
+            let (index, branch) = match (parse_number()?, parse_number()?.map(Branch)) {
+                (None, _) => (u32::MAX, Some(Branch::FIRST)),
+                (Some(number), None) if Branch(number).is_random() => (u32::MAX, Some(Branch(number))),
+                (Some(index), None) => (index, None),
+                (Some(index), Some(branch)) => {
+                    let is_index = index < u32::MAX && !Branch(index).is_random();
+                    (is_index && (branch == Branch::FIRST || branch.is_random()))
+                        .then_some((index, Some(branch)))?
+                }
+            };
+            Some(Self { epoch, position: Position { seq, index }, branch })
         };
         parse_parts().ok_or(ParseIdError("cursor"))
     }

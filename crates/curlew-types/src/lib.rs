@@ -1,5 +1,6 @@
 //! The vocabulary that every other crate shares: values, schemas, encodings, ids, limits and errors.
 
+mod branch;
 mod call;
 mod error;
 mod event;
@@ -15,6 +16,7 @@ mod schema;
 mod secret;
 mod table;
 
+pub use branch::{Branch, EndedBranches};
 pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, Revocation, SessionCall};
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};

@@ -116,6 +116,17 @@ def test_a_record_is_delivered_whole_and_each_subscription_learns_its_end() -> N
     asyncio.run(run_test())
 
 
+def test_the_cursor_of_an_event_names_the_branch_of_the_last_heartbeat() -> None:
+    async def run_test() -> None:
+        async with connect_client() as (client, node):
+            subscription, _ = await asyncio.gather(client.join("a"), node.accept_join())
+            await node.send_frame("heartbeat", timeMs=0, branch=3_000_000_000)
+            await node.send_frame("events", room="a", items=[[2, 0, "moved", None]])
+            assert await anext(subscription) == Event("a", "moved", None, 2, "e-2-0-3000000000", is_record_end=True)
+
+    asyncio.run(run_test())
+
+
 def test_a_refusal_as_overloaded_is_final_without_retries_overloaded() -> None:
     async def run_test() -> None:
         async with connect_client(retries_overloaded=False) as (client, node):

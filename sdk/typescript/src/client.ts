@@ -111,6 +111,8 @@ export class CurlewClient {
   private isSubjectConfirmed = false;
   /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
   private epoch = "";
+  /** What follows the index in an item's cursor: the branch that the connection last named. */
+  private branchSuffix = "";
   private session = createSessionId();
   private readonly persistence: Persistence | undefined;
   private readonly memberships = new Memberships();
@@ -414,10 +416,11 @@ export class CurlewClient {
     return false;
   }
 
-  private handleWelcome({ name, epoch, subject = null }: WelcomeFrame): void {
+  private handleWelcome({ name, epoch, branch, subject = null }: WelcomeFrame): void {
     if (!this.acceptSubject(subject)) return;
     this.node = name;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
+    this.branchSuffix = branch === undefined ? "" : `-${branch}`;
     this.startResume(0);
     this.flushRequests();
   }
@@ -476,6 +479,7 @@ export class CurlewClient {
     { reply, joined, events, gap, left, heartbeat }: ServerFrame,
     messageLength: number,
   ): void {
+    if (heartbeat?.branch !== undefined) this.branchSuffix = `-${heartbeat.branch}`;
     if (heartbeat?.pingId !== undefined) {
       const onAnswer = this.probeCallbacks.get(heartbeat.pingId);
       this.probeCallbacks.delete(heartbeat.pingId);
@@ -505,7 +509,7 @@ export class CurlewClient {
     for (const { room, index, name, data } of events) {
       // The state that `close` saves has the cursor of the last delivered event.
       if (this.currentState.status === "closed") return false;
-      const cursor = `${this.epoch}-${seq}-${index}`;
+      const cursor = `${this.epoch}-${seq}-${index}${this.branchSuffix}`;
       this.advanceStream({ seq, cursor });
       for (const subscriber of this.rooms.listSubscribers(room)) {
         recipients.add(subscriber);

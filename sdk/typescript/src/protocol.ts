@@ -48,6 +48,7 @@ type OptionalPosition = { seq?: number | null; cursor?: string | null };
 export interface WelcomeFrame {
   name: string;
   epoch: string;
+  branch?: number;
   subject?: string | null;
   timeMs: number;
   heartbeatMs: number;
@@ -74,7 +75,7 @@ export interface ServerFrame {
   events?: EventsFrame;
   gap?: { rooms: string[]; reason: string; seq: number };
   left?: { room: string; error: ErrorBody };
-  heartbeat?: OptionalPosition & { timeMs: number; behind?: boolean; pingId?: number };
+  heartbeat?: OptionalPosition & { timeMs: number; branch?: number; behind?: boolean; pingId?: number };
   parts?: { count: number };
   progress?: { needsToken?: boolean };
   move?: { reason: string; urgent?: boolean; maxConnections?: number };

@@ -234,7 +234,7 @@ impl Protocol {
             Reader::new(input).skip_value().map_err(|error| error.to_string())?.len()
         };
         let EventItem(seq, index, name, data) = decode_value(encoding, &input[..length])?;
-        let cursor = Cursor { epoch, position: curlew_types::Position { seq, index } };
+        let cursor = Cursor { branch: None, epoch, position: curlew_types::Position { seq, index } };
         Ok((build_event(room, &name, data.to_value().map_err(|error| error.to_string())?, cursor)?, length))
     }
 

@@ -45,7 +45,7 @@ fn deliver_message(members: &Members, push: &PushInfo) -> Option<()> {
         return None;
     };
     let Message(seq, index, name, data) = curlew_types::msgpack::from_slice(bytes).ok()?;
-    let cursor = Cursor { epoch: EPOCH, position: Position { seq, index } };
+    let cursor = Cursor { branch: None, epoch: EPOCH, position: Position { seq, index } };
     let event =
         RoomEvent { room: str::from_utf8(room).ok()?.into(), name, data, cursor, is_record_end: true };
     for mailbox in members.lock().get(&event.room)? {

@@ -67,7 +67,8 @@ impl ClientCore {
             (_, ServerFrame::Events { room, items, partial }) => self.handle_events(&room, items, partial),
             (_, ServerFrame::Gap { rooms, reason, seq }) => self.handle_gap(rooms, reason, seq),
             (_, ServerFrame::Left { room, error }) => self.evict_room(&room, &convert_error_body(error)),
-            (Phase::Open(connection), ServerFrame::Heartbeat { cursor, time_ms, .. }) => {
+            (Phase::Open(connection), ServerFrame::Heartbeat { cursor, branch, time_ms, .. }) => {
+                self.branch = branch.or(self.branch);
                 connection.clock = (time_ms, now);
                 if let Some(cursor) = cursor.filter(|_| connection.resume == Resume::Done) {
                     self.finish_record();
@@ -106,7 +107,7 @@ impl ClientCore {
     pub(super) fn handle_welcome(&mut self, now: Duration, welcome: ServerFrame, received_at: Duration) {
         let (
             &Phase::Connecting { started_at, .. },
-            ServerFrame::Welcome { name, epoch, subject, time_ms, heartbeat_ms, token_expires_ms },
+            ServerFrame::Welcome { name, epoch, branch, subject, time_ms, heartbeat_ms, token_expires_ms },
         ) = (&self.phase, welcome)
         else {
             unreachable!("only a connecting client handles a welcome");
@@ -133,6 +134,7 @@ impl ClientCore {
             unanswered_joins: BTreeMap::new(),
         });
         self.enter_epoch(epoch);
+        self.branch = branch;
         self.schedule_token_refresh(now, token_expires_ms);
         self.start_resume(now, 0);
     }

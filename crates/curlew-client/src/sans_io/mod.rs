@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use curlew_protocol::frame::{ClientFrame, Features, JoinQuery, PROTOCOL_VERSION};
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_NAME_BYTES, MAX_ROOMS_PER_CONNECTION};
-use curlew_types::{CallError, Cursor, Epoch, Event, NodeName, Payload, RoomAddress, SessionId, SystemCode};
+use curlew_types::{
+    Branch, CallError, Cursor, Epoch, Event, NodeName, Payload, RoomAddress, SessionId, SystemCode,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -106,6 +108,8 @@ pub struct ClientCore {
     subject: Option<Option<Arc<str>>>,
     /// The epoch of the last `welcome`, and of every pending mutation that was sent.
     epoch: Epoch,
+    /// The branch that the connection last named.
+    branch: Option<Branch>,
     session: SessionId,
     requests: Requests,
     rooms: Rooms,
@@ -147,6 +151,7 @@ impl ClientCore {
             failed_probe_count: 0,
             token: Token::from_value(token),
             epoch: Epoch::default(),
+            branch: None,
             requests: Requests::default(),
             rooms: Rooms::default(),
             stream_cursor: None,

@@ -37,7 +37,7 @@ impl ClientCore {
     }
 
     fn deliver_event(&mut self, Event { position, room, name, data }: Event) {
-        let cursor = Cursor { epoch: self.epoch, position };
+        let cursor = Cursor { epoch: self.epoch, position, branch: self.branch };
         self.advance_stream(cursor);
         let ids = self.rooms.get_subscribers(&room);
         self.ignored_event_count += u64::from(ids.is_empty());

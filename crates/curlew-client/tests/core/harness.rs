@@ -26,7 +26,15 @@ pub fn create_error_body(code: SystemCode) -> ErrorBody {
 
 pub fn create_welcome(epoch: Epoch, token_expires_ms: Option<u64>) -> ServerFrame {
     let (time_ms, heartbeat_ms) = (CLUSTER_TIME_MS, HEARTBEAT_MS);
-    ServerFrame::Welcome { name: "n1".into(), epoch, subject: None, time_ms, heartbeat_ms, token_expires_ms }
+    ServerFrame::Welcome {
+        name: "n1".into(),
+        epoch,
+        branch: None,
+        subject: None,
+        time_ms,
+        heartbeat_ms,
+        token_expires_ms,
+    }
 }
 
 pub fn create_reply(id: RequestId, code: Option<SystemCode>, seq: Option<u64>) -> ServerFrame {
@@ -45,6 +53,7 @@ pub fn create_event(room: &str, seq: u64) -> ServerFrame {
 
 pub fn create_heartbeat(seq: Option<u64>) -> ServerFrame {
     ServerFrame::Heartbeat {
+        branch: None,
         seq: seq.map(Seq),
         cursor: seq.map(create_cursor),
         time_ms: CLUSTER_TIME_MS,

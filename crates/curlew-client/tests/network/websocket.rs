@@ -28,6 +28,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Peer<S> {
         assert!(matches!(peer.receive_frame().await, Some(ClientFrame::Hello { .. })));
         let (name, epoch) = ("n1".into(), CURSOR.epoch);
         peer.send_frame(ServerFrame::Welcome {
+            branch: None,
             name,
             epoch,
             subject: None,

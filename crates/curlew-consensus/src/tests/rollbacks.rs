@@ -184,19 +184,3 @@ fn former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone() {
         "known issue: a former sole voter with its old disk and peers serves alone"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a rollback of all disks reuses indexes in the same epoch")]
-fn rollback_of_all_disks_does_not_continue_the_epoch() {
-    let (mut cluster, nodes) = start_cluster::<3>();
-    let (epoch, images) = (cluster.get_epoch(0), nodes.map(|index| cluster.nodes[index].capture_image()));
-    cluster.commit(5);
-    cluster.hashes.clear();
-    nodes.into_iter().for_each(|index| cluster.kill(index));
-    nodes.into_iter().zip(&images).for_each(|(index, image)| roll_back(&mut cluster, index, image));
-    cluster.run_for(seconds(20));
-    assert!(
-        cluster.find_leader().is_none_or(|leader| cluster.get_epoch(leader) != epoch),
-        "known issue: a rollback of all disks reuses indexes in the same epoch"
-    );
-}

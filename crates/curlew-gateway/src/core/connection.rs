@@ -214,6 +214,7 @@ impl Core {
             let welcome = ServerFrame::Welcome {
                 name: self.config.name.clone(),
                 epoch: frontier.epoch,
+                branch: frontier.branch,
                 subject: connection.identity.auth.subject.clone(),
                 time_ms: self.upstream.get_cluster_time_ms(self.now),
                 heartbeat_ms: self.config.heartbeat_interval.as_millis() as u64,
@@ -279,7 +280,8 @@ impl Core {
             !self.upstream.is_stream_current(self.now) || queued_is_behind.unwrap_or_else(has_overdue_events);
         let seq = cursor.map(|cursor| cursor.position.seq);
         connection.queued_heartbeat_is_behind = Some(behind);
-        self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, time_ms, behind, ping_id });
+        let branch = limit.branch.filter(|branch| branch.is_random());
+        self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, branch, time_ms, behind, ping_id });
     }
 
     /// Moves the timer of connection `id` forward to its earliest deadline. A timer whose deadline has

@@ -224,7 +224,7 @@ impl Core {
         });
         let bytes = match event_limit {
             Some(limit) => {
-                self.rooms.encode_unread_rooms(listener, format, limit.epoch);
+                self.rooms.encode_unread_rooms(listener, format, limit);
                 self.batch.fill(
                     outbox.as_slice(),
                     &self.rooms,

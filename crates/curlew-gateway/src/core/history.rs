@@ -135,8 +135,7 @@ impl Core {
         };
         let mut event_count = 0;
         self.append_output(connection_id, Priority::Backlog, |bytes| {
-            event_count =
-                format.encode_events(events, limit.epoch, MAX_PAGE_FRAME_BYTES, classify_end, bytes);
+            event_count = format.encode_events(events, limit, MAX_PAGE_FRAME_BYTES, classify_end, bytes);
         });
         let connection = &mut self.connections[connection_id];
         connection.listener.position = end;

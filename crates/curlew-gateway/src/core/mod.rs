@@ -121,6 +121,10 @@ pub struct Core {
     /// Every event of the confirmed rooms through here has arrived. `None` until a stream of the current
     /// epoch starts. It outlives a link.
     frontier: Option<Cursor>,
+    /// The position from which a node is sure to know the branch of `frontier`.
+    branch_position: Position,
+    /// The `after` of the last `StartStream`.
+    requested_frontier: Option<Cursor>,
     requests: RequestTable,
     calls: CallTable,
     request_windows: RequestWindows,
@@ -171,6 +175,8 @@ impl Core {
             call_refusal: None,
             has_refused_listeners: false,
             frontier: None,
+            branch_position: Position::end_of(Seq(0)),
+            requested_frontier: None,
             requests: RequestTable::default(),
             calls: CallTable::default(),
             request_windows: RequestWindows::new(config.link_window_bytes),
@@ -255,6 +261,7 @@ impl Core {
             LinkResponse::Probed { .. } => self.update_upstream(),
             _ if self.stream_link != Some(link) => {}
             LinkResponse::StreamStarted { frontier } => self.handle_stream_started(frontier),
+            LinkResponse::BranchChanged(cursor) => self.observe_branch(cursor),
             LinkResponse::Events { gaps, events, frontier, window_bytes } => {
                 self.handle_events(&gaps, events, frontier);
                 self.acknowledge_events(window_bytes);

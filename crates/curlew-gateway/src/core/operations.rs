@@ -14,7 +14,8 @@ use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::{Authorization, LinkRequest, RequestId};
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{
-    Arguments, Auth, CallError, Cursor, GapReason, Payload, Position, RoomAddress, Seq, SystemCode,
+    Arguments, Auth, CallError, Cursor, EndedBranches, GapReason, Payload, Position, RoomAddress, Seq,
+    SystemCode,
 };
 
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -374,7 +375,7 @@ impl Core {
     fn handle_authorized_part(&mut self, id: ConnectionId, part: Authorization) {
         let is_event_stream = self.connections[id].format == Format::EventStream;
         let Some(running) = self.connections[id].get_running_operation() else { return };
-        let Cursor { epoch, position } = part.cursor;
+        let version @ Cursor { epoch, position, .. } = part.cursor;
         running.add_part(part);
         let is_complete = running.part_room_count == 0;
         if is_complete && let Some(error) = running.find_error(is_event_stream).cloned() {
@@ -392,6 +393,7 @@ impl Core {
         if matches!(running.kind, OperationKind::Join { .. }) {
             running.hold = position;
         }
+        self.observe_branch(version);
         if !is_complete {
             self.request_authorization(id, None);
         }
@@ -422,7 +424,7 @@ impl Core {
         }
 
         let running = self.connections[id].take_running_operation().expect("the operation was just accessed");
-        let Authorization { cursor: version, mut refused, has_dependencies, query_result } =
+        let Authorization { cursor: version, ended_branches, mut refused, has_dependencies, query_result } =
             running.authorization.expect("the operation is authorized");
         let mut refused_keys: Vec<_> =
             refused.iter().filter_map(|(address, _)| self.rooms.find(address)).collect();
@@ -441,7 +443,7 @@ impl Core {
                 self.enter_rooms(id, frame_id, &allowed_keys, version, query_result.and_then(Result::ok));
             }
             OperationKind::Resume { id: frame_id, cursor } => {
-                let start = self.validate_resume_cursor(id, &allowed_keys, cursor, version);
+                let start = self.validate_resume_cursor(id, &allowed_keys, cursor, version, &ended_branches);
                 self.enter_rooms(id, frame_id, &allowed_keys, start, None);
             }
             OperationKind::Recheck { .. } => self.confirm_authentication(id),
@@ -463,10 +465,12 @@ impl Core {
         keys: &[RoomKey],
         cursor: Cursor,
         version: Cursor,
+        ended_branches: &EndedBranches,
     ) -> Cursor {
         let reason = if cursor.epoch != version.epoch {
             GapReason::EpochChanged
-        } else if cursor.position > version.position {
+        } else if cursor.position > version.position || ended_branches.excludes_cursor(version.branch, cursor)
+        {
             GapReason::UnknownCursor
         } else {
             return cursor;

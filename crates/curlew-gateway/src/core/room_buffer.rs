@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use curlew_types::{Epoch, Event, Position};
+use curlew_types::{Cursor, Event, Position};
 
 use super::byte_queue::ByteQueue;
 use crate::wire::{EncodedRun, Format, MAX_RUN_BYTES, RunEnd};
@@ -97,7 +97,7 @@ impl RoomBuffer {
     }
 
     /// Encodes the events that have no item in `format` yet, and returns the added size.
-    pub fn encode_events(&mut self, format: Format, epoch: Epoch) -> usize {
+    pub fn encode_events(&mut self, format: Format, frontier: Cursor) -> usize {
         let index = self.find_encoding(format).unwrap_or_else(|| {
             let (bytes, evicted_bytes, ends, has_invalid_event) = Default::default();
             self.encodings.reserve_exact(1);
@@ -107,7 +107,9 @@ impl RoomBuffer {
         let items = &mut self.encodings[index];
         let previous_length = items.bytes.len();
         for event in self.events.range(items.ends.len()..) {
-            items.bytes.append(|bytes| items.has_invalid_event |= !format.encode_item(event, epoch, bytes));
+            items
+                .bytes
+                .append(|bytes| items.has_invalid_event |= !format.encode_item(event, frontier, bytes));
             items.ends.push_back(items.evicted_bytes + items.bytes.len());
         }
         items.bytes.len() - previous_length

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use curlew_types::{Epoch, Event, Gap, GapReason, GapRooms, Position, RoomAddress, Seq};
+use curlew_types::{Cursor, Event, Gap, GapReason, GapRooms, Position, RoomAddress, Seq};
 use slotmap::{SlotMap, new_key_type};
 
 use super::ConnectionId;
@@ -323,10 +323,10 @@ impl RoomTable {
     }
 
     /// Encodes the buffered events of the listener's unread rooms in `format`, where still needed.
-    pub fn encode_unread_rooms(&mut self, listener: &Listener, format: Format, epoch: Epoch) {
+    pub fn encode_unread_rooms(&mut self, listener: &Listener, format: Format, frontier: Cursor) {
         for &membership in &listener.unread {
             if let Some(buffer) = &mut self.rooms[self.memberships[membership].room].buffer {
-                self.buffered_bytes += buffer.encode_events(format, epoch);
+                self.buffered_bytes += buffer.encode_events(format, frontier);
             }
         }
     }

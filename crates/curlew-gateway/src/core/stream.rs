@@ -11,6 +11,7 @@ use super::output::DisconnectReason;
 use super::rooms::RoomKey;
 use super::schedule::{FlushState, Priority};
 use super::{ConnectionId, Core};
+use crate::wire::Format;
 
 /// An acknowledgement costs a write here and a wake-up on the node, so each covers this much of the window.
 const ACKNOWLEDGEMENT_BYTES: u64 = STREAM_WINDOW_BYTES / 64;
@@ -33,8 +34,12 @@ impl Core {
         for keys in self.rooms.list_rooms().chunks(MAX_ROOMS_PER_CONNECTION) {
             self.subscribe(keys.to_vec());
         }
+        self.requested_frontier = self.frontier.map(|frontier| Cursor {
+            branch: frontier.branch.filter(|_| frontier.position >= self.branch_position),
+            ..frontier
+        });
         self.upstream.send(LinkRequest::StartStream {
-            after: self.frontier,
+            after: self.requested_frontier,
             is_movable: !self.upstream.is_embedded(),
         });
     }
@@ -63,16 +68,32 @@ impl Core {
     }
 
     pub(super) fn handle_stream_started(&mut self, frontier: Cursor) {
-        // The epoch is new, or else the stream continues from the frontier that it was given.
-        if self.frontier.is_some_and(|previous| previous != frontier) {
-            self.end_epoch();
+        // The history is new, or else the stream continues from the frontier that it was given.
+        if self.requested_frontier.take() != Some(frontier) {
+            if self.frontier.is_some() {
+                self.end_epoch();
+            }
+            (self.frontier, self.branch_position) = (Some(frontier), frontier.position);
         }
-        self.frontier = Some(frontier);
         self.is_streaming = true;
         for id in std::mem::take(&mut self.awaiting_stream) {
             self.welcome_connection(id);
         }
         self.update_upstream();
+    }
+
+    /// Names the branch of `version` in all later cursors if it is a newer one, and tells the clients.
+    pub(super) fn observe_branch(&mut self, version: Cursor) {
+        let Some(frontier) = &mut self.frontier else { return };
+        if frontier.branch == version.branch || version.position <= self.branch_position {
+            return;
+        }
+        (frontier.branch, self.branch_position) = (version.branch, version.position);
+        for id in self.connections.keys().collect::<Vec<_>>() {
+            if self.connections[id].format != Format::EventStream {
+                self.send_heartbeat(id);
+            }
+        }
     }
 
     pub(super) fn subscribe(&mut self, keys: Vec<RoomKey>) {

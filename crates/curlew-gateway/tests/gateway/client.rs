@@ -114,7 +114,7 @@ impl Client {
             _ if self.is_resume_refused => {}
             ServerFrame::Events { room, items, partial } => {
                 let Event { position, data, .. } = &items[0].clone().into_event(room.clone());
-                let cursor = &Cursor { epoch: self.epoch, position: *position };
+                let cursor = &Cursor { epoch: self.epoch, position: *position, branch: None };
                 assert!(
                     self.rooms.contains(room) || self.left_rooms.contains(room),
                     "not in the room: {frame:?}"

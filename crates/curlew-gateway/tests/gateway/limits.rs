@@ -144,7 +144,7 @@ fn a_resume_reads_the_history_no_faster_than_the_configured_rate() {
     let started_at = Instant::now();
     let mut stream = gateway.send_request("GET /v1/events?room=a&after=1-0", &[], b"");
     assert_eq!(stream.read_event()[1], "event: joined");
-    (1..=200).for_each(|seq| assert_eq!(stream.read_event()[1], format!("id: 1-{seq}-0")));
+    (1..=200).for_each(|seq| assert_eq!(stream.read_event()[1], format!("id: 1-{seq}-0-0")));
     // A busy machine only makes it slower.
     assert!(started_at.elapsed() > Duration::from_secs(1));
 }

@@ -89,8 +89,8 @@ fn an_event_stream_that_asks_gets_the_end_of_each_record() {
     let mut stream = gateway.send_request("GET /v1/events?room=a&room=b&record_ends=true", &[], b"");
     stream.read_event();
     gateway.cluster.lock().commit(&["a", "b"], &json!(null));
-    assert_eq!(stream.read_event()[1], "id: 1-1-0");
-    assert_eq!(stream.read_event()[1], "id: 1-1-1");
+    assert_eq!(stream.read_event()[1], "id: 1-1-0-0");
+    assert_eq!(stream.read_event()[1], "id: 1-1-1-0");
     assert_eq!(stream.read_event(), ["event: end", r#"data: {"seq":1}"#]);
 
     let request_line = "GET /v1/events?room=a&record_ends=true&after=1-1-0";

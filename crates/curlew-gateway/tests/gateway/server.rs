@@ -154,13 +154,13 @@ fn event_stream_keeps_user_text_inside_its_data_and_resumes() {
     assert_eq!(stream.read_event(), ["retry", "event: joined", "id: 1-0", r#"data: {"seq":0}"#]);
     gateway.cluster.lock().commit(&["a\n\nid:9", "b"], &json!("\r\n\nevent: closed"));
     let data = r#"data: {"room":"a\n\nid:9","name":"changed","data":"\r\n\nevent: closed","seq":1}"#;
-    assert_eq!(stream.read_event(), ["event: message", "id: 1-1-0", data]);
+    assert_eq!(stream.read_event(), ["event: message", "id: 1-1-0-0", data]);
 
     gateway.cluster.lock().commit(&["b"], &json!(7));
     let mut stream =
         gateway.send_request("GET /v1/events?room=b&after=1-0", &[("Last-Event-ID", "1-1-1")], b"");
     assert_eq!(stream.read_event()[2], "id: 1-1-1");
-    assert_eq!(stream.read_event()[1], "id: 1-2-0");
+    assert_eq!(stream.read_event()[1], "id: 1-2-0-0");
 
     let mut stream = gateway.send_request("GET /v1/events?room=b&after=ff-1", &[], b"");
     assert_eq!(

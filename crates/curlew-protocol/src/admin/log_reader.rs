@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_types::{CallError, Cursor, Epoch, Seq, SystemCode};
+use curlew_types::{CallError, Cursor, Seq, SystemCode};
 
 use super::{AdminRequest, LogPage};
 
@@ -14,8 +14,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 pub struct LogReader {
     next: Option<Seq>,
     follow: bool,
-    /// The epoch of the records that were read so far.
-    epoch: Option<Epoch>,
+    /// The end of the records that were read so far.
+    cursor: Option<Cursor>,
     /// The first page's last applied record.
     initial_applied_seq: Option<Seq>,
     delay: Option<Duration>,
@@ -25,13 +25,13 @@ impl LogReader {
     /// Starts at `from`, or at the oldest retained record. Without `follow`, it ends with the page that reaches
     /// the log's end at the start, however fast the log grows.
     pub fn new(from: Option<Seq>, follow: bool) -> Self {
-        Self { next: from, follow, epoch: None, initial_applied_seq: None, delay: Some(Duration::ZERO) }
+        Self { next: from, follow, cursor: None, initial_applied_seq: None, delay: Some(Duration::ZERO) }
     }
 
-    /// Like [`Self::new`], but continues after the record of `cursor`, and only in that cursor's epoch.
+    /// Like [`Self::new`], but continues after the record of `cursor`, and only in that cursor's history.
     pub fn resume_after(cursor: Cursor, follow: bool) -> Self {
         let from = Seq(cursor.position.seq.0.saturating_add(1));
-        Self { epoch: Some(cursor.epoch), ..Self::new(Some(from), follow) }
+        Self { cursor: Some(cursor), ..Self::new(Some(from), follow) }
     }
 
     /// Returns how long to wait before the next request, or `None` at the end.
@@ -47,11 +47,16 @@ impl LogReader {
     /// Advances past `page`, and returns its records as JSON Lines.
     ///
     /// # Errors
-    /// `failed_precondition` once a restore or a forced recovery has reassigned the sequence numbers, or if
+    /// `failed_precondition` once a restore, a forced recovery or a rollback has reassigned the sequence numbers, or if
     /// the reader starts past the log's end, which a reader of this history never does.
     pub fn accept_page(&mut self, page: LogPage) -> Result<String, CallError> {
         let initial_applied_seq = *self.initial_applied_seq.get_or_insert(page.applied_seq);
-        if page.epoch != *self.epoch.get_or_insert(page.epoch) {
+        let last_seq = Seq(page.next.0.saturating_sub(1));
+        let branch = page.ended_branches.find_branch(last_seq).or(page.branch);
+        let previous = self.cursor.replace(Cursor { branch, ..Cursor::end_of(page.epoch, last_seq) });
+        if previous.is_some_and(|previous| {
+            previous.epoch != page.epoch || page.ended_branches.excludes_cursor(page.branch, previous)
+        }) {
             let message = "the cluster was restored or recovered, so the records read so far may be lost";
             return Err(CallError::system(SystemCode::FailedPrecondition, message));
         }
@@ -71,11 +76,20 @@ impl LogReader {
 
 #[cfg(test)]
 mod tests {
+    use curlew_types::Epoch;
+
     use super::*;
 
     fn create_page(epoch: u64, next: u64, applied_seq: u64) -> LogPage {
         let (next, applied_seq) = (Seq(next), Seq(applied_seq));
-        LogPage { lines: vec!["{}".into()], next, applied_seq, epoch: Epoch(epoch) }
+        LogPage {
+            lines: vec!["{}".into()],
+            next,
+            applied_seq,
+            epoch: Epoch(epoch),
+            branch: Some(curlew_types::Branch::FIRST),
+            ended_branches: Default::default(),
+        }
     }
 
     #[test]

@@ -31,7 +31,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_state::{DeployAdvance, SizeLimit, Version};
-use curlew_types::{LogIndex, Term};
+use curlew_types::{Branch, LogIndex, Term};
 
 pub(crate) use self::blame::BlamedWork;
 pub use self::blame::{BLAME_RETENTION, WorkId};
@@ -85,6 +85,8 @@ pub struct Permit {
     pub generation: u32,
     /// The end of the log when the permit was issued. The overlay starts on the state at this index.
     pub start_index: LogIndex,
+    /// See [`curlew_consensus::Consensus::get_boot_branch`].
+    pub boot_branch: (Branch, Term),
 }
 
 /// What became of the work that was offered to the speculation workers and that they finished in time.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_state::{BatchId, Overlay, Version};
-use curlew_types::Seq;
+use curlew_types::{Branch, Seq};
 
 use super::Permit;
 use super::answers::Answers;
@@ -36,6 +36,7 @@ pub(super) struct Pipeline {
     pub overlay: Overlay,
     pub answers: Answers,
     pub large_records: LargeRecords,
+    branch: Branch,
     batch_count: u32,
     /// The last record and the size of each proposed batch that is not yet applied.
     batch_sizes: VecDeque<(Seq, usize)>,
@@ -53,7 +54,12 @@ struct OpenBatch {
 
 impl Pipeline {
     pub fn new(permit: Permit, base: Version) -> Self {
+        let last_batch_id = base.last_batch_id();
+        let (boot_branch, min_continued_term) = permit.boot_branch;
+        // The last batch of a restored backup may have any term.
+        let is_continued = (min_continued_term..=permit.term).contains(&last_batch_id.term);
         Self {
+            branch: if is_continued { last_batch_id.get_branch() } else { boot_branch },
             permit,
             overlay: Overlay::new(base),
             answers: Answers::default(),
@@ -121,7 +127,7 @@ impl Pipeline {
         let Permit { term, generation, .. } = self.permit;
         while self.overlay.has_batch() {
             self.batch_count += 1;
-            let id = BatchId { term, number: u64::from(generation) << 32 | u64::from(self.batch_count) };
+            let id = BatchId::new(term, self.branch, generation, self.batch_count);
             let batch = self.overlay.take_batch(id).expect("the overlay has a batch");
             self.pending_bytes += batch.bytes.len();
             self.batch_sizes.push_back((batch.last_seq, batch.bytes.len()));

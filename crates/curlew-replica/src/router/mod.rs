@@ -24,7 +24,7 @@ use curlew_protocol::link::{
 };
 use curlew_state::{AppliedRecord, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Term};
+use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -247,7 +247,12 @@ impl Router {
                 assert_eq!(record.seq, self.version.seq(), "the applier publishes right after a marker");
                 self.verifications.handle_marker(now.monotonic, marker_id, &self.version);
             }
-            self.replies.handle_record(Cursor::end_of(end.epoch, record.seq), record.call, outbox);
+            let cursor = if previous.branch == end.branch {
+                Cursor { position: Position::end_of(record.seq), ..end }
+            } else {
+                self.version.get_record_cursor(record.seq)
+            };
+            self.replies.handle_record(cursor, record.call, outbox);
         }
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use curlew_protocol::link::{LinkResponse, RequestId, STREAM_WINDOW_BYTES};
 use curlew_state::Version;
 use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
-use curlew_types::{Cursor, Event, Gap, Position, Revocation, RoomAddress, Seq};
+use curlew_types::{Branch, Cursor, Event, Gap, Position, Revocation, RoomAddress, Seq};
 
 use crate::message::{LinkId, Outbox};
 
@@ -47,6 +47,10 @@ struct Stream {
     unacknowledged_bytes: u64,
     /// Whether the events that are being dispatched continue this stream.
     is_live: bool,
+    /// The branch of the last version that the stream was given.
+    branch: Option<Branch>,
+    /// The end of the first version in that branch, until the gateway has been told.
+    unsent_branch_start: Option<Cursor>,
 }
 
 #[derive(Default)]
@@ -112,9 +116,12 @@ impl Streams {
         }
     }
 
-    /// Gives each stream the revocations through `version`. It must precede any advance to that version.
+    /// Gives each stream the revocations through `version`, and its branch. It must precede any advance to that version.
     pub fn queue_revocations(&mut self, version: &Version) {
-        self.streams.values_mut().for_each(|stream| stream.queue_revocations(version));
+        for stream in self.streams.values_mut() {
+            stream.queue_revocations(version);
+            stream.queue_branch(version);
+        }
     }
 
     /// Appends `events`, which are all the events between `previous` and `next`, to the live streams.
@@ -122,7 +129,7 @@ impl Streams {
         for stream in self.streams.values_mut() {
             stream.is_live = false;
             if let Phase::Started { frontier, .. } = &mut stream.phase
-                && *frontier == previous
+                && (frontier.epoch, frontier.position) == (previous.epoch, previous.position)
                 && previous.epoch == next.epoch
                 && stream.unacknowledged_bytes < STREAM_WINDOW_BYTES
             {
@@ -153,9 +160,10 @@ impl Streams {
         for (&link, stream) in &mut self.streams {
             // A node that is catching up may still be in an earlier epoch than the gateway.
             if is_caught_up {
-                stream.start_if_needed(link, version.cursor(), outbox);
+                stream.start_if_needed(link, version, outbox);
             }
             stream.queue_revocations(version);
+            stream.queue_branch(version);
             has_more |= stream.replay_page(version);
         }
         has_more
@@ -231,13 +239,14 @@ fn remove_subscriber(subscribers: &mut HashMap<RoomAddress, Vec<LinkId>>, room: 
 }
 
 impl Stream {
-    fn start_if_needed(&mut self, link: LinkId, end: Cursor, outbox: &mut Outbox) {
+    fn start_if_needed(&mut self, link: LinkId, version: &Version, outbox: &mut Outbox) {
+        let end = version.cursor();
         let frontier = match self.phase {
             Phase::Requested { after: Some(after) } if after.epoch == end.epoch => {
                 if after.position > end.position {
                     return;
                 }
-                after
+                if version.excludes_cursor(after) { end } else { after }
             }
             Phase::Requested { .. } => end,
             Phase::Started { frontier, .. } if frontier.epoch != end.epoch => end,
@@ -248,7 +257,17 @@ impl Stream {
         // The gateway's previous link may have ended between a record's events and its revocations.
         self.next_revocation_seq = frontier.position.seq;
         self.waiting_revocations.clear();
+        self.branch = frontier.branch;
         outbox.respond(link, LinkResponse::StreamStarted { frontier });
+    }
+
+    fn queue_branch(&mut self, version: &Version) {
+        let end = version.cursor();
+        if matches!(self.phase, Phase::Started { frontier, .. } if frontier.epoch == end.epoch)
+            && self.branch != end.branch
+        {
+            (self.branch, self.unsent_branch_start) = (end.branch, Some(end));
+        }
     }
 
     fn queue_revocations(&mut self, version: &Version) {
@@ -295,6 +314,9 @@ impl Stream {
 
     fn send_frontier(&mut self, link: LinkId, outbox: &mut Outbox) {
         let Phase::Started { frontier, .. } = self.phase else { return };
+        if let Some(cursor) = self.unsent_branch_start.take() {
+            outbox.respond(link, LinkResponse::BranchChanged(cursor));
+        }
         let revocation_bytes = self.revocations.iter().map(measure_revocation).sum();
         // The first revocation follows the events of its own record. Any others take effect early, with it,
         // because the gateway searches all of its connections for each message.
@@ -381,6 +403,35 @@ mod tests {
         streams.request_start(LinkId(1), None);
         streams.advance(&state.publish(), true, outbox);
         streams
+    }
+
+    #[test]
+    fn a_stream_continues_only_from_a_frontier_of_this_history_and_names_the_newer_branch() {
+        let (mut state, branch) = (State::new(), Branch::from_random(1));
+        for (batch_count, branch) in (1..).zip([Branch::FIRST, branch, branch]) {
+            let mut overlay = Overlay::new(state.publish());
+            overlay.commit_verify_marker(1, 1);
+            let id = BatchId::new(Default::default(), branch, 1, batch_count);
+            state.apply_batch(&overlay.take_batch(id).unwrap().bytes).unwrap();
+        }
+        let version = state.publish();
+        let [kept, lost] = [1, 2].map(|seq| Cursor::end_of(Epoch::default(), Seq(seq)));
+        for (after, expected_frontier) in [(kept, kept), (lost, version.cursor())] {
+            let (mut streams, mut outbox) = (Streams::default(), Outbox::new("n1".into()));
+            streams.open(LinkId(1));
+            streams.request_start(LinkId(1), Some(after));
+            streams.advance(&version, true, &mut outbox);
+            streams.send_frontier(LinkId(1), &mut outbox);
+            let mut responses = outbox.drain().filter_map(|output| match output {
+                Output::Link(_, response) => Some(response),
+                _ => None,
+            });
+            assert_eq!(responses.next(), Some(LinkResponse::StreamStarted { frontier: expected_frontier }));
+            assert_eq!(
+                responses.next(),
+                (after == kept).then(|| LinkResponse::BranchChanged(version.cursor()))
+            );
+        }
     }
 
     #[test]

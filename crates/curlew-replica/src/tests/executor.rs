@@ -79,7 +79,12 @@ impl Leader {
     }
 
     pub fn grant_permit(&mut self) {
-        let permit = Permit { term: Term(1), generation: self.generation, start_index: LogIndex(0) };
+        let permit = Permit {
+            term: Term(1),
+            generation: self.generation,
+            start_index: LogIndex(0),
+            boot_branch: Default::default(),
+        };
         self.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
         self.send_input(ExecutorInput::SetPermit(Some(permit)));
         self.publish_version();

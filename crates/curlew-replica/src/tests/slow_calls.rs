@@ -107,7 +107,8 @@ impl Leader {
     }
 
     fn grant_permit(&mut self, generation: u32) {
-        let permit = Permit { term: Term(1), generation, start_index: LogIndex(0) };
+        let permit =
+            Permit { term: Term(1), generation, start_index: LogIndex(0), boot_branch: Default::default() };
         self.send_input(ExecutorInput::SetPermit(Some(permit)));
     }
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-fn create_admin_command(cluster: &LocalCluster, arguments: &[&str]) -> Command {
+pub fn create_admin_command(cluster: &LocalCluster, arguments: &[&str]) -> Command {
     let mut command = cluster.create_command();
     command
         .args(arguments)

@@ -17,6 +17,7 @@ mod rooms;
 mod schema;
 mod security;
 mod size_limits;
+mod snapshots;
 mod stopped_transfers;
 mod stored_formats;
 mod support;

@@ -48,6 +48,8 @@ class Session:
         self._is_subject_known = options.subject is not None
         # The epoch of the last `welcome`, and of every pending mutation that was sent.
         self._epoch: str | None = None
+        # What follows the index in an item's cursor: the branch that the connection last named.
+        self._branch_suffix = ""
         self._session_id = ""
         # Every event of every subscription up to this cursor was delivered, or a gap notice for it.
         self._stream_cursor: str | None = None
@@ -101,6 +103,7 @@ class Session:
         self._node = welcome["name"]
         if welcome["epoch"] != self._epoch:
             self._enter_epoch(welcome["epoch"])
+        self._branch_suffix = f"-{welcome['branch']}" if "branch" in welcome else ""
         self._start_resume(0)
         self.schedule_flush()
 
@@ -136,15 +139,19 @@ class Session:
                 self.rooms.deliver_gap(Gap(fields["rooms"], fields["reason"], fields["seq"]))
             case "left":
                 self.rooms.evict_rooms([fields["room"]], parse_error(fields["error"]))
-            case "heartbeat" if self._resume is None and fields.get("cursor") is not None:
-                self._finish_record()
-                self._advance_stream(fields["seq"], fields["cursor"])
+            case "heartbeat":
+                if "branch" in fields:
+                    self._branch_suffix = f"-{fields['branch']}"
+                if self._resume is None and fields.get("cursor") is not None:
+                    self._finish_record()
+                    self._advance_stream(fields["seq"], fields["cursor"])
 
     def _handle_events(self, frame: Fields) -> None:
         for seq, index, name, data, *_ in frame["items"]:
             if self._open_record and self._open_record[-1].seq != seq:
                 self._finish_record()
-            self._open_record.append(Event(frame["room"], name, data, seq, f"{self._epoch}-{seq}-{index}"))
+            cursor = f"{self._epoch}-{seq}-{index}{self._branch_suffix}"
+            self._open_record.append(Event(frame["room"], name, data, seq, cursor))
         if not frame.get("partial"):
             self._finish_record()
 

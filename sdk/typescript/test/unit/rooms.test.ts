@@ -118,3 +118,18 @@ test("each item of an events frame is delivered, and the last one is the cursor 
   const next = await harness.acceptConnection();
   expect(next.takeFrames("resume")).toMatchObject([{ cursor: "e1-12-3" }]);
 });
+
+test("a resume names the branch that the connection last named before its event", async () => {
+  const harness = new Harness();
+  const first = await harness.acceptConnection({ branch: 0 });
+  harness.joinRooms(["a"]);
+  first.deliverFrame({ joined: { id: 1, ...createPosition(10) } });
+  first.deliverEvent("a", 11);
+  const second = await harness.acceptConnection({ branch: 0 });
+  expect(second.takeFrames("resume")).toEqual([{ id: 2, rooms: ["a"], cursor: "e1-11-0-0" }]);
+  second.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, branch: 3_000_000_000 } });
+  second.deliverFrame({ joined: { id: 2, ...createPosition(11) } });
+  second.deliverEvent("a", 12);
+  const third = await harness.acceptConnection();
+  expect(third.takeFrames("resume")).toMatchObject([{ cursor: "e1-12-0-3000000000" }]);
+});

@@ -1,0 +1,104 @@
+//! Tells apart the records that share an epoch and their sequence numbers.
+//!
+//! Disks that are all rolled back to snapshots look like disks after a power loss, so the cluster goes on in its epoch
+//! and assigns sequence numbers again. The first leader to write after a restart therefore starts a *branch* with a
+//! random name. Cursors name their branch, which exposes those of records that were lost.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, Seq};
+
+/// The name of a run of consecutive records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Branch(pub u32);
+
+impl Branch {
+    /// The branch that a cluster starts in.
+    pub const FIRST: Self = Self(0);
+    /// The least name of a later branch. No event's index reaches it.
+    const MIN_RANDOM: u32 = 1 << 31;
+
+    /// Returns a later branch that is named after the bits of `random`.
+    pub const fn from_random(random: u64) -> Self {
+        Self(Self::MIN_RANDOM + (random % (u32::MAX - Self::MIN_RANDOM) as u64) as u32)
+    }
+
+    /// Returns whether [`Self::from_random`] can return it.
+    pub const fn is_random(self) -> bool {
+        self.0 >= Self::MIN_RANDOM && self.0 < u32::MAX
+    }
+}
+
+/// The branches that a history has left, oldest first, each with its last record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedBranches(Vec<(Branch, Seq)>);
+
+impl EndedBranches {
+    /// How many are remembered. A cursor of an older one counts as one of another history.
+    pub const MAX_COUNT: usize = 64;
+
+    /// Adds `branch`, which ends with record `last_seq`.
+    pub fn push(&mut self, branch: Branch, last_seq: Seq) {
+        if self.0.len() >= Self::MAX_COUNT {
+            self.0.remove(0);
+        }
+        self.0.push((branch, last_seq));
+    }
+
+    /// Returns the first of them that reaches record `seq`.
+    pub fn find_branch(&self, seq: Seq) -> Option<Branch> {
+        self.0.iter().find(|(_, last_seq)| seq <= *last_seq).map(|(branch, _)| *branch)
+    }
+
+    /// Returns whether `cursor` was issued on records that the history lacks, if that is now in `current`. It takes
+    /// the epoch and the position for granted, and a cursor that names no branch.
+    pub fn excludes_cursor(&self, current: Option<Branch>, cursor: Cursor) -> bool {
+        let is_covering = |&(branch, last_seq): &(Branch, Seq)| {
+            Some(branch) == cursor.branch && cursor.position.seq <= last_seq
+        };
+        cursor.branch.is_some() && cursor.branch != current && !self.0.iter().any(is_covering)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_form_of_a_cursor_keeps_its_text_and_branch() {
+        let later = Some(Branch(2_147_483_648));
+        for (text, is_record_end, branch) in [
+            ("9f-12", true, Some(Branch::FIRST)),
+            ("9f-12-2147483648", true, later),
+            ("9f-12-4294967295", true, None),
+            ("9f-12-3", false, None),
+            ("9f-12-3-0", false, Some(Branch::FIRST)),
+            ("9f-12-3-2147483648", false, later),
+        ] {
+            let cursor: Cursor = text.parse().unwrap();
+            assert_eq!((cursor.position.is_record_end(), cursor.branch), (is_record_end, branch), "{text}");
+            assert_eq!(cursor.to_string(), text);
+        }
+        for text in ["9f-12-3-", "9f-12-3-7", "9f-12-3-0-0", "9f-12-2147483648-0", "9f-12-4294967295-0"] {
+            assert!(text.parse::<Cursor>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_branch_covers_the_records_through_its_end_while_it_is_remembered() {
+        let mut ended = EndedBranches::default();
+        ended.push(Branch::FIRST, Seq(5));
+        let current = Some(Branch::from_random(0));
+        let is_excluded =
+            |ended: &EndedBranches, text: &str| ended.excludes_cursor(current, text.parse().unwrap());
+        for text in ["1-5", "1-5-0-0", "1-9-0", "1-9-2147483648", "1-2-2147483648"] {
+            assert!(!is_excluded(&ended, text), "{text}");
+        }
+        for text in ["1-6", "1-6-0-0", "1-2-2147483649"] {
+            assert!(is_excluded(&ended, text), "{text}");
+        }
+        (0..EndedBranches::MAX_COUNT as u64)
+            .for_each(|index| ended.push(Branch::from_random(index + 1), Seq(6 + index)));
+        assert!(is_excluded(&ended, "1-5"));
+    }
+}

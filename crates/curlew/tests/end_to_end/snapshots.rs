@@ -1,0 +1,173 @@
+//! Cursors across restarts of all nodes, and across a rollback of all disks that leaves no trace.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use curlew_launcher::LocalCluster;
+use serde_json::{Value, json};
+
+use crate::commands::create_admin_command;
+use crate::support::*;
+
+const ROOM_QUERY: &str = "room=zone:1";
+
+/// Each file of the stopped nodes: its path, a hard link that keeps its identity, and its contents.
+struct Snapshot(Vec<(PathBuf, PathBuf, Vec<u8>)>);
+
+fn list_data_files(cluster: &LocalCluster) -> Vec<PathBuf> {
+    let directories =
+        (0..cluster.nodes().len()).map(|index| fs::read_dir(cluster.data_directory(index)).unwrap());
+    directories.flatten().map(|entry| entry.unwrap().path()).collect()
+}
+
+impl Snapshot {
+    fn capture(cluster: &LocalCluster) -> Self {
+        let capture_file = |(index, path): (usize, PathBuf)| {
+            let link = cluster.directory().join(format!("snapshot-{index}"));
+            fs::hard_link(&path, &link).unwrap();
+            let contents = fs::read(&path).unwrap();
+            (path, link, contents)
+        };
+        Self(list_data_files(cluster).into_iter().enumerate().map(capture_file).collect())
+    }
+
+    /// Restores the contents and the inodes, as a block device does.
+    fn restore(&self, cluster: &LocalCluster) {
+        list_data_files(cluster).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        for (path, link, contents) in &self.0 {
+            fs::write(link, contents).unwrap();
+            fs::hard_link(link, path).unwrap();
+        }
+    }
+}
+
+fn stop_nodes(cluster: &mut LocalCluster) {
+    cluster.nodes_mut().iter_mut().for_each(|node| _ = node.terminate(Duration::from_secs(60)).unwrap());
+}
+
+fn start_nodes(cluster: &mut LocalCluster) {
+    cluster.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+    for url in cluster.nodes().iter().map(|node| node.url()) {
+        wait_until_serving(&url);
+    }
+}
+
+fn wait_until_serving(url: &str) {
+    let is_ready = || {
+        create_http_client()
+            .get(format!("{url}/readyz"))
+            .send()
+            .is_ok_and(|response| response.status() == 200)
+    };
+    wait_until("the process is ready", is_ready);
+}
+
+/// Creates `count` jobs, and returns the cursor of the last.
+fn create_jobs(admin: &Caller, count: usize) -> String {
+    let cursors = (0..count).map(|_| admin.send("createJob", json!({ "zone": 1 })).body["cursor"].take());
+    cursors.fold(Value::Null, |_, cursor| cursor).as_str().unwrap().to_owned()
+}
+
+fn read_log_after(cluster: &LocalCluster, cursor: &str) -> Result<String, String> {
+    cluster.run_admin_command(["log", "--after", cursor]).map_err(|error| error.to_string())
+}
+
+#[test]
+fn cursors_of_records_that_a_rollback_of_all_disks_lost_get_a_gap_notice() {
+    let (mut cluster, admin) = start_cluster(3);
+    let kept_cursor = create_jobs(&admin, 1);
+    stop_nodes(&mut cluster);
+    let snapshot = Snapshot::capture(&cluster);
+    start_nodes(&mut cluster);
+
+    let mut events = admin.open_events(ROOM_QUERY, &[]).unwrap();
+    let mut listener =
+        BackgroundCommand::spawn(&mut create_admin_command(&cluster, &["listen", "zone:1", "--count", "1"]));
+    listener.wait_for_notice("joined");
+    let lost_cursor = create_jobs(&admin, 1);
+    let lost_event_id = events.read_event("message").id;
+    let lost_item: Value = serde_json::from_str(&listener.read_result()).unwrap();
+    assert!(listener.wait_for_exit().success());
+    stop_nodes(&mut cluster);
+    snapshot.restore(&cluster);
+    start_nodes(&mut cluster);
+    let new_cursor = create_jobs(&admin, 20);
+    assert_eq!(new_cursor.split('-').next(), lost_cursor.split('-').next(), "the epoch is the same");
+
+    for cursor in [&lost_cursor, &lost_event_id, lost_item["cursor"].as_str().unwrap()] {
+        let mut resumed = admin.request_events(ROOM_QUERY, &[("Last-Event-ID", cursor)]).unwrap();
+        assert_eq!(resumed.read_event("gap").data["reason"], "unknown_cursor", "{cursor}");
+    }
+    assert_contains(
+        read_log_after(&cluster, &lost_cursor).unwrap_err(),
+        "the records read so far may be lost",
+    );
+
+    // Cursors of the surviving records outlast further restarts and branches.
+    stop_nodes(&mut cluster);
+    start_nodes(&mut cluster);
+    create_jobs(&admin, 1);
+    for (cursor, job_id) in [(&kept_cursor, 2), (&new_cursor, 22)] {
+        let mut resumed = admin.open_events(ROOM_QUERY, &[("Last-Event-ID", cursor)]).unwrap();
+        assert_eq!(resumed.read_data()["jobId"], job_id);
+        read_log_after(&cluster, cursor).unwrap();
+    }
+}
+
+#[test]
+fn a_gateway_does_not_continue_its_stream_in_records_that_replaced_its_own() {
+    let (mut cluster, admin) = start_cluster(1);
+    stop_nodes(&mut cluster);
+    let snapshot = Snapshot::capture(&cluster);
+    start_nodes(&mut cluster);
+    let index = cluster.add_gateway(Vec::new()).unwrap();
+    cluster.start_all().unwrap();
+    let gateway_url = cluster.gateways()[index].url();
+    let gateway = admin.with_url(&gateway_url);
+    let mut events = gateway.open_events(ROOM_QUERY, &[]).unwrap();
+    create_jobs(&admin, 1);
+    let lost_event_id = events.read_event("message").id;
+
+    cluster.gateways_mut()[index].pause().unwrap();
+    stop_nodes(&mut cluster);
+    snapshot.restore(&cluster);
+    start_nodes(&mut cluster);
+    create_jobs(&admin, 20);
+    cluster.gateways_mut()[index].resume().unwrap();
+
+    events.read_event("unavailable");
+    wait_until_serving(&gateway_url);
+    let mut resumed = gateway.request_events(ROOM_QUERY, &[("Last-Event-ID", &lost_event_id)]).unwrap();
+    assert_eq!(resumed.read_event("gap").data["reason"], "unknown_cursor");
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a released WebSocket client resumes from a lost event without a gap notice"
+)]
+fn a_lost_cursor_of_a_released_websocket_client_gets_a_gap_notice() {
+    let (mut cluster, admin) = start_cluster(1);
+    stop_nodes(&mut cluster);
+    let snapshot = Snapshot::capture(&cluster);
+    start_nodes(&mut cluster);
+    let lost_cursor = create_jobs(&admin, 1);
+    stop_nodes(&mut cluster);
+    snapshot.restore(&cluster);
+    start_nodes(&mut cluster);
+    create_jobs(&admin, 20);
+
+    // Such a client joins the epoch, the sequence number and the index.
+    let item_cursor = format!("{}-0", lost_cursor.rsplit_once('-').unwrap().0);
+    let request =
+        create_http_client().get(format!("{}/v1/events?{ROOM_QUERY}&after={item_cursor}", cluster.urls()[0]));
+    let response =
+        request.bearer_auth(cluster.mint_admin_token().unwrap()).send().unwrap().error_for_status().unwrap();
+    let first_event =
+        BufReader::new(response).lines().map(Result::unwrap).find(|line| line.starts_with("event:")).unwrap();
+    assert!(
+        first_event == "event: gap",
+        "known issue: a released WebSocket client resumes from a lost event without a gap notice"
+    );
+}
