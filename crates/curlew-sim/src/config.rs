@@ -39,6 +39,8 @@ pub(crate) struct Config {
     /// The first members. One more node exists, for membership changes.
     pub member_count: usize,
     pub standalone_gateway_count: usize,
+    /// Whether their `--nodes` has every node, and not only the members at their start.
+    pub lists_spare: bool,
     pub session_count: usize,
     pub http_client_count: usize,
     pub listener_count: usize,
@@ -87,8 +89,11 @@ impl Config {
     pub fn draw(random: &mut Random) -> Self {
         let segment_bytes = random.draw_scaled(512, 16 << 10);
         let fault_probability = random.draw_item(&[0.1, 0.2, 0.4, 0.8]);
+        let member_count = random.draw_item(&[1, 3, 3, 3, 3, 3, 5, 5]);
         let mut config = Self {
-            member_count: random.draw_item(&[1, 3, 3, 3, 3, 3, 5, 5]),
+            member_count,
+            // A gateway starts only once most of its addresses are of one cluster.
+            lists_spare: member_count > 1,
             standalone_gateway_count: random.random_range(0..=2),
             session_count: random.random_range(1..=3),
             http_client_count: random.random_range(1..=2),

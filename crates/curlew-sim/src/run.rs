@@ -131,6 +131,9 @@ impl World {
         let healed_at_ms = self.get_time_ms();
         self.wait_until("every pending request has ended", |world| world.clients.is_idle());
         self.wait_until("every member is ready", |world| world.are_members_ready());
+        self.wait_until("every standalone gateway is ready", |world| {
+            world.get_standalone_gateways().all(|host| world.is_gateway_ready(host))
+        });
 
         // A forced recovery may have lost every deploy.
         if self.checker.is_loss_accepted {

@@ -112,6 +112,10 @@ impl World {
         0..self.config.member_count + 1
     }
 
+    pub fn get_standalone_gateways(&self) -> Range<HostId> {
+        self.get_nodes().end..self.servers.len()
+    }
+
     /// Returns the true Unix time.
     pub fn get_time_ms(&self) -> u64 {
         START_TIME_MS + self.now.as_millis() as u64

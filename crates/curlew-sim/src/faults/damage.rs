@@ -209,10 +209,20 @@ impl World {
         true
     }
 
+    /// Restarts each unready gateway that lists only members, because its `--nodes` may be outdated.
+    fn update_gateway_addresses(&mut self) {
+        for host in self.get_standalone_gateways() {
+            if !self.config.lists_spare && !self.is_gateway_ready(host) {
+                self.restart_process(host, Exit::Kill, Duration::from_millis(10));
+            }
+        }
+    }
+
     fn finish_member_change(&mut self, path: Path) {
         if self.are_members_ready() {
             self.checker.coverage.record(path);
             self.faults.is_changing_members = false;
+            self.update_gateway_addresses();
         } else {
             self.retry_later(move |world| world.finish_member_change(path));
         }

@@ -91,7 +91,8 @@ impl Gateway {
 
 impl World {
     pub(super) fn create_gateway(&mut self, host: HostId, is_embedded: bool) -> Gateway {
-        let addresses = self.get_nodes().map(|node| self.servers[node].name.clone());
+        let is_listed = |node: &HostId| self.config.lists_spare || self.faults.members.contains(node);
+        let addresses = self.get_nodes().filter(is_listed).map(|node| self.servers[node].name.clone());
         let topology =
             if is_embedded { Topology::Embedded } else { Topology::Standalone(addresses.collect()) };
         let mut config = GatewayConfig {
@@ -129,6 +130,11 @@ impl World {
             stream_node: None,
             query_links: BTreeMap::new(),
         }
+    }
+
+    pub fn is_gateway_ready(&self, host: HostId) -> bool {
+        let (process, now) = (self.servers[host].process.as_ref(), self.read_clocks(host).monotonic);
+        process.is_some_and(|process| process.gateway.core.get_status(now).ready)
     }
 
     /// Queues `input` for the gateway's thread, if the process is running.

@@ -69,6 +69,7 @@ fn create_calm_config(member_count: usize, seed: u64) -> Config {
     Config {
         speculation: drawn.speculation.map(|config| SpeculationConfig { max_slow_trial_count: 1, ..config }),
         member_count,
+        lists_spare: member_count > 1,
         timeouts: Timeouts::with_election_timeout(ms(400)),
         state: StateConfig { backfill_rows_per_record: 1, ..StateConfig::default() },
         stall_timeout: Duration::from_secs(30),

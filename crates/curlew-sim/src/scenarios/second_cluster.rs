@@ -208,12 +208,15 @@ fn the_gateway_of_a_removed_node_serves_through_its_only_peer() {
 #[should_panic(expected = "known issue: half of a gateway's addresses are silent and unlisted")]
 fn a_gateway_serves_the_only_cluster_that_answers() {
     let has_stayed_unready = AtomicBool::new(false);
-    let create_config = |seed| Config { standalone_gateway_count: 1, ..create_calm_config(1, seed) };
+    let create_config =
+        |seed| Config { standalone_gateway_count: 1, lists_spare: true, ..create_calm_config(1, seed) };
     run_worlds(create_config, |world| {
         world.set_up_cluster();
         world.run_for(ms(10_000));
         let gateway = world.get_nodes().end;
         has_stayed_unready.fetch_or(!get_gateway_status(world, gateway).ready, Ordering::Relaxed);
+        world.config.lists_spare = false;
+        world.restart_process(gateway, Exit::Kill, ms(1));
     });
     assert!(
         !has_stayed_unready.into_inner(),
