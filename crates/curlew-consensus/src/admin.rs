@@ -29,11 +29,18 @@ enum Step {
     Initialize {
         is_started: bool,
     },
-    /// `superseded` is the history that this operation has asked to replace.
+    /// `request` is what this operation has last asked of a founder.
     Recover {
-        superseded: Option<History>,
+        request: Option<RecoveryRequest>,
     },
     Change(MemberChange),
+}
+
+#[derive(Clone)]
+struct RecoveryRequest {
+    superseded: History,
+    /// The members whose logs it gives up.
+    silent_names: Vec<NodeName>,
 }
 
 type Progress = Option<Result<(), AdminError>>;
@@ -58,7 +65,7 @@ impl Consensus {
     /// Starts a new epoch from the newest log among the members that answer. **Committed entries that
     /// only the others hold are lost.** It succeeds when the new epoch has been founded.
     pub fn recover(&mut self, now: Duration, id: u64) {
-        self.start_operation(now, id, Step::Recover { superseded: None });
+        self.start_operation(now, id, Step::Recover { request: None });
     }
 
     fn start_operation(&mut self, now: Duration, caller_id: u64, step: Step) {
@@ -92,7 +99,7 @@ impl Consensus {
                 }
                 _ if !self.is_identity_durable() => None,
                 Step::Initialize { is_started } => self.advance_initialization(&views, is_started),
-                Step::Recover { superseded } => self.advance_recovery(&views, started_at, superseded),
+                Step::Recover { request } => self.advance_recovery(&views, started_at, request),
                 Step::Change(change) => self.advance_change(request_id, change),
             };
             if let Some(result) = progress {
@@ -157,23 +164,27 @@ impl Consensus {
         &mut self,
         views: &Views,
         started_at: Duration,
-        superseded: &mut Option<History>,
+        request: &mut Option<RecoveryRequest>,
     ) -> Progress {
         let history = self.newest_membership.history;
         let founder = self.choose_recovery_founder(views);
-        if superseded.is_some_and(|superseded| superseded != history) {
+        if request.as_ref().is_some_and(|request| request.superseded != history) {
             // A founder that crashed before it adopted its files reports the new history, but cannot lead it.
             return (founder == Err(AdminError::RecoveryNotNeeded)).then_some(Ok(()));
         }
-        let is_survey_complete =
-            self.list_silent_names(views).is_empty() || self.now >= started_at + RECOVERY_SURVEY_TIMEOUT;
+        let silent_names = self.list_silent_names(views);
+        let is_survey_complete = match request {
+            // A member that has answered may hold the newest log, and may have founded the new history already.
+            Some(request) => silent_names.iter().all(|name| request.silent_names.contains(name)),
+            None => silent_names.is_empty() || self.now >= started_at + RECOVERY_SURVEY_TIMEOUT,
+        };
         match founder {
             Err(AdminError::RecoveryNotNeeded) => Some(Err(AdminError::RecoveryNotNeeded)),
             _ if !is_survey_complete => None,
             Err(error) => Some(Err(error)),
             Ok(founder) => {
-                *superseded = Some(history);
-                let silent_count = self.list_silent_names(views).len();
+                let silent_count = silent_names.len();
+                *request = Some(RecoveryRequest { superseded: history, silent_names });
                 self.ask_to_found(
                     views,
                     &founder,

@@ -6,6 +6,7 @@ mod decoding;
 mod disk_faults;
 mod foreign_directories;
 mod histories;
+mod interrupted_recoveries;
 mod node;
 mod random_faults;
 mod replication;

@@ -1,0 +1,69 @@
+//! Forced recoveries that a further fault interrupts.
+
+use super::cluster::{milliseconds, seconds};
+use super::disk_faults::{move_to_new_disk, start_cluster};
+use super::histories::recover_on;
+use super::node::Checkpoint;
+use crate::{AdminError, Consensus};
+
+#[test]
+fn recovery_does_not_fall_back_to_an_older_log_when_members_stop_answering() {
+    let (mut cluster, nodes @ [_, _, behind]) = start_cluster();
+    cluster.isolate(&[behind]);
+    cluster.commit(5);
+    cluster.run_for(seconds(1));
+    let committed_index = cluster.get_committed_index();
+    nodes.into_iter().for_each(|index| move_to_new_disk(&mut cluster, index));
+    cluster.heal();
+    cluster.run_for(seconds(1));
+
+    // The addressed node has asked the founder, but hears nothing of the new history.
+    let id = cluster.start_admin(behind, Consensus::recover);
+    cluster.run_for(milliseconds(20));
+    cluster.blocked_links.extend(cluster.get_others(&[behind]).into_iter().map(|index| (index, behind)));
+    assert!(matches!(cluster.wait_for_admin(id), Err(AdminError::TimedOut(_))));
+    assert!(!cluster.is_ready(behind));
+    cluster.heal();
+    cluster.wait_until_converged();
+    assert!(cluster.get_committed_index() > committed_index);
+}
+
+/// A recovery commits its founder's uncommitted entries. They still belong to the old history, at indexes where a
+/// later recovery from that history has other entries.
+#[test]
+fn entries_that_only_a_lost_recovery_committed_are_not_kept_in_the_next() {
+    let (mut cluster, [lost_founder, founder, learner]) = start_cluster();
+    cluster.isolate(&[lost_founder]);
+    let tail_index = (0..3).filter_map(|_| cluster.propose(lost_founder)).last().unwrap();
+    cluster.run_for(seconds(2));
+    cluster.commit(10);
+    cluster.run_for(seconds(1));
+    [founder, learner].into_iter().for_each(|index| cluster.kill(index));
+    cluster.heal();
+
+    cluster.accepts_data_loss = true;
+    cluster.nodes[lost_founder].apply_latency = seconds(3600);
+    assert_eq!(cluster.run_admin(lost_founder, Consensus::recover), Ok(()));
+    cluster.run_for(seconds(1));
+    let process = cluster.get_process(lost_founder);
+    let mut state = process.state.clone();
+    process
+        .unapplied
+        .iter()
+        .take_while(|entry| entry.index <= tail_index)
+        .for_each(|entry| state.apply(entry));
+    assert_eq!(state.applied.index, tail_index);
+    // The learner has received the founder's checkpoint from just before the founding entry.
+    cluster.nodes[learner].wipe();
+    cluster.nodes[learner].checkpoint = Checkpoint::Intact(state);
+    cluster.nodes[lost_founder].wipe();
+
+    cluster.restart(founder);
+    recover_on(&mut cluster, founder);
+    cluster.restart(learner);
+    cluster.wait_until("the learner has an id", |cluster| cluster.get_condition(learner).has_valid_id());
+    assert_eq!(cluster.get_count("state replaced"), 1);
+    cluster.commit(1);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_process(learner).state.hash, cluster.get_process(founder).state.hash);
+}
