@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::{Checkpoint, Node, Process, State, WAL_CONFIG};
 use crate::founding::DISCOVERY_DURATION;
+use crate::membership::LogPosition;
 use crate::message::{Body, Condition, GroupMessage};
 use crate::{AdminError, Consensus, Message, Output, Status};
 
@@ -76,8 +77,11 @@ pub struct Cluster {
     pub hashes: BTreeMap<(u64, LogIndex), u64>,
     /// Entries may be lost, so only nodes of the same epoch must agree, and barriers are not checked.
     pub accepts_data_loss: bool,
-    /// A rolled-back node took part without a leader's confirmation, so nothing is promised.
+    /// A rolled-back node took part without a leader's confirmation, and a leader then contradicted what that node
+    /// had forgotten. Nothing is promised from then on.
     pub is_outside_fault_model: bool,
+    /// Each node that took part in that way, with what it had promised.
+    forgotten_promises: Vec<(usize, (u64, LogPosition))>,
     /// A test has rolled back a vote on purpose, so a term may have two leaders.
     pub allows_two_leaders: bool,
     leaders: BTreeMap<(u64, u64), usize>,
@@ -118,6 +122,7 @@ impl Cluster {
             hashes: BTreeMap::new(),
             accepts_data_loss: false,
             is_outside_fault_model: false,
+            forgotten_promises: Vec::new(),
             allows_two_leaders: false,
             leaders: BTreeMap::new(),
             pending_barriers: BTreeMap::new(),
@@ -465,7 +470,10 @@ impl Cluster {
                 "confirmed by a fence"
             }
             (Condition::Quarantined | Condition::CatchingUp, Condition::Trusted) => {
-                self.is_outside_fault_model |= self.nodes[index].is_rolled_back;
+                if self.nodes[index].is_rolled_back {
+                    self.forgotten_promises.push((index, self.nodes[index].promised));
+                    self.count("old disk resumed without a leader");
+                }
                 "resumed without a leader"
             }
             (Condition::Empty, Condition::Trusted) => "joined with an empty disk",
@@ -476,6 +484,30 @@ impl Cluster {
         };
         self.nodes[index].is_rolled_back = false;
         self.count(path);
+    }
+
+    /// Updates what node `index` has promised, and notes whether it now breaks a promise that a rollback erased.
+    fn track_promises(&mut self, index: usize) {
+        let Node { process: Some(Process { consensus, .. }), promised, .. } = &mut self.nodes[index] else {
+            return;
+        };
+        let (term, log) = (consensus.raft.term, consensus.get_log());
+        *promised = (promised.0.max(term), promised.1.max(log.get_last()));
+        let is_following =
+            consensus.condition == Condition::Trusted && consensus.raft.leader_id != raft::INVALID_ID;
+        let is_elected = consensus.get_writable().is_some()
+            && self.leaders.get(&(consensus.membership.history.epoch, term)) != Some(&index);
+        let find_inherited_end = || {
+            (0..=log.get_last_index())
+                .rev()
+                .map_while(|index| log.get_position(index))
+                .find(|last| last.term < term)
+        };
+        self.is_outside_fault_model |=
+            self.forgotten_promises.iter().any(|&(owner, (promised_term, promised_last))| {
+                (owner == index && is_following && term < promised_term)
+                    || (is_elected && (term <= promised_term || find_inherited_end() < Some(promised_last)))
+            });
     }
 
     fn apply_entries(&mut self, index: usize) {
@@ -499,9 +531,11 @@ impl Cluster {
         while let Some(output) = self.nodes[index].process.as_mut()?.consensus.poll_output() {
             self.handle_output(index, output);
         }
+        self.track_promises(index);
         let node = &mut self.nodes[index];
         let (sync_latency, process) = (node.sync_latency, node.process.as_mut()?);
-        if let Some(writable) = process.consensus.get_writable().filter(|_| !self.allows_two_leaders) {
+        let has_one_leader = !self.allows_two_leaders && !self.is_outside_fault_model;
+        if let Some(writable) = process.consensus.get_writable().filter(|_| has_one_leader) {
             let key = (process.consensus.membership.history.epoch, writable.term.0);
             assert_eq!(
                 *self.leaders.entry(key).or_insert(index),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use curlew_storage::{DiskImage, MemoryDisk, Wal, WalConfig};
 use curlew_types::NodeName;
 
+use crate::membership::LogPosition;
 use crate::{
     AppliedState, CommittedEntry, Config, Consensus, EntryPayload, LocalCheckpoint, StoredLog, Timeouts,
     WriteId,
@@ -66,6 +67,8 @@ pub struct Node {
     pub paused_until: Duration,
     /// The disk was rolled back in place, and no leader has caught the node up since.
     pub is_rolled_back: bool,
+    /// The highest term and the newest log that it has ever had, and so may have promised to others.
+    pub promised: (u64, LogPosition),
 }
 
 pub struct Process {
@@ -93,6 +96,7 @@ impl Node {
             apply_latency: Duration::from_micros(100),
             paused_until: Duration::ZERO,
             is_rolled_back: false,
+            promised: Default::default(),
         }
     }
 
