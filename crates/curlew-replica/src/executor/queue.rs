@@ -158,8 +158,13 @@ impl CallQueue {
             })
     }
 
-    /// Removes the parked attempts of `received` itself, and those of the next call of its session, oldest first.
-    pub fn take_successors(&mut self, received: &ReceivedMutation) -> Vec<ReceivedMutation> {
+    /// Removes the parked attempts of the next call of the session of `received`, oldest first. Those of `received`
+    /// itself go too once it `is_decided`. Before that it may be parked again, and they would release it in turn.
+    pub fn take_successors(
+        &mut self,
+        received: &ReceivedMutation,
+        is_decided: bool,
+    ) -> Vec<ReceivedMutation> {
         let Some(SessionPosition { session_hash: session, number, .. }) =
             received.summary.position.filter(|_| !self.parked.is_empty())
         else {
@@ -167,7 +172,8 @@ impl CallQueue {
         };
         let later_keys = (session, number, u64::MAX)..=(session, u64::MAX, u64::MAX);
         let last_number = self.parked.range(later_keys).next().map_or(number, |((_, number, _), _)| *number);
-        let keys = (session, number, 0)..=(session, last_number, u64::MAX);
+        let keys =
+            (session, number, if is_decided { 0 } else { u64::MAX })..=(session, last_number, u64::MAX);
         let successors = self.parked.extract_if(keys, |_, _| true).map(|(_, (received, _))| received);
         successors.inspect(|received| self.parked_bytes -= received.size_bytes()).collect()
     }

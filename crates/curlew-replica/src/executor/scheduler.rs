@@ -227,7 +227,7 @@ impl Scheduler {
                     continue;
                 }
                 position.inspect(|position| self.entered_sessions.insert_call(*position));
-                self.release_successors(&queued);
+                self.release_successors(&queued, false);
                 let profile = self.profiles.find_id(overlay.base().catalog(), &queued);
                 (Work::Call(queued), profile)
             } else {
@@ -450,7 +450,7 @@ impl Scheduler {
                 }
             }
         }
-        self.release_successors(received);
+        self.release_successors(received, true);
         ending
     }
 
@@ -462,9 +462,9 @@ impl Scheduler {
     }
 
     /// Returns the parked calls that `call` has held up to the queue. Each releases the next as it enters the window.
-    fn release_successors(&mut self, call: &ReceivedMutation) {
+    fn release_successors(&mut self, call: &ReceivedMutation, is_decided: bool) {
         self.calls
-            .take_successors(call)
+            .take_successors(call, is_decided)
             .into_iter()
             .rev()
             .for_each(|successor| self.calls.push_front(successor));

@@ -60,3 +60,30 @@ fn a_task_that_is_cancelled_while_it_is_on_a_worker_does_not_commit() {
         assert_eq!(world.checker.coverage.get_count(Path::TaskRun), 0);
     });
 }
+
+/// Both attempts of the session's second call wait for the first call, which is on the stalled worker.
+#[test]
+fn two_attempts_behind_a_slow_call_leave_the_executor_idle() {
+    run_with_slow_work(|world, leader| {
+        let session = world.add_session(vec![leader]);
+        world.run_for(ms(200));
+        world.stall_threads(leader, &[ThreadKind::SpeculationWorker], ms(1500));
+        for job in 0..2 {
+            world.mutate_in_session(session, Mutation::GetDriver { job });
+        }
+        world.run_for(ms(20));
+        let (call_count, socket) = (
+            world.get_observations(leader).received_call_count,
+            world.clients.sessions[session].socket.unwrap(),
+        );
+        world.handle_socket_closed(socket);
+        world.step_until("both calls are sent again", |world| {
+            world.get_observations(leader).received_call_count >= call_count + 2
+        });
+        world.run_for(ms(20));
+        let event_count = world.event_count;
+        world.run_for(ms(100));
+        assert!(world.event_count - event_count < 1000, "the executor spins");
+        assert_eq!(world.clients.sessions[session].replies.len(), 0);
+    });
+}
