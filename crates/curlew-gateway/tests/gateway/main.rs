@@ -4,6 +4,7 @@
 mod binding;
 mod client;
 mod freshness;
+mod hidden_events;
 mod hot_rooms;
 mod http_responses;
 mod limits;
