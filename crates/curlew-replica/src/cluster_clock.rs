@@ -20,7 +20,7 @@ impl ClockOffset {
     }
 
     /// Returns what the clock shows at the monotonic time `now`.
-    pub(crate) fn to_time_ms(self, now: Duration) -> u64 {
+    pub fn to_time_ms(self, now: Duration) -> u64 {
         self.0.saturating_add(now.as_millis() as i64).max(0) as u64
     }
 

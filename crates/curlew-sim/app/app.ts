@@ -8,6 +8,7 @@ import {
   query,
   room,
   t,
+  type TaskContext,
   table,
   task,
 } from "@curlew/server";
@@ -59,6 +60,11 @@ function changeZone(ctx: Pick<MutationContext, "db" | "emit">, id: number, paddi
   return count;
 }
 
+// Tells the checker that an attempt runs. It does not read the time, which would change how a slow task commits.
+function reportAttempt({ task }: TaskContext): void {
+  console.debug(`${task.key ?? ""} ${task.dueMs} ${task.attempt}`);
+}
+
 export const expireJob = task({
   args: { job: t.int() },
   retry: { maxAttempts: 3, backoffMs: 50 },
@@ -75,6 +81,7 @@ export const tick = task({
   args: { zone: t.int(), failureCount: t.int() },
   retry: { maxAttempts: 3, backoffMs: 50 },
   handler(ctx, { zone, failureCount }) {
+    reportAttempt(ctx);
     changeZone(ctx, zone);
     if (ctx.task.attempt <= failureCount) throw new AppError("failed", "this attempt fails");
   },
@@ -83,7 +90,10 @@ export const tick = task({
 export const sweep = task({
   ...(VERSION % 2 === 0 ? { cron: `*/${VERSION / 2} * * * * *`, timeZone: "Asia/Kathmandu" } : {}),
   retry: { maxAttempts: 3, backoffMs: 50 },
-  handler: (ctx) => changeZone(ctx, 0),
+  handler(ctx) {
+    reportAttempt(ctx);
+    changeZone(ctx, 0);
+  },
 });
 
 // Without references it checks the job itself, so that most deploys of them find valid rows.
@@ -93,7 +103,7 @@ export const putNote = mutation({
   handler(ctx, { id, field, job }) {
     const isValid = VERSION >= 4 || ctx.db.get(jobs, job) !== null;
     ctx.db.upsert(notes, { id, [field]: isValid ? job : null });
-    return null;
+    return ctx.now;
   },
 });
 

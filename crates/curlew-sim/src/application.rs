@@ -195,6 +195,8 @@ thread_local! {
     static INTERPRETER: RefCell<Option<SharedInterpreter>> = const { RefCell::new(None) };
     /// The last call or task that entered the interpreter.
     static LAST_WORK: Cell<Option<WorkId>> = const { Cell::new(None) };
+    /// The lines that the application's `reportAttempt` has logged.
+    static ATTEMPT_REPORTS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
 }
 
 struct SimulatedHost;
@@ -206,7 +208,10 @@ impl Host for SimulatedHost {
     }
 
     fn write_log(&self, level: LogLevel, source: &str, message: &str) {
-        tracing::info!(?level, source, message);
+        match level {
+            LogLevel::Debug => ATTEMPT_REPORTS.with_borrow_mut(|reports| reports.push(message.to_owned())),
+            _ => tracing::info!(?level, source, message),
+        }
     }
 }
 
@@ -219,7 +224,13 @@ pub(crate) fn get_interpreter() -> SharedInterpreter {
 /// Drops this thread's interpreter, which a panic may have left in the middle of a call.
 pub(crate) fn discard_interpreter() {
     LAST_WORK.take();
+    ATTEMPT_REPORTS.take();
     INTERPRETER.take();
+}
+
+/// Returns the lines of `reportAttempt` since this was last called.
+pub(crate) fn take_attempt_reports() -> Vec<String> {
+    ATTEMPT_REPORTS.take()
 }
 
 /// Returns the last call or task that entered the interpreter since this was last called.

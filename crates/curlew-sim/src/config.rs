@@ -79,6 +79,8 @@ pub(crate) struct Config {
     pub max_think_time_ms: u64,
     pub faults: Vec<Fault>,
     pub has_faults_during_init: bool,
+    /// Whether the operator takes a backup under load, and later restores it.
+    pub has_restore: bool,
     pub max_fault_gap_ms: u64,
     pub load_duration: Duration,
 }
@@ -140,6 +142,7 @@ impl Config {
             max_fault_gap_ms: random.draw_scaled(300, 1500),
             load_duration: random.draw_millis(2000, 7000),
             min_connection_surplus: random.draw_item(&[0, 32]),
+            has_restore: false,
             has_hot_rooms: false,
             link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             answer_discard_probability: 0.0,
@@ -153,6 +156,7 @@ impl Config {
             _ => {}
         }
         config.has_hot_rooms = random.random_bool(0.5);
+        config.has_restore = random.random_bool(0.1);
         // The runs with the smallest buffers also have congested links.
         if config.room_buffer_bytes < 1 << 10 {
             (config.link_window_bytes, config.answer_discard_probability) = (1 << 10, 0.03);

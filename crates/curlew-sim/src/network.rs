@@ -27,6 +27,7 @@ struct Route {
     /// The overlapping faults that keep it closed.
     closure_count: u32,
     closed_at: Duration,
+    opened_at: Duration,
     is_dropping: bool,
     held: Vec<Action>,
     last_arrival: Duration,
@@ -74,6 +75,16 @@ impl Network {
         self.routes.get(&(from, to)).filter(|route| route.closure_count > 0).map(|route| route.closed_at)
     }
 
+    /// Returns since when the routes between the two hosts have been open, and free of losses and delays.
+    pub fn get_reliable_since(&self, first: HostId, second: HostId) -> Option<Duration> {
+        let disturbed_until = self.loss.until.max(self.delay.until).max(self.duplication.until);
+        let mut routes =
+            [(first, second), (second, first)].into_iter().filter_map(|key| self.routes.get(&key));
+        routes.try_fold(disturbed_until, |since, route| {
+            (route.closure_count == 0).then_some(since.max(route.opened_at))
+        })
+    }
+
     fn get_route(&mut self, from: HostId, to: HostId) -> &mut Route {
         self.routes.entry((from, to)).or_default()
     }
@@ -105,6 +116,7 @@ impl World {
         for &(from, to) in routes {
             let route = self.network.get_route(from, to);
             route.closure_count -= 1;
+            route.opened_at = self.now;
             for action in std::mem::take(&mut route.held) {
                 self.send_in_order(from, to, Duration::ZERO, action);
             }

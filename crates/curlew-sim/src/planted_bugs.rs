@@ -162,6 +162,10 @@ pub const BUGS: &[Bug] = &[
         edits: &[("curlew-btree/src/cell.rs", "else { return false };", "else { return true };")],
     },
     Bug {
+        name: "read-later-cell-value",
+        edits: &[("curlew-btree/src/cell.rs", "(slot_version <= version) &", "(version > 0) &")],
+    },
+    Bug {
         name: "checkpoint-misses-override",
         edits: &[(
             "curlew-btree/src/view.rs",
@@ -251,6 +255,26 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "drift-interval",
         edits: &[("curlew-state/src/tasks.rs", "(time_ms - elapsed_in_interval_ms)", "time_ms")],
+    },
+    Bug {
+        name: "repeat-missed-occurrences-of-slow-task",
+        edits: &[(
+            "curlew-state/src/transaction/tasks.rs",
+            ".advance_occurrence(start_ms);",
+            ".advance_occurrence(overlay.slow_run.map_or(start_ms, |_| occurrence.due_ms));",
+        )],
+    },
+    Bug {
+        name: "commit-slow-call-after-its-time",
+        edits: &[(
+            "curlew-state/src/speculation.rs",
+            "has_read_time: self.store.has_read_time(),",
+            "has_read_time: false,",
+        )],
+    },
+    Bug {
+        name: "release-own-parked-attempts",
+        edits: &[("curlew-replica/src/executor/queue.rs", "if is_decided { 0 } else { u64::MAX }", "0")],
     },
     Bug {
         name: "run-key-twice",

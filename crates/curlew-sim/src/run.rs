@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::application::{self, Mutation, USER_ROLE};
 use crate::check::StreamCheck;
+use crate::clients::Backup;
 use crate::config::Config;
 use crate::coverage::{Coverage, Path};
 use crate::host::Exit;
@@ -19,6 +20,8 @@ use crate::world::{World, trace};
 
 /// The stack size of a thread that runs seeds.
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
+/// How long load and faults go on from the start of a restore.
+const RESTORE_LOAD_DURATION: Duration = Duration::from_secs(3);
 
 /// What a run that kept every promise did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,14 +99,36 @@ impl World {
         }
         self.set_up_cluster();
         self.start_load();
-        self.inject_faults_until(self.now + self.config.load_duration);
-        self.run_for(self.config.load_duration);
+        let load_end = self.now + self.config.load_duration;
+        self.inject_faults_until(load_end);
+        let backup = self.config.has_restore.then(|| {
+            let delay = self.config.load_duration.mul_f64(self.random.random());
+            self.run_for(delay);
+            self.take_backup()
+        });
+        self.run_for(load_end.saturating_sub(self.now));
         self.clients.is_load_running = false;
         self.check_progress();
         if self.faults.members.len() >= 3 && !self.faults.has_damage() && self.random.random_bool(0.2) {
             self.check_progress_of_majority();
             self.check_progress();
         }
+        if let Some(backup) = backup {
+            self.restore_under_load(&backup);
+            self.check_progress();
+        }
+    }
+
+    /// Replaces the cluster by one from `backup`, while its clients keep their sessions, keys and cursors.
+    fn restore_under_load(&mut self, backup: &Backup) {
+        self.resume_load();
+        self.run_for(Duration::from_millis(300));
+        self.destroy_cluster();
+        let load_end = self.now + RESTORE_LOAD_DURATION;
+        self.inject_faults_until(load_end);
+        self.restore_backup(backup);
+        self.run_for(load_end.saturating_sub(self.now));
+        self.clients.is_load_running = false;
     }
 
     /// Stops a minority, and sometimes restarts some of the others. Those must serve by themselves.

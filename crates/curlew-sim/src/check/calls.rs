@@ -8,6 +8,7 @@ use curlew_types::{CallId, CallResult, Cursor, ErrorOutcome, Seq, SystemCode};
 
 use super::Checker;
 use super::history::decode_value;
+use super::task_starts::TaskStarts;
 use crate::application::Mutation;
 use crate::coverage::Path;
 
@@ -29,6 +30,7 @@ struct Call {
 pub(crate) struct CallTable {
     calls: Vec<Call>,
     by_id: BTreeMap<CallId, CallIndex>,
+    pub task_starts: TaskStarts,
 }
 
 impl CallTable {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use curlew_consensus::{CommittedEntry, EntryPayload};
 use curlew_state::{Batch, DeployStep, Effect, Origin, Record, State, StateConfig, Version};
-use curlew_types::{CallResult, Event, Payload, Seq, SystemCode};
+use curlew_types::{CallResult, Event, LogIndex, Payload, Seq, SystemCode};
 use serde_json::Value;
 
 use super::calls::{CallIndex, CallTable};
-use super::model::{Expected, Model, Rows};
+use super::model::{Expected, Model, Rows, TaskTimes};
 use super::size_limit;
 use crate::application::{Mutation, format_room};
 use crate::coverage::{Coverage, Path};
@@ -23,7 +23,7 @@ pub(super) struct CommittedRecord {
 
 #[derive(Default)]
 pub(super) struct History {
-    /// Each entry from index 1, with the reference state after it.
+    /// Each entry, with the reference state after it.
     pub entries: Vec<(CommittedEntry, Version)>,
     /// Each record from seq 1.
     pub records: Vec<CommittedRecord>,
@@ -32,6 +32,8 @@ pub(super) struct History {
     pub model: Model,
     /// Whether a call may have seen an earlier time than its record's.
     pub has_slow_calls: bool,
+    /// The entries before a restore's founding entry, which has index 1.
+    pub restored_entry_count: usize,
     state: State,
 }
 
@@ -39,9 +41,16 @@ pub(super) fn decode_value(payload: &Payload) -> Value {
     payload.to_value().expect("the application's values are JSON")
 }
 
-/// Returns the `ctx.now` that `effects` show, if they depend on it. A cron occurrence shows only a range of times,
+/// Returns the `ctx.now` that `result` or `effects` show, if they depend on it. A cron occurrence shows only a range of times,
 /// of which this is the closest to `previous_time_ms`.
-fn find_run_time_ms(mutation: &Mutation, effects: &[Effect<'_>], previous_time_ms: u64) -> Option<u64> {
+fn find_run_time_ms(
+    mutation: &Mutation,
+    (result, effects): (&CallResult, &[Effect<'_>]),
+    previous_time_ms: u64,
+) -> Option<u64> {
+    if let (Mutation::PutNote { .. }, Ok(value)) = (mutation, result) {
+        return decode_value(value).as_u64();
+    }
     let (Mutation::AcceptJob { delay_ms, .. } | Mutation::ScheduleTick { every_ms: delay_ms, .. }) = mutation
     else {
         return None;
@@ -58,6 +67,10 @@ fn find_run_time_ms(mutation: &Mutation, effects: &[Effect<'_>], previous_time_m
 impl History {
     pub fn new(has_slow_calls: bool) -> Self {
         Self { has_slow_calls, ..Self::default() }
+    }
+
+    pub fn count_entries_through(&self, index: LogIndex) -> usize {
+        self.restored_entry_count + index.0 as usize
     }
 
     pub fn get_last_seq(&self) -> Seq {
@@ -150,7 +163,7 @@ impl History {
                     self.model.finish_deploy(version, time_ms, result.is_err())
                 } else {
                     let mutation = calls.get_mutation(call);
-                    let run_time_ms = find_run_time_ms(mutation, &effects, previous_time_ms)
+                    let run_time_ms = find_run_time_ms(mutation, (&result, &effects), previous_time_ms)
                         .filter(|_| self.has_slow_calls)
                         .unwrap_or(time_ms);
                     assert!(
@@ -168,8 +181,9 @@ impl History {
                         }
                         _ => None,
                     });
-                let (expected, is_coalesced) =
-                    self.model.run_task(occurrence, (time_ms, next_run_at_ms), is_blamed);
+                let start_range_ms = calls.task_starts.get_start_range_ms(occurrence, time_ms);
+                let times = TaskTimes { start_range_ms, previous_time_ms, time_ms, next_run_at_ms };
+                let (expected, is_coalesced) = self.model.run_task(occurrence, times, is_blamed);
                 coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
                 coverage.record_if(occurrence.key.as_str().is_none(), Path::CronTaskRun);
                 coverage.record_if(is_coalesced, Path::IntervalsCoalesced);
@@ -197,6 +211,11 @@ impl History {
         assert!(
             is_expected,
             "record {seq} of {origin:?} has {result:?}, but serial execution gives {expected:?}"
+        );
+
+        assert!(
+            self.model.has_written_tasks(&effects),
+            "P4: record {seq} schedules a task for a wrong time: {effects:?}"
         );
 
         let describe_event =

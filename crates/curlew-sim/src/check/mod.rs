@@ -10,8 +10,11 @@ mod history;
 mod live_list;
 mod model;
 mod monitor;
+mod restore;
 mod size_limit;
+mod steadiness;
 mod streams;
+mod task_starts;
 
 use std::collections::BTreeMap;
 
@@ -23,6 +26,7 @@ use self::calls::CallTable;
 pub(crate) use self::calls::{CallIndex, ReadFloor};
 use self::history::History;
 pub(crate) use self::live_list::DEPLOY_ROOM;
+pub(crate) use self::restore::BackupPosition;
 pub(crate) use self::streams::StreamCheck;
 use crate::config::Config;
 use crate::coverage::{Coverage, Path};
@@ -57,6 +61,10 @@ pub(crate) struct Checker {
     epochs: BTreeMap<Epoch, usize>,
     /// The history that each entry first committed in, and the entry before it.
     entries: BTreeMap<EntryId, (usize, EntryId)>,
+    /// The backup from which a node may found a cluster.
+    restored_backup: Option<BackupPosition>,
+    /// The first history of the last restore, or 0.
+    restored_history_index: usize,
     state_config: StateConfig,
     keeps_all_history: bool,
 }
@@ -74,6 +82,8 @@ impl Checker {
             )],
             epochs: BTreeMap::new(),
             entries: BTreeMap::from([(EntryId::default(), (0, EntryId::default()))]),
+            restored_backup: None,
+            restored_history_index: 0,
             state_config: config.state,
             keeps_all_history: config.keeps_all_history(),
         }
@@ -83,6 +93,10 @@ impl Checker {
         let index =
             self.epochs.get(&epoch).unwrap_or_else(|| panic!("a client saw the unknown epoch {epoch}"));
         &self.histories[*index]
+    }
+
+    pub fn count_epochs(&self) -> usize {
+        self.epochs.len()
     }
 
     /// Orders cursors across epochs.
@@ -98,7 +112,8 @@ impl Checker {
     fn get_entry(&self, id: EntryId) -> &(CommittedEntry, Version) {
         let (history_index, _) =
             self.entries.get(&id).unwrap_or_else(|| panic!("P2: {id:?} has not committed"));
-        &self.histories[*history_index].entries[id.index.0 as usize - 1]
+        let history = &self.histories[*history_index];
+        &history.entries[history.count_entries_through(id.index) - 1]
     }
 
     pub fn describe_entry(&self, id: EntryId) -> String {
@@ -127,18 +142,19 @@ impl Checker {
             return false;
         }
         let (mut history_index, _) = self.entries[&parent];
-        let is_conflict = self.histories[history_index].entries.len() as u64 > parent.index.0;
+        let entry_count = self.histories[history_index].count_entries_through(parent.index);
+        let is_conflict = self.histories[history_index].entries.len() > entry_count;
         if epoch != parent.epoch {
             assert!(
                 self.may_change_epoch || self.epochs.is_empty(),
                 "n{host} starts the epoch {epoch} without cause"
             );
             self.coverage.record_if(!self.epochs.is_empty(), Path::EpochChanged);
-            history_index = self.branch_history(history_index, parent.index);
+            history_index = self.branch_history(history_index, entry_count);
             self.epochs.insert(epoch, history_index);
         } else if is_conflict {
             assert!(self.is_loss_accepted, "P1: n{host} commits {id:?} in place of another committed entry");
-            history_index = self.branch_history(history_index, parent.index);
+            history_index = self.branch_history(history_index, entry_count);
         }
         let history = &mut self.histories[history_index];
         let previous_seq = history.get_last_seq();
@@ -158,10 +174,12 @@ impl Checker {
         true
     }
 
-    /// Adds a history that holds the entries of another through `last_index`.
-    fn branch_history(&mut self, parent_index: usize, last_index: LogIndex) -> usize {
-        let mut history = History::new(self.histories[parent_index].has_slow_calls);
-        for (entry, _) in &self.histories[parent_index].entries[..last_index.0 as usize] {
+    /// Adds a history that holds the first `entry_count` entries of another.
+    fn branch_history(&mut self, parent_index: usize, entry_count: usize) -> usize {
+        let parent = &self.histories[parent_index];
+        let mut history = History::new(parent.has_slow_calls);
+        history.restored_entry_count = parent.restored_entry_count;
+        for (entry, _) in &parent.entries[..entry_count] {
             history.append_entry(entry, self.state_config, &self.calls, &mut Coverage::default());
         }
         self.histories.push(history);
@@ -180,7 +198,7 @@ impl Checker {
         }
     }
 
-    /// Checks that the final `epoch` holds every record that ever committed.
+    /// Checks that the final `epoch` holds every record that ever committed, or since a restore.
     pub fn check_nothing_is_lost(&mut self, epoch: Epoch) {
         let last = self.get_history(epoch);
         let is_prefix = |history: &History| {
@@ -190,7 +208,7 @@ impl Checker {
                     .is_some_and(|kept| (&kept.origin, kept.time_ms) == (&record.origin, record.time_ms))
             })
         };
-        let is_complete = self.histories.iter().all(is_prefix);
+        let is_complete = self.histories[self.restored_history_index..].iter().all(is_prefix);
         assert!(
             is_complete || self.is_loss_accepted,
             "P1: the epoch {epoch} lacks records of an earlier one"
@@ -208,12 +226,13 @@ impl Checker {
         self.histories.last().is_some_and(|history| history.model.has_staged_deploy())
     }
 
-    /// Returns whether `hash` is that of the state that ends with record `seq` in some epoch.
-    pub fn is_state_hash(&self, seq: Seq, hash: &str) -> bool {
-        let versions = self.histories.iter().flat_map(|history| &history.entries).map(|(_, version)| version);
-        versions
-            .filter(|version| version.seq() == seq)
-            .any(|version| format!("{:032x}", version.compute_hash()) == hash)
+    /// Returns the history and the number of its entries that give the state with `hash`, which ends with record `seq`.
+    pub fn find_state(&self, seq: Seq, hash: &str) -> Option<(usize, usize)> {
+        let is_match = |(_, version): &(_, Version)| {
+            version.seq() == seq && format!("{:032x}", version.compute_hash()) == hash
+        };
+        let mut histories = self.histories.iter().enumerate();
+        histories.find_map(|(index, history)| Some((index, history.entries.iter().position(is_match)? + 1)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_state::TaskOccurrence;
+use curlew_state::{Effect, TaskOccurrence};
 use curlew_types::SystemCode;
 use serde_json::{Value, json};
 
@@ -15,7 +15,7 @@ const MAX_ATTEMPTS: u32 = 3;
 const BACKOFF_MS: u64 = 50;
 const DEFAULT_PRIORITY: i64 = -1;
 /// Stands for the key of the declared cron task, which has none.
-const SWEEP_KEY: &str = "";
+pub(super) const SWEEP_KEY: &str = "";
 
 /// The application's rows.
 #[derive(Clone, Copy, Default)]
@@ -90,6 +90,18 @@ impl Task {
     }
 }
 
+/// What limits the times that a task's attempt can have used.
+#[derive(Clone, Copy)]
+pub(super) struct TaskTimes {
+    /// When its run started, at the earliest and at the latest.
+    pub start_range_ms: (u64, u64),
+    /// The times of the record before its own, and of its own. Its `ctx.now` lies between them.
+    pub previous_time_ms: u64,
+    pub time_ms: u64,
+    /// When its record makes the task run again, if it may be slow. It selects a time within those limits.
+    pub next_run_at_ms: Option<u64>,
+}
+
 /// A record's return value, unless the model does not predict it, or its error code.
 pub(super) type Expected = Result<Option<Value>, &'static str>;
 
@@ -108,6 +120,17 @@ pub(super) struct Model {
 impl Model {
     pub fn get_next_task_time_ms(&self) -> Option<u64> {
         self.tasks.values().map(|task| task.run_at_ms).min()
+    }
+
+    /// Returns whether each task that `effects` write is left with the model's time of its next run.
+    pub fn has_written_tasks(&self, effects: &[Effect<'_>]) -> bool {
+        let writes = effects.iter().filter_map(|effect| match effect {
+            Effect::WriteTask { key, task } => Some((key.as_str().unwrap_or(SWEEP_KEY), task)),
+            _ => None,
+        });
+        BTreeMap::from_iter(writes).into_iter().all(|(key, task)| {
+            task.as_ref().and_then(|task| task.run_at_ms) == self.tasks.get(key).map(|task| task.run_at_ms)
+        })
     }
 
     pub fn has_staged_deploy(&self) -> bool {
@@ -178,7 +201,7 @@ impl Model {
                     return Err(SystemCode::BrokenReference.as_str());
                 }
                 self.rows.notes[note] = Some((field, job));
-                Value::Null
+                time_ms.into()
             }
             #[cfg(test)]
             Mutation::RevokeListeners => Value::Null,
@@ -221,12 +244,11 @@ impl Model {
     }
 
     /// Runs an attempt, which must be the task's next one and be due. Returns its result, and
-    /// whether it stands for several missed intervals. If the attempt may have seen an earlier time than
-    /// `time_ms`, `next_run_at_ms` is when its record makes the task run again.
+    /// whether it stands for several missed intervals.
     pub fn run_task(
         &mut self,
         occurrence: &TaskOccurrence,
-        (time_ms, next_run_at_ms): (u64, Option<u64>),
+        TaskTimes { start_range_ms, previous_time_ms, time_ms, next_run_at_ms }: TaskTimes,
         is_blamed: bool,
     ) -> (Expected, bool) {
         let key = occurrence.key.as_str().unwrap_or(SWEEP_KEY);
@@ -247,21 +269,19 @@ impl Model {
                 self.rows.delete_job(job).map(|()| self.change_zone(job % ZONE_COUNT))
             }
         };
-        let find_run_time_ms = |delay_ms: u64| {
-            let run_time_ms =
-                next_run_at_ms.map_or(time_ms, |next_ms| (next_ms - delay_ms).max(task.run_at_ms));
-            assert!(run_time_ms <= time_ms, "{occurrence:?} saw a later time than its record's");
-            run_time_ms
+        let find_run_time_ms = |delay_ms: u64, (min_ms, max_ms): (u64, u64)| {
+            next_run_at_ms
+                .map_or(time_ms, |next_ms| (next_ms - delay_ms).clamp(min_ms.max(task.run_at_ms), max_ms))
         };
         let mut interval_count = 1;
         if is_blamed {
             // It has failed for good, even if it recurs.
         } else if result.is_err() && task.attempt < MAX_ATTEMPTS {
             let backoff_ms = BACKOFF_MS << (task.attempt - 1);
-            let run_at_ms = find_run_time_ms(backoff_ms) + backoff_ms;
+            let run_at_ms = find_run_time_ms(backoff_ms, (previous_time_ms, time_ms)) + backoff_ms;
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });
         } else if let Handler::Tick { every_ms, .. } = task.handler {
-            interval_count += (find_run_time_ms(every_ms) - task.due_ms) / every_ms;
+            interval_count += (find_run_time_ms(every_ms, start_range_ms) - task.due_ms) / every_ms;
             self.tasks
                 .insert(key.to_owned(), Task::new(task.handler, task.due_ms + interval_count * every_ms));
         }

@@ -19,6 +19,7 @@ impl World {
         for host in self.get_nodes() {
             self.check_cut_off_node(host);
         }
+        self.check_task_lateness();
         self.update_fault_budget();
         self.schedule_after(MONITOR_INTERVAL, Self::run_monitor);
     }
@@ -49,9 +50,12 @@ impl World {
             "P5: n{host} serves although it has been cut off since {cut_off_at:?}"
         );
         let monotonic = self.read_clocks(host).monotonic;
+        let is_answering =
+            process.replica.as_ref().is_some_and(|replica| replica.is_answering_queries(monotonic));
+        // A probe that is never answered would check nothing.
+        self.checker.coverage.record_if(is_answering, Path::QueryProbeAnswered);
         assert!(
-            !(is_overdue
-                && process.replica.as_ref().is_some_and(|replica| replica.is_answering_queries(monotonic))),
+            !(is_overdue && is_answering),
             "P5: n{host} answers queries although it has been cut off since {cut_off_at:?}"
         );
         if silence > LISTENER_NOTICE_TIMEOUT {

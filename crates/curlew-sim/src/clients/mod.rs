@@ -1,5 +1,6 @@
 //! The simulated clients, and the load that they generate.
 
+mod backup;
 mod guest;
 mod http;
 mod listener;
@@ -15,6 +16,7 @@ use curlew_client::RequestOptions;
 use curlew_types::Auth;
 use rand::Rng;
 
+pub(crate) use self::backup::Backup;
 pub(crate) use self::http::{HttpClient, RETRY_WINDOW};
 pub(crate) use self::listener::Listener;
 pub(crate) use self::session::Session;
@@ -51,7 +53,7 @@ impl Clients {
     }
 }
 
-fn create_auth(subject: &str, role: &str) -> Arc<Auth> {
+pub(crate) fn create_auth(subject: &str, role: &str) -> Arc<Auth> {
     Arc::new(Auth { subject: Some(subject.into()), roles: vec![role.to_owned()], ..Auth::ANONYMOUS })
 }
 
@@ -85,6 +87,15 @@ impl World {
             let rooms = draw_rooms(&mut self.random);
             self.add_guest(number, rooms);
         }
+    }
+
+    /// Makes the sessions and one HTTP client of `start_load` send random requests again.
+    pub fn resume_load(&mut self) {
+        self.clients.is_load_running = true;
+        for index in 0..self.clients.sessions.len() {
+            self.repeat_under_load(move |world| world.make_session_request(index));
+        }
+        self.repeat_under_load(|world| world.make_http_request(operator::OPERATOR + 1));
     }
 
     fn repeat_under_load(&mut self, make_request: impl Fn(&mut Self) + 'static) {

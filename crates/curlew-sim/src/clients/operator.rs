@@ -14,7 +14,7 @@ use crate::random::Draw;
 use crate::world::{HostId, World, trace};
 
 /// The operator's index among the HTTP clients.
-const OPERATOR: usize = 0;
+pub(super) const OPERATOR: usize = 0;
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(12);
 
 type AdminResult = Option<Result<String, CallError>>;
@@ -85,6 +85,19 @@ impl World {
         );
     }
 
+    /// Sends `request` through `gateway`, and waits for its answer or its timeout.
+    pub fn try_admin_request(&mut self, gateway: HostId, request: AdminRequest) -> AdminResult {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.send_admin_request(gateway, request, move |_, result| {
+            sender.send(result).expect("the caller waits")
+        });
+        let mut answer = None;
+        self.wait_until("the admin request has ended", |_| {
+            receiver.try_recv().map(|result| answer = result).is_ok()
+        });
+        answer
+    }
+
     /// Repeats `request` until it has taken effect, and then calls `finish`.
     pub fn repeat_admin_request(&mut self, request: AdminRequest, finish: impl FnOnce(&mut Self) + 'static) {
         let gateway = self.random.draw_item(&self.faults.members);
@@ -92,7 +105,6 @@ impl World {
             let has_effect = result.is_some_and(|result| match (result, &request) {
                 (Ok(_), _) => true,
                 (Err(error), AdminRequest::Init {}) => error.message.contains("already belongs to a cluster"),
-                (Err(_), AdminRequest::Recover {}) => world.are_members_ready(),
                 (Err(_), _) => false,
             });
             if has_effect {
@@ -111,7 +123,7 @@ impl World {
                 let report: VerifyReport = serde_json::from_str(&body).expect("the response is a report");
                 let mut hashes = report.hashes.iter().filter_map(|(_, hash)| hash.as_deref());
                 assert!(
-                    hashes.all(|hash| world.checker.is_state_hash(report.seq, hash)),
+                    hashes.all(|hash| world.checker.find_state(report.seq, hash).is_some()),
                     "P2: wrong hashes in {report:?}"
                 );
                 world.checker.coverage.record(Path::StateVerified);

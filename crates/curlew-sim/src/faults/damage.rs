@@ -3,16 +3,23 @@
 //! Fewer than half of the members are damaged at once. A node counts as damaged until a process
 //! that started after the damage is a settled voter.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_protocol::admin::AdminRequest;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::FaultState;
 use crate::coverage::{Fault, Path};
 use crate::host::{Exit, Server, parse_host};
+use crate::random::Draw;
 use crate::world::{HostId, World, trace};
+
+/// How long `curlew recover` is documented to wait for the members.
+const RECOVERY_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl World {
     /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
@@ -57,7 +64,7 @@ impl World {
 
     fn is_cluster_intact(&self) -> bool {
         self.clients.is_load_running
-            && !self.faults.is_changing_members
+            && self.faults.changing_member.is_none()
             && self.faults.damaged_since.is_empty()
     }
 
@@ -69,13 +76,15 @@ impl World {
             && self.servers.iter().all(is_healthy)
     }
 
+    /// During a membership change, the damaged nodes must be fewer than half of both the old and the new members.
     fn may_damage(&self, host: HostId) -> bool {
         let faults = &self.faults;
         let damaged_count = faults.damaged_since.len() + usize::from(!faults.is_damaged(host));
+        let other_count =
+            faults.members.iter().filter(|member| Some(**member) != faults.changing_member).count();
         self.clients.is_load_running
-            && !faults.is_changing_members
-            && faults.members.contains(&host)
-            && 2 * damaged_count < faults.members.len()
+            && (faults.members.contains(&host) || faults.changing_member == Some(host))
+            && 2 * damaged_count < other_count
     }
 
     pub(super) fn damage_disk(&mut self, fault: Fault, host: HostId, downtime: Duration) -> bool {
@@ -94,6 +103,7 @@ impl World {
             return false;
         }
         self.faults.damaged_since.insert(host, self.now);
+        self.checker.coverage.record_if(self.faults.changing_member.is_some(), Path::DamageInMemberChange);
         if fault == Fault::CorruptedLiveCheckpoint {
             // A file that rots between its check and its load stops the node, which repairs itself at its start.
             self.servers[host].expects_checkpoint_error = true;
@@ -156,8 +166,7 @@ impl World {
         if members.len() < 3 || !self.is_cluster_intact() {
             return false;
         }
-        (self.checker.may_change_epoch, self.checker.is_loss_accepted) = (true, true);
-        (self.faults.is_exclusive, self.faults.is_recovering) = (true, true);
+        self.accept_loss();
         members.shuffle(&mut self.random);
         for &host in &members[..members.len() / 2 + 1] {
             trace!(self, "wiping n{host}");
@@ -169,28 +178,86 @@ impl World {
         true
     }
 
+    /// Wipes every node, and starts the first members again, for a restore.
+    pub fn destroy_cluster(&mut self) {
+        let has_first_members = self.faults.members.iter().copied().eq(0..self.config.member_count);
+        self.faults = FaultState {
+            wrong_clock_host: self.faults.wrong_clock_host,
+            active_count: self.faults.active_count,
+            ..FaultState::new(self.config.member_count)
+        };
+        for host in self.get_nodes() {
+            self.stop_process(host, Exit::PowerLoss);
+            self.servers[host].disk.wipe();
+        }
+        for host in self.faults.members.clone() {
+            self.faults.damaged_since.insert(host, self.now);
+            self.restart_process(host, Exit::PowerLoss, Duration::from_millis(50));
+        }
+        // A gateway follows a restore by itself only on the same machines.
+        for host in self.get_standalone_gateways().filter(|_| !has_first_members) {
+            self.restart_process(host, Exit::Kill, Duration::from_millis(50));
+        }
+    }
+
     /// A recovery on each side of a partition would split the cluster, so the operator waits for it to end.
-    /// After a move, other faults are suspended only while the command runs, because it drops a silent member's log.
+    /// After a move, new faults go on while the command runs.
     pub fn recover_when_all_answer(&mut self) {
         self.retry_later(|world| {
             if world.faults.active_count > 0 {
                 return world.recover_when_all_answer();
             }
-            let was_exclusive = std::mem::replace(&mut world.faults.is_exclusive, true);
-            world.repeat_admin_request(AdminRequest::Recover {}, move |world| {
-                world.faults.is_exclusive &= was_exclusive
+            let gateway = world.random.draw_item(&world.faults.members);
+            if !world.faults.is_exclusive && world.clients.is_load_running && world.random.random() {
+                // The command takes so little time that the regular faults would rarely meet it.
+                let delay = world.random.draw_millis(1, 200);
+                world.undo_after(delay, |world| {
+                    world.checker.coverage.record(Path::FaultInRecovery);
+                    world.inject_random_fault()
+                });
+            }
+            let is_running = world.watch_survey();
+            world.send_admin_request(gateway, AdminRequest::Recover {}, move |world, result| {
+                is_running.set(false);
+                if result.is_none_or(|result| result.is_err() && !world.are_members_ready()) {
+                    world.recover_when_all_answer();
+                }
             });
         });
     }
 
+    /// Accepts a loss if the `curlew recover` that starts now has chosen no founder when it stops waiting for silent
+    /// members. The caller clears the returned flag when the command ends.
+    fn watch_survey(&mut self) -> Rc<Cell<bool>> {
+        let (is_running, epoch_count) = (Rc::new(Cell::new(true)), self.checker.count_epochs());
+        let flag = Rc::clone(&is_running);
+        self.schedule_after(RECOVERY_SURVEY_TIMEOUT, move |world| {
+            if flag.get() && world.checker.count_epochs() == epoch_count {
+                world.accept_loss();
+            }
+        });
+        is_running
+    }
+
+    fn accept_loss(&mut self) {
+        (self.checker.may_change_epoch, self.checker.is_loss_accepted) = (true, true);
+        (self.faults.is_exclusive, self.faults.is_recovering) = (true, true);
+    }
+
     /// Adds the one node that is not a member, or else removes `member`, which keeps running.
     pub(super) fn change_members(&mut self, member: HostId) -> bool {
-        if !self.is_cluster_intact() {
+        let added = self.get_nodes().find(|host| !self.faults.members.contains(host));
+        let min_member_count = self.faults.members.len() - usize::from(added.is_none());
+        if !self.clients.is_load_running
+            || self.faults.changing_member.is_some()
+            || self.faults.is_recovering
+            || 2 * self.faults.damaged_since.len() >= min_member_count
+        {
             return false;
         }
-        self.faults.is_changing_members = true;
+        self.checker.coverage.record_if(self.faults.has_damage(), Path::DamageInMemberChange);
+        self.faults.changing_member = Some(added.unwrap_or(member));
         self.faults.member_sets.insert(self.faults.members.iter().copied().collect());
-        let added = self.get_nodes().find(|host| !self.faults.members.contains(host));
         let name = self.servers[added.unwrap_or(member)].name.clone();
         if let Some(host) = added {
             self.start_process(host);
@@ -221,7 +288,8 @@ impl World {
     fn finish_member_change(&mut self, path: Path) {
         if self.are_members_ready() {
             self.checker.coverage.record(path);
-            self.faults.is_changing_members = false;
+            self.faults.changing_member = None;
+            self.faults.damaged_since.retain(|host, _| self.faults.members.contains(host));
             self.update_gateway_addresses();
         } else {
             self.retry_later(move |world| world.finish_member_change(path));

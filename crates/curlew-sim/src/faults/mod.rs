@@ -25,7 +25,8 @@ pub(crate) struct FaultState {
     damaged_since: BTreeMap<HostId, Duration>,
     /// An old copy of each node's files.
     images: BTreeMap<HostId, DiskImage>,
-    is_changing_members: bool,
+    /// The node that the operator is adding or removing.
+    changing_member: Option<HostId>,
     /// The earlier values of `members`. A forced recovery may return to one of them.
     member_sets: BTreeSet<BTreeSet<HostId>>,
     /// Whether a majority was wiped, and has not yet recovered.
@@ -45,7 +46,7 @@ impl FaultState {
             active_count: 0,
             damaged_since: BTreeMap::new(),
             images: BTreeMap::new(),
-            is_changing_members: false,
+            changing_member: None,
             member_sets: BTreeSet::new(),
             is_recovering: false,
             is_exclusive: false,
@@ -90,7 +91,7 @@ impl World {
     }
 
     fn inject_random_fault(&mut self) {
-        if self.faults.is_exclusive {
+        if self.faults.is_exclusive || self.config.faults.is_empty() {
             return;
         }
         let fault = self.random.draw_item(&self.config.faults);
@@ -130,6 +131,7 @@ impl World {
             Fault::Pause => self.stall_threads(server, &ThreadKind::ALL, duration),
             Fault::StalledThread => {
                 let kind = self.random.draw_item(&ThreadKind::ALL);
+                trace!(self, "stalling {kind:?} of n{node}");
                 self.stall_threads(node, &[kind], duration);
             }
             Fault::SlowThread => {
@@ -157,7 +159,10 @@ impl World {
             | Fault::DeletedFile
             | Fault::Wipe
             | Fault::RollbackToCopy
-            | Fault::RollbackWithIdentity => return self.damage_disk(fault, node, duration),
+            | Fault::RollbackWithIdentity => {
+                let host = self.faults.changing_member.filter(|_| self.random.random_bool(0.3));
+                return self.damage_disk(fault, host.unwrap_or(node), duration);
+            }
             Fault::MovedDirectories => return self.move_directories(),
             Fault::ForcedRecovery => return self.destroy_majority(),
             Fault::MembershipChange => return self.change_members(node),
@@ -228,6 +233,7 @@ impl World {
         let capacity_bytes = server.disk.get_used_bytes() + self.random.random_range(0..2000);
         server.disk.set_capacity_bytes(Some(if self.random.random() { 0 } else { capacity_bytes }));
         server.full_disk_count += 1;
+        server.disk_full_until = server.disk_full_until.max(self.now + duration);
         self.undo_after(duration, move |world| {
             world.servers[host].full_disk_count -= 1;
             world.servers[host].disk.set_capacity_bytes(None);

@@ -45,6 +45,8 @@ pub(crate) struct Server {
     pub expects_checkpoint_error: bool,
     /// The faults that keep the disk full.
     pub full_disk_count: u32,
+    /// When the last of them ends.
+    pub disk_full_until: Duration,
     /// Whether its `--peers` lists only itself.
     pub is_sole_peer: bool,
     /// Whether it runs a second cluster with the same secret. The checker does not see that cluster's log, so it
@@ -84,6 +86,7 @@ impl Server {
             expects_disk_error: false,
             expects_checkpoint_error: false,
             full_disk_count: 0,
+            disk_full_until: Duration::ZERO,
             is_sole_peer: false,
             is_foreign: false,
             is_node,

@@ -1,11 +1,13 @@
 //! Watches the messages between a node's machines, to feed the checker and to count recovery paths.
 
+use std::time::Duration;
+
 use curlew_consensus::{AppliedState, Status};
 use curlew_protocol::link::{LinkResponse, Role};
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, LogWriterInput, Output, RouterInput,
 };
-use curlew_types::Term;
+use curlew_types::{SystemCode, Term};
 use rand::Rng;
 
 use super::parse_host;
@@ -25,6 +27,8 @@ const REASONS: [(&str, Path); 4] = [
 #[derive(Default)]
 pub(crate) struct Observations {
     pub status: Option<Status>,
+    /// When it last changed its role, or its reason for not being ready.
+    pub settled_at: Duration,
     pub is_ready: bool,
     pub is_serving: bool,
     pub is_ready_to_exit: bool,
@@ -33,6 +37,8 @@ pub(crate) struct Observations {
     /// The mutations that have reached the executor, and the batches that it has proposed.
     pub received_call_count: usize,
     pub proposal_count: usize,
+    /// The calls that it has refused as `overloaded`.
+    pub shed_call_count: u32,
     /// The jobs that it has sent to the speculation worker.
     pub worker_job_count: usize,
     last_permit_term: Option<Term>,
@@ -48,6 +54,7 @@ impl World {
     fn observe_loaded_state(&mut self, host: HostId, applied: &AppliedState) {
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         replica.observations.last_committed = EntryId::from(applied);
+        self.checker.record_loaded_entry(EntryId::from(applied));
         self.check_state(host);
     }
 
@@ -99,6 +106,9 @@ impl World {
                     (status.node.ready, status.unavailable.is_none());
             }
             Output::Link(_, LinkResponse::Redirect { .. }) => coverage.record(Path::CallRedirected),
+            Output::Link(_, LinkResponse::Reply { result: Err(error), queue_delay_us: 0, .. }) => {
+                observations.shed_call_count += u32::from(error.system_code() == Some(SystemCode::Overloaded))
+            }
             Output::Link(_, LinkResponse::Reply { queue_delay_us: 1.., .. }) => {
                 coverage.record(Path::QueueDelayReported)
             }
@@ -138,12 +148,19 @@ impl World {
         let has_bad_disk = self.is_disk_stalled(host) || self.servers[host].full_disk_count > 0;
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         let status = replica.driver.machine.as_ref().map(Driver::get_status).expect("the node has booted");
+        let leading_term =
+            replica.observations.status.as_ref().filter(|old| old.role == Role::Leader).map(|old| old.term);
+        if leading_term.is_some_and(|term| (Role::Leader, term) != (status.role, status.term)) {
+            self.check_end_of_leadership(host);
+        }
+        let replica = self.servers[host].get_replica_mut().expect("the node is running");
         let previous = replica.observations.status.take();
         let previous = previous.as_ref();
         let (previous_role, coverage) = (previous.map(|status| status.role), &mut self.checker.coverage);
         let previous_reason = previous.and_then(|status| status.not_ready_reason.as_deref());
         let reason = status.not_ready_reason.as_deref();
         if (previous_role, previous_reason) != (Some(status.role), reason) {
+            replica.observations.settled_at = self.now;
             trace!(
                 self,
                 "n{host} is {:?} in term {}: {}",

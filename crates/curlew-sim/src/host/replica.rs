@@ -2,23 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
-    Applier, Checkpointer, Driver, Executor, Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, Now,
-    Outbox, Output, PeerMessage, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker,
-    StateMachine, WorkId, boot_from_disk,
+    Applier, Checkpointer, ClockOffset, Driver, Executor, ExecutorInput, Inspector, LinkId, LinkReceiver,
+    LogMaintainer, LogWriter, Now, Outbox, Output, PeerMessage, QueryWorker, ReplicaConfig, Router,
+    RouterInput, SpeculationWorker, StateMachine, WorkId, boot_from_disk,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
-use curlew_types::{Arguments, Auth, Dialect, Payload};
+use curlew_types::{Arguments, Dialect, Payload};
 use rand::Rng;
 
 use super::gateway::LinkAddress;
 use super::{Exit, Observations, ThreadKind, parse_host};
-use crate::application::{QUERY_NAME, get_interpreter, take_last_work};
+use crate::application::{QUERY_NAME, USER_ROLE, get_interpreter, take_attempt_reports, take_last_work};
+use crate::clients::create_auth;
 use crate::coverage::{Fault, Path};
 use crate::world::{HostId, World, trace};
 
@@ -73,6 +73,11 @@ pub(crate) struct Replica {
     inspector: Slot<Inspector>,
     config: ReplicaConfig,
     outbox: Outbox,
+    /// The last clock that the executor has taken, and what it showed at the executor's last step.
+    executor_clock: Option<ClockOffset>,
+    executor_time_ms: u64,
+    /// That time for each job that waits for the speculation worker.
+    job_times_ms: VecDeque<u64>,
     /// The nodes that the transport has connections to.
     peers: BTreeSet<HostId>,
     pub(super) links: BTreeMap<LinkId, LinkAddress>,
@@ -87,6 +92,16 @@ impl Replica {
         self.driver.machine.is_some()
     }
 
+    /// Reads the clock that the executor will have in a step that takes `input_limit` inputs.
+    fn follow_executor_clock(&mut self, now: Duration, input_limit: usize) {
+        for input in self.executor.inbox.iter().take(input_limit) {
+            if let ExecutorInput::SetClock(clock) = input {
+                self.executor_clock = Some(*clock);
+            }
+        }
+        self.executor_time_ms = self.executor_clock.map_or(0, |clock| clock.to_time_ms(now));
+    }
+
     /// Returns whether the link's thread would itself answer a query with a cursor, from a gateway that has not heard
     /// the node's status. The router refuses those that it gets while the node is unavailable.
     pub fn is_answering_queries(&self, now: Duration) -> bool {
@@ -94,7 +109,7 @@ impl Replica {
             return false;
         };
         let call = Call {
-            auth: Arc::new(Auth::ANONYMOUS),
+            auth: create_auth("monitor", USER_ROLE),
             name: QUERY_NAME.into(),
             arguments: Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json },
             mode: CallMode::Query { after: Some(applier.get_published().0.cursor()) },
@@ -152,6 +167,9 @@ impl World {
             checkpointer: Slot::new(None),
             inspector: Slot::new(Some(Inspector::new(run_serially, get_interpreter()))),
             outbox: Outbox::new(config.name.clone()),
+            executor_clock: None,
+            executor_time_ms: 0,
+            job_times_ms: VecDeque::new(),
             peers: BTreeSet::new(),
             links: BTreeMap::new(),
             relays: BTreeMap::new(),
@@ -189,6 +207,12 @@ impl World {
         let now = self.read_clocks(host);
         let input_limit = if self.random.random_bool(self.config.single_input_probability) { 1 } else { 256 };
         let replica = self.servers[host].get_replica_mut().expect("only a node has machines");
+        let mut job_time_ms = None;
+        match kind {
+            ThreadKind::Executor => replica.follow_executor_clock(now.monotonic, input_limit),
+            ThreadKind::SpeculationWorker => job_time_ms = replica.job_times_ms.pop_front(),
+            _ => {}
+        }
         let outbox = &mut replica.outbox;
         let wake_at = match kind {
             ThreadKind::LinkReader => replica.link_reader.run_step(now, input_limit, outbox),
@@ -218,6 +242,11 @@ impl World {
             }
             ThreadKind::Gateway => unreachable!("the gateway is not one of the replica's machines"),
         };
+        for report in take_attempt_reports() {
+            if let Some(start_ms) = job_time_ms {
+                self.checker.calls.task_starts.add_run(report, start_ms);
+            }
+        }
         if let Some(work) = take_last_work()
             && self.take_crash_trigger(host, Fault::CrashInProcedure)
         {
@@ -270,6 +299,7 @@ impl World {
             Output::Router(input) => enqueue!(replica.router, input, ThreadKind::Router),
             Output::Executor(input) => enqueue!(replica.executor, input, ThreadKind::Executor),
             Output::SpeculationWorker(job) => {
+                replica.job_times_ms.push_back(replica.executor_time_ms);
                 enqueue!(replica.speculation_worker, job, ThreadKind::SpeculationWorker)
             }
             Output::Driver(input) => enqueue!(replica.driver, input, ThreadKind::Driver),

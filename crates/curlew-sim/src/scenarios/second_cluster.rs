@@ -50,13 +50,7 @@ impl World {
         gateway: HostId,
         request: AdminRequest,
     ) -> Result<String, CallError> {
-        let (sender, receiver) = std::sync::mpsc::channel();
-        self.send_admin_request(gateway, request, move |_, result| sender.send(result).unwrap());
-        let mut answer = None;
-        self.wait_until("the admin request has ended", |_| {
-            receiver.try_recv().map(|result| answer = result).is_ok()
-        });
-        answer.expect("the gateway answers in time")
+        self.try_admin_request(gateway, request).expect("the gateway answers in time")
     }
 
     /// Runs `script` while `hosts` are empty nodes, on which it creates a second cluster. Their disks then return.

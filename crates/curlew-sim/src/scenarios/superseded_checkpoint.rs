@@ -1,7 +1,6 @@
 //! A forced recovery starts from a lagging log, and the other nodes return with checkpoints of a higher index than
 //! the new history has reached. Indexes of different histories do not tell which checkpoint is newer.
 
-use super::backups::take_backup;
 use super::rival_histories::recover_on;
 use super::{CLIENT, accept_job, ms, run_scenario};
 use crate::host::Exit;
@@ -17,7 +16,7 @@ fn a_superseded_checkpoint_is_replaced_by_one_with_a_lower_index() {
         }
         let min_checkpoint_index = world.get_node_status(leader).commit_index;
         // A backup writes a checkpoint.
-        [leader, other].into_iter().for_each(|host| drop(take_backup(world, host)));
+        [leader, other].into_iter().for_each(|host| assert!(world.download_backup(host).is_some()));
         [leader, other].into_iter().for_each(|host| world.stop_process(host, Exit::PowerLoss));
 
         world.start_process(founder);

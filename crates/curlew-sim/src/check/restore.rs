@@ -1,0 +1,48 @@
+//! Checks that a backup is a committed state, and starts the history of a cluster that is restored from it.
+
+use curlew_consensus::{CommittedEntry, EntryPayload};
+use curlew_protocol::admin::BackupSummary;
+use curlew_types::{Cursor, LogIndex};
+
+use super::{Checker, EntryId, ReadFloor};
+use crate::coverage::Path;
+
+/// Where a backup's state lies in the committed order.
+#[derive(Clone, Copy)]
+pub(crate) struct BackupPosition {
+    history_index: usize,
+    entry_count: usize,
+}
+
+impl Checker {
+    /// Checks that the backup of `summary` is a committed state that includes `floor`.
+    pub fn check_backup(&self, summary: &BackupSummary, floor: ReadFloor) -> BackupPosition {
+        let found = self.find_state(summary.seq, &summary.state_hash);
+        let (history_index, entry_count) =
+            found.unwrap_or_else(|| panic!("P2: {summary:?} is no committed state"));
+        self.check_read(floor, None, Some(self.histories[history_index].entries[entry_count - 1].1.cursor()));
+        BackupPosition { history_index, entry_count }
+    }
+
+    /// Allows a cluster to start from the backup at `position`. No node of the old cluster may run again.
+    pub fn begin_restore(&mut self, position: BackupPosition) {
+        (self.restored_backup, self.may_change_epoch) = (Some(position), true);
+    }
+
+    /// Starts a history if `id`, at which a node has loaded its state, is the founding entry of a new restore.
+    pub fn record_loaded_entry(&mut self, id: EntryId) {
+        let is_founding = id.index == LogIndex(1) && !self.epochs.contains_key(&id.epoch);
+        let Some(backup) = self.restored_backup.filter(|_| is_founding) else { return };
+        let index = self.branch_history(backup.history_index, backup.entry_count);
+        let history = &mut self.histories[index];
+        history.restored_entry_count = backup.entry_count;
+        let payload = EntryPayload::Epoch(id.epoch);
+        let entry = CommittedEntry { index: id.index, term: id.term, payload, membership: None };
+        history.append_entry(&entry, self.state_config, &self.calls, &mut self.coverage);
+        self.newest_cursor = Some(Cursor::end_of(id.epoch, history.get_last_seq()));
+        self.restored_history_index = index;
+        self.epochs.insert(id.epoch, index);
+        self.entries.insert(id, (index, EntryId::default()));
+        self.coverage.record(Path::BackupRestored);
+    }
+}

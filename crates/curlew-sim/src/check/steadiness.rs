@@ -1,0 +1,76 @@
+//! Checks under load that a leader with a healthy majority keeps its term and runs tasks on time, whatever
+//! happens to the other nodes and to the clients.
+
+use std::time::Duration;
+
+use crate::coverage::Path;
+use crate::host::{MAX_CLOCK_ERROR_MS, parse_host};
+use crate::world::{HostId, World};
+
+/// How long after a fault its effects may cause an election.
+const SETTLING_TIME: Duration = Duration::from_millis(1000);
+/// How long a healthy majority may take to commit a task that is due.
+const MAX_TASK_LATENESS: Duration = Duration::from_millis(1000);
+
+impl World {
+    /// Returns since when `host` has been a settled voter without a fault.
+    fn get_healthy_since(&self, host: HostId) -> Option<Duration> {
+        let server = &self.servers[host];
+        let process =
+            server.process.as_ref().filter(|process| !process.is_shutting_down && !server.is_foreign)?;
+        let observations = &process.replica.as_ref()?.observations;
+        observations.status.as_ref().filter(|status| status.not_ready_reason.is_none())?;
+        let has_fault =
+            server.disk.has_failed() || server.expects_disk_error || !self.faults.members.contains(&host);
+        (!has_fault)
+            .then_some(observations.settled_at.max(process.disturbed_until).max(server.disk_full_until))
+    }
+
+    /// Returns for how long `leader` has been healthy together with a majority of nodes that satisfy `is_counted`.
+    fn measure_steady_time(&self, leader: HostId, is_counted: impl Fn(HostId) -> bool) -> Option<Duration> {
+        let leader_since = self.get_healthy_since(leader)?;
+        let members = Vec::from_iter(self.servers[leader].get_status()?.membership.get_members());
+        let voters = members.iter().filter(|member| member.is_voter).map(|member| parse_host(member.name));
+        let get_since =
+            |host| Some(self.get_healthy_since(host)?.max(self.network.get_reliable_since(leader, host)?));
+        let mut times = Vec::from_iter(voters.filter(|&host| is_counted(host)).filter_map(get_since));
+        times.sort_unstable();
+        self.now.checked_sub(leader_since.max(*times.get(members.len() / 2)?))
+    }
+
+    /// Checks that a fault explains why `leader`, whose last status is that of a leader, no longer leads in that term.
+    pub fn check_end_of_leadership(&self, leader: HostId) {
+        let steady_time = self.measure_steady_time(leader, |_| true).unwrap_or_default();
+        assert!(
+            steady_time < SETTLING_TIME,
+            "n{leader} lost its leadership, although it had a healthy majority for {steady_time:?}"
+        );
+    }
+
+    pub(super) fn check_task_lateness(&mut self) {
+        let Some(leader) = self.find_leader() else { return };
+        let has_correct_clock = |host: HostId| self.servers[host].clock_error_ms.abs() <= MAX_CLOCK_ERROR_MS;
+        let steady_time = self.measure_steady_time(leader, has_correct_clock).unwrap_or_default();
+        if steady_time < MAX_TASK_LATENESS {
+            return;
+        }
+        let replica = self.servers[leader].get_replica().expect("the leader is running");
+        let history = self.checker.get_history(replica.observations.last_committed.epoch);
+        // A size limit blocks tasks.
+        if history
+            .entries
+            .iter()
+            .last()
+            .is_some_and(|(_, version)| version.size_limit().max_data_bytes < u64::MAX)
+        {
+            return;
+        }
+        let Some(run_at_ms) = history.model.get_next_task_time_ms() else { return };
+        let lateness = Duration::from_millis(self.get_time_ms().saturating_sub(run_at_ms));
+        assert!(
+            lateness <= MAX_TASK_LATENESS,
+            "P4: a task is {lateness:?} late, although n{leader} has had a healthy majority for {steady_time:?}"
+        );
+        self.checker.coverage.record_if(self.clients.is_load_running, Path::LatenessCheckedUnderLoad);
+    }
+}
