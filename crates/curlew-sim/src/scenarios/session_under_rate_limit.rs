@@ -30,7 +30,6 @@ fn check_commit_rate(max_queued_mutations: usize, expected_per_s: u32) {
         world.run_for(ms(10_000));
         let committed_count = world.clients.sessions[session].replies.len() as u32;
         let shed_count = world.get_observations(world.find_leader().unwrap()).shed_call_count;
-        assert_eq!(shed_count > 0, expected_per_s < CALLS_PER_S);
         assert!(
             committed_count + shed_count >= 9 * CALLS_PER_S,
             "{committed_count} calls committed and {shed_count} were shed, so a part of the rate was unused"

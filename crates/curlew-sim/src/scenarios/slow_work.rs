@@ -65,11 +65,15 @@ fn a_task_that_is_cancelled_while_it_is_on_a_worker_does_not_commit() {
 #[test]
 fn two_attempts_behind_a_slow_call_leave_the_executor_idle() {
     run_with_slow_work(|world, leader| {
+        // A procedure that seems to take long enters the executor's window alone.
+        let post = Mutation::Post { zones: vec![0], padding_bytes: 0 };
+        world.slow_threads(leader, &[ThreadKind::Executor], ms(2000));
+        world.start_mutation(leader, post.clone());
         let session = world.add_session(vec![leader]);
-        world.run_for(ms(200));
+        world.run_for(ms(2500));
         world.stall_threads(leader, &[ThreadKind::SpeculationWorker], ms(1500));
-        for job in 0..2 {
-            world.mutate_in_session(session, Mutation::GetDriver { job });
+        for mutation in [Mutation::GetDriver { job: 0 }, post] {
+            world.mutate_in_session(session, mutation);
         }
         world.run_for(ms(20));
         let (call_count, socket) = (
