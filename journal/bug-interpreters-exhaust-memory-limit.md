@@ -40,7 +40,9 @@ Two things failed on the way. Moving only the engine's deadline left the request
 And the executor told an overdue run by the clock, which would have recorded a stopped trial as a failure; it now uses the error's code.
 
 In the tester's script, all 96 queries then succeeded, where 95% had been rejected. The cost: waiting calls hold their threads, and a mutation that runs alone can delay all writes for one more call's time.
-A call that has waited 8 s is still rejected, which takes over eight large calls of nearly a second each.
+With 16 callers of 100 MB on a machine with a load average of over 100, the slowest small query took 1.6 s in place of 0.2, and none was refused. Large mutations also wait behind large queries: 4 committed and 4 were rejected, against 16 and 34.
+
+**Open.** A call that has waited 8 s is still rejected, which spends a task's attempt. It takes over eight large calls of nearly a second each. `a_call_is_not_rejected_for_the_memory_of_many_slow_calls` is expected to fail.
 
 `large_queries_that_fit_the_node_together_are_not_rejected` was expected to fail. `concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit` waited for a rejection, and now requires none, and a peak resident size within the limit.
 

@@ -258,6 +258,29 @@ fn large_queries_that_fit_the_node_together_are_not_rejected() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a call that waits 8 s for memory is rejected")]
+fn a_call_is_not_rejected_for_the_memory_of_many_slow_calls() {
+    let (cluster, _) = start_cluster_with_arguments(1, &["--memory-limit=512MiB", "--query-threads=24"]);
+    let source = r#"export const holdMemory = query({ args: { id: t.int() }, handler() {
+        const buffer = new Uint8Array(100_000_000);
+        while (buffer.length > 0);
+    } });"#;
+    deploy_source(&cluster, &format!("{SOURCE}{source}"), &[]).unwrap();
+    let callers = Vec::from_iter((0..16).map(|id| create_caller(&cluster, &format!("admin{id}"), "admin")));
+    // Each call holds its memory until its time limit.
+    let is_rejected = |id: usize| {
+        callers[id].send("holdMemory", json!({ "id": id })).body["error"]["code"] == "memory_limit_exceeded"
+    };
+    let has_rejection = (0..3).any(|_| {
+        std::thread::scope(|scope| {
+            let calls = Vec::from_iter((0..callers.len()).map(|id| scope.spawn(move || is_rejected(id))));
+            calls.into_iter().any(|call| call.join().unwrap())
+        })
+    });
+    assert!(!has_rejection, "known issue: a call that waits 8 s for memory is rejected");
+}
+
+#[test]
 fn large_results_use_up_only_their_subjects_share_of_a_small_node() {
     let (cluster, admin) = start_cluster_with_arguments(1, &["--memory-limit=64MB"]);
     wait_until("the limit follows the memory", || read_state_bytes(&cluster, "data_limit") == 8e6);
