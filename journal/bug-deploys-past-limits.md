@@ -41,13 +41,14 @@ Cost: such a deploy reads the table first. A staged deploy can hold the new kind
 
 Tests: `deploy_limits::a_new_nested_field_must_not_take_*`.
 
-## Still open
+## The rest of P4: a new top-level field
 
-No fix was built for these two. Each has a test that is expected to fail.
+It took a row that was within its default's size of 1 MiB past the limit. The same job now checks it. Reading every row would have made the commonest deploy take minutes, so each
+tree remembers the length of its longest value, and the leader adds the job only if that length and the table's defaults, names and key could pass a limit. The length is an upper
+bound that is neither stored nor hashed, and only the leader reads it, so nodes may differ in it.
 
-- **K23: a deploy rewrites every task of a changed declaration in one record,** about 1 s for 400,000. Filling in defaults when a task
-  is read was considered, but a later deploy could then change the default that a stored task sees. A sound fix pages both the check
-  and the rewrite, and keeps two argument types valid meanwhile. Test: `deploy_limits::a_deploy_that_changes_task_arguments_rewrites_the_tasks_in_steps`.
-- **The rest of P4: a new top-level field takes a row that is within its default's size of 1 MiB past the limit.** The same check would
-  make the commonest deploy read every row, for rows that a few more bytes from the application would break as well.
-  Test: `deploy_limits::a_stored_row_can_be_written_after_a_deploy_adds_a_top_level_field`.
+Cost: one comparison for each write to a tree. A new field now needs a pass over a table that has ever gained a nested field, whose growth has no cheap bound, and over its table in a deploy that has a backfill anyway.
+
+Tests: `deploy_limits::a_new_top_level_field_starts_a_backfill_only_if_a_row_is_near_the_limit`, and `the_length_of_the_longest_value_covers_every_kind_of_write` in curlew-btree.
+
+Two other bugs were found here: [a deploy's rewrite of all tasks](bug-deploy-rewrites-tasks.md), and [a row for which `publish` throws](bug-publish-throws-for-stored-row.md).

@@ -87,14 +87,34 @@ impl Forest {
         unsafe { TreeView::find(&self.roots, id, LATEST_VERSION) }
     }
 
+    /// Returns the index of tree `id` in `roots`.
     #[inline]
-    fn edit_tree(&mut self, id: TreeId) -> Editor<'_> {
-        let index = find_root(&self.roots, id).unwrap_or_else(|index| {
-            self.roots.insert(index, Root { id, node: None, entry_count: 0, entry_bytes: 0, cell_count: 0 });
+    fn ensure_root(&mut self, id: TreeId) -> usize {
+        find_root(&self.roots, id).unwrap_or_else(|index| {
+            let root = Root {
+                id,
+                node: None,
+                entry_count: 0,
+                entry_bytes: 0,
+                cell_count: 0,
+                max_value_bytes: 0,
+                moved_version: 0,
+            };
+            self.roots.insert(index, root);
             index
-        });
+        })
+    }
+
+    #[inline]
+    fn edit_root(&mut self, index: usize) -> Editor<'_> {
         // SAFETY: It is the invariant of `roots`.
         unsafe { Editor::new(&mut self.memory, &mut self.roots[index], &mut self.scratch) }
+    }
+
+    #[inline]
+    fn edit_tree(&mut self, id: TreeId) -> Editor<'_> {
+        let index = self.ensure_root(id);
+        self.edit_root(index)
     }
 
     /// Calls `decide` with the value of `key`, and makes the change that it returns, in one search.
@@ -110,7 +130,16 @@ impl Forest {
         decide: impl FnOnce(Option<&[u8]>) -> Change<V>,
     ) -> bool {
         let path = self.upcoming_leaves.start_write(key);
-        let was_present = self.edit_tree(tree).update(key, path, decide);
+        let index = self.ensure_root(tree);
+        let mut max_value_bytes = self.roots[index].max_value_bytes;
+        let was_present = self.edit_root(index).update(key, path, |old_value| {
+            let change = decide(old_value);
+            if let Change::Put(value) = &change {
+                max_value_bytes = max_value_bytes.max(value.as_ref().len());
+            }
+            change
+        });
+        self.roots[index].max_value_bytes = max_value_bytes;
         if let Some(cell) = self.memory.cell_index.evicted_cell.take() {
             // SAFETY: An evicted cell is still in its tree. Its key is copied before it is retired.
             let (tree, key) = get_cell_key(unsafe { cell.as_node() });
@@ -155,7 +184,12 @@ impl Forest {
         tree: TreeId,
         entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
     ) {
-        self.edit_tree(tree).append_entries(entries.into_iter());
+        let index = self.ensure_root(tree);
+        let mut max_value_bytes = self.roots[index].max_value_bytes;
+        let entries =
+            entries.into_iter().inspect(|(_, value)| max_value_bytes = max_value_bytes.max(value.len()));
+        self.edit_root(index).append_entries(entries);
+        self.roots[index].max_value_bytes = max_value_bytes;
     }
 
     /// Removes the entries of `range`, in time proportional to the number of their leaves.
@@ -174,6 +208,23 @@ impl Forest {
                 self.memory.cell_index.remove_tree_cells(id);
             }
             self.memory.removed_subtrees.extend(root.node);
+        }
+    }
+
+    /// Replaces the entries of tree `target` with those of `source`, which becomes empty, without reading either.
+    ///
+    /// # Panics
+    /// If `source` has cells.
+    pub fn move_tree(&mut self, source: TreeId, target: TreeId) {
+        let index = self.ensure_root(source);
+        assert_eq!(self.roots[index].cell_count, 0, "a cell names its tree, and so cannot move");
+        let root = Root { id: target, moved_version: self.memory.version, ..self.roots.remove(index) };
+        self.remove_tree(target);
+        let index = self.ensure_root(target);
+        self.roots[index] = root;
+        // A running compaction may have passed the tree's new position.
+        if let Some(position) = self.compaction_position.as_mut().filter(|position| position.0 >= target) {
+            *position = (target, Vec::new());
         }
     }
 

@@ -28,6 +28,7 @@ struct Run {
     tree: TreeId,
     entry_count: usize,
     entry_bytes: usize,
+    max_value_bytes: usize,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
     /// Each with its lower bound.
@@ -106,6 +107,7 @@ impl ForestLoader {
                 whole.leaves.push_buffer(&run.leaves);
                 whole.entry_count += run.entry_count;
                 whole.entry_bytes += run.entry_bytes;
+                whole.max_value_bytes = whole.max_value_bytes.max(run.max_value_bytes);
                 whole.last_key = run.last_key;
             }
             let node = Some(build_inner_nodes(&mut forest.memory, whole.leaves));
@@ -115,6 +117,8 @@ impl ForestLoader {
                 node,
                 entry_count: whole.entry_count,
                 entry_bytes: whole.entry_bytes,
+                max_value_bytes: whole.max_value_bytes,
+                moved_version: 0,
             });
         }
         Ok(forest)
@@ -179,6 +183,7 @@ impl RunBuilder<'_> {
             return Err(LoadError::UnsortedKey(self.run.tree));
         }
         self.run.entry_bytes += key.len() + value.len();
+        self.run.max_value_bytes = self.run.max_value_bytes.max(value.len());
         let mut pointer_buffer = [0; POINTER_BYTES];
         let value = self.memory.store_value(value, &mut pointer_buffer);
         let added_bytes = key.len() + value.bytes.len();

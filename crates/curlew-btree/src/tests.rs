@@ -296,3 +296,36 @@ fn invalid_runs_are_refused() {
     assert_eq!(load(&[&[&[0; MAX_KEY_BYTES + 1]]]).1, Some(LoadError::KeyTooLong(3)));
     assert_eq!(load(&[&[b"b"], &[], &[b""]]), (None, None));
 }
+
+#[test]
+fn a_moved_tree_replaces_its_target_and_counts_as_changed() {
+    let mut forest = Forest::new(SLAB_ONLY);
+    for number in 0..10_000u32 {
+        forest.insert(1, &number.to_be_bytes(), b"old");
+        forest.insert(2, &(2 * number).to_be_bytes(), b"moved");
+    }
+    let before = forest.take_snapshot();
+    forest.move_tree(2, 1);
+    let (after, later) = (forest.take_snapshot(), forest.take_snapshot());
+    let read_values = |snapshot: &Snapshot| {
+        [0u32, 1].map(|number| snapshot.get_tree(1).get(&number.to_be_bytes()).map(<[u8]>::len))
+    };
+    assert_eq!([&before, &after].map(read_values), [[Some(3), Some(3)], [Some(5), None]]);
+    assert_eq!((after.get_tree(1).len(), after.get_tree(2).len()), (10_000, 0));
+    assert!(!later.get_tree(1).is_range_unchanged(KeyRange::ALL, before.version()));
+    assert!(later.get_tree(1).is_range_unchanged(KeyRange::ALL, after.version()));
+}
+
+#[test]
+fn the_length_of_the_longest_value_covers_every_kind_of_write() {
+    let loader = ForestLoader::default();
+    [([1], 7), ([2], 9), ([3], 8)]
+        .into_iter()
+        .for_each(|(key, length)| loader.add_run(1, [(key, vec![0; length])]).unwrap());
+    let mut forest = loader.finish().unwrap();
+    assert_eq!(forest.get_tree(1).get_max_value_bytes(), 9);
+    forest.insert(1, &[1], &[0; 10]);
+    assert_eq!(forest.get_tree(1).get_max_value_bytes(), 10);
+    forest.append_entries(1, [(&[4][..], &[0; 11][..]), (&[5], &[])]);
+    assert_eq!(forest.take_snapshot().get_tree(1).get_max_value_bytes(), 11);
+}

@@ -20,6 +20,10 @@ pub(crate) struct Root {
     pub(crate) entry_bytes: usize,
     /// The entries whose values are in cells.
     pub(crate) cell_count: usize,
+    /// The length of the longest value that the tree has had since it was created or loaded.
+    pub(crate) max_value_bytes: usize,
+    /// The version in which its nodes came from another tree, or 0.
+    pub(crate) moved_version: u64,
 }
 
 /// Returns the index of tree `id` in `roots`, which ascend by id, or the index at which it belongs.
@@ -34,6 +38,8 @@ pub struct TreeView<'a> {
     pub(crate) root: Option<Node<'a>>,
     entry_count: usize,
     entry_bytes: usize,
+    max_value_bytes: usize,
+    moved_version: u64,
     pub(crate) has_cells: bool,
 }
 
@@ -45,10 +51,11 @@ impl<'a> TreeView<'a> {
     #[inline]
     pub(crate) unsafe fn find(roots: &'a [Root], id: TreeId, version: u64) -> Self {
         let Ok(index) = find_root(roots, id) else { return Self::default() };
-        let Root { node, entry_count, entry_bytes, cell_count, .. } = roots[index];
+        let Root { node, entry_count, entry_bytes, cell_count, max_value_bytes, moved_version, .. } =
+            roots[index];
         // SAFETY: The caller guarantees it for `'a`.
         let root = node.map(|node| unsafe { node.as_node_at(version) });
-        Self { root, entry_count, entry_bytes, has_cells: cell_count > 0 }
+        Self { root, entry_count, entry_bytes, max_value_bytes, moved_version, has_cells: cell_count > 0 }
     }
 
     /// Returns the value of `key`.
@@ -70,6 +77,11 @@ impl<'a> TreeView<'a> {
     /// Returns the total length of the keys and values. It does not depend on how the nodes divide them.
     pub fn entry_bytes(self) -> usize {
         self.entry_bytes
+    }
+
+    /// Returns a length that no value exceeds. Two trees with the same entries may return different lengths.
+    pub fn get_max_value_bytes(self) -> usize {
+        self.max_value_bytes
     }
 
     /// Returns the number of entries.
@@ -103,7 +115,8 @@ impl<'a> TreeView<'a> {
     /// It reads the range's inner nodes and the leaves of those that changed, or all its leaves if the tree has cells.
     /// A change next to `range`, compaction or an empty tree can make it return false.
     pub fn is_range_unchanged(self, range: KeyRange<'_>, version: u64) -> bool {
-        self.root.is_some_and(|root| self.is_subtree_unchanged(root, range, version))
+        self.moved_version <= version
+            && self.root.is_some_and(|root| self.is_subtree_unchanged(root, range, version))
     }
 
     fn is_subtree_unchanged(self, node: Node<'_>, range: KeyRange<'_>, version: u64) -> bool {

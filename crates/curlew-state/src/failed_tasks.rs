@@ -5,7 +5,9 @@ use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
 
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value};
-use crate::store::{FAILED_TASKS_TREE, FAILURE_NUMBERS_TREE, FAILURE_ORDER_TREE, TASKS_TREE, WriteStore};
+use crate::store::{
+    FAILED_TASKS_TREE, FAILURE_NUMBERS_TREE, FAILURE_ORDER_TREE, STAGED_TASKS_TREE, TASKS_TREE, WriteStore,
+};
 use crate::{Recurrence, Task};
 
 /// Returns the number of the next failure, and how many tasks `FAILURE_ORDER_TREE` holds.
@@ -27,7 +29,7 @@ pub(crate) fn insert_failed_task(store: &mut impl WriteStore, encoded_key: &[u8]
     if read_counters(store).1 >= MAX_FAILED_UNKEYED_TASKS {
         let number = store.get_first_key(FAILURE_ORDER_TREE, KeyRange::ALL).expect("the count is not 0");
         let oldest_key = store.get(FAILURE_ORDER_TREE, &number).expect("the key was just found").to_vec();
-        store.delete(TASKS_TREE, &oldest_key);
+        [TASKS_TREE, STAGED_TASKS_TREE].into_iter().for_each(|tree| store.delete(tree, &oldest_key));
         remove_failed_task(store, &oldest_key);
     }
     let (number, task_count) = read_counters(store);

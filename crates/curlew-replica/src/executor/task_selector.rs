@@ -73,11 +73,13 @@ impl Declaration {
     }
 
     fn get_retry_time_ms(&self) -> Option<u64> {
-        if self.retries.is_empty() {
-            (!self.blocked.is_empty()).then_some(self.next_pass_ms)
+        let (queue, retry_ms) = if self.retries.is_empty() {
+            (&self.blocked, self.next_pass_ms)
         } else {
-            Some(self.next_retry_us / 1_000)
-        }
+            (&self.retries, self.next_retry_us / 1_000)
+        };
+        // A blocked attempt adds no record, so cluster time may have moved back before it was due.
+        Some(retry_ms.max(queue.get_start()?.get_run_at_ms()))
     }
 
     fn insert_due(&mut self, position: TaskPosition) {
@@ -322,5 +324,20 @@ impl TaskSelector {
             .chain([self.scanner.get_next_time_ms()])
             .min()
             .filter(|time_ms| *time_ms < u64::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_blocked_task_is_not_retried_before_it_is_due_after_cluster_time_has_moved_back() {
+        let mut declaration = Declaration::default();
+        let positions = [5_000, 5_001].map(TaskPosition::before_time);
+        positions.iter().for_each(|position| declaration.blocked.insert(position.clone()));
+        assert_eq!(declaration.pop_retry(6_000).as_ref(), Some(&positions[0]));
+        assert_eq!((declaration.pop_retry(4_000), declaration.get_retry_time_ms()), (None, Some(5_001)));
+        assert_eq!(declaration.pop_retry(5_001).as_ref(), Some(&positions[1]));
     }
 }

@@ -8,37 +8,41 @@
 use std::collections::BTreeMap;
 
 use curlew_btree::{Direction, KeyRange};
-use curlew_types::limits::MAX_EVENT_BYTES;
+use curlew_types::limits::{MAX_EVENT_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES};
 use curlew_types::{
-    Catalog, DeployProgress, IndexId, IndexSchema, Reference, RowSize, RowSizer, TableId, TableSchema,
+    Catalog, DeployPlan, DeployProgress, IndexId, IndexSchema, Reference, RowSize, RowSizer, TableId,
+    TableSchema,
 };
 use serde::{Deserialize, Serialize};
 
 use super::staged::{DeployStep, StagedDeploy};
+use super::task_backfill::TaskCopier;
 use super::{STAGED_PROGRESS_KEY, list_indexes_missing_from};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value};
 use crate::references::{DanglingReference, get_linked_table};
 use crate::rows::{get_index_tree, get_table_tree, read_row};
-use crate::store::{BUNDLE_TREE, KeyList, ReadStore, TreeId, Trees, WriteStore};
-use crate::{Effect, Record};
+use crate::store::{BUNDLE_TREE, KeyList, ReadStore, TASKS_TREE, TreeId, Trees, WriteStore};
+use crate::{Effect, Record, Version};
 
 /// A row counts as one more for each this many bytes, so that a record's time is bounded for any size.
 const BYTES_PER_COUNTED_ROW: usize = 1024;
 /// The most that a change event has beyond its table's name, its key and its row.
 const CHANGE_EVENT_OVERHEAD_BYTES: usize = 17;
 
-/// One pass over the rows of a table that exists before and after the deploy.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// One pass over the rows of a table that exists before and after the deploy, or over the tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum BackfillJob {
     BuildIndex(TableId, IndexId),
     CheckReference(Reference),
-    /// Reads fill in a new nested field once for each element of an array, so it can multiply a row's size.
+    /// Reads fill in a new field, and a nested one for each element of an array.
     CheckRowSize(TableId),
+    /// It is the last job. See `task_backfill`.
+    CopyTasks,
 }
 
-fn count_row(row: &[u8]) -> usize {
-    1 + row.len() / BYTES_PER_COUNTED_ROW
+pub(super) fn count_row(size_bytes: usize) -> usize {
+    1 + size_bytes / BYTES_PER_COUNTED_ROW
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,33 +68,63 @@ pub(crate) fn read_progress(store: &impl ReadStore) -> Option<Progress> {
     store.get(BUNDLE_TREE, STAGED_PROGRESS_KEY).map(decode_value)
 }
 
-/// Returns the jobs of replacing `current` with `target`. Indexes come first: once a row's reference
+/// Returns the jobs of deploying `plan` on `base`. Indexes come first: once a row's reference
 /// is checked, only its index entry shows that deleting the target breaks it.
-pub(super) fn list_jobs(current: &Catalog, target: &Catalog) -> Vec<BackfillJob> {
+pub(super) fn list_jobs(base: &Version, plan: &DeployPlan) -> Vec<BackfillJob> {
+    let (current, target) = (base.catalog(), &plan.catalog);
     let indexes = list_indexes_missing_from(target, current)
         .map(|(table, index)| BackfillJob::BuildIndex(table.id, index.id));
     let references = (target.tables().flat_map(|table| &table.references))
         .filter(|reference| current.find_reference(reference).is_none())
         .map(|reference| BackfillJob::CheckReference(*reference));
-    let row_sizes = (target.tables())
-        .filter(|table| {
-            current.get_table_by_id(table.id).is_some_and(|old| table.has_added_nested_field(old))
-        })
-        .map(|table| BackfillJob::CheckRowSize(table.id));
-    indexes
-        .chain(references)
-        .chain(row_sizes)
-        .filter(|job| current.get_table_by_id(job.get_table_id()).is_some())
-        .collect()
+    let has_added_field = |table: &&TableSchema| {
+        current.get_table_by_id(table.id).is_some_and(|old| table.has_added_field(old))
+    };
+    let row_sizes = target.tables().filter(has_added_field).map(|table| BackfillJob::CheckRowSize(table.id));
+    let has_task_changes = !(plan.changed_tasks.is_empty() && plan.dropped_tasks.is_empty());
+    let jobs: Vec<_> = (indexes.chain(references).chain(row_sizes))
+        .filter(|job| job.get_table_id().is_some_and(|id| current.get_table_by_id(id).is_some()))
+        .chain(has_task_changes.then_some(BackfillJob::CopyTasks))
+        .collect();
+    // Calls run during a backfill, and may write what any of the jobs must see.
+    if jobs.iter().any(|job| job.needs_backfill(base, target)) { jobs } else { Vec::new() }
 }
 
 impl BackfillJob {
-    pub(super) fn get_table_id(self) -> TableId {
+    fn get_table_id(self) -> Option<TableId> {
         match self {
             Self::BuildIndex(table, _)
             | Self::CheckRowSize(table)
-            | Self::CheckReference(Reference { table, .. }) => table,
+            | Self::CheckReference(Reference { table, .. }) => Some(table),
+            Self::CopyTasks => None,
         }
+    }
+
+    /// Returns the tree that it reads.
+    pub(super) fn get_tree_id(self) -> TreeId {
+        self.get_table_id().map_or(TASKS_TREE, get_table_tree)
+    }
+
+    /// Returns false if a deploy of `target` on `base` can do without the job, provided that it takes only one record.
+    fn needs_backfill(self, base: &Version, target: &Catalog) -> bool {
+        let tree = base.store().get_tree(self.get_tree_id());
+        !tree.is_empty()
+            && match self {
+                Self::BuildIndex(..) | Self::CheckReference(_) => true,
+                Self::CheckRowSize(table) => {
+                    let table = get_linked_table(target, table);
+                    // A key's payload has at most twice the length of its encoding.
+                    let event_bytes = CHANGE_EVENT_OVERHEAD_BYTES + table.name.len() + 2 * MAX_KEY_BYTES;
+                    table.get_max_added_bytes().is_none_or(|added_bytes| {
+                        tree.get_max_value_bytes() + added_bytes + event_bytes
+                            > MAX_ROW_BYTES.min(MAX_EVENT_BYTES)
+                    })
+                }
+                Self::CopyTasks => {
+                    tree.len() + tree.entry_bytes() / BYTES_PER_COUNTED_ROW
+                        > base.config().backfill_rows_per_record as usize
+                }
+            }
     }
 
     fn describe(self, catalog: &Catalog) -> String {
@@ -101,8 +135,9 @@ impl BackfillJob {
             }
             Self::CheckReference(reference) => catalog.describe_reference(&reference),
             Self::CheckRowSize(table) => {
-                format!("nested fields of {}", get_linked_table(catalog, table).name)
+                format!("new fields of {}", get_linked_table(catalog, table).name)
             }
+            Self::CopyTasks => "new task declarations".into(),
         }
     }
 
@@ -172,6 +207,10 @@ fn check_unique(
 }
 
 impl StagedDeploy {
+    pub(super) fn has_task_job(&self) -> bool {
+        self.jobs.last() == Some(&BackfillJob::CopyTasks)
+    }
+
     pub(super) fn start_backfill(&self, trees: &mut Trees) {
         let summary = DeployProgress {
             step: self.jobs[0].describe(&self.plan.catalog),
@@ -189,12 +228,18 @@ impl StagedDeploy {
         // Reading as many rows as the batch wrote ahead of the job keeps writes from prolonging it.
         let added_row_count =
             if rules == ApplyRules::Current { self.count_rows_ahead(&progress.state, records) } else { 0 };
-        let mut sizers = RowSizers::default();
+        let (mut sizers, mut copier) = (RowSizers::default(), TaskCopier::new(&self.plan));
         let mut is_changed = added_row_count > 0;
         for effect in records.iter().flat_map(|record| &record.effects) {
             let result = match *effect {
                 _ if matches!(progress.state, BackfillState::Failed { .. }) => break,
                 Effect::WriteRow { table, key, .. } => self.check_written_row(trees, &mut sizers, table, key),
+                Effect::WriteTask { ref key, .. } if self.has_task_job() => {
+                    let key = encode_value(key);
+                    let is_ahead = matches!(&progress.state, BackfillState::Running { job_index, next_key }
+                        if self.jobs[*job_index] != BackfillJob::CopyTasks || key[..] >= next_key[..]);
+                    if is_ahead { Ok(()) } else { copier.copy_written_task(trees, &key) }
+                }
                 Effect::DeployStep(DeployStep::Backfill { row_count }) => {
                     is_changed = true;
                     self.read_rows(trees, &mut progress, row_count as usize)
@@ -221,8 +266,15 @@ impl StagedDeploy {
         let BackfillState::Running { job_index, next_key } = state else { return 0 };
         let job_table = self.jobs[*job_index].get_table_id();
         let count_effect = |effect: &Effect<'_>| match *effect {
-            Effect::WriteRow { table, key, row: Some(row) } if table == job_table && key >= &next_key[..] => {
-                count_row(row)
+            Effect::WriteRow { table, key, row: Some(row) }
+                if Some(table) == job_table && key >= &next_key[..] =>
+            {
+                count_row(row.len())
+            }
+            Effect::WriteTask { ref key, task: Some(ref task) }
+                if job_table.is_none() && encode_value(key)[..] >= next_key[..] =>
+            {
+                count_row(task.arguments.0.len())
             }
             _ => 0,
         };
@@ -267,7 +319,15 @@ impl StagedDeploy {
     fn read_rows(&self, trees: &mut Trees, progress: &mut Progress, row_count: usize) -> Result<(), String> {
         let BackfillState::Running { job_index, next_key } = &mut progress.state else { return Ok(()) };
         let (catalog, job) = (&self.plan.catalog, self.jobs[*job_index]);
-        let table = get_linked_table(catalog, job.get_table_id());
+        let Some(table) = job.get_table_id().map(|id| get_linked_table(catalog, id)) else {
+            let (task_count, key) = TaskCopier::new(&self.plan).copy_tasks(trees, next_key, row_count)?;
+            progress.summary.read_row_count += task_count;
+            progress.state = key.map_or(BackfillState::Complete, |next_key| BackfillState::Running {
+                job_index: *job_index,
+                next_key,
+            });
+            return Ok(());
+        };
         let snapshot = trees.take_snapshot();
         let mut cursor =
             snapshot.range(get_table_tree(table.id), KeyRange::starting_at(next_key), Direction::Ascending);
@@ -285,9 +345,10 @@ impl StagedDeploy {
                     DanglingReference::find_in_row(&snapshot, table, &reference, (key, row))
                         .map_or(Ok(()), |dangling| Err(dangling.describe(catalog)))
                 }
+                BackfillJob::CopyTasks => unreachable!("it has no table"),
             };
             result.map_err(|reason| job.describe_failure(catalog, &reason))?;
-            counted_rows += count_row(row);
+            counted_rows += count_row(row.len());
             progress.summary.read_row_count += 1;
             cursor.advance();
         }

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod staged;
+mod task_backfill;
 mod tasks;
 
 use std::sync::Arc;
@@ -17,7 +18,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 pub(crate) use self::backfill::read_progress;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};
-use self::tasks::{list_cron_effects, migrate_tasks};
+use self::task_backfill::{install_staged_tasks, remove_staged_tasks};
+use self::tasks::{list_changed_ids, list_cron_effects, migrate_tasks};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::{list_rollback_pause_effects, rename_paused_tasks};
@@ -61,14 +63,14 @@ impl Bundle {
 pub struct PreparedDeploy {
     /// The new catalog, and what it changes.
     pub plan: DeployPlan,
-    /// The stored rows that must be read before the new application can start.
+    /// The stored rows and tasks that must be read before the new application can start.
     pub backfill_row_count: u64,
     jobs: Vec<backfill::BackfillJob>,
     checked_seq: Seq,
 }
 
 impl Overlay {
-    /// Plans a deploy of `manifest`, and checks that the pending tasks fit its declarations. It
+    /// Plans a deploy of `manifest`, and checks that the first pending tasks fit its declarations. It
     /// reads no row. It fails while another deploy is in progress.
     ///
     /// # Panics
@@ -95,10 +97,12 @@ impl Overlay {
                 "the declarations have {size_bytes} bytes with their defaults, expected at most {MAX_CATALOG_BYTES}"
             )));
         }
-        self.check_tasks(&plan)?;
-        let jobs = backfill::list_jobs(current, &plan.catalog);
-        let backfill_row_count =
-            jobs.iter().map(|job| self.base().get_rows(job.get_table_id()).len() as u64).sum();
+        let jobs = backfill::list_jobs(self.base(), &plan);
+        // A backfill reads the others.
+        let max_row_count =
+            if jobs.is_empty() { u32::MAX } else { self.base().config().backfill_rows_per_record };
+        self.check_tasks(&plan, max_row_count as usize)?;
+        let backfill_row_count = jobs.iter().map(|job| store.get_tree(job.get_tree_id()).len() as u64).sum();
         Ok(PreparedDeploy { plan, backfill_row_count, jobs, checked_seq: self.last_seq() })
     }
 
@@ -269,7 +273,8 @@ impl Deployment {
             trees.delete(CATALOGS_TREE, &oldest_key);
         }
         let deployed = Self::load(trees).expect("the executor encoded the deploy");
-        let (old, new) = (&std::mem::replace(self, deployed).catalog, &self.catalog);
+        let previous = std::mem::replace(self, deployed);
+        let (old, new) = (&previous.catalog, &self.catalog);
 
         for table in old.tables().filter(|table| new.get_table_by_id(table.id).is_none()) {
             trees.remove_tree(get_table_tree(table.id));
@@ -278,7 +283,14 @@ impl Deployment {
         for (_, index) in list_indexes_missing_from(old, new) {
             trees.remove_tree(get_index_tree(index.id));
         }
-        migrate_tasks(trees, old, new);
+        let changed_ids = list_changed_ids(old, new);
+        if changed_ids.is_empty() {
+            remove_staged_tasks(trees);
+        } else if previous.staged.as_ref().is_some_and(|staged| staged.has_task_job()) {
+            install_staged_tasks(trees);
+        } else {
+            migrate_tasks(trees, &changed_ids, new);
+        }
         rename_paused_tasks(trees, old, new);
     }
 }

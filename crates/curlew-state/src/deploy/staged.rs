@@ -9,6 +9,7 @@ use curlew_types::{CallError, DeployPlan, Epoch, Payload, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{BackfillJob, BackfillState, read_progress};
+use super::task_backfill::count_staged_growth;
 use super::{STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, read_bundle_text, refuse_deploy};
 use crate::encoding::encode_value;
 use crate::{Admission, CallOrigin, Effect, Origin, Overlay};
@@ -116,8 +117,12 @@ impl Overlay {
                 self.commit_backfill(time_ms)
             }
             _ if !self.is_drained() => return DeployAdvance::Draining,
-            BackfillState::Running { .. } => self.finish_deploy(time_ms, Err(self.size_limit.create_error())),
-            BackfillState::Complete => self.finish_deploy(time_ms, Ok(())),
+            BackfillState::Complete if self.has_capacity_for_staged_tasks() => {
+                self.finish_deploy(time_ms, Ok(()))
+            }
+            BackfillState::Running { .. } | BackfillState::Complete => {
+                self.finish_deploy(time_ms, Err(self.size_limit.create_error()))
+            }
             BackfillState::Failed { reason } => self.finish_deploy(time_ms, Err(refuse_deploy(reason))),
         }
         DeployAdvance::Recorded
@@ -126,7 +131,15 @@ impl Overlay {
     /// Returns whether the staged deploy's job at `job_index` may continue within the size limit.
     fn has_capacity_for_job(&self, job_index: usize) -> bool {
         let job = self.base().get_staged_deploy().expect("a deploy is staged").jobs[job_index];
-        !matches!(job, BackfillJob::BuildIndex(..)) || self.has_capacity_for_growth(1)
+        match job {
+            BackfillJob::BuildIndex(..) => self.has_capacity_for_growth(1),
+            BackfillJob::CopyTasks => self.has_capacity_for_staged_tasks(),
+            BackfillJob::CheckReference(_) | BackfillJob::CheckRowSize(_) => true,
+        }
+    }
+
+    fn has_capacity_for_staged_tasks(&self) -> bool {
+        self.has_capacity_for_growth(count_staged_growth(self.base().store()))
     }
 
     fn commit_backfill(&mut self, time_ms: u64) {
@@ -147,8 +160,7 @@ impl Overlay {
         // The deploy then ends all the same, but stores no outcome.
         let call = CallOrigin { first_sent_ms: time_ms.max(self.time_ms()), ..call.clone() };
         let is_awaited = self.admit_call(&call, time_ms) == Admission::Run;
-        // The old application may have scheduled tasks that the deploy strands.
-        let result = backfill_result.and_then(|()| self.check_tasks(plan)).and_then(|()| {
+        let result = backfill_result.and_then(|()| {
             let [code, source_map] = [STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY]
                 .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));
             self.push_deploy_effects(time_ms, &plan.catalog, code, source_map);

@@ -1,11 +1,13 @@
 //! What a deploy does to scheduled tasks.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
-use curlew_types::{CallError, Catalog, DeployPlan, Dialect, Payload, TaskChange, check_payload};
+use curlew_types::{CallError, Catalog, DeployPlan, Dialect, Payload, TaskChange, TaskId, check_payload};
 
+use super::backfill::count_row;
 use super::refuse_deploy;
 use crate::encoding::{decode_value, encode_value};
 use crate::store::{ReadStore, TASKS_TREE, Trees};
@@ -21,27 +23,50 @@ fn migrate_task(task: Task, catalog: &Catalog) -> Result<Task, String> {
     }
 }
 
+/// What a deploy makes of each stored task.
+pub(super) struct TaskMigration<'a> {
+    changes: BTreeMap<TaskId, &'a TaskChange>,
+    catalog: &'a Catalog,
+}
+
+impl<'a> TaskMigration<'a> {
+    pub(super) fn new(plan: &'a DeployPlan) -> Self {
+        let changes = plan.dropped_tasks.iter().chain(&plan.changed_tasks).map(|change| (change.id, change));
+        Self { changes: changes.collect(), catalog: &plan.catalog }
+    }
+
+    /// Returns the encoded `task` at `key` as the deploy leaves it, or the error that refuses the deploy.
+    pub(super) fn migrate_task<'t>(
+        &self,
+        key: &[u8],
+        task: &'t [u8],
+    ) -> Result<Option<Cow<'t, [u8]>>, CallError> {
+        // These are the first two fields of `Task`.
+        let (_, handler): (Option<u64>, TaskId) = decode_value(task);
+        let Some(change) = self.changes.get(&handler) else { return Ok(Some(task.into())) };
+        let migrated = check_migration(&decode_value(key), decode_value(task), change, self.catalog)?;
+        Ok(migrated.map(|task| encode_value(&task).to_vec().into()))
+    }
+}
+
 impl Overlay {
-    /// Fails if [`migrate_tasks`] would remove a task without permission, or grow the tasks past a limit.
-    pub(super) fn check_tasks(&self, plan: &DeployPlan) -> Result<(), CallError> {
-        if plan.changed_tasks.is_empty() && plan.dropped_tasks.iter().all(|change| change.is_drop_allowed) {
+    /// Fails if `plan` would remove a task without permission, or grow the tasks past a limit. It reads only the first
+    /// tasks, which count as `max_row_count` rows.
+    pub(super) fn check_tasks(&self, plan: &DeployPlan, max_row_count: usize) -> Result<(), CallError> {
+        let migration = TaskMigration::new(plan);
+        if migration.changes.is_empty() {
             return Ok(());
         }
-        let changes: BTreeMap<_, _> =
-            plan.dropped_tasks.iter().chain(&plan.changed_tasks).map(|change| (change.id, change)).collect();
         let mut tasks = self.base().store().range(TASKS_TREE, KeyRange::ALL, Direction::Ascending);
-        let mut growth_bytes = 0;
-        while let Some((key, value)) = tasks.get_entry() {
-            let task: Task = decode_value(value);
-            if let Some(change) = changes.get(&task.handler) {
-                let migrated = check_migration(&decode_value(key), task, change, &plan.catalog)?;
-                growth_bytes +=
-                    migrated.map_or(0, |task| encode_value(&task).len() as i64) - value.len() as i64;
-                // Every node rewrites the tasks in this order, so the running total must fit too.
-                if !self.has_capacity_for_growth(growth_bytes) {
-                    return Err(self.size_limit.create_error());
-                }
+        let (mut growth_bytes, mut row_count) = (0, 0);
+        while let Some((key, task)) = tasks.get_entry().filter(|_| row_count < max_row_count) {
+            let size_bytes = migration.migrate_task(key, task)?.map_or(0, |task| task.len());
+            growth_bytes += size_bytes as i64 - task.len() as i64;
+            // Every node rewrites the tasks in this order, so the running total must fit too.
+            if !self.has_capacity_for_growth(growth_bytes) {
+                return Err(self.size_limit.create_error());
             }
+            row_count += count_row(size_bytes.max(task.len()));
             tasks.advance();
         }
         Ok(())
@@ -72,16 +97,16 @@ fn check_migration(
     }
 }
 
-/// Rewrites the tasks whose declarations changed, and removes those that could no longer run.
-pub(super) fn migrate_tasks(trees: &mut Trees, old: &Catalog, new: &Catalog) {
-    let changed_ids: Vec<_> = old
-        .tasks()
+/// Returns the declarations of `old` that `new` removes, or whose arguments it changes.
+pub(super) fn list_changed_ids(old: &Catalog, new: &Catalog) -> Vec<TaskId> {
+    old.tasks()
         .filter(|task| new.get_task_by_id(task.id).is_none_or(|new_task| new_task.args != task.args))
         .map(|task| task.id)
-        .collect();
-    if changed_ids.is_empty() {
-        return;
-    }
+        .collect()
+}
+
+/// Rewrites the tasks with `changed_ids` for `new`, and removes those that could no longer run.
+pub(super) fn migrate_tasks(trees: &mut Trees, changed_ids: &[TaskId], new: &Catalog) {
     let snapshot = trees.take_snapshot();
     snapshot.get_tree(TASKS_TREE).range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
         let task: Task = decode_value(value);

@@ -66,6 +66,10 @@ pub(crate) const REVOCATIONS_BY_SEQ_TREE: TreeId = 25;
 pub(crate) const ROOM_SWEEP_TREE: TreeId = 32;
 /// The name of each paused procedure and task.
 pub const PAUSES_TREE: TreeId = 40;
+/// What is to replace `TASKS_TREE` at the end of the deploy in progress.
+pub(crate) const STAGED_TASKS_TREE: TreeId = 48;
+/// The same for `TASKS_BY_TIME_TREE`.
+pub(crate) const STAGED_TASKS_BY_TIME_TREE: TreeId = 49;
 /// Lower ids are reserved for system trees. Tables and indexes have the rest.
 pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;
 

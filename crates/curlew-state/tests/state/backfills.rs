@@ -140,7 +140,7 @@ fn a_deploy_in_progress_is_hidden_reports_progress_and_can_be_cancelled() {
     );
 
     let expected =
-        DeployProgress { step: "index jobs.byRank".into(), read_row_count: 3, total_row_count: 72 };
+        DeployProgress { step: "index jobs.byRank".into(), read_row_count: 3, total_row_count: 96 };
     assert_eq!(call_builtin(&mut fixture, GET_DEPLOY_PROGRESS_PROCEDURE).to_value(), Ok(expected));
     assert_eq!(call_builtin(&mut fixture, CANCEL_DEPLOY_PROCEDURE).to_value(), Ok(true));
     assert_eq!(&*fixture.finish_deploy(&call).unwrap_err().message, "the deploy was cancelled");

@@ -134,17 +134,24 @@ fn a_call_whose_record_is_too_large_is_rejected() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one record of a deploy rewrites every task")]
 fn a_deploy_that_changes_task_arguments_rewrites_the_tasks_in_steps() {
     const TASK_COUNT: usize = 200;
     const DEFAULT_BYTES: usize = 1_000;
     let mut fixture =
         Fixture::with_config(StateConfig { backfill_rows_per_record: 3, ..StateConfig::default() });
     schedule_tasks(&mut fixture, TASK_COUNT);
-    let old_bytes = fixture.drain().data_bytes();
-    fixture.start_deploy(add_task_argument(DEFAULT_BYTES), &[]).unwrap();
-    let rewritten_count = (fixture.drain().data_bytes() - old_bytes) as usize / DEFAULT_BYTES;
-    assert!(rewritten_count < TASK_COUNT, "known issue: one record of a deploy rewrites every task");
+    let count_bytes = |fixture: &mut Fixture| -> usize {
+        fixture.drain().trees().map(|(_, tree)| tree.entry_bytes()).sum()
+    };
+    let old_data_bytes = fixture.drain().data_bytes();
+    let call = fixture.start_deploy(add_task_argument(DEFAULT_BYTES), &[]).unwrap();
+    let mut size_bytes = count_bytes(&mut fixture);
+    while fixture.overlay.advance_deploy(START_MS) == DeployAdvance::Recorded {
+        let old_bytes = std::mem::replace(&mut size_bytes, count_bytes(&mut fixture));
+        assert!(size_bytes < old_bytes + TASK_COUNT * DEFAULT_BYTES / 4);
+    }
+    fixture.finish_deploy(&call).unwrap();
+    assert!((fixture.drain().data_bytes() - old_data_bytes) as usize >= TASK_COUNT * DEFAULT_BYTES);
 }
 
 /// Returns the fixture's manifest in which a note is an array of objects with `fields`.
@@ -178,7 +185,7 @@ fn a_new_nested_field_must_not_take_a_row_past_the_row_limit() {
         }
         let error = fixture.finish_deploy(&call).unwrap_err();
         assert!(
-            error.message.starts_with("cannot add the nested fields of notes: in the row with key 2"),
+            error.message.starts_with("cannot add the new fields of notes: in the row with key 2"),
             "{error}"
         );
 
@@ -244,19 +251,24 @@ fn a_new_nested_field_must_not_take_a_published_row_past_the_event_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an added top-level field takes a stored row past the row limit")]
-fn a_stored_row_can_be_written_after_a_deploy_adds_a_top_level_field() {
-    let (mut fixture, mut manifest) = (Fixture::new(), create_manifest());
-    let row = json!({ "text": "x".repeat(MAX_ROW_BYTES - 100) });
-    fixture.execute(|transaction| transaction.insert_json("notes", row)).unwrap();
-    let mut field = declare_text_argument(200);
-    field["name"] = json!("title");
-    manifest["tables"][1]["fields"].as_array_mut().unwrap().push(field);
-    // Refusing this deploy would be correct too.
-    let _ = fixture.deploy(manifest, &[]);
-    let result = fixture.execute(|transaction| {
-        transaction.update(transaction.get_table_id("notes"), &encode(json!(1)), &encode(json!({}))).map(drop)
-    });
-    assert!(result.as_ref().err().is_none_or(|error| error.system_code() == Some(SystemCode::LimitExceeded)));
-    assert!(result.is_ok(), "known issue: an added top-level field takes a stored row past the row limit");
+fn a_new_top_level_field_starts_a_backfill_only_if_a_row_is_near_the_limit() {
+    for (free_bytes, has_backfill, is_deployed) in
+        [(100, true, false), (300, true, true), (10_000, false, true)]
+    {
+        let (mut fixture, mut manifest) = (Fixture::new(), create_manifest());
+        let row = json!({ "text": "x".repeat(MAX_ROW_BYTES - free_bytes) });
+        fixture.execute(|transaction| transaction.insert_json("notes", row)).unwrap();
+        let mut field = declare_text_argument(200);
+        field["name"] = json!("title");
+        manifest["tables"][1]["fields"].as_array_mut().unwrap().push(field);
+        let call = fixture.start_deploy(manifest, &[]).unwrap();
+        assert_eq!(fixture.drain().has_staged_deploy(), has_backfill);
+        assert_eq!(fixture.finish_deploy(&call).is_ok(), is_deployed);
+        let result = fixture.execute(|transaction| {
+            transaction
+                .update(transaction.get_table_id("notes"), &encode(json!(1)), &encode(json!({})))
+                .map(drop)
+        });
+        result.unwrap();
+    }
 }

@@ -17,6 +17,7 @@ mod renames;
 mod revocations;
 mod size_limit;
 mod speculation;
+mod task_backfills;
 mod tasks;
 mod threads;
 mod transactions;

@@ -44,6 +44,23 @@ fn a_rollback_does_not_repeat_a_rename_whose_former_name_is_reused() {
 }
 
 #[test]
+fn an_applied_rename_is_not_skipped_if_its_data_is_renamed_again() {
+    for (pointer, index, prefix) in DECLARATIONS {
+        let (mut fixture, (mut manifest, _)) = (Fixture::new(), rename_to_legacy(pointer, index));
+        fixture.deploy(manifest.clone(), &[]).unwrap();
+        let list = manifest.pointer_mut(pointer).unwrap().as_array_mut().unwrap();
+        let mut archive = list.last().unwrap().clone();
+        (archive["name"], archive["renamedFrom"]) = (json!("archive"), json!("legacy"));
+        list.push(archive);
+        let error = fixture.deploy(manifest, &[]).unwrap_err();
+        assert!(
+            error.message.starts_with(&format!("{prefix}legacy: an earlier deploy already applied")),
+            "{error}"
+        );
+    }
+}
+
+#[test]
 fn a_rollback_does_not_repeat_a_swap() {
     let (mut fixture, mut swapping) = (Fixture::new(), create_manifest());
     swapping["tables"][1]["fields"] = json!([

@@ -92,10 +92,11 @@ pub(super) fn evolve_table(
 }
 
 impl TableSchema {
-    /// Returns whether a column has gained a nested field since `old`, which is an earlier schema of this table.
-    pub fn has_added_nested_field(&self, old: &Self) -> bool {
-        (self.columns.iter().zip(&old.columns))
-            .any(|(new, old)| count_nested_fields(&new.value_type) > count_nested_fields(&old.value_type))
+    /// Returns whether a column was added or has gained a nested field since `old`, which is an earlier schema of this table.
+    pub fn has_added_field(&self, old: &Self) -> bool {
+        self.columns.len() > old.columns.len()
+            || (self.columns.iter().zip(&old.columns))
+                .any(|(new, old)| count_nested_fields(&new.value_type) > count_nested_fields(&old.value_type))
     }
 }
 

@@ -9,6 +9,21 @@ use super::{Column, TableSchema};
 use crate::Type;
 use crate::msgpack::{self, Reader, Token};
 
+impl TableSchema {
+    /// Returns a length by which neither size in a row's [`RowSize`] exceeds the stored row. There is none if a nested field
+    /// was added, which reads fill in for each element of an array.
+    pub fn get_max_added_bytes(&self) -> Option<usize> {
+        /// The longest header of a map or a string.
+        const HEADER_BYTES: usize = 5;
+        let count_bytes = |column: &Column| {
+            let values = column.enum_values.iter().map(|(_, value)| value).chain(&column.absent_value);
+            let value_bytes = values.map(|value| value.0.len()).max().unwrap_or(0);
+            column.upgrade_type.is_none().then_some(HEADER_BYTES + column.name.len() + value_bytes)
+        };
+        Some(HEADER_BYTES + self.columns.iter().map(count_bytes).sum::<Option<usize>>()?)
+    }
+}
+
 /// The sizes of a row with all of its defaults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowSize {

@@ -64,7 +64,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     if options.dry_run && report.backfill_row_count > 0 {
         let row_count = report.backfill_row_count;
         print_result(format_args!(
-            "read {row_count} rows for the new indexes, references and nested fields; one that breaks them fails the deploy"
+            "read {row_count} rows and tasks for the new indexes, references, fields and task arguments; one that breaks them fails the deploy"
         ))?;
     }
     print_notice(if options.dry_run { "dry run: nothing was deployed" } else { "deployed" });
