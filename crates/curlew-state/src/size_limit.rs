@@ -4,7 +4,7 @@
 //! every node. The leader checks it before it orders a record. Applying a record never does.
 
 use curlew_btree::{Snapshot, TreeView};
-use curlew_types::{CallError, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, SystemCode};
+use curlew_types::{CallError, DeployPlan, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, SystemCode};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{
@@ -129,6 +129,18 @@ impl Overlay {
         growth_bytes <= 0
             || self.base().data_bytes().saturating_add_signed(self.pending_growth_bytes + growth_bytes)
                 <= self.size_limit.max_data_bytes
+    }
+
+    /// Fails if retaining the catalog of `plan`, of `size_bytes`, would grow the data past the limit. A deploy that
+    /// drops a table or an index may be what frees space, and passes.
+    pub(crate) fn check_catalog_growth(&self, plan: &DeployPlan, size_bytes: usize) -> Result<(), CallError> {
+        let retained_bytes = count_tree_bytes(self.base().store().get_tree(CATALOGS_TREE));
+        let growth_bytes =
+            size_bytes as u64 - UNCOUNTED_CATALOG_BYTES.saturating_sub(retained_bytes).min(size_bytes as u64);
+        let is_allowed = self.has_capacity_for_growth(growth_bytes as i64)
+            || !(plan.dropped_tables.is_empty() && plan.dropped_indexes.is_empty())
+            || plan.catalog == **self.base().catalog();
+        if is_allowed { Ok(()) } else { Err(self.size_limit.create_error()) }
     }
 
     /// Returns whether the open record, of whose growth revocations cause `revocation_bytes`, may be added.

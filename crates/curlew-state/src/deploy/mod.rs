@@ -97,6 +97,7 @@ impl Overlay {
                 "the declarations have {size_bytes} bytes with their defaults, expected at most {MAX_CATALOG_BYTES}"
             )));
         }
+        self.check_catalog_growth(&plan, size_bytes)?;
         let jobs = backfill::list_jobs(self.base(), &plan);
         // A backfill reads the others.
         let max_row_count =

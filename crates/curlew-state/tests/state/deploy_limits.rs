@@ -50,6 +50,24 @@ fn the_default_of_a_new_task_argument_counts_against_the_size_limit() {
 }
 
 #[test]
+fn large_retained_catalogs_count_against_the_size_limit() {
+    let mut fixture = Fixture::new();
+    fixture.overlay.commit_size_limit(START_MS, SizeLimit { max_data_bytes: 10_000_000, ..SizeLimit::NONE });
+    let create_large_manifest = |index: usize| add_task_argument(3_000_000 + index);
+    let deploy_count =
+        (0..30).take_while(|index| fixture.deploy(create_large_manifest(*index), &[]).is_ok()).count();
+    assert_eq!(deploy_count, 25);
+    assert!((7_000_000..10_000_000).contains(&fixture.drain().data_bytes()));
+    let mut manifest = create_large_manifest(25);
+    assert_eq!(get_error_code(fixture.deploy(manifest.clone(), &[])), SystemCode::StorageFull);
+
+    // Neither new code nor a drop is refused.
+    fixture.deploy(create_large_manifest(24), &[]).unwrap();
+    manifest["tables"].as_array_mut().unwrap().remove(0);
+    fixture.deploy(manifest, &["jobs"]).unwrap();
+}
+
+#[test]
 fn tasks_that_are_scheduled_during_a_backfill_count_against_the_size_limit() {
     let (mut fixture, mut manifest) = (create_limited_fixture(), add_task_argument(1_000));
     add_index(&mut fixture, &mut manifest);
