@@ -45,8 +45,14 @@ pub(crate) fn check_token(claims: &[u8]) -> bool {
 
     let expected: Value = serde_json::from_slice(claims).unwrap();
     assert_eq!(identity.auth.subject.as_deref(), expected["sub"].as_str());
-    assert_eq!(identity.auth.roles, *expected["roles"].as_array().unwrap_or(&Vec::new()));
-    assert!(expected["exp"].as_u64() > Some(NOW_S) && expected["nbf"].as_u64() <= Some(NOW_S));
+    let expected_roles = match &expected["roles"] {
+        Value::Null => &[],
+        Value::Array(roles) => &roles[..],
+        role => std::slice::from_ref(role),
+    };
+    assert_eq!(identity.auth.roles, expected_roles);
+    let read_time_ms = |name: &str| expected[name].as_f64().map(|time_s| (time_s * 1000.0) as u64);
+    assert!(read_time_ms("exp") > Some(NOW_S * 1000) && read_time_ms("nbf") <= Some(NOW_S * 1000));
     let actual: Value = serde_json::from_str(&identity.auth.claims.to_json().unwrap()).unwrap();
     assert!(crate::values::is_same_json(&expected, &actual), "read {actual}, expected {expected}");
     // That comparison cannot see a number that became the object which `serde_json` takes for one.

@@ -85,7 +85,8 @@ pub(crate) fn create_msgpack_seeds() -> Vec<Vec<u8>> {
 /// Compares by meaning: `1.0` is `1`, `-0` is `-0.0`, and an integer of 64 bits is compared exactly.
 pub(crate) fn is_same_json(left: &Json, right: &Json) -> bool {
     match (left, right) {
-        (Json::Number(left), Json::Number(right)) => match left.as_i64().filter(|_| left.as_str() != "-0") {
+        (Json::Number(left), Json::Number(right)) if left.as_str() == "-0" => right.as_str() == "-0.0",
+        (Json::Number(left), Json::Number(right)) => match left.as_i64() {
             Some(integer) => right.as_i64() == Some(integer),
             None => left.as_f64() == right.as_f64(),
         },

@@ -396,7 +396,7 @@ fn cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
     assert_eq!(cluster.run_admin(c, Consensus::recover), Ok(()));
     cluster.wait_until_converged();
     assert_ne!(cluster.get_epoch(leader), epoch);
-    assert_eq!(cluster.get_count("state replaced"), 0);
+    assert_eq!(["state discarded", "state replaced"].map(|path| cluster.get_count(path)), [0, 0]);
 
     // The files are their own now.
     let epoch = cluster.get_epoch(leader);
@@ -407,6 +407,12 @@ fn cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
 
 #[test]
 fn moved_cluster_keeps_the_removal_of_its_founder() {
+    for is_acknowledged in [false, true] {
+        check_move_keeps_removal(is_acknowledged);
+    }
+}
+
+fn check_move_keeps_removal(is_acknowledged: bool) {
     let (mut cluster, [leader, _, _]) = start_cluster();
     // Of equal logs, the last name founds. It must not lead now, so that the removal is the only new entry.
     let removed = 2;
@@ -417,11 +423,17 @@ fn moved_cluster_keeps_the_removal_of_its_founder() {
     let (leader, name) = (cluster.get_leader(), get_name(removed));
     assert_ne!(leader, removed);
     let epoch = cluster.get_epoch(leader);
-    cluster.start_admin(leader, |node, now, id| node.remove_member(now, id, get_name(removed)));
+    let id = cluster.start_admin(leader, |node, now, id| node.remove_member(now, id, get_name(removed)));
     // After the leader's confirmation, every node stores the removal, but none learns that it commits.
     cluster.run_for(milliseconds(10));
     cluster.blocked_links.extend(cluster.get_others(&[leader]).into_iter().map(|index| (index, leader)));
     cluster.run_for(milliseconds(80));
+    if is_acknowledged {
+        // Only the removed node stays unaware.
+        cluster.heal();
+        cluster.isolate(&[removed]);
+        assert_eq!(cluster.wait_for_admin(id), Ok(()));
+    }
     (0..3).for_each(|index| cluster.kill(index));
     cluster.heal();
     (0..3).for_each(|index| move_to_new_disk(&mut cluster, index));
@@ -429,7 +441,8 @@ fn moved_cluster_keeps_the_removal_of_its_founder() {
         cluster.get_status(index).membership.get_members().any(|member| *member.name == name)
     };
     cluster.run_for(seconds(1));
-    assert!((0..3).all(|index| is_member(&cluster, index)), "no node knows that the removal has committed");
+    let is_unknown = (0..3).all(|index| is_member(&cluster, index));
+    assert_eq!(is_unknown, !is_acknowledged, "only an acknowledged removal is known to have committed");
 
     assert_eq!(cluster.run_admin(0, Consensus::recover), Ok(()));
     cluster.run_for(seconds(20));
