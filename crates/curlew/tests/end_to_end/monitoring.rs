@@ -184,6 +184,7 @@ fn the_most_verbose_json_log_holds_no_token() {
     };
     let cluster = LocalCluster::start(config).unwrap();
     let source = r#"export const greet = mutation({ handler: () => console.warn('a "quoted"\nline') });
+        export const logEnd = query({ handler: () => console.log("the end of the test") });
         export const news = room({ key: null, events: {} });"#;
     cluster.deploy(create_application(source).path()).unwrap();
     let (url, valid) = (&cluster.urls()[0], cluster.mint_token("admin", &["admin"]).unwrap());
@@ -199,7 +200,13 @@ fn the_most_verbose_json_log_holds_no_token() {
         assert_contains(socket.read().unwrap(), if is_valid { "welcome" } else { "closed" });
     }
 
-    let log = std::fs::read_to_string(cluster.nodes()[0].log_file()).unwrap();
+    // A thread writes the lines in order, so those of the requests above precede that of this call.
+    let mut log = String::new();
+    Caller::new(url).with_token(Some(&valid)).call("logEnd", "{}");
+    wait_until("the log holds the last call's line", || {
+        log = std::fs::read_to_string(cluster.nodes()[0].log_file()).unwrap();
+        log.contains("the end of the test")
+    });
     let secret = std::fs::read_to_string(cluster.secret_file()).unwrap();
     assert!(valid.split('.').chain([secret.trim()]).all(|part| !log.contains(part)), "{log}");
     let complete_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));

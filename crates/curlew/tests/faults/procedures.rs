@@ -1,7 +1,7 @@
 //! Application code that never returns, or that crashes, fails alone.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
 use rustix::process::{Pid, Signal, kill_process};
@@ -23,17 +23,19 @@ fn read_cpu_ticks(node: &ServerProcess) -> Result<u64> {
 fn abort_hanging_thread(node: &ServerProcess, name: &str) -> Result<()> {
     let process_id = node.pid().unwrap();
     let running_status = format!("({name}) R ");
-    // Another thread of that name may be running for a moment.
+    // For a moment, another thread of that name may be running, or the hanging one may be blocked.
+    let deadline = Instant::now() + TIMEOUT;
     let thread = loop {
         let threads = fs::read_dir(format!("/proc/{process_id}/task"))?.flatten();
         let mut running = Vec::from_iter(threads.filter(|thread| {
             fs::read_to_string(thread.path().join("stat")).is_ok_and(|text| text.contains(&running_status))
         }));
-        if running.len() <= 1 {
-            break running.pop();
+        if running.len() == 1 {
+            break running.remove(0);
         }
+        assert!(Instant::now() < deadline, "{} threads named {name} are running, expected 1", running.len());
     };
-    let thread_id: libc::c_long = thread.unwrap().file_name().to_string_lossy().parse()?;
+    let thread_id: libc::c_long = thread.file_name().to_string_lossy().parse()?;
     let [process_id, signal] = [process_id.into(), libc::c_long::from(libc::SIGABRT)];
     // SAFETY: the call takes no pointer, and signals a child of this test.
     assert_eq!(unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) }, 0);

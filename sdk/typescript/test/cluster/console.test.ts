@@ -30,7 +30,7 @@ async function openConsole(nodeCount: number) {
   ]);
   onTestFinished(() => cluster.stop().then(() => rm(directory, { recursive: true })));
   await cluster.firstLine;
-  const [, url = "", token = ""] = /console: (\S+)#token=(\S+)/.exec(cluster.notices.join("\n")) ?? [];
+  const [url = "", token = ""] = await cluster.waitForNotice(/console: (\S+)#token=(\S+)/);
   const page = await (await launchBrowser()).newPage();
   page.setDefaultTimeout(WAIT_OPTIONS.timeout);
   const problems: string[] = [];

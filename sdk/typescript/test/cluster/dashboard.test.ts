@@ -145,7 +145,7 @@ test("a gap notice reloads the board, and stored markup is shown as text", async
 test("the board shows a bulk load, and follows a restarted demo", async () => {
   const { demo, page, url } = await openDashboard();
   const courierCount = Number(await page.locator("#courier-count").innerText());
-  const [, nodeUrl, token] = /console: (\S+)\/console\/#token=(\S+)/.exec(demo.notices.join("\n")) ?? [];
+  const [nodeUrl, token] = await demo.waitForNotice(/console: (\S+)\/console\/#token=(\S+)/);
   const callProcedure = (name: string, args: object) =>
     runCurlew("call", name, JSON.stringify(args), `--url=${nodeUrl}`, `--token=${token}`);
   const [driver] = JSON.parse(await callProcedure("exportDrivers", { fromId: "", toId: "~" }));

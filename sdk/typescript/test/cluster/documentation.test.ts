@@ -65,7 +65,7 @@ test("the tutorial runs with installed packages, its code has no type error, and
   await shell.runSuccessful("mypy --strict --python-executable .venv/bin/python complete.py");
   await shell.runSuccessful("cd ../todo && tsc && tsc -p web && curlew codegen --output web/api.ts --check");
 
-  const pageUrl = /open the page at (\S+)/.exec(cluster?.notices.join("\n") ?? "")?.[1] as string;
+  const pageUrl = (await cluster?.waitForPageUrl()) as string;
   const browser = await launchBrowser();
   const [annPage, bobPage] = [await browser.newPage(), await browser.newPage()];
   await Promise.all([annPage.goto(pageUrl), bobPage.goto(`${pageUrl}?user=bob`)]);

@@ -13,7 +13,7 @@ async function startPage(shell: Shell) {
   const dev = new LocalCluster(["dev", "--nodes=1"], { cwd: shell.directory, env: shell.environment });
   onTestFinished(() => dev.stop());
   await dev.firstLine;
-  const pageUrl = /open the page at (\S+)/.exec(dev.notices.join("\n"))?.[1];
+  const pageUrl = await dev.waitForPageUrl();
   const browser = await launchBrowser();
   const openPage = async (user: string) => {
     const page = await browser.newPage();
@@ -189,9 +189,9 @@ test("a restart keeps the page's address, and a missing import deploys once it e
   const { dev, pageUrl } = await startPage(shell);
   expect(pageUrl).toBe(first.pageUrl);
   await shell.runSuccessful(`echo 'import "./tax";' > lib/pricing.ts && mkdir lib/tax`);
-  await expect.poll(() => dev.notices.join("\n"), WAIT_OPTIONS).toContain("./tax");
+  await dev.waitForNotice(/\.\/tax/);
   await shell.runSuccessful("touch lib/tax/index.ts");
-  await expect.poll(() => dev.notices.at(-1), WAIT_OPTIONS).toMatch(/deployed$/);
+  await dev.waitForNotice(/\.\/tax.*\ndeployed$/ms);
 });
 
 test("the booking page keeps a failure in view, and books no room that the user did not choose", async () => {

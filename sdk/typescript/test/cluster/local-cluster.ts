@@ -66,10 +66,16 @@ export class LocalCluster {
     }, WAIT_OPTIONS);
   }
 
+  /** Waits until standard error matches `pattern`, and returns its groups. `firstLine` can overtake earlier notices. */
+  async waitForNotice(pattern: RegExp): Promise<string[]> {
+    const match = await vi.waitUntil(() => pattern.exec(this.notices.join("\n")), WAIT_OPTIONS);
+    return match.slice(1);
+  }
+
   /** Waits for the address at which `curlew dev` serves the application's `web` directory. */
-  waitForPageUrl(): Promise<string> {
-    const findUrl = () => /open the page at (\S+)/.exec(this.notices.join("\n"))?.[1] ?? "";
-    return vi.waitUntil(findUrl, WAIT_OPTIONS);
+  async waitForPageUrl(): Promise<string> {
+    const [url = ""] = await this.waitForNotice(/open the page at (\S+)/);
+    return url;
   }
 
   getNode(name: string): NodeProcess {

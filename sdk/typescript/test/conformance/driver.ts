@@ -56,7 +56,8 @@ type StartDriver = (config: DriverConfig, onOutput: (output: Output) => void) =>
 function defineProcessDriver(program: string, ...programArguments: string[]): StartDriver {
   return (config, onOutput) => {
     const child = spawn(program, [...programArguments, JSON.stringify(config)], {
-      env: { ...process.env, PYTHONPATH: join(REPOSITORY_DIRECTORY, "sdk/python/src") },
+      // Without a buffer, Python drops the rest of a line after a partial write.
+      env: { ...process.env, PYTHONPATH: join(REPOSITORY_DIRECTORY, "sdk/python/src"), PYTHONUNBUFFERED: "" },
       stdio: ["pipe", "pipe", "inherit"],
     });
     createInterface(child.stdout).on("line", (line) => onOutput(JSON.parse(line)));

@@ -1,0 +1,58 @@
+# A second reading of the changed tests
+
+A model that wrote none of the changes compared every test of a382b02 that has since been changed or deleted, except those of
+`curlew-sim`. It asked whether limits, timing, workload, seed or assertions got looser. The verdicts are model-labelled.
+Changes that only follow a new field or signature are left out.
+
+## Looser, and made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `moved_cluster_keeps_the_removal_of_its_founder` | It moved a removal that was only stored. The acknowledged one was no longer tested. | It runs both. Only after the acknowledged one does a node know of the commit. |
+| `cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing` | It counted replaced states in place of discarded ones, so a discard passed. | Both counts are 0. |
+| The JSON oracle's `is_same_json` | `-0` was compared as a float, which accepts either sign. | It must be read as `-0.0`. |
+
+## Changed, and as strict
+
+| Test | Change | Reason for the verdict |
+|---|---|---|
+| `stalled_export_releases_its_version_at_the_pin_cap` | Larger rows | It asserts that the cap is reached, and its other assertions are unchanged. The margin shrank with each procedure in the shared test application, so it now overwrites 1 MB. |
+| Two tests of the exit at the pin cap | Deleted | The exit was the bug. The remaining test asserts no exit for an hour without any progress, which covers the slow checkpoint. |
+| `dev_prints_console_output_and_the_bugs_that_users_do_not_see` | It skips the notice of a slow call. | Only that exact line is skipped. The next line of the procedure must still be the failure. |
+| `a_node_with_a_damaged_checkpoint_and_its_whole_log_keeps_its_id` | Default retention, and a backup causes the checkpoint. | The whole log was always its precondition, for which it raced with compaction. Load, damage and assertions are the same. |
+| `faults::a_cluster_moved_to_new_disks_…`, `stored_formats` | They run `recover`. | An epoch without a command was the bug. The first also asserts that the nodes wait. |
+| `lost_majority_needs_recover_…`, `learner_of_a_lost_history_…` | They count a replacement in place of a discard. | The count is still exact, and a node must now keep its data until then. |
+| The consensus harness's `start_empty` | It runs for a second first. | No seed or limit changed. `init` in a node's first second has tests of its own. |
+| `a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead` | Leads of 2 s in place of 50 s and an hour | Accepting those tokens was the bug. `a_caller_revokes_its_own_token_up_to_a_minute_ahead_…` has the long leads. |
+| `blocked_task_stays_due_and_leaves_no_record` | Without the retry after a second, and the later task | Both moved with their code, to `a_blocked_task_is_retried_every_second_beside_a_backlog`. |
+| Two tests of slow work that keeps conflicting | A reservation in place of a serial run | They still assert exact outcomes, and now also the time on the executor's thread. |
+| `blamed_tasks_commit_as_failures_without_running` | The next occurrence must not run. | Its run was the bug. |
+| `superseded_files_are_evicted_…` | A file that is read again counts as cached. | A shared file must be evicted to be verified. An eviction without a read still fails. |
+| `invalid_tokens_are_refused` | A list with a number in place of one role as a string | The string is valid now. The token oracle had missed that and fractional times, and is corrected. |
+| The audit's `error_codes` and `no_effect` | A keyed refusal must be `unknown`. | Each attempt with status 429 or 503 must still have no effect. |
+| `staleness.test.ts` | `catching up` after a reconnect | It adds an assertion. |
+| `a_node_without_size_flags_…`, `descriptors`, `wal_crash` | Less memory, more open files, marker renewals | The workloads are harder. |
+
+## Looser on purpose
+
+| Test | Change | Why it stays |
+|---|---|---|
+| `forced_recoveries_amid_faults_end_in_one_history` | An operator empties rivals before the final check. | The old test required one rival to delete its data unasked, which is [the bug](bug-rival-histories.md). Each rivalry is asserted first, and the default seeds empty 2 nodes in all. The assertion restates the fork rule, so it is no independent oracle. |
+| The consensus harness's one leader for each term | It ends once a rolled-back node's forgotten promise is broken. | Two leaders are then possible. Before, every other check ended earlier, as soon as such a node resumed. |
+| `derived_limit_leaves_memory_for_everything_else` | It no longer requires a limit of 20 GB on 32 GiB. | That [contradicts the sizing rule](bug-node-memory-limit.md), which two tests now assert. Such a node needs `--max-data-size`. |
+
+## Dependence on timing
+
+The tests that run processes were read, and then run while a script stopped their processes for 0.1 to 1 s at random, either all of
+them or a random part of the servers.
+
+| Test | Assumption | Now |
+|---|---|---|
+| The setups of four browser test files | A line of `curlew dev` or `demo` on standard error arrives before a later one on standard output. | They wait for it. |
+| `a restart keeps the page's address, …` | No notice follows `deployed`. | It waits for `deployed` after the failure. |
+| `the_most_verbose_json_log_holds_no_token` | The log's thread has written a line when its call returns. | It waits for a last line, so the check for tokens also covers every request. |
+| `abort_hanging_thread` | The hanging thread is never blocked for a moment. | It waits until exactly one thread runs. |
+| The Python conformance driver | A write to standard output is whole. With `PYTHONUNBUFFERED`, a stop cut a line. | The variable is cleared. |
+
+Only the last failed in those runs. The others were found by reading. A stopped Rust test also gets `EINTR` from a socket with a read
+timeout, which takes a signal and not just a busy machine, so those tests are unchanged.
