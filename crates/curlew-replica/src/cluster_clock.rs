@@ -73,6 +73,14 @@ pub(crate) fn choose_median(
     Some(previous.clamp(lower, upper))
 }
 
+/// Returns whether the median of the sorted `samples` is right even if one of their clocks is wrong.
+pub(crate) fn is_median_confirmed(samples: &[ClockOffset]) -> bool {
+    match samples {
+        [lower, upper] => upper.0.abs_diff(lower.0) <= MAX_CLOCK_SKEW_MS,
+        _ => samples.len() > 2,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

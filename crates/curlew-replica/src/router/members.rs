@@ -9,7 +9,7 @@ use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use super::balancer::StreamLoad;
-use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_median};
+use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_median, is_median_confirmed};
 use crate::message::Now;
 use crate::peer_message::MemberReport;
 
@@ -20,6 +20,8 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(MAJORITY_TIMEOUT_MS);
 pub(super) struct Members {
     reports: BTreeMap<NodeName, ReceivedReport>,
     clock: Option<ClockOffset>,
+    /// Whether `clock` continues an estimate that more than one clock has supported.
+    is_clock_confirmed: bool,
 }
 
 struct ReceivedReport {
@@ -54,17 +56,36 @@ impl Members {
         // After a restart there is no estimate to outvote a slow clock with, but the last record's time is one.
         let committed = ClockOffset::new(committed_time_ms, now);
         let previous = self.clock.map_or(committed, |clock| clock.max(committed));
-        // If one clock is known to be the wrong one, the others are right.
         let reports = || voters().filter_map(|voter| self.reports.get(&voter.name));
-        let is_slow_clock_known = reports().filter(|received| received.report.is_clock_slow).count() == 1;
-        let correct_reports =
-            reports().filter(|received| is_slow_clock_known && !received.report.is_clock_slow);
-        let previous = correct_reports
-            .filter_map(|received| received.offsets.get_least_delayed())
-            .max()
-            .unwrap_or(previous);
-        self.clock = choose_median(&mut samples, voter_count, previous).or(self.clock);
+        let read_estimate = |received: &ReceivedReport| {
+            Some(ClockOffset::new(received.report.confirmed_time_ms?, received.received_at))
+        };
+        let peer_estimate = reports().filter_map(read_estimate).max();
+        let previous = if self.is_clock_confirmed {
+            previous
+        } else if let Some(peer_estimate) = peer_estimate {
+            previous.max(peer_estimate)
+        } else {
+            // If one clock is known to be the wrong one, the others are right. That is only the last resort,
+            // because a clock that is slightly slow would hand the time to one that is far ahead.
+            let is_slow_clock_known = reports().filter(|received| received.report.is_clock_slow).count() == 1;
+            let correct_reports =
+                reports().filter(|received| is_slow_clock_known && !received.report.is_clock_slow);
+            correct_reports
+                .filter_map(|received| received.offsets.get_least_delayed())
+                .max()
+                .unwrap_or(previous)
+        };
+        if let Some(median) = choose_median(&mut samples, voter_count, previous) {
+            self.clock = Some(median);
+            self.is_clock_confirmed |= peer_estimate.is_some() || is_median_confirmed(&samples);
+        }
         self.clock
+    }
+
+    /// Returns the cluster time at `now`, if no single wrong clock can have determined the estimate.
+    pub fn get_confirmed_time_ms(&self, now: Duration) -> Option<u64> {
+        self.clock.filter(|_| self.is_clock_confirmed).map(|clock| clock.to_time_ms(now))
     }
 
     /// Returns the least size limit of the voters if that is not `current`. While a voter is silent, the limit
@@ -134,6 +155,7 @@ mod tests {
             cluster_id: None,
             wall_ms: 0,
             is_clock_slow: false,
+            confirmed_time_ms: None,
             role: Role::Leader,
             applied_seq: Seq(1),
             is_ready: true,
@@ -169,6 +191,7 @@ mod tests {
             cluster_id: None,
             wall_ms: 9000,
             is_clock_slow: false,
+            confirmed_time_ms: None,
             role: Role::Follower,
             applied_seq: Seq(1),
             is_ready: true,
@@ -200,6 +223,48 @@ mod tests {
     #[test]
     fn a_clock_that_is_behind_the_last_record_does_not_delay_cluster_time() {
         assert_eq!(estimate_time_ms(1_000), 60_000);
+    }
+
+    /// Updates `members` at `elapsed_ms` with the reports of the voters whose clocks have `errors_ms`, and returns
+    /// the error of the cluster time. The last record is `record_age_ms` old.
+    fn compute_error_ms(
+        members: &mut Members,
+        elapsed_ms: u64,
+        errors_ms: &[i64],
+        record_age_ms: u64,
+        has_confirmed_peer: bool,
+    ) -> i64 {
+        let (template, member) = report_one_leader();
+        let voters = ["n1", "n2", "n3"].map(|name| MemberStatus { name: name.into(), ..member.clone() });
+        let (now, time_ms) = (Duration::from_millis(elapsed_ms), 10_000_000 + elapsed_ms);
+        for (voter, &error_ms) in voters.iter().zip(errors_ms) {
+            let wall_ms = time_ms.saturating_add_signed(error_ms);
+            let report = MemberReport {
+                wall_ms,
+                is_clock_slow: crate::cluster_clock::is_clock_slow(wall_ms, time_ms - record_age_ms),
+                confirmed_time_ms: (has_confirmed_peer && &*voter.name == "n2").then_some(time_ms),
+                ..template.reports[&member.name].report.clone()
+            };
+            members.insert(now, voter.name.clone(), report);
+        }
+        let clock = members.update_clock(now, &voters, true, time_ms - record_age_ms).unwrap();
+        clock.to_time_ms(now).cast_signed() - time_ms.cast_signed()
+    }
+
+    #[test]
+    fn a_slightly_slow_clock_does_not_hand_a_running_estimate_to_a_fast_one() {
+        let mut members = Members::default();
+        assert_eq!(compute_error_ms(&mut members, 0, &[-1_500, 3_600_000, 0], 0, false), 0);
+        assert_eq!(compute_error_ms(&mut members, 5_000, &[-1_500, 3_600_000], 0, false), 0);
+    }
+
+    #[test]
+    fn a_restarted_node_continues_the_estimate_of_one_that_kept_running() {
+        for (errors_ms, record_age_ms) in [([-1_500, 3_600_000], 0), ([-8_000, 0], 60_000)] {
+            let mut members = Members::default();
+            assert_eq!(compute_error_ms(&mut members, 0, &errors_ms, record_age_ms, true), 0);
+            assert_eq!(compute_error_ms(&mut members, 100, &errors_ms, record_age_ms, false), 0);
+        }
     }
 
     /// The same reports arise if the true time is 30 s and the other clock is fast.

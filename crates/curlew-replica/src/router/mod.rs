@@ -340,6 +340,7 @@ impl Router {
             cluster_id: self.consensus.cluster_id,
             wall_ms: now.wall_ms,
             is_clock_slow: crate::cluster_clock::is_clock_slow(now.wall_ms, self.version.time_ms()),
+            confirmed_time_ms: self.members.get_confirmed_time_ms(now.monotonic),
             role: self.consensus.role,
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
