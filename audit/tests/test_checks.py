@@ -318,7 +318,7 @@ def test_refused_call_that_a_later_one_has_passed_may_be_skipped() -> None:
 
 
 @pytest.mark.parametrize(
-    ("duration_s", "other_received_s", "is_valid"), [(1, 9, True), (0.9, 9, False), (1, 6.9, False)]
+    ("duration_s", "other_received_s", "is_valid"), [(1, 9, True), (0.9, 9, False), (1, 6.9, False), (1, 7.9, False)]
 )
 def test_denial_is_unknown_only_after_waiting_for_another_attempt(
     duration_s: float, other_received_s: float, is_valid: bool

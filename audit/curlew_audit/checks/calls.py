@@ -61,10 +61,10 @@ def check_operations(history: History) -> Iterator[Finding]:
 
 
 def has_waited_for_other_attempt(attempt: Attempt, attempts: list[Attempt]) -> bool:
-    """Says whether `attempt` took `REFUSAL_HOLD_S`, and overlapped another of `attempts`, which are its call's."""
-    return attempt.received_s - attempt.sent_s >= REFUSAL_HOLD_S and any(
-        each is not attempt and each.sent_s < attempt.received_s and each.received_s > attempt.sent_s
-        for each in attempts
+    """Says whether `attempt` and another of `attempts`, its call's, were unanswered `REFUSAL_HOLD_S` after it began."""
+    hold_end_s = attempt.sent_s + REFUSAL_HOLD_S
+    return attempt.received_s >= hold_end_s and any(
+        each is not attempt and each.sent_s < attempt.received_s and each.received_s >= hold_end_s for each in attempts
     )
 
 
