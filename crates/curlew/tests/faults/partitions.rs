@@ -8,7 +8,10 @@ use curlew_types::ErrorOutcome;
 
 use crate::support::*;
 
-/// The promise is 2 s, which the simulated tests check exactly. The rest is slack for a busy machine.
+/// What P5 promises. A busy machine can only add to a delay, so the shortest of several must be within it.
+const PROMISED_NOTICE_DELAY: Duration = Duration::from_secs(2);
+const MAX_ISOLATION_COUNT: usize = 10;
+/// The limit of each delay, with slack for a busy machine.
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Keeps the partition until `minority` has noticed it and the others have committed, and then heals it.
@@ -74,20 +77,29 @@ fn one_way_and_partial_partitions_of_the_leader_break_no_promise() {
 #[test]
 fn listeners_of_an_isolated_node_are_told_and_resume_elsewhere() {
     Setup::with_proxies().run_idle(async |cluster| {
-        let nodes = cluster.list_leader_first()?;
-        let client = cluster.connect_to(&nodes);
-        let mut listener = Listener::join(&client).await;
-        let mut state = client.watch_state();
-        assert!(matches!(*state.borrow_and_update(), ConnectionState::Connected { endpoint_index: 0, .. }));
+        let mut delays = Vec::new();
+        while delays.last().is_none_or(|delay| *delay > PROMISED_NOTICE_DELAY) {
+            assert!(delays.len() < MAX_ISOLATION_COUNT, "the listener was told only after {delays:?}");
+            cluster.wait_until_ready()?;
+            let nodes = cluster.list_leader_first()?;
+            let client = cluster.connect_to(&nodes);
+            let mut listener = Listener::join(&client).await;
+            let mut state = client.watch_state();
+            assert!(matches!(
+                *state.borrow_and_update(),
+                ConnectionState::Connected { endpoint_index: 0, .. }
+            ));
 
-        cluster.network().isolate_nodes(&nodes[..1]);
-        let isolated_at = Instant::now();
-        tokio::time::timeout(NOTICE_TIMEOUT, state.changed()).await??;
-        eprintln!("told after {:?}: {:?}", isolated_at.elapsed(), *state.borrow());
-        cluster.commit_increments().await;
-        listener.expect_events_through(cluster.count).await;
-        assert!(matches!(*state.borrow(), ConnectionState::Connected { endpoint_index: 1.., .. }));
-        cluster.network().heal_partitions();
+            cluster.network().isolate_nodes(&nodes[..1]);
+            let isolated_at = Instant::now();
+            tokio::time::timeout(NOTICE_TIMEOUT, state.changed()).await??;
+            delays.push(isolated_at.elapsed());
+            eprintln!("told after {:?}: {:?}", isolated_at.elapsed(), *state.borrow());
+            cluster.commit_increments().await;
+            listener.expect_events_through(cluster.count).await;
+            assert!(matches!(*state.borrow(), ConnectionState::Connected { endpoint_index: 1.., .. }));
+            cluster.network().heal_partitions();
+        }
         Ok(())
     });
 }
