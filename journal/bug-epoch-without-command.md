@@ -27,8 +27,8 @@ A second command without `--accept-data-loss` was considered for moves. It would
 ## Cost
 
 A cluster whose directories all move at once, and a single node whose directory moves, are down until an operator acts. If the
-founder crashes between its founding entry and the adoption of its files, the command must be repeated. The simulator starts no
-other fault between a move and the end of its recovery, as for a wiped majority.
+founder crashes between its founding entry and the adoption of its files, the command must be repeated. The simulator at first started no
+other fault during that command, which hid [a loss](bug-recovery-falls-back-to-older-log.md).
 
 ## Tests
 

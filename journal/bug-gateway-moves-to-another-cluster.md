@@ -27,7 +27,7 @@ counted against the majority. The scenario `the_gateway_of_a_removed_node_serves
 An independent model tester of these fixes (TC3) found that a gateway does not start while half of `--nodes` is down, if it spells those addresses unlike `--peers`.
 That is the cost below: a silent address under another name cannot be told from the cluster's real members beside a stale address that answers. The status now says how to avoid it.
 It stays open, with the test `a_gateway_serves_the_only_cluster_that_answers`, which is expected to fail. It was also the only failure in seeds 0 to 99,999 at 53e31a5
-(seed 74856): the simulator lists its spare in `--nodes`, so beside a single member, standalone gateways serve only once the spare has joined.
+(seed 74856): the simulator listed its spare in `--nodes`, so beside a single member, standalone gateways served only once the spare had joined. It [no longer does](bug-weakened-checks.md).
 
 **Cost.** A standalone gateway is not ready while most of `--nodes` neither answers nor appears in the member list. After a restore on other machines it needs a
 restart. An admin request through it takes one more round trip. A node that is not yet a member may refuse calls that its gateway used to pass on. The link and peer protocols changed.

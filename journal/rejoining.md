@@ -62,7 +62,7 @@ leader's confirmation, for which the fault model promises nothing.
 - **Bug (safety), found by reading while fixing that one.** A rejoining node kept a fully committed log if its last index
   and term did not exceed those at the fork. But a lost recovery commits its founder's uncommitted tail, which a rival
   history need not contain. A log from another history is now kept only if it ends in the fork's own term. The same test
-  checks that a lost history's learner discards its state. No test builds the divergent tail itself.
+  checks that a lost history's learner discards its state. `entries_that_only_a_lost_recovery_committed_are_not_kept_in_the_next`, added later, builds the divergent tail.
 - No schedule found a safety violation. To learn whether that meant anything, I planted 14 bugs. The suite caught 9. It
   missed a vote during catch-up, a read answered from an already confirmed round, unaided recovery from disks known to be
   old, a leader that keeps an acknowledgement of a log that went backwards, and an entry counted as durable after it was

@@ -184,5 +184,5 @@ due time (`d8ddf58`), and a unit test moves the clock back. No seed of the test 
 
 All 41 planted bugs were planted at `c795b77`, and all were caught. The latest first failure was at seed 468, for `never-compact-log`.
 
-Two checks are weaker than they were. A world with slow calls accepts an interval task that fails to coalesce, and no planted bug covers the
-isolation of a cell's versions from one another.
+Two checks were then weaker than before. A world with slow calls accepted an interval task that failed to coalesce, and no planted bug covered the
+isolation of a cell's versions from one another. [bug-weakened-checks.md](bug-weakened-checks.md) has their repair, and the later runs of `plant`.

@@ -58,7 +58,7 @@ A switch expires only the watched memberships, because the new node can tell fro
 - **`EventSource` reconnects with its first URL,** which still names the lost room, and the whole stream was refused. A resumed event
   stream now gets `left` instead. The first version also accepted an unknown room, and an existing test rightly expected 404.
 - **A gap can hide an event from the hold.** If the live stream had a gap and another node's history has the events, their membership
-  was never unread. Such events are dropped from the page. This was found by reading, and no test reaches it.
+  was never unread. Such events are dropped from the page. This was found by reading, and `a_history_page_delivers_no_event_past_an_access_hold` was added later.
 
 ## Evidence
 

@@ -7,8 +7,8 @@ import {
   publishTo,
   query,
   room,
-  t,
   type TaskContext,
+  t,
   table,
   task,
 } from "@curlew/server";
