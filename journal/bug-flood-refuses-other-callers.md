@@ -31,3 +31,5 @@ The audit only counted these refusals (K32). Its fairness promise now covers the
 That promise then failed: 15 refusals in two runs of floods alone, each after less than a second. A session's call lends its credit to the earlier ones, whose ids stay in the queue. They counted
 as waiting, so a session with six calls in flight passed the limit of eight. Only calls that still wait count now, at the cost of up to nine lookups for a caller whose calls all wait.
 The same two seeds then held through 14 floods. `calls_that_were_lent_a_credit_do_not_make_their_caller_heavy` shows it.
+
+The simulator's `session_under_overload` scenarios then failed in their set-up: their session had been refused only because of that miscount. It now also sends bursts of 12 calls. Their checks are unchanged.

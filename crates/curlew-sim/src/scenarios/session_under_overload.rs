@@ -2,6 +2,7 @@
 //! and no later call may overtake them, with or without a failover.
 
 use super::{ms, run_from_empty};
+use crate::application::Mutation;
 use crate::coverage::Path;
 use crate::host::Exit;
 
@@ -14,6 +15,14 @@ fn check_session_under_flood(has_failover: bool) {
         let session = world.add_session(vec![(leader + 1) % 3]);
         world.run_for(ms(200));
         world.flood_leader(leader, session);
+        // A gateway spares a caller with at most 8 waiting calls.
+        for delay_ms in (900..2000).step_by(200) {
+            world.undo_after(ms(delay_ms), move |world| {
+                for _ in 0..12 {
+                    world.mutate_in_session(session, Mutation::Post { zones: vec![0], padding_bytes: 0 });
+                }
+            });
+        }
         world.wait_until("the gateway refuses a call for lack of credits", |world| {
             world.checker.coverage.get_count(Path::ExcessCallRefused) > 0
         });
