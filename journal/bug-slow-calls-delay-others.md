@@ -40,13 +40,17 @@ That comparison was wrong: a serial run delays every task too, so holding the la
 A slow result that writes to another call's reservation counts as a conflict, so it reaches the same queue.
 
 With the serial run's pause of three run times, six callers of a contended mutation had 18 of 52 calls refused after 5 s, where none had been before. A reservation delays less work, so its pause is one run time.
+That left 6 of 46, because each call took three runs on the worker in place of two. So a call reserves after its first conflict. The reservation then delays only a writer that would have caused the second conflict, and with it the serial run.
 
 **Open.** If the reserved run reads other rows than the run before it, and those change too, the call runs on the executor's thread. What it will read is not known before it runs, and further
 reservations would delay the same writers again without a bound. Built-in commands and deploys ignore reservations, with the same result.
 
-**Cost.** A contended call runs on a worker three times in place of two. Each write during a reservation is checked against it, and a call that waits runs twice.
+**Cost.** Second runs take their turns one at a time. Each write during a reservation is checked against it, and a call that waits runs twice.
 
 **Tests.** In `curlew-replica`, TE1: `a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order`. TE2: `a_slow_task_whose_reads_keep_moving_commits_beside_conflicting_slow_calls`.
 NC4: `slow_calls_that_schedule_tasks_without_keys_conflict_with_no_other_record`.
 K22: `a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_reads`. TE7, in `curlew-state`: `a_reservation_covers_exactly_the_keys_of_its_ranges`.
 Expected to fail: `slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread`. In `curlew-script`, NC3: `the_top_level_runs_again_after_a_crash_but_not_after_a_timeout`.
+
+**Measured** on one heavily loaded 32-core machine, three runs of 30 s each, side by side, a debug build against a release build of the code before. Six callers repeated a contended mutation of 50 or 300 ms that reads the time.
+An unrelated caller's slowest call took 91 to 111 ms, against 1,016 to 2,506 ms. Of the slow calls, 40, 18 and 17 committed, against 22, 15 and 32. The rest were errors in both.

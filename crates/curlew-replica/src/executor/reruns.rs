@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_state::{Reservation, Speculation};
 
 /// After this many conflicts, a call's next run has a reservation. After one more, it runs on the executor's thread.
-const RESERVING_CONFLICT_COUNT: u8 = 2;
+const RESERVING_CONFLICT_COUNT: u8 = 1;
 /// After this many results that missed their time, a call runs on the executor's thread.
 const MAX_MISS_COUNT: u8 = 4;
 /// Covers the passage of a job and its result between threads.
