@@ -12,5 +12,6 @@ A node takes a peer's estimate only once, because nodes that kept taking the gre
 
 **What is left.** Both voters restart, the third stays away, one clock is over 1 s behind the last record and the other is fast. The time then follows the fast one. That takes two wrong clocks, one of
 them wrong by more than the outage, and gives the same reports as C8. Limiting the jump to the slow clock's lag was rejected, since tasks would be late again with one wrong clock.
+`two_wrong_clocks_do_not_advance_cluster_time_after_a_restart` is expected to fail.
 
 **Cost.** The peer message format changes. **Tests.** `a_slightly_slow_clock_does_not_hand_a_running_estimate_to_a_fast_one` and `a_restarted_node_continues_the_estimate_of_one_that_kept_running`.

@@ -267,6 +267,18 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(
+        expected = "known issue: after a restart of both voters, a slow clock hands the time to a fast one"
+    )]
+    fn two_wrong_clocks_do_not_advance_cluster_time_after_a_restart() {
+        let error_ms = compute_error_ms(&mut Members::default(), 0, &[-10_000, 3_600_000], 5_000, false);
+        assert!(
+            error_ms <= 0,
+            "known issue: after a restart of both voters, a slow clock hands the time to a fast one"
+        );
+    }
+
     /// The same reports arise if the true time is 30 s and the other clock is fast.
     #[test]
     #[should_panic(expected = "known issue: one of two clocks is slow by less than the outage")]
