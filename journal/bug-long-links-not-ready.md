@@ -24,3 +24,9 @@ Six times as many probes on such links. Nothing changes on shorter ones. Above a
 ## Test
 
 `consensus::followers_stay_ready_on_long_links_and_stop_within_a_second_of_a_partition`
+
+## A regression (UL4)
+
+An independent model tester of the clients delayed only the link between the leader and one follower, by up to 8 s. The follower stayed ready and its pages live, because the other follower answered
+its probes, and a heartbeat of any age let those count. They now count only if the heartbeat's own proof is under 2 s old, which is two round trips of the longest supported link. Test:
+`consensus::follower_is_not_ready_while_the_leaders_heartbeats_fall_seconds_behind`.

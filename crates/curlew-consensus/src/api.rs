@@ -183,8 +183,11 @@ pub struct Status {
     pub leader: Option<NodeName>,
     /// Its term.
     pub term: Term,
-    /// The newest committed configuration that it knows of.
+    /// The newest committed configuration that it knows of, unless it has no cluster and may not join that one.
     pub membership: Arc<Membership>,
+    /// The cluster of which it is a member. On a directory that `--peers` contradicts, it is a random id, so that the
+    /// node's gateway and its peers all take it for a node of another cluster.
+    pub cluster_id: Option<u64>,
     /// The last entry of its log that it knows to be committed.
     pub commit_index: LogIndex,
     /// The highest commit index that it has heard from a leader, or its own.

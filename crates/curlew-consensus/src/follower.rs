@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_types::NodeName;
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use raft::StateRole;
 
 use crate::consensus::Consensus;
@@ -77,8 +78,11 @@ impl Consensus {
         }
         let proof_at =
             heartbeat.majority_proof_us.map(|time_us| Duration::from_micros(time_us).min(self.now));
-        self.majority_proof_at =
-            self.majority_proof_at.max(proof_at).max(proof_at.and_then(|_| self.find_probed_majority()));
+        // The leader's proof takes two round trips. An older one means that its messages, and so its commits, are late.
+        let max_proof_age = Duration::from_millis(2 * MAJORITY_TIMEOUT_MS);
+        let probed_at =
+            proof_at.filter(|at| self.now < *at + max_proof_age).and_then(|_| self.find_probed_majority());
+        self.majority_proof_at = self.majority_proof_at.max(proof_at).max(probed_at);
 
         let is_missing_entries = match heartbeat.position {
             FollowerPosition::After(last) => {

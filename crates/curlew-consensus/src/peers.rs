@@ -287,6 +287,16 @@ impl Consensus {
         }
     }
 
+    /// Returns whether all of `--peers` answer, and no node has lately answered with data of the known cluster.
+    pub(crate) fn is_cluster_gone(&self) -> bool {
+        let is_answering = |name: &NodeName| {
+            *name == self.config.name || self.get_recent_views().any(|(other, _)| other == name)
+        };
+        let mut views = self.peers.get_views_since(self.now.saturating_sub(NON_MEMBER_TIMEOUT));
+        self.config.peers.keys().all(is_answering)
+            && views.all(|(_, view)| view.report.condition == Condition::Empty || self.is_foreign(view))
+    }
+
     pub(crate) fn get_recent_views(&self) -> impl Iterator<Item = (&NodeName, &View)> {
         self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE))
     }
@@ -294,8 +304,12 @@ impl Consensus {
     /// Adopts a committed configuration as the newest one, if it is newer and of this node's cluster.
     pub(crate) fn learn_membership(&mut self, membership: &Arc<Membership>) {
         let (cluster_id, newest) = (membership.history.cluster_id, &self.newest_membership);
+        let is_member = |name: &NodeName| membership.members.contains_key(name);
         let is_newer =
             if membership.is_empty() || self.get_cluster_id().is_some_and(|own_id| own_id != cluster_id) {
+                false
+            } else if self.get_cluster_id().is_none() && !self.config.peers.keys().any(is_member) {
+                // It concerns only a former use of this node's address.
                 false
             } else if newest.is_empty() {
                 true

@@ -43,6 +43,8 @@ pub(crate) struct Identity {
 pub(crate) struct Rejoin {
     /// The id under which this boot will join next. It is stored only once a leader has admitted it.
     pub next_id: RaftId,
+    /// The cluster that was last asked to admit `next_id`.
+    asked_cluster_id: Option<u64>,
     /// Why the stored id cannot be used, for operators.
     pub distrust_reason: String,
     /// The device failed to read files that the stored id needs. They are unchanged, and a restart may load them.
@@ -54,8 +56,8 @@ pub(crate) struct Rejoin {
     /// The end of the log that this boot found.
     pub boot_last_index: u64,
     pub fence_index: u64,
-    /// The highest term before this history last resumed without a leader while a member was silent, or 0. That
-    /// member may hold a forced recovery from during the outage.
+    /// The highest term before this history last resumed without a leader while a present or former member was
+    /// silent, or 0. That node may hold a forced recovery from during the outage.
     pub resumption_term: u64,
     /// A write that a forced recovery lacks although this history's majority outlived the command, or the default.
     /// No recovery without it supersedes this history.
@@ -73,6 +75,7 @@ impl Rejoin {
     pub fn new(rng: &mut ChaCha8Rng) -> Self {
         Self {
             next_id: draw_raft_id(rng),
+            asked_cluster_id: None,
             distrust_reason: String::new(),
             has_read_error: false,
             is_restore_interrupted: false,
@@ -242,7 +245,9 @@ impl Consensus {
     }
 
     fn end_quarantine_unconfirmed(&mut self, views: &Views, reason: &str) {
-        if !self.newest_membership.members.keys().all(|name| views.contains_key(name)) {
+        // A removed node may hold its removal as uncommitted, and a recovery on it keeps that entry's position.
+        let Membership { members, removed_names, .. } = &*self.newest_membership;
+        if !members.keys().chain(removed_names).all(|name| views.contains_key(name)) {
             let terms = views.values().map(|view| view.report.term);
             self.rejoin.resumption_term = terms.fold(self.rejoin.resumption_term, u64::max);
         }
@@ -283,6 +288,16 @@ impl Consensus {
                 && let Some(leader) = self.find_reported_leader()
             {
                 self.rejoin.next_join_at = self.now + JOIN_RETRY_INTERVAL;
+                // A leader addresses a node by its id alone, so no two clusters may admit the same one.
+                let cluster_id = newest.history.cluster_id;
+                if self
+                    .rejoin
+                    .asked_cluster_id
+                    .replace(cluster_id)
+                    .is_some_and(|asked_id| asked_id != cluster_id)
+                {
+                    self.rejoin.next_id = draw_raft_id(&mut self.rng);
+                }
                 let (id, history, join_index) = (self.rejoin.next_id, newest.history, member.join_index);
                 self.send(&leader, Body::Join { id, history, join_index });
             }

@@ -39,7 +39,9 @@ impl Consensus {
             view.report.condition = Condition::Empty;
             view.report.configured_names = self.config.peers.keys().cloned().collect();
         }
-        let silent_names = self.check_initialization(&views)?;
+        let mut silent_names = self.check_initialization(&views)?;
+        // A restore may leave out machines that are gone, which a restart of this node would forget too.
+        silent_names.retain(|name| self.config.peers.contains_key(name) || !self.is_cluster_gone());
         if !silent_names.is_empty() {
             return Err(AdminError::NotAnswering(silent_names.join(", ")));
         }

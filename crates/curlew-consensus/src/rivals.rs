@@ -20,11 +20,6 @@ use crate::membership::{History, Membership};
 use crate::peers::View;
 
 impl Membership {
-    /// Returns whether this history was recovered from `history`, and has kept that one's entries through `index`.
-    fn keeps_index(&self, history: History, index: u64) -> bool {
-        self.forks.iter().any(|fork| fork.history == history && index <= fork.last.index)
-    }
-
     /// Returns whether an operator recovered this history from that of `other`, and not from before `other`.
     fn supersedes(&self, other: &Self) -> bool {
         self.history != other.history && self.extends(other.history, other.position)
@@ -172,7 +167,12 @@ impl Consensus {
         let (own, newest) = (self.get_data_membership(), &self.newest_membership);
         if own.history != newest.history {
             // This node has only heard of `newest`, whose founder may be lost.
+            let has_holder = self.get_recent_views().any(|(_, view)| {
+                view.report.condition.has_valid_id() && view.report.membership_key.0 == newest.history
+            });
+            let is_awaited = rival.members.get(&self.config.name).is_some_and(|member| member.is_awaited);
             return self.find_reported_leader().is_none()
+                && (!has_holder || is_awaited || self.find_majority_rival() == Some(rival.history))
                 && (self.may_join(rival) || self.holds_only_inherited_data(rival));
         }
         // At most one of two sides passes this test, so they never yield to each other.
@@ -196,10 +196,12 @@ impl Consensus {
         let max_data_index = if own.is_forming() { last_fork.last.index } else { u64::MAX };
         let data_index = log.find_last_entry(0, |entry| !entry.is_membership).index.min(max_data_index);
         own.forks.iter().filter(|fork| fork.last.index >= data_index).any(|fork| {
-            let membership_index = (log.get_memberships().iter().rev())
+            let compacted_position =
+                if log.get_base().index < fork.last.index { log.get_base() } else { fork.last };
+            let position = (log.get_memberships().iter().rev())
                 .find(|membership| membership.history == fork.history)
-                .map_or(log.get_base().index.min(fork.last.index), |membership| membership.position.index);
-            rival.history == fork.history || rival.keeps_index(fork.history, membership_index)
+                .map_or(compacted_position, |membership| membership.position);
+            rival.extends(fork.history, position)
         })
     }
 

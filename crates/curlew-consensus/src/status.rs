@@ -16,11 +16,18 @@ impl Consensus {
     /// Returns the state as of the latest input. It does not allocate while the node is ready.
     pub fn get_status(&self) -> Status {
         let may_serve = self.find_intended_cluster_peer().is_none();
+        let is_ambiguous = self.explain_cluster_ambiguity().is_some();
+        let membership = if is_ambiguous { Arc::default() } else { Arc::clone(&self.newest_membership) };
         Status {
+            cluster_id: if may_serve {
+                membership.find_cluster_id(&self.config.name)
+            } else {
+                Some(self.boot_id)
+            },
             role: self.get_role(),
             leader: self.get_leader_name(),
             term: Term(self.raft.term),
-            membership: Arc::clone(&self.newest_membership),
+            membership,
             commit_index: LogIndex(self.get_commit_index()),
             leader_commit_index: LogIndex(self.leader_commit_index.max(self.get_commit_index())),
             durable_index: LogIndex(self.get_durable_index()),
@@ -35,7 +42,7 @@ impl Consensus {
     fn get_role(&self) -> Role {
         match (self.condition, self.raft.state) {
             _ if self.is_removed() => Role::Uninitialized,
-            (Condition::Empty, _) if !self.is_listed() => Role::Uninitialized,
+            (Condition::Empty, _) if !self.is_listed() || self.is_cluster_gone() => Role::Uninitialized,
             (Condition::Trusted, StateRole::Leader) => Role::Leader,
             (Condition::Trusted, StateRole::Follower) if self.raft.promotable() => Role::Follower,
             (Condition::Trusted, StateRole::Follower) => Role::Learner,

@@ -189,7 +189,11 @@ impl Cluster {
     }
 
     pub fn release_held_messages(&mut self) {
-        for (from, to, bytes) in std::mem::take(&mut self.held_messages) {
+        self.release_oldest_held_messages(self.held_messages.len());
+    }
+
+    pub fn release_oldest_held_messages(&mut self, count: usize) {
+        for (from, to, bytes) in Vec::from_iter(self.held_messages.drain(..count)) {
             self.schedule(Duration::ZERO, to, Event::Deliver { from, bytes });
         }
     }

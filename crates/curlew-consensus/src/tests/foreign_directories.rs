@@ -1,9 +1,13 @@
 //! Nodes that start on the directories of another cluster with the same member names.
 
+use curlew_protocol::link::Role;
+use curlew_types::Term;
+
 use super::administration::remove_member;
 use super::cluster::{Cluster, get_name, seconds};
 use super::disk_faults::{get_reason, wipe};
 use super::histories::recover_on;
+use crate::AdminError;
 
 /// Returns a cluster of three nodes that was recovered on n0 alone.
 fn start_sole_voter() -> Cluster {
@@ -115,4 +119,51 @@ fn empty_node_does_not_join_a_cluster_without_any_of_its_peers() {
     wipe(&mut cluster, 0);
     assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
     assert!(get_reason(&cluster, 0).contains("none of the other nodes in --peers"));
+}
+
+#[test]
+fn emptied_node_with_other_peers_shows_its_gateway_nothing_of_its_former_cluster() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::start(3, 1);
+        if is_removed {
+            assert_eq!(remove_member(&mut cluster, 1, 0), Ok(()));
+        }
+        let new_index = cluster.add_node(0..1);
+        cluster.nodes[0].peers = cluster.nodes[new_index].peers.clone();
+        cluster.isolate(&[new_index]);
+        wipe(&mut cluster, 0);
+        let shows_cluster = |cluster: &Cluster| {
+            let status = cluster.get_status(0);
+            status.cluster_id.is_some() || status.is_removed || status.membership.get_members().count() > 0
+        };
+        assert!(!cluster.run_until(seconds(5), shows_cluster));
+    }
+}
+
+#[test]
+fn node_on_a_foreign_directory_reports_neither_cluster() {
+    let (other, mut cluster) = (Cluster::start(3, 2), Cluster::start(3, 1));
+    cluster.accepts_data_loss = true;
+    start_on_foreign_directory(&mut cluster, &other, 0);
+    cluster.run_for(seconds(1));
+    let cluster_id = cluster.get_status(0).cluster_id.unwrap();
+    assert!(cluster_id != get_cluster_id(&other, 0) && cluster_id != get_cluster_id(&cluster, 1));
+}
+
+#[test]
+fn restore_ignores_members_outside_its_peers_once_their_cluster_has_been_silent() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.kill(1);
+    cluster.nodes[0].peers.retain(|name, _| *name == get_name(0));
+    wipe(&mut cluster, 0);
+    cluster.run_for(seconds(2));
+    cluster.kill(2);
+    let restore = |cluster: &mut Cluster| {
+        cluster.call(0, |consensus, now| consensus.begin_restore(now, Term(1)).map(drop)).unwrap()
+    };
+    cluster.run_for(seconds(3));
+    assert!(matches!(restore(&mut cluster), Err(AdminError::NotAnswering(_))));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_status(0).role, Role::Uninitialized);
+    assert_eq!(restore(&mut cluster), Ok(()));
 }

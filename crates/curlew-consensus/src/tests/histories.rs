@@ -1,7 +1,7 @@
 //! Old copies that must start no epoch, and rival histories that return.
 
 use super::administration::add_member;
-use super::cluster::{Cluster, Route, milliseconds, seconds};
+use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::disk_faults::{get_reason, move_to_new_disk, start_cluster, wipe};
 use super::node::{Checkpoint, Image};
 use crate::Consensus;
@@ -467,4 +467,66 @@ fn node_that_answers_a_recovery_right_after_it_lost_its_majority_rejoins() {
     cluster.heal();
     recover_on(&mut cluster, a);
     cluster.wait_until_converged();
+}
+
+/// Recovers the leader with `uncommitted_count` entries, and lets the others resume with writes. One of those then loses
+/// its disk, the leader returns as a rival, and the other is recovered.
+fn check_second_recovery_keeps_its_writes(uncommitted_count: usize) {
+    let (mut cluster, [rival, survivor, lost]) = resume_without_founder(uncommitted_count, 0);
+    cluster.commit(5);
+    cluster.run_for(seconds(1));
+    let last_write = cluster.get_process(survivor).consensus.get_log().get_last();
+    wipe(&mut cluster, lost);
+    cluster.run_for(seconds(2));
+    cluster.restart(rival);
+    cluster.run_for(seconds(5));
+    cluster.nodes[lost].sync_latency = milliseconds(400);
+    cluster.start_admin(survivor, Consensus::recover);
+    cluster
+        .wait_until("the history is founded", |cluster| cluster.get_status(survivor).membership.is_forming());
+    // The rival leads again before the empty node hears of that.
+    cluster.blocked_links.insert((survivor, lost));
+    cluster.run_for(milliseconds(800));
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    let membership = cluster.get_status(survivor).membership;
+    assert!(cluster.is_ready(survivor) && cluster.get_epoch(lost) == cluster.get_epoch(survivor));
+    assert!(membership.extends(membership.forks[0].history, last_write));
+}
+
+#[test]
+fn recovery_with_resumed_writes_does_not_yield_to_a_longer_fork_of_an_earlier_term() {
+    check_second_recovery_keeps_its_writes(20);
+}
+
+#[test]
+fn awaited_node_does_not_leave_a_founder_that_answers_for_a_rival() {
+    check_second_recovery_keeps_its_writes(0);
+}
+
+#[test]
+fn majority_that_resumed_keeps_its_writes_against_a_recovery_on_a_removed_node() {
+    let (mut cluster, [a, b, removed]) = start_cluster();
+    let (epoch, position) = (cluster.get_epoch(a), cluster.get_status(a).membership.position);
+    cluster.start_admin(a, |consensus, now, id| consensus.remove_member(now, id, get_name(removed)));
+    // The removed node stores its removal, and does not learn that it commits.
+    cluster.nodes[b].sync_latency = milliseconds(100);
+    cluster.nodes[a].sync_latency = milliseconds(100);
+    cluster.wait_until("the removal is replicated", |cluster| {
+        cluster.get_process(removed).consensus.get_log_end_membership().position > position
+    });
+    cluster.isolate(&[removed]);
+    cluster.run_for(seconds(2));
+    cluster.commit(1);
+    cluster.run_for(seconds(1));
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, removed);
+    cluster.kill(removed);
+    cluster.heal();
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.commit(5);
+    cluster.run_for(seconds(1));
+    [a, b, removed].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(10));
+    assert!([a, b].into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
 }

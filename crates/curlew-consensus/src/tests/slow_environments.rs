@@ -1,7 +1,8 @@
 //! Clusters whose disks or links are all slow.
 
-use super::cluster::{Cluster, milliseconds, seconds};
+use super::cluster::{Cluster, Route, milliseconds, seconds};
 use super::disk_faults::start_cluster;
+use crate::message::GroupMessage;
 
 /// Proposes an entry every 100 ms for `second_count` seconds, and calls `check` after each.
 fn run_load(cluster: &mut Cluster, second_count: u64, check: impl Fn(&Cluster)) {
@@ -47,5 +48,23 @@ fn followers_stay_ready_on_long_links_and_stop_within_a_second_of_a_partition() 
         cluster.isolate(&minority);
         cluster.run_for(seconds(1));
         assert!(minority.iter().all(|&index| !cluster.get_status(index).has_majority));
+    }
+}
+
+#[test]
+fn follower_is_not_ready_while_the_leaders_heartbeats_fall_seconds_behind() {
+    let (mut cluster, [leader, follower, _]) = start_cluster::<3>();
+    cluster.latency = milliseconds(200)..milliseconds(201);
+    run_load(&mut cluster, 20, |_| {});
+    assert!(cluster.is_ready(follower) && cluster.get_leader() == leader);
+    cluster.filter = Box::new(move |from, to, message| match message {
+        Some(GroupMessage::Heartbeat(_)) if (from, to) == (leader, follower) => Route::Hold,
+        _ => Route::Deliver,
+    });
+    // They arrive at half the rate at which they are sent.
+    for step in 0..250 {
+        cluster.run_for(milliseconds(40));
+        cluster.release_oldest_held_messages(1);
+        assert!(step < 200 || !cluster.get_status(follower).has_majority);
     }
 }

@@ -109,7 +109,6 @@ pub enum AdminOperation {
 
 /// The state machine that owns consensus.
 pub struct Driver {
-    name: NodeName,
     consensus: Consensus,
     checkpoints: CheckpointScheduler,
     /// `--peers`, which overrides the membership's addresses for gateways as it does for peer connections.
@@ -144,7 +143,6 @@ impl Driver {
         seed: u64,
     ) -> Self {
         Self {
-            name: config.name.clone(),
             consensus,
             checkpoints: CheckpointScheduler::new(latest, config, seed),
             configured_addresses: config.peers.clone(),
@@ -288,7 +286,7 @@ impl Driver {
         });
         outbox.push(Output::Router(RouterInput::Consensus(Box::new(ConsensusView {
             observed_at: now,
-            cluster_id: status.membership.find_cluster_id(&self.name),
+            cluster_id: status.cluster_id,
             role: status.role,
             leader: status.leader.clone(),
             term: status.term,
