@@ -99,15 +99,13 @@ impl World {
         }
         self.set_up_cluster();
         self.start_load();
-        let load_end = self.now + self.config.load_duration;
-        self.inject_faults_until(load_end);
+        self.disturb_load_for(self.config.load_duration);
         let backup = self.config.has_restore.then(|| {
             let delay = self.config.load_duration.mul_f64(self.random.random());
             self.run_for(delay);
             self.take_backup()
         });
-        self.run_for(load_end.saturating_sub(self.now));
-        self.clients.is_load_running = false;
+        self.wait_for_end_of_load();
         self.check_progress();
         if self.faults.members.len() >= 3 && !self.faults.has_damage() && self.random.random_bool(0.2) {
             self.check_progress_of_majority();
@@ -119,16 +117,24 @@ impl World {
         }
     }
 
+    /// Injects faults for `duration`, and then stops the load even if an operator's command is still running.
+    fn disturb_load_for(&mut self, duration: Duration) {
+        self.inject_faults_until(self.now + duration);
+        self.schedule_after(duration, |world| world.clients.is_load_running = false);
+    }
+
+    fn wait_for_end_of_load(&mut self) {
+        self.wait_until("the load has ended", |world| !world.clients.is_load_running);
+    }
+
     /// Replaces the cluster by one from `backup`, while its clients keep their sessions, keys and cursors.
     fn restore_under_load(&mut self, backup: &Backup) {
         self.resume_load();
         self.run_for(Duration::from_millis(300));
         self.destroy_cluster();
-        let load_end = self.now + RESTORE_LOAD_DURATION;
-        self.inject_faults_until(load_end);
+        self.disturb_load_for(RESTORE_LOAD_DURATION);
         self.restore_backup(backup);
-        self.run_for(load_end.saturating_sub(self.now));
-        self.clients.is_load_running = false;
+        self.wait_for_end_of_load();
     }
 
     /// Stops a minority, and sometimes restarts some of the others. Those must serve by themselves.
