@@ -203,6 +203,11 @@ impl Consensus {
         // This also replaces a lost acknowledgement.
         if response.durable_index > progress.matched {
             self.acknowledge(id, response.durable_index);
+        } else if self.raft.lead_transferee == Some(id) && progress.matched == self.get_log().get_last_index()
+        {
+            // `raft` asks only once, and a successor ignores that while it applies a configuration.
+            self.raft.send_timeout_now(id);
+            self.observe_raft();
         }
         self.confirm_round();
     }

@@ -5,6 +5,7 @@ mod cluster;
 mod decoding;
 mod disk_faults;
 mod foreign_directories;
+mod handovers;
 mod histories;
 mod interrupted_recoveries;
 mod node;

@@ -7,8 +7,8 @@ use crate::coverage::Path;
 use crate::host::{MAX_CLOCK_ERROR_MS, parse_host};
 use crate::world::{HostId, World};
 
-/// How long after a fault its effects may cause an election.
-const SETTLING_TIME: Duration = Duration::from_millis(1000);
+/// How long after a fault its effects may cause an election. A node stays unfit to lead for 1 s after a stall.
+const SETTLING_TIME: Duration = Duration::from_millis(1500);
 /// How long a healthy majority may take to commit a task that is due.
 const MAX_TASK_LATENESS: Duration = Duration::from_millis(1000);
 
@@ -29,7 +29,9 @@ impl World {
     /// Returns for how long `leader` has been healthy together with a majority of nodes that satisfy `is_counted`.
     fn measure_steady_time(&self, leader: HostId, is_counted: impl Fn(HostId) -> bool) -> Option<Duration> {
         let leader_since = self.get_healthy_since(leader)?;
-        let members = Vec::from_iter(self.servers[leader].get_status()?.membership.get_members());
+        // A handover lasts until its timeout if the successor fails meanwhile.
+        let status = self.servers[leader].get_status().filter(|status| status.writable.is_some())?;
+        let members = Vec::from_iter(status.membership.get_members());
         let voters = members.iter().filter(|member| member.is_voter).map(|member| parse_host(member.name));
         let get_since =
             |host| Some(self.get_healthy_since(host)?.max(self.network.get_reliable_since(leader, host)?));
@@ -38,7 +40,7 @@ impl World {
         self.now.checked_sub(leader_since.max(*times.get(members.len() / 2)?))
     }
 
-    /// Checks that a fault explains why `leader`, whose last status is that of a leader, no longer leads in that term.
+    /// Checks that a fault explains why `leader`, which took writes at its last status, has stepped down or hands over.
     pub fn check_end_of_leadership(&self, leader: HostId) {
         let steady_time = self.measure_steady_time(leader, |_| true).unwrap_or_default();
         assert!(

@@ -27,7 +27,7 @@ const REASONS: [(&str, Path); 4] = [
 #[derive(Default)]
 pub(crate) struct Observations {
     pub status: Option<Status>,
-    /// When it last changed its role, or its reason for not being ready.
+    /// When it last changed its role, its reason for not being ready, or whether it takes writes.
     pub settled_at: Duration,
     pub is_ready: bool,
     pub is_serving: bool,
@@ -148,12 +148,16 @@ impl World {
         let has_bad_disk = self.is_disk_stalled(host) || self.servers[host].full_disk_count > 0;
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         let status = replica.driver.machine.as_ref().map(Driver::get_status).expect("the node has booted");
-        let leading_term =
-            replica.observations.status.as_ref().filter(|old| old.role == Role::Leader).map(|old| old.term);
-        if leading_term.is_some_and(|term| (Role::Leader, term) != (status.role, status.term)) {
+        let get_writable_term = |status: &Status| status.writable.map(|writable| writable.term);
+        let writable_term = replica.observations.status.as_ref().and_then(get_writable_term);
+        let has_changed = writable_term != get_writable_term(&status);
+        if writable_term.is_some() && has_changed {
             self.check_end_of_leadership(host);
         }
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
+        if has_changed {
+            replica.observations.settled_at = self.now;
+        }
         let previous = replica.observations.status.take();
         let previous = previous.as_ref();
         let (previous_role, coverage) = (previous.map(|status| status.role), &mut self.checker.coverage);
