@@ -56,8 +56,7 @@ impl Pipeline {
     pub fn new(permit: Permit, base: Version) -> Self {
         let last_batch_id = base.last_batch_id();
         let (boot_branch, min_continued_term) = permit.boot_branch;
-        // The last batch of a restored backup may have any term.
-        let is_continued = (min_continued_term..=permit.term).contains(&last_batch_id.term);
+        let is_continued = last_batch_id.term >= min_continued_term;
         Self {
             branch: if is_continued { last_batch_id.get_branch() } else { boot_branch },
             permit,
