@@ -8,8 +8,7 @@ would only be retried until the timeout. A cursor of another epoch still counts 
 Test: `a_query_whose_cursor_is_past_the_last_record_is_refused`.
 
 That refusal would have failed the reload after an `unknown_cursor` gap, so all three clients now forget their newest cursor at that notice
-(`a read after an unknown_cursor gap does not carry the unknown cursor`). If all disks are rolled back within an epoch, a running client without rooms
-gets the error until it is created again, or until the log has passed its cursor.
+(`a read after an unknown_cursor gap does not carry the unknown cursor`). The refusal also hit resumes, which [a later fix](bug-resume-past-end-refused.md) corrected.
 
 **L14.** After `curlew deploy` had returned, a follower refused a join of the new room as `unknown_room`, which no client retries. A query with an
 unknown name waited for a barrier, but a join was judged at the client's older cursor. A join with an unknown room or query now waits too, which

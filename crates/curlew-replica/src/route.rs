@@ -29,11 +29,12 @@ pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed
         Some(after) if has_applied && !passed_barrier && version.excludes_cursor(after) => Route::Wait(None),
         _ if has_applied => Route::Read,
         _ if !passed_barrier => Route::Wait(after),
-        None => Route::Read,
-        Some(after) => {
+        Some(after) if after.branch == end.branch => {
             let message = format!("the cursor {after} is past the last record, {}", end.position.seq);
             Route::Refuse(CallError::system(SystemCode::MalformedRequest, message))
         }
+        // As with another epoch, the position of another branch is not comparable.
+        _ => Route::Read,
     }
 }
 
@@ -86,6 +87,8 @@ pub(crate) fn choose_join_route(
         query.is_none_or(|(name, arguments)| is_query_accepted(version, auth, name, arguments))
             && rooms.iter().all(is_room_accepted)
     };
+    // A resume has no query, and its gateway answers a cursor past the last record with a gap notice.
+    let after = after.filter(|_| query.is_some() || !passed_barrier);
     refuse_revoked_read(version, auth, choose_named_read_route(version, after, is_accepted, passed_barrier))
 }
 

@@ -117,6 +117,28 @@ fn cursors_of_records_that_a_rollback_of_all_disks_lost_get_a_gap_notice() {
 }
 
 #[test]
+fn a_lost_cursor_past_the_last_record_gets_a_gap_notice_and_fails_no_query() {
+    let (mut cluster, admin) = start_cluster(1);
+    stop_nodes(&mut cluster);
+    let snapshot = Snapshot::capture(&cluster);
+    start_nodes(&mut cluster);
+    let lost_cursor = create_jobs(&admin, 20);
+    stop_nodes(&mut cluster);
+    snapshot.restore(&cluster);
+    start_nodes(&mut cluster);
+
+    let current_cursor = create_jobs(&admin, 1);
+    let mut parts = Vec::from_iter(current_cursor.split('-'));
+    parts[1] = "1000";
+    for cursor in [&lost_cursor, &parts.join("-")] {
+        let mut resumed = admin.request_events(ROOM_QUERY, &[("Last-Event-ID", cursor)]).unwrap();
+        assert_eq!(resumed.read_event("gap").data["reason"], "unknown_cursor", "{cursor}");
+    }
+    let response = admin.send_with_headers("getCount", "{}", &[("Curlew-After", &lost_cursor)]);
+    assert_eq!((response.status, response.body["cursor"].as_str()), (200, Some(&*current_cursor)));
+}
+
+#[test]
 fn a_gateway_does_not_continue_its_stream_in_records_that_replaced_its_own() {
     let (mut cluster, admin) = start_cluster(1);
     stop_nodes(&mut cluster);
