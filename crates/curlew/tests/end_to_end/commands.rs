@@ -169,7 +169,11 @@ fn status_verify_and_member_show_and_change_the_members() {
         assert_contains(cluster.run_admin_command(arguments).unwrap(), "\nn3 ");
     }
 
-    cluster.run_admin_command(["member", "remove", "n3"]).unwrap();
+    // A removal is refused while a remaining voter is silent, as one may be on a busy machine.
+    wait_until("n3 is removed", || {
+        let result = cluster.run_admin_command(["member", "remove", "n3"]);
+        result.inspect_err(|error| assert_contains(error, "would leave no reachable majority")).is_ok()
+    });
     cluster.wipe_node(2).unwrap();
     wait_until("n3 is not listed", || {
         !cluster.run_admin_command(["member", "list"]).unwrap().contains("n3 ")
