@@ -53,6 +53,8 @@ them or a random part of the servers.
 | `the_most_verbose_json_log_holds_no_token` | The log's thread has written a line when its call returns. | It waits for a last line, so the check for tokens also covers every request. |
 | `abort_hanging_thread` | The hanging thread is never blocked for a moment. | It waits until exactly one thread runs. |
 | The Python conformance driver | A write to standard output is whole. With `PYTHONUNBUFFERED`, a stop cut a line. | The variable is cleared. |
+| `status_verify_and_member_show_and_change_the_members` | No voter is silent during a removal. | It repeats the removal after exactly that refusal. |
+| `work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing` | The gateway does not resend the call. | No run may start after the crash, and the task still runs exactly twice. It had also found [a bug](bug-crashing-node-reruns-work.md). The reader wrote this change. |
 
-Only the last failed in those runs. The others were found by reading. A stopped Rust test also gets `EINTR` from a socket with a read
+The last three failed in those runs, or under load alone. The others were found by reading. A stopped Rust test also gets `EINTR` from a socket with a read
 timeout, which takes a signal and not just a busy machine, so those tests are unchanged.

@@ -1,7 +1,7 @@
 //! Reports the request or task during which a thread crashed, so that it does not crash the next node too.
 //!
 //! The crashed thread is in a signal handler, so it only writes the work's id to a pipe, and waits. Another thread sends
-//! the id to the peers, and appends it to a file that this node reads at its next start.
+//! the id to the peers, appends it to a file that this node reads at its next start, and blames it locally.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, PipeWriter, Read, Write};
@@ -31,8 +31,7 @@ pub(crate) fn start_crash_reporter(data_directory: &Path, dispatcher: &Arc<Dispa
         fs::remove_file(&path)?;
     }
     for &bytes in fs::read(&path).unwrap_or_default().as_chunks().0 {
-        let input = ExecutorInput::Blame(WorkId(u64::from_le_bytes(bytes)));
-        dispatcher.wake_threads(dispatcher.deliver_input(Output::Executor(input)));
+        blame_locally(dispatcher, WorkId(u64::from_le_bytes(bytes)));
     }
 
     let (mut reader, writer) = io::pipe()?;
@@ -42,16 +41,23 @@ pub(crate) fn start_crash_reporter(data_directory: &Path, dispatcher: &Arc<Dispa
     spawn_thread("crash-reporter", move || {
         let mut bytes = [0; _];
         while reader.read_exact(&mut bytes).is_ok() {
+            let id = WorkId(u64::from_le_bytes(bytes));
             if let Some(transport) = dispatcher.transport.get() {
-                transport.broadcast(&PeerMessage::Blame(WorkId(u64::from_le_bytes(bytes))).encode());
+                transport.broadcast(&PeerMessage::Blame(id).encode());
             }
             // The file needs no sync: losing it costs one more crash.
             let file = OpenOptions::new().create(true).append(true).mode(0o600).open(&path);
             let save_error = file.and_then(|mut file| file.write_all(&bytes)).err();
+            // The other threads run for `REPORT_DURATION` more, and may get a resent attempt.
+            blame_locally(&dispatcher, id);
             tracing::error!(?save_error, "the node crashed in a request or task, which will not run again");
         }
     });
     Ok(())
+}
+
+fn blame_locally(dispatcher: &Dispatcher, id: WorkId) {
+    dispatcher.wake_threads(dispatcher.deliver_input(Output::Executor(ExecutorInput::Blame(id))));
 }
 
 fn handle_crash() {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use curlew_client::CallOptions;
 use curlew_launcher::{ClusterConfig, LocalCluster, ServerProcess};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -10,6 +11,7 @@ use crate::support::*;
 
 /// The application logs it in a call or task that then runs until its time limit.
 const HANG_MESSAGE: &str = "starting to hang";
+const CRASH_MESSAGE: &str = "the node crashed in a request or task";
 
 /// Returns the CPU time of `node`, in hundredths of a second.
 fn read_cpu_ticks(node: &ServerProcess) -> Result<u64> {
@@ -44,6 +46,17 @@ fn abort_hanging_thread(node: &ServerProcess, name: &str) -> Result<()> {
 
 fn count_hangs(cluster: &Cluster<'_>) -> [usize; CLUSTER_SIZE] {
     ALL_NODES.map(|index| cluster.count_log_messages(index, HANG_MESSAGE))
+}
+
+/// Checks that no node has started to hang since the last crash report.
+fn check_no_hang_follows_crash(cluster: &Cluster<'_>) {
+    let logs = ALL_NODES.map(|index| cluster.read_log(index));
+    // Each line starts with its time.
+    let find_last_line = |message| {
+        logs.iter().flat_map(|log| log.lines()).filter(|line| line.contains(message)).max().unwrap()
+    };
+    let (hang_line, crash_line) = (find_last_line(HANG_MESSAGE), find_last_line(CRASH_MESSAGE));
+    assert!(hang_line < crash_line, "{hang_line}\nfollows\n{crash_line}");
 }
 
 /// Runs `start_hang`, applies `crash` to the node that then hangs for the `run_count`th time, and restarts that node
@@ -117,15 +130,17 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
         let abort_worker = |node: &ServerProcess| abort_hanging_thread(node, "speculator");
         let error = crash_during_hang(cluster, call_hang(), 2, abort_worker).await?.result.unwrap_err();
         assert!(error.is_node_crash(), "{error}");
-        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 2);
-
         cluster.wait_until_ready()?;
+        // A gateway that changes its node resends the call, so more than one attempt may precede the crash.
+        check_no_hang_follows_crash(cluster);
+        let call_run_count: usize = count_hangs(cluster).iter().sum();
+
         let schedule_hang = call_mutation(&client, "scheduleHang", arguments.clone());
         crash_during_hang(cluster, schedule_hang, 2, abort_worker).await?;
         let read_task = async || call_query(&client, "getTask", json!({ "key": "loop" })).await;
         wait_until("the task has failed", async || read_task().await["failed"] == true).await;
         assert_eq!(read_task().await["attempt"], 1);
-        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), 4);
+        assert_eq!(count_hangs(cluster).iter().sum::<usize>(), call_run_count + 2);
 
         for signal in [Signal::KILL, Signal::ABORT] {
             cluster.wait_until_ready()?;
@@ -135,6 +150,29 @@ fn work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing() {
             let error = crash_during_hang(cluster, call_hang(), 1, kill_node).await?.result.unwrap_err();
             assert_eq!(&*error.code, "time_limit_exceeded", "{signal:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_attempt_that_reaches_a_crashing_node_does_not_run() {
+    Setup::default().run_idle(async |cluster| {
+        let leader = cluster.wait_for_leader()?;
+        let client = cluster.create_http_client(leader, TIMEOUT);
+        let log_files = ALL_NODES.map(|index| cluster.nodes()[index].log_file().to_owned());
+        let arguments = encode_arguments(&json!({ "kind": "loop" }));
+        let options = CallOptions { idempotency_key: Some("key".into()), after: None };
+        // The node exits during both attempts, so they may get no reply.
+        let send_attempt = async || drop(client.call("hangInMutation", &arguments, &options).await);
+        let send_late_attempt = async {
+            let has_report = |path| fs::read_to_string(path).unwrap().contains(CRASH_MESSAGE);
+            wait_until("the crash is reported", async || log_files.iter().any(has_report)).await;
+            send_attempt().await;
+        };
+        let attempts = futures_util::future::join(send_attempt(), send_late_attempt);
+        crash_during_hang(cluster, attempts, 2, |node| abort_hanging_thread(node, "speculator")).await?;
+        cluster.wait_until_ready()?;
+        check_no_hang_follows_crash(cluster);
         Ok(())
     });
 }
