@@ -27,7 +27,8 @@ mod test_file;
 mod web;
 
 pub use engine::{
-    limit_call_memory, mark_executor_thread, mark_query_thread, read_running_time, set_crash_handler,
+    limit_call_memory, mark_executor_thread, mark_query_thread, read_running_time, run_with_memory_priority,
+    set_crash_handler,
 };
 pub use host::{Host, LogLevel};
 pub use interpreter::{CallContext, Interpreter};

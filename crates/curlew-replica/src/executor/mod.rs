@@ -15,6 +15,7 @@ mod deploy;
 mod entered_sessions;
 mod large_records;
 mod pipeline;
+mod postponed_tasks;
 mod profiles;
 mod queue;
 mod reruns;

@@ -36,8 +36,8 @@ pub(super) struct Profile {
     pub record_bytes: usize,
     /// The moving average of the runs on the executor's own thread.
     pub run_time: Option<Duration>,
-    /// The duration of its last run on a worker that depended on its time.
-    pub timed_run_time: Option<Duration>,
+    /// The durations of its last few first runs on workers that depended on their times, newest first.
+    timed_run_times: [Option<Duration>; 4],
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
     pub serial_counts: SerialCounts,
     serial_lead: u8,
@@ -65,6 +65,11 @@ impl Profile {
         // One long run is more often a preempted thread than a change in the procedure.
         let update = |average: Duration| (average * 7 + run_time.min(average * 4)) / 8;
         self.run_time = Some(self.run_time.map_or(run_time, update));
+    }
+
+    pub fn record_timed_run(&mut self, run_time: Duration) {
+        self.timed_run_times.rotate_right(1);
+        self.timed_run_times[0] = Some(run_time);
     }
 
     pub fn record_serial_counts(&mut self, counts: &SerialCounts) {
@@ -130,8 +135,9 @@ impl Profiles {
         self.task_ids.get(&handler).map(|id| &self.profiles[id.0])
     }
 
+    /// Returns the longest of the recent runs that depended on their times. Repeating a quick run costs less than repeating a long one.
     pub fn get_timed_run_time(&self, id: ProfileId) -> Option<Duration> {
-        self.profiles[id.0].timed_run_time
+        self.profiles[id.0].timed_run_times.into_iter().flatten().max()
     }
 
     pub fn get_mut(&mut self, id: ProfileId) -> &mut Profile {

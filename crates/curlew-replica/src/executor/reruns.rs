@@ -26,6 +26,8 @@ pub(super) enum RerunCause {
 pub(super) struct Reruns {
     pub conflict_count: u8,
     miss_count: u8,
+    /// The cluster time at which the first run started. A recurring task misses no occurrence that follows it.
+    pub first_start_ms: Option<u64>,
     /// The cause and the duration of the last run.
     last_run: Option<(RerunCause, Duration)>,
     /// What the next run is to reserve. A contended call without one runs on the executor's thread.
@@ -40,12 +42,16 @@ impl Reruns {
         let reservation = speculation
             .filter(|_| conflict_count == RESERVING_CONFLICT_COUNT && miss_count < MAX_MISS_COUNT)
             .map(|speculation| Rc::new(speculation.create_reservation()));
-        Self { conflict_count, miss_count, last_run: Some((cause, run_time)), reservation }
+        Self { conflict_count, miss_count, last_run: Some((cause, run_time)), reservation, ..self }
     }
 
     /// Returns whether the next run must delay other work, by a reservation or on the executor's thread.
     pub fn is_contended(&self) -> bool {
         self.conflict_count >= RESERVING_CONFLICT_COUNT || self.miss_count >= MAX_MISS_COUNT
+    }
+
+    pub fn is_first_run(&self) -> bool {
+        self.last_run.is_none()
     }
 
     pub fn has_missed_time(&self) -> bool {

@@ -539,8 +539,9 @@ impl Scheduler {
                         reruns.conflict_count,
                     );
                 }
-                if result.required_time_ms.is_some() && result.speculation.is_some() {
-                    profile.timed_run_time = Some(run_time);
+                if result.required_time_ms.is_some() && result.speculation.is_some() && reruns.is_first_run()
+                {
+                    profile.record_timed_run(run_time);
                 }
                 let ending =
                     work.commit_slow_result(overlay, inputs.time_ms, &result, reservation.map(Rc::as_ref));

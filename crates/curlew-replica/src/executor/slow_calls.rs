@@ -290,14 +290,16 @@ impl SlowCalls {
         self.job_count += 1;
         let lead = call.reruns.get_lead(profiles.get_timed_run_time(call.profile));
         let start_ms = call.choose_time_ms(time_ms);
+        let first_start_ms = start_ms.min(*call.reruns.first_start_ms.get_or_insert(start_ms));
         outbox.push(Output::SpeculationWorker(SpeculationJob::from(SlowJob {
             id: self.job_count,
+            has_reservation: call.reruns.reservation.is_some(),
             base: base.clone(),
             work: call.work.share_with_worker(),
             inputs: Inputs { time_ms: start_ms + lead.as_millis() as u64, random_seed: call.random_seed },
             prediction: overlay
                 .predict_turn(0, &SerialCounts::default(), &SerialCounts::default())
-                .set_slow_run(self.job_count, start_ms),
+                .set_slow_run(self.job_count, first_start_ms),
         })));
         self.runs.insert(self.job_count, Run { call: Some(call), base_seq, started_at: now, lead });
         true

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use curlew_btree::prefetch_value;
+use curlew_script::run_with_memory_priority;
 use curlew_state::{DueTask, Overlay, Prediction, Speculation, Speculator, TaskPosition, Version};
 use curlew_types::{CallError, Catalog, Seq};
 
@@ -71,6 +72,8 @@ enum JobKind {
 
 pub(super) struct SlowJob {
     pub id: u64,
+    /// Whether other work waits for its result.
+    pub has_reservation: bool,
     pub base: Version,
     pub work: OfferedWork,
     pub inputs: Inputs,
@@ -196,7 +199,7 @@ impl SpeculationWorker {
         (speculation, ending, task)
     }
 
-    fn run_slow_call(&mut self, SlowJob { id, base, work, inputs, prediction }: SlowJob) -> SlowResult {
+    fn run_slow_call(&mut self, SlowJob { id, base, work, inputs, prediction, .. }: SlowJob) -> SlowResult {
         self.log_gate.is_open.set(true);
         let bundle_hash = base.bundle().map(|bundle| bundle.hash);
         let mut speculator = Speculator::new(base);
@@ -226,7 +229,11 @@ impl StateMachine for SpeculationWorker {
                 job
             }
             JobKind::Slow(job) => {
-                let result = Box::new(self.run_slow_call(*job));
+                let result = Box::new(if job.has_reservation {
+                    run_with_memory_priority(|| self.run_slow_call(*job))
+                } else {
+                    self.run_slow_call(*job)
+                });
                 return outbox.push(Output::Executor(ExecutorInput::SlowCallFinished(result)));
             }
         };

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use curlew_state::{Overlay, TaskPosition};
 use curlew_types::TaskId;
-use curlew_types::limits::MAX_TASK_CHANGES_PER_CALL;
 
+use super::postponed_tasks::PostponedTasks;
 use super::task_queue::{MAX_LISTED_COUNT, TaskQueue, TaskScanner};
 
 /// There is a backlog once the earliest task has been this late for this long.
@@ -23,8 +23,6 @@ const MAX_ORDERED_COUNT: usize = 32;
 /// A scan reads one index entry for each microsecond since the last one, within these bounds.
 const MIN_SCAN_COUNT: usize = 256;
 const MAX_SCAN_COUNT: usize = 2_048;
-/// The tasks of one millisecond that are searched for those which a task has scheduled for a past time.
-const MAX_SORTED_COUNT: usize = 2 * MAX_TASK_CHANGES_PER_CALL;
 /// About the time that reading an entry takes.
 const TIME_PER_ENTRY: Duration = Duration::from_nanos(300);
 /// The least delay before a task that the size limit has blocked runs again.
@@ -140,10 +138,7 @@ pub(super) struct TaskSelector {
     was_earliest_turn: bool,
     /// The declaration that had the last turn of the rotation.
     last_handler: Option<TaskId>,
-    /// The latest millisecond in which a task has had its turn as the earliest.
-    sorted_ms: u64,
-    /// Its tasks that a task has scheduled for past times, which the index orders only by key. Each is in its queue too.
-    postponed: std::vec::IntoIter<(TaskPosition, TaskId)>,
+    postponed: PostponedTasks,
 }
 
 impl TaskSelector {
@@ -234,16 +229,7 @@ impl TaskSelector {
         if let Some((_, handler)) = self.find_earliest(&is_eligible).filter(|(start, _)| *start < position) {
             return self.pop_earliest(handler);
         }
-        let run_at_ms = position.get_run_at_ms();
-        if run_at_ms > self.sorted_ms {
-            self.sorted_ms = run_at_ms;
-            self.postponed = overlay.list_postponed_tasks(run_at_ms, MAX_SORTED_COUNT).into_iter();
-        } else if run_at_ms < self.sorted_ms {
-            return None;
-        }
-        let (earlier, handler) = self.postponed.find(|(other, handler)| {
-            overlay.get_task_handler(other) == Some(*handler) && is_eligible(*handler)
-        })?;
+        let (earlier, handler) = self.postponed.pop_first(overlay, position, is_eligible)?;
         (earlier != *position).then_some(SelectedTask {
             position: earlier,
             handler,
@@ -296,6 +282,7 @@ impl TaskSelector {
     pub fn return_task(&mut self, overlay: &Overlay, task: &SelectedTask) {
         if let Some(handler) = overlay.get_task_handler(&task.position) {
             self.declarations.entry(handler).or_default().insert_due(task.position.clone());
+            self.postponed.return_task(&task.position);
         }
     }
 

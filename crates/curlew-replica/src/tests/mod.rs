@@ -127,6 +127,27 @@ const APPLICATION: &str = r#"
         ctx.tasks.schedule(work, {}, { key: "successor", delayMs: 2 });
       },
     });
+    export const seedWriterAndSuccessor = task({
+      handler(ctx) {
+        ctx.tasks.schedule(writeCounter, {}, { key: "writer", atMs: ctx.now - 200 });
+        ctx.tasks.schedule(work, {}, { key: "next", atMs: ctx.now - 100 });
+      },
+    });
+    export const scheduleWriterSeed = mutation({
+      access: "public",
+      handler: (ctx) => ctx.tasks.schedule(seedWriterAndSuccessor, {}, { key: "seed" }),
+    });
+    export const spinWithTime = task({
+      handler(ctx) {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        return ctx.now;
+      },
+    });
+    export const scheduleTimedSpin = mutation({
+      access: "public",
+      handler: (ctx) => ctx.tasks.schedule(spinWithTime, {}, { key: "timed", everyMs: 1_000 }),
+    });
     export const denySlowly = mutation({
       access() {
         console.log("slow");

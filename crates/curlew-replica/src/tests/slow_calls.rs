@@ -291,6 +291,14 @@ fn a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order() 
 }
 
 #[test]
+fn an_overdue_successor_that_waits_for_a_reservation_keeps_its_order() {
+    let mut leader = run_conflicting_call();
+    leader.send_call(create_json_call("scheduleWriterSeed", 3, 20, "{}"));
+    leader.run_job();
+    assert_eq!(leader.task_outcomes, ["seed", "writer", "next"]);
+}
+
+#[test]
 fn a_slow_task_whose_reads_keep_moving_commits_beside_conflicting_slow_calls() {
     for pending_count in 1..=5 {
         assert_eq!(run_task_beside_slow_calls(pending_count), ["cursor"], "{pending_count} pending calls");
@@ -566,6 +574,25 @@ fn a_slow_recurring_task_that_fits_its_interval_skips_no_occurrence_beside_other
         }
     }
     assert_eq!(leader.task_outcomes, ["recurring"; 10]);
+}
+
+#[test]
+fn a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies() {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("scheduleTimedSpin", 3, 1, "{}"));
+    let mut number = 10;
+    // The tenth occurrence is due at 10 s, and the runs of every second one take about 700 ms.
+    while leader.now < Duration::from_millis(11_000) {
+        if !leader.jobs.is_empty() {
+            leader.now += if leader.task_outcomes.len() % 2 == 1 { SLOW_TIME * 11 / 2 } else { SLOW_TIME };
+            leader.send_call(create_add(number, 2));
+            number += 1;
+            leader.run_job();
+        } else {
+            leader.send_input(ExecutorInput::Calls(Vec::new()));
+        }
+    }
+    assert_eq!(leader.task_outcomes, ["timed"; 10]);
 }
 
 #[test]

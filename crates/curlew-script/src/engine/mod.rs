@@ -27,7 +27,9 @@ pub(crate) use callbacks::{Arguments, Natives, ResultUse};
 pub(crate) use object::Template;
 pub(crate) use runtime::{Atom, Pinned, Runtime, Scope};
 pub(crate) use shared_memory::get_max_top_level_bytes;
-pub use shared_memory::{limit_call_memory, mark_executor_thread, mark_query_thread};
+pub use shared_memory::{
+    limit_call_memory, mark_executor_thread, mark_query_thread, run_with_memory_priority,
+};
 pub use signals::set_crash_handler;
 pub use timer::read_running_time;
 pub(crate) use value::{Kind, Thrown, Value};

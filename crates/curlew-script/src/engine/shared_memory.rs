@@ -85,6 +85,14 @@ pub fn mark_executor_thread() {
     IS_EXECUTOR_THREAD.set(true);
 }
 
+/// Returns the result of `run`, whose calls go first like the executor's, because writes wait for them too.
+pub fn run_with_memory_priority<T>(run: impl FnOnce() -> T) -> T {
+    let had_priority = IS_EXECUTOR_THREAD.replace(true);
+    let result = run();
+    IS_EXECUTOR_THREAD.set(had_priority);
+    result
+}
+
 /// Returns the total of all reservations up to which a call of the current thread may extend its own.
 fn get_thread_budget_bytes() -> usize {
     let budget_bytes = BUDGET_BYTES.load(Ordering::Relaxed);
@@ -172,5 +180,36 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.release_memory();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_with_priority_waits_ahead_of_earlier_calls() {
+        assert!(take_exemption(Duration::from_secs(60)));
+        let wait_for_turn = || take_exemption(Duration::from_secs(60));
+        let wait_until_queued = |thread_count| {
+            while lock_exemption().waiting_threads.len() < thread_count {
+                std::thread::yield_now();
+            }
+        };
+        let release_exemption = || {
+            lock_exemption().is_taken = false;
+            EXEMPTION_CHANGED.notify_all();
+        };
+        let earlier = std::thread::spawn(wait_for_turn);
+        wait_until_queued(1);
+        let later =
+            std::thread::spawn(move || (run_with_memory_priority(wait_for_turn), IS_EXECUTOR_THREAD.get()));
+        wait_until_queued(2);
+        release_exemption();
+        assert_eq!(later.join().unwrap(), (true, false));
+        assert_eq!(lock_exemption().waiting_threads, [earlier.thread().id()]);
+        release_exemption();
+        assert!(earlier.join().unwrap());
+        release_exemption();
     }
 }

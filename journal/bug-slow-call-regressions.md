@@ -1,0 +1,16 @@
+# Three faults in the second fixes of slow calls (UE1, UE2, UE3)
+
+An independent model tester of the executor found them in the fixes of [K10](bug-slow-call-time.md), [K22](bug-slow-calls-delay-others.md) and [R9](bug-tasks-wait-for-backlogs.md).
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| UE1 | A recurring task of 100 and 350 ms in turn, which reads the time, ran 31 of 38 occurrences. | The estimate was the last run's time, so every occurrence ran twice. The next occurrence followed the start of the second run. | The estimate is the longest of the last four first runs, and the next occurrence follows the start of the first run. |
+| UE2 | 18 of 60 jobs ended with the wrong state, because two overdue successors swapped. | A task left the ordered list of its millisecond when it was selected, and returned from a reservation only to its queue. | A returned task discards that list, which is then read again. So does a declaration that was passed over while it was paused. |
+| UE3 | Large queries made every task 5 s late. | A run with a reservation waited for memory behind all queries. | It goes first, like the executor's thread. |
+
+Making a task always wait for its time was rejected: after one long run, a quick recurring task would have lost occurrences. So was putting every worker ahead of the queries, which two busy workers would starve.
+
+**Cost.** A quick slow call runs twice while one of its procedure's last four took over about 2.4 times as long. A reservation can still wait for one large query.
+
+**Tests.** In `curlew-replica`, `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies` and `an_overdue_successor_that_waits_for_a_reservation_keeps_its_order`.
+In `curlew-script`, `a_run_with_priority_waits_ahead_of_earlier_calls` shows the order. Only the tester's script shows that a reserved run uses it.
