@@ -3,8 +3,8 @@
 //! It is local to a node, and is in no checkpoint or hash.
 
 use std::cell::{Cell, OnceCell};
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Catalog, Seq};
@@ -20,21 +20,25 @@ use crate::rows::{get_index_tree, get_table_tree};
 const MAX_LOG_BYTES: usize = 8 << 20;
 /// What a chunk counts besides its times and values.
 const CHUNK_OVERHEAD_BYTES: usize = 384;
-/// A [`PastState`] restores the trees in this many groups, each at its first read.
-const TREE_GROUP_COUNT: usize = 64;
+/// A read searches each segment once, and the last one is sorted again after each chunk.
+const SEGMENT_BYTES: usize = 64 << 10;
+/// The logged writes that the scans of one [`PastState`] may visit, and the scans that may find any. A withdrawal
+/// can need a past state for each of a room's listeners, so a read past these limits gives up.
+const MAX_SCANNED_ENTRY_COUNT: usize = 1024;
+const MAX_CHANGED_RANGE_COUNT: usize = 32;
 
 /// Keys with the values that they had before a write, in the order of the writes.
 #[derive(Default)]
 pub(crate) struct ReplacedValues {
     accesses: Vec<u8>,
-    /// For each access, the index of its record in the chunk.
-    record_indexes: Vec<u32>,
+    /// For each access, the index of its record in the chunk, and its offset.
+    locations: Vec<(u32, u32)>,
 }
 
 impl ReplacedValues {
     pub(crate) fn push_value(&mut self, record_index: usize, tree: TreeId, key: &[u8], value: Option<&[u8]>) {
+        self.locations.push((record_index as u32, self.accesses.len() as u32));
         append_access(&mut self.accesses, (tree, key, value));
-        self.record_indexes.push(record_index as u32);
     }
 }
 
@@ -61,7 +65,9 @@ impl UndoChunk {
 
     fn get_size_bytes(&self) -> usize {
         let measure_values = |values: &ReplacedValues| {
-            values.accesses.capacity() + values.record_indexes.capacity() * size_of::<u32>()
+            values.accesses.capacity()
+                + size_of::<(u32, u32)>() * values.locations.capacity()
+                + size_of::<IndexEntry>() * values.locations.len()
         };
         CHUNK_OVERHEAD_BYTES
             + size_of_val(&*self.times_ms)
@@ -84,65 +90,135 @@ pub(crate) fn list_changed_trees(old: &Catalog, new: &Catalog) -> Vec<TreeId> {
         .collect()
 }
 
+/// Locates a replaced value in a [`Segment`].
+#[derive(Clone, Copy)]
+struct IndexEntry {
+    /// The record that replaced it.
+    seq: Seq,
+    chunk_index: u16,
+    list_index: u16,
+    offset: u32,
+}
+
+/// Consecutive chunks. A deploy's chunk has a segment of its own.
+#[derive(Clone, Default)]
+struct Segment {
+    chunks: Vec<Arc<UndoChunk>>,
+    size_bytes: usize,
+    has_lost_values: bool,
+    /// By tree, key and order of writing. The first reader builds it, so the applier sorts nothing.
+    index: OnceLock<Vec<IndexEntry>>,
+}
+
+impl Segment {
+    fn is_deploy(&self) -> bool {
+        self.chunks[0].replaced_deployment.is_some()
+    }
+
+    fn get_previous_seq(&self) -> Seq {
+        self.chunks[0].previous_seq
+    }
+
+    fn read_entry(&self, entry: &IndexEntry) -> ((TreeId, &[u8]), Option<&[u8]>) {
+        let values = &self.chunks[usize::from(entry.chunk_index)].values[usize::from(entry.list_index)];
+        let access = list_accesses(&values.accesses[entry.offset as usize..]).next();
+        let (tree, key, value) = access.expect("an access starts at the offset");
+        ((tree, key), value)
+    }
+
+    fn build_index(&self) -> Vec<IndexEntry> {
+        let mut index = Vec::new();
+        for (chunk_index, chunk) in (0..).zip(&self.chunks) {
+            for (list_index, values) in (0..).zip(&chunk.values) {
+                index.extend(values.locations.iter().map(|&(record_index, offset)| {
+                    let seq = Seq(chunk.previous_seq.0 + 1 + u64::from(record_index));
+                    IndexEntry { seq, chunk_index, list_index, offset }
+                }));
+            }
+        }
+        // The sort is stable, so the writes of one key keep their order.
+        index.sort_by_key(|entry| self.read_entry(entry).0);
+        index
+    }
+
+    /// Returns the entries from the first write of `key` after record `seq` on, or else from the next key on.
+    fn list_entries_from(&self, key: (TreeId, &[u8]), seq: Seq) -> &[IndexEntry] {
+        let index = self.index.get_or_init(|| self.build_index());
+        &index[index.partition_point(|entry| (self.read_entry(entry).0, entry.seq) <= (key, seq))..]
+    }
+}
+
 #[derive(Default)]
-struct ChunkQueue {
-    /// Each continues its predecessor.
-    chunks: VecDeque<Arc<UndoChunk>>,
+struct SegmentQueue {
+    /// Each continues its predecessor, and none is empty.
+    segments: VecDeque<Arc<Segment>>,
     size_bytes: usize,
 }
 
 /// The log of one state. A clone shares it.
 #[derive(Clone, Default)]
-pub(crate) struct UndoLog(Arc<Mutex<ChunkQueue>>);
+pub(crate) struct UndoLog(Arc<Mutex<SegmentQueue>>);
 
 impl UndoLog {
     pub(crate) fn push_chunk(&self, chunk: UndoChunk) {
-        let queue = &mut *self.0.lock();
+        let SegmentQueue { segments, size_bytes } = &mut *self.0.lock();
+        let is_deploy = chunk.replaced_deployment.is_some();
         // The size does not count applications, so only one is retained.
         let mut removed_count = (chunk.replaced_deployment.as_ref())
-            .and_then(|_| queue.chunks.iter().position(|chunk| chunk.replaced_deployment.is_some()))
+            .and_then(|_| segments.iter().position(|segment| segment.is_deploy()))
             .map_or(0, |index| index + 1);
-        queue.size_bytes += chunk.get_size_bytes();
-        queue.chunks.push_back(Arc::new(chunk));
-        while (removed_count > 0 || queue.size_bytes > MAX_LOG_BYTES)
-            && let Some(oldest) = queue.chunks.pop_front()
+        let is_sealed = |segment: &Arc<Segment>| segment.size_bytes >= SEGMENT_BYTES || segment.is_deploy();
+        if is_deploy || segments.back().is_none_or(is_sealed) {
+            segments.push_back(Arc::default());
+        }
+        let (segment, chunk_bytes) =
+            (Arc::make_mut(segments.back_mut().expect("the queue has a segment")), chunk.get_size_bytes());
+        (segment.index, segment.size_bytes) = (OnceLock::new(), segment.size_bytes + chunk_bytes);
+        segment.has_lost_values |= chunk.has_lost_values;
+        segment.chunks.push(Arc::new(chunk));
+        *size_bytes += chunk_bytes;
+        while (removed_count > 0 || *size_bytes > MAX_LOG_BYTES)
+            && let Some(oldest) = segments.pop_front()
         {
-            queue.size_bytes -= oldest.get_size_bytes();
+            *size_bytes -= oldest.size_bytes;
             removed_count = removed_count.saturating_sub(1);
         }
     }
 
     /// Returns the earliest record after which the log holds every record, unless it is empty.
     pub(crate) fn get_start_seq(&self) -> Option<Seq> {
-        self.0.lock().chunks.front().map(|chunk| chunk.previous_seq)
+        self.0.lock().segments.front().map(|segment| segment.get_previous_seq())
     }
 
     /// Returns the state after record `seq`, if that precedes `version` and the log holds the records between them.
     pub(crate) fn rewind_version(&self, version: &Version, seq: Seq) -> Option<PastState> {
+        if seq >= version.seq() {
+            return None;
+        }
         let queue = self.0.lock();
-        let start_index = queue.chunks.partition_point(|chunk| chunk.get_last_seq() <= seq);
-        let chunks = queue.chunks.range(start_index..).take_while(|chunk| chunk.previous_seq < version.seq());
-        let chunks = Vec::from_iter(chunks.cloned());
+        let start_index = queue.segments.partition_point(|segment| segment.get_previous_seq() <= seq);
+        // The last segment may pass `version`. The first value that it has for a key is then the version's own.
+        let segments = queue.segments.range(start_index.checked_sub(1)?..);
+        let segments = Vec::from_iter(
+            segments.take_while(|segment| segment.get_previous_seq() < version.seq()).cloned(),
+        );
         drop(queue);
-        let record_index = seq.0.checked_sub(chunks.first()?.previous_seq.0)?;
-        let time_ms = chunks[0].times_ms[record_index as usize];
-        let replaced_deployment = (chunks.iter().filter(|chunk| chunk.previous_seq >= seq))
-            .find_map(|chunk| chunk.replaced_deployment.as_ref());
-        let deployment = replaced_deployment.unwrap_or(version.deployment()).clone();
-        let has_lost_values = chunks.iter().any(|chunk| chunk.has_lost_values);
-        let lost_trees = chunks.iter().flat_map(|chunk| &chunk.lost_trees).copied().collect();
-        let (stores, has_read_lost_tree) = (std::array::from_fn(|_| OnceCell::new()), Cell::new(false));
-        let version = version.clone();
+        let chunk = segments[0].chunks.iter().find(|chunk| chunk.get_last_seq() > seq)?;
+        let time_ms = chunk.times_ms[(seq.0 - chunk.previous_seq.0) as usize];
+        let deploy = (segments.iter().map(|segment| &segment.chunks[0]))
+            .find(|chunk| chunk.previous_seq >= seq && chunk.replaced_deployment.is_some());
+        let deployment = deploy.and_then(|chunk| chunk.replaced_deployment.as_ref());
         Some(PastState {
-            version,
-            deployment,
+            version: version.clone(),
+            deployment: deployment.unwrap_or(version.deployment()).clone(),
             time_ms,
             seq,
-            chunks,
-            has_lost_values,
-            lost_trees,
-            stores,
-            has_read_lost_tree,
+            has_lost_values: segments.iter().any(|segment| segment.has_lost_values),
+            lost_trees: deploy.map(|chunk| chunk.lost_trees.clone()).unwrap_or_default(),
+            segments,
+            stores: std::array::from_fn(|_| OnceCell::new()),
+            scanned_entry_count: Cell::new(0),
+            has_read_lost_tree: Cell::new(false),
         })
     }
 }
@@ -154,54 +230,78 @@ pub(crate) struct PastState {
     /// The cluster time of the next record.
     pub(crate) time_ms: u64,
     seq: Seq,
-    chunks: Vec<Arc<UndoChunk>>,
+    segments: Vec<Arc<Segment>>,
     has_lost_values: bool,
-    lost_trees: BTreeSet<TreeId>,
-    stores: [OnceCell<Box<PendingStore>>; TREE_GROUP_COUNT],
+    lost_trees: Vec<TreeId>,
+    /// One for each scan of a range that has changed, since its cursor borrows the restored values.
+    stores: [OnceCell<Box<PendingStore>>; MAX_CHANGED_RANGE_COUNT],
+    scanned_entry_count: Cell<usize>,
     /// Whether a read may have returned a later value.
     pub(crate) has_read_lost_tree: Cell<bool>,
 }
 
 impl PastState {
-    fn get_store(&self, tree: TreeId) -> &PendingStore {
+    fn check_tree(&self, tree: TreeId) {
         if self.has_lost_values || self.lost_trees.contains(&tree) {
             self.has_read_lost_tree.set(true);
         }
-        let group_index = tree as usize % TREE_GROUP_COUNT;
-        self.stores[group_index].get_or_init(|| Box::new(self.restore_group(group_index)))
     }
 
-    fn restore_group(&self, group_index: usize) -> PendingStore {
-        let mut undone_accesses = Vec::new();
-        for chunk in &self.chunks {
-            let kept_record_count = self.seq.0.saturating_sub(chunk.previous_seq.0);
-            for values in &chunk.values {
-                for (access, &record_index) in list_accesses(&values.accesses).zip(&values.record_indexes) {
-                    if access.0 as usize % TREE_GROUP_COUNT == group_index
-                        && u64::from(record_index) >= kept_record_count
-                    {
-                        undone_accesses.push(access);
-                    }
+    /// Returns the earlier values of the changed keys in `range`, or `None` past [`MAX_SCANNED_ENTRY_COUNT`].
+    fn list_replaced_values(
+        &self,
+        tree: TreeId,
+        range: KeyRange<'_>,
+    ) -> Option<BTreeMap<&[u8], Option<&[u8]>>> {
+        let mut values = BTreeMap::new();
+        for segment in &self.segments {
+            for entry in segment.list_entries_from((tree, range.start), self.seq) {
+                let ((entry_tree, key), value) = segment.read_entry(entry);
+                if entry_tree != tree || range.end.is_some_and(|end| key >= end) {
+                    break;
+                }
+                if self.scanned_entry_count.replace(self.scanned_entry_count.get() + 1)
+                    >= MAX_SCANNED_ENTRY_COUNT
+                {
+                    return None;
+                }
+                if entry.seq > self.seq {
+                    values.entry(key).or_insert(value);
                 }
             }
         }
-        let mut store = PendingStore::new(self.version.clone());
-        for (tree, key, value) in undone_accesses.into_iter().rev() {
-            match value {
-                Some(value) => store.put(tree, key, value),
-                None => store.delete(tree, key),
-            }
-        }
-        store
+        Some(values)
     }
 }
 
 impl ReadStore for PastState {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
-        self.get_store(tree).get(tree, key)
+        self.check_tree(tree);
+        let replaced_value = self.segments.iter().find_map(|segment| {
+            let (entry_key, value) =
+                segment.read_entry(segment.list_entries_from((tree, key), self.seq).first()?);
+            (entry_key == (tree, key)).then_some(value)
+        });
+        replaced_value.unwrap_or_else(|| self.version.store().get(tree, key))
     }
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
-        self.get_store(tree).range(tree, range, direction)
+        self.check_tree(tree);
+        let free_cell = self.stores.iter().find(|cell| cell.get().is_none());
+        match (self.list_replaced_values(tree, range), free_cell) {
+            (Some(values), _) if values.is_empty() => {}
+            (Some(values), Some(cell)) => {
+                let mut store = Box::new(PendingStore::new(self.version.clone()));
+                for (key, value) in values {
+                    match value {
+                        Some(value) => store.put(tree, key, value),
+                        None => store.delete(tree, key),
+                    }
+                }
+                return cell.get_or_init(|| store).range(tree, range, direction);
+            }
+            _ => self.has_read_lost_tree.set(true),
+        }
+        self.version.store().range(tree, range, direction)
     }
 }

@@ -1,7 +1,9 @@
 //! The states between published versions, on which rooms' access rules run to find a withdrawal.
 
+use std::time::{Duration, Instant};
+
 use curlew_state::{ScanOptions, ScheduleOptions, Transaction};
-use curlew_types::Seq;
+use curlew_types::{ScanRange, Seq};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -25,7 +27,10 @@ fn create_guarded_fixture() -> Fixture {
 fn read_everything(transaction: &mut Transaction<'_>) -> Value {
     let by_zone = ScanOptions { index: Some("byZone"), ..ScanOptions::default() };
     let jobs = [ScanOptions::default(), by_zone].map(|options| transaction.scan_json("jobs", &options));
-    json!([jobs, transaction.get_task("key").unwrap().map(|task| task.due_ms)])
+    let rows = [0, 3].map(|id| {
+        transaction.get(transaction.get_table_id("jobs"), &encode(json!(id))).unwrap().map(<[u8]>::to_vec)
+    });
+    json!([jobs, rows, transaction.get_task("key").unwrap().map(|task| task.due_ms)])
 }
 
 fn write_randomly(transaction: &mut Transaction<'_>, random: &mut ChaCha8Rng) {
@@ -49,11 +54,14 @@ fn write_randomly(transaction: &mut Transaction<'_>, random: &mut ChaCha8Rng) {
 fn each_past_state_equals_the_one_that_its_record_left() {
     let (mut fixture, mut random) = (create_guarded_fixture(), ChaCha8Rng::seed_from_u64(1));
     let (first_seq, mut expected_states) = (fixture.drain().seq(), Vec::new());
-    for _ in 0..300 {
+    for _ in 0..150 {
         fixture.time_ms += 1;
         let state = fixture.execute(|transaction| {
             let state = read_everything(transaction);
             write_randomly(transaction, &mut random);
+            // The replaced notes make the log span several segments.
+            let note = encode(json!({ "id": 1, "text": "x".repeat(3_000) }));
+            transaction.upsert(transaction.get_table_id("notes"), &note).unwrap();
             state
         });
         expected_states.push((state, fixture.time_ms));
@@ -94,6 +102,35 @@ fn rows_that_were_written_without_an_access_function_have_no_past() {
     let seq = fixture.drain().seq();
     fixture.execute(|transaction| transaction.insert_json("jobs", json!({ "id": 1, "zone": 1 })).unwrap());
     assert_eq!(fixture.drain().read_past_state(seq, read_everything), None);
+}
+
+#[test]
+fn reading_a_past_row_takes_no_time_for_the_writes_to_other_rows() {
+    let mut fixture = create_guarded_fixture();
+    fixture.execute(|transaction| transaction.insert_json("jobs", json!({ "id": 0, "zone": 1 })).unwrap());
+    let seq = fixture.drain().seq();
+    for first_id in (1..30_000).step_by(100) {
+        fixture.execute(|transaction| {
+            for id in first_id..first_id + 100 {
+                transaction.insert_json("jobs", json!({ "id": id, "zone": 2 })).unwrap();
+            }
+        });
+        fixture.apply_all();
+    }
+    let (version, prefix) = (fixture.drain(), encode(json!([1])));
+    let in_zone = ScanOptions {
+        index: Some("byZone"),
+        range: ScanRange { prefix: Some(&prefix), ..ScanRange::default() },
+        ..ScanOptions::default()
+    };
+    // These take about a second. With a pass over the log for each, they take minutes.
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for _ in 0..10_000 {
+        assert_eq!(version.read_past_state(seq, |past| past.scan_json("jobs", &in_zone).len()), Some(1));
+        assert!(Instant::now() < deadline, "each read takes time in proportion to the log");
+    }
+    let scan_table = |past: &mut Transaction<'_>| past.scan_json("jobs", &ScanOptions::default()).len();
+    assert_eq!(version.read_past_state(seq, scan_table), None, "a scan of all changes passes its limit");
 }
 
 #[test]
