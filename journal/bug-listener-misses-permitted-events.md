@@ -11,7 +11,7 @@ Any state that allows is a sound answer, by the rule in withdrawn-access.md. Wit
 A state is judged at the time of the next record, since its own may be hours old.
 
 A node publishes one version for many records, so those states come from an undo log (`curlew-state/src/store/undo_log.rs`). The applier keeps the values that it replaces, and a past state
-is the version with those values on top, restored only for the trees that the rule reads. The log also keeps the previous application, for a hold from before a deploy.
+is the version with those values on top. The log also keeps the previous application, for a hold from before a deploy.
 
 | Option | Why not |
 |---|---|
@@ -22,12 +22,19 @@ is the version with those values on top, restored only for the trees that the ru
 
 The first draft kept the trees that a deploy drops in a `TreeSet`. Its 64 bits made a dropped table hide the tasks' tree, and a test caught that.
 
+**What the fix broke (UG2).** An independent model tester of the gateway withdrew 50,000 memberships while other rows of the same table got 5,000 writes a second. After 60 s, only 28,704 were told,
+against all in 3 s before. Each past state restored every write to that table since the hold, so late checks cost more and made the next ones later. The log is now in segments of 64 KiB. The first reader
+of a segment sorts its keys, and a read of a row is one binary search in each. A scan restores only its range, and gives up past 1,024 logged writes in it.
+Test: `reading_a_past_row_takes_no_time_for_the_writes_to_other_rows`.
+
 **Cost.** Up to 8 MiB and one old bundle on each node. An application with an access function on a room copies each replaced row, task and index key as it applies it.
 A refusal runs the rule once more, or up to about 17 times if the hold is not the withdrawal. The link format changes. None of this was benchmarked.
 
 **What remains.** The listener still loses those events if the node does not know the state at its hold. The log starts at the node's checkpoint, reaches back over one deploy and 8 MiB,
-and lacks what a deploy dropped. It also lacks all rows once the application has no access function on a room. `a_past_state_outlasts_large_writes` is expected to fail.
+and lacks what a deploy dropped. It also lacks all rows once the application has no access function on a room. A rule whose scans cover over 1,024 later writes gets no past state either. `a_past_state_outlasts_large_writes` is expected to fail.
 If a token refresh and a withdrawal overlap, the listener gets the events only up to the refresh.
+A listener that is between two connections at the withdrawal misses them too (UG4, from the same tester), because a resume judges only the newest version. A fix would admit a refused
+caller to a room for part of its history. It was not tried, and `a_resume_after_a_withdrawal_gets_the_events_before_it` is expected to fail.
 
 **Tests.** The simulator's `a_withdrawal_during_a_pending_check_loses_no_earlier_event`, which was expected to fail before. `a_late_check_allows_the_events_through_the_record_that_withdrew_access`
 covers a row, an index range, a task and a deploy, and `past_states` compares each past state with the one that its record left.

@@ -449,3 +449,31 @@ fn refresh_that_loses_a_room_first_delivers_its_earlier_events() {
         Vec::from_iter(events.chain(["left private access_denied", "authenticated"].map(String::from)));
     assert_eq!(simulation.read_transcript(0, 300), expected);
 }
+
+#[test]
+fn small_calls_between_an_upload_and_its_new_token_get_progress_and_run() {
+    let mut simulation = upload_past_expiry();
+    let args = Payload::from_value(&json!({ "text": "x".repeat(1_000) })).unwrap();
+    for id in 10..70 {
+        simulation.send_bytes(
+            0,
+            &ClientFrame::Query { id, name: "readSeq".into(), args: args.clone(), after: None },
+        );
+        simulation.run_for_ms(500);
+        assert!(simulation.clients[0].frames.contains(&ServerFrame::Progress { needs_token: false }));
+        assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
+    }
+    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR);
+    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+    assert_eq!(simulation.read_transcript(0, 100).iter().filter(|line| *line == "result 1").count(), 61);
+}
+
+#[test]
+fn occasional_calls_do_not_keep_a_connection_without_a_token_suspended() {
+    let mut simulation = upload_past_expiry();
+    for id in 10..25 {
+        simulation.send_bytes(0, &create_query(id));
+        simulation.run_for_ms(1_000);
+    }
+    assert_eq!(simulation.read_transcript(0, 0), ["closed token_expired"]);
+}

@@ -322,3 +322,19 @@ fn a_resume_reads_no_event_from_before_its_access() {
     let first_text = socket.read_frame("events")["items"][0][3].take();
     assert!(first_text == "after", "known issue: a resume reads events from before the access was granted");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a resume after a withdrawal misses the events before it")]
+fn a_resume_after_a_withdrawal_gets_the_events_before_it() {
+    let (cluster, admin) = start_application(1);
+    let cursor = post_for_cursor(&admin, "lobby");
+    post_message(&admin, &["team"], "before");
+    admin.call("ban", r#"{"subject": "ann"}"#);
+    let mut socket = Socket::open(&cluster.urls()[0], Some(&cluster.mint_token("ann", &[]).unwrap()));
+    socket.read_frame("welcome");
+    socket.send(json!({"resume": {"id": 1, "rooms": ["team"], "cursor": cursor.to_string()}}));
+    let frames = std::iter::repeat_with(|| socket.0.read().unwrap().into_text().unwrap());
+    let has_event =
+        frames.take_while(|text| !text.starts_with(r#"{"left""#)).any(|text| text.contains("before"));
+    assert!(has_event, "known issue: a resume after a withdrawal misses the events before it");
+}
