@@ -32,6 +32,19 @@ Changes that only follow a new field or signature are left out.
 | The audit's `error_codes` and `no_effect` | A keyed refusal must be `unknown`. | Each attempt with status 429 or 503 must still have no effect. |
 | `staleness.test.ts` | `catching up` after a reconnect | It adds an assertion. |
 | `a_node_without_size_flags_…`, `descriptors`, `wal_crash` | Less memory, more open files, marker renewals | The workloads are harder. |
+| `listeners_of_an_isolated_node_are_told_and_resume_elsewhere` | One of up to ten isolations must be noticed within 2 s. | Each keeps the old limit of 6 s. Eight runs on a busy machine took 0.75 to 0.86 s. |
+| The audit's `has_waited_for_other_attempt` | The other attempt must be unanswered at the end of the hold. | It accepts less, and has a new negative case. |
+| `a_deploy_in_progress_is_hidden_…`, three tests of event streams | Another total of rows, and ids with a branch | The values are still exact. |
+
+These tests are newer than a382b02, and were changed by a later fix:
+
+| Test | Change | Reason for the verdict |
+|---|---|---|
+| `concurrent_calls_share_a_memory_budget_…` | No call may be rejected, and the peak size is bounded. | Its calls would together pass that bound. It fails 3 of 3 times on a build from before the fix. |
+| `large_queries_that_fit_the_node_together_are_not_rejected` | 12 queries in place of up to 492 | Its eight other callers are unchanged, and it too fails 3 of 3 times on that build. |
+| `the_entries_after_the_checkpoint_stay_within_the_memory_limit` | The log has a commit index. | It compares exact contents in place of a size. Uncommitted entries are exempt from the limit, as the storage format says. |
+| Tests of reservations | One conflict in place of two | They follow the earlier reservation, with exact outcomes. |
+| `rollback_of_all_disks_does_not_continue_the_epoch` | Deleted | It demanded one design. The tests in `snapshots.rs` demand the gap notice itself, and one is still expected to fail. |
 
 ## Looser on purpose
 
