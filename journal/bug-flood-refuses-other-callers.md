@@ -33,3 +33,9 @@ as waiting, so a session with six calls in flight passed the limit of eight. Onl
 The same two seeds then held through 14 floods. `calls_that_were_lent_a_credit_do_not_make_their_caller_heavy` shows it.
 
 The simulator's `session_under_overload` scenarios then failed in their set-up: their session had been refused only because of that miscount. It now also sends bursts of 12 calls. Their checks are unchanged.
+
+## The longer wait applied without a flood (UE4)
+
+An independent model tester of the executor overloaded a slow procedure with 60 equal callers. All counted as light, so refusals took 7 to 9 s, and one call passed its timeout.
+The wait of 6 s now applies only while the window has a heavy caller or is overdrawn, and for a second afterwards. `equal_callers_without_a_flood_wait_only_for_the_grace_period` shows it.
+Light callers whose flood is on another gateway thread have 1 s again. The node's fair queue answers their calls quickly there, since no flood holds their credits.
