@@ -10,6 +10,7 @@ query again. Only ignoring the error would have left the row in the lists whose 
 The bundle's own code catches the exception, so a time limit still ends the call. Calling the interpreter once more for each row was rejected, since a failed run may have abandoned it.
 
 **Cost.** Each such write reloads the table's lists, and the listeners of `$deploys`. A bundle that an earlier release built still rejects the call if `publish` throws, until it is deployed again.
-A previous value whose view cannot be encoded at all still rejects it.
+
+The first fix missed a view or room key that cannot be encoded, such as NaN (UE5, from an independent model tester of the executor), because the targets of all rows were encoded together. Each row's are now encoded separately.
 
 **Tests.** `deploys::a_stored_row_for_which_a_new_publish_throws_can_be_deleted`, end to end, and `schema::a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table` in `curlew-script`.

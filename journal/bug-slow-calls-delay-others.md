@@ -54,3 +54,4 @@ Expected to fail: `slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_e
 
 **Measured** on one heavily loaded 32-core machine, three runs of 30 s each, side by side, a debug build against a release build of the code before. Six callers repeated a contended mutation of 50 or 300 ms that reads the time.
 An unrelated caller's slowest call took 91 to 111 ms, against 1,016 to 2,506 ms. Of the slow calls, 40, 18 and 17 committed, against 22, 15 and 32. The rest were errors in both.
+Each reservation waits for a commit. In one run of an independent model tester at a round trip of 50 ms, six callers of a contended mutation of 15 ms committed 95 calls in 10 s, against 224 with the release.

@@ -8,12 +8,13 @@ use std::time::Duration;
 use curlew_state::{Bundle, TaskOccurrence, Transaction};
 use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::{
-    Access, CallError, CallResult, Catalog, Dialect, Manifest, Payload, SystemCode, Type, check_payload, json,
+    Access, CallError, CallResult, Catalog, Dialect, Manifest, Payload, SystemCode, Type, check_payload,
+    json, msgpack,
 };
 
 use crate::bindings::{Bindings, Globals, Prelude};
 use crate::call::Call;
-use crate::convert::{RESULT_NAME, encode_value};
+use crate::convert::{RESULT_NAME, encode_at_depth, encode_value};
 use crate::database::{Buffers, Database};
 use crate::decode::Decoder;
 use crate::engine::{Kind, Pinned, Runtime, Scope, Value, get_max_top_level_bytes};
@@ -185,9 +186,7 @@ fn convert_result(
     match entry {
         Entry::Access if result.get_kind() != Kind::Bool(true) => Err(Access::create_denial(name).into()),
         Entry::Access | Entry::Task => Ok(Payload::NULL),
-        Entry::Publish => {
-            convert_result(result, Entry::Handler { returns: None, may_write: false }, name, database)
-        }
+        Entry::Publish => encode_targets(result),
         Entry::Handler { returns, .. } => {
             let bytes = database.encode_result(result)?;
             match returns {
@@ -197,6 +196,28 @@ fn convert_result(
             }
         }
     }
+}
+
+/// Encodes the array with the targets of each published row. A row with an invalid value gets that error's text instead,
+/// because only an error for its new value rejects the call.
+fn encode_targets(rows: &Value<'_>) -> Result<Payload, Failure> {
+    if rows.get_kind() != Kind::Object || !rows.is_plain_array() {
+        return Err(Failure::from_bug("the bundle returned no array of targets for the published rows"));
+    }
+    let row_count = u32::try_from(rows.get_length()?).expect("an array's length has 32 bits");
+    let mut output = Vec::new();
+    msgpack::write_array_len(&mut output, row_count);
+    for index in 0..row_count {
+        let start = output.len();
+        match encode_at_depth(&rows.get_item(index)?, RESULT_NAME, 1, &mut output) {
+            Err(Failure::Refused(error)) if error.system_code() == Some(SystemCode::InvalidValue) => {
+                output.truncate(start);
+                msgpack::write_str(&mut output, get_detail(&error));
+            }
+            result => result?,
+        }
+    }
+    Ok(Payload(output.into()))
 }
 
 /// Returns the declarations of a bundle, and its runtime for a later [`Application::load`].

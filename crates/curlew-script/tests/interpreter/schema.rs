@@ -183,10 +183,15 @@ fn a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table
             export const jobs = table({{ id: t.int(), zone: t.nullable(t.int()) }}, {{ primaryKey: 'id', publish: {publish} }});
             export const fill = mutation({{ handler: (ctx) => [null, 1, null].forEach((zone, id) => ctx.db.insert(jobs, {{ id, zone }})) }});
             export const remove = mutation({{ handler: (ctx) => [0, 1].map((id) => ctx.db.delete(jobs, id)) }});
+            export const clear = mutation({{ handler: (ctx) => void ctx.db.update(jobs, 2, {{ zone: null }}) }});
             export const move = mutation({{ handler: (ctx) => void ctx.db.update(jobs, 2, {{ zone: 5 }}) }});"
         )
     };
-    for publish in ["(row) => publishTo(zone, row.zone.valueOf())", "(row) => publishTo(zone, row.zone)"] {
+    for publish in [
+        "(row) => publishTo(zone, row.zone.valueOf())",
+        "(row) => publishTo(zone, row.zone)",
+        "(row) => publishTo(zone, row.zone ?? 0, { ratio: 1 / row.zone })",
+    ] {
         let mut fixture = Fixture::create_empty();
         fixture.deploy_source(&create_source("() => null")).unwrap();
         fixture.call("fill", "{}").unwrap();
@@ -198,6 +203,7 @@ fn a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table
                 Vec::from_iter(fixture.events.iter().map(|event| format!("{} {}", event.room, event.name)));
             assert_eq!(events, [&format!("{address} $change"), "$deploys $deploy", "$deploys:jobs $deploy"]);
         }
+        assert!(fixture.call("clear", "{}").is_err(), "{publish}");
     }
 }
 

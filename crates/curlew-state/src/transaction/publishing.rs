@@ -30,7 +30,7 @@ impl Transaction<'_> {
     /// Checks the references of the rows that the call wrote, and emits the changes of published ones.
     ///
     /// `map_rows` runs the tables' `publish` functions. It gets an array of `[table, row, isPrevious]`, and returns
-    /// for each an array of `[room, key, view]`, where `view` is null for the row itself.
+    /// for each an array of `[room, key, view]`, where `view` is null for the row itself. A text in place of that array says why it is invalid.
     ///
     /// A deploy can leave a stored row without valid targets. The rooms that have it are then unknown, so its change makes
     /// the table's lists reload, as a deploy does.
@@ -136,6 +136,7 @@ fn encode_rows(changes: &[RowChange<'_>]) -> Payload {
 fn read_length(reader: &mut Reader<'_>) -> Result<u32, TypeError> {
     match reader.read_token()? {
         Token::Array(length) => Ok(length),
+        Token::Str(reason) => Err(TypeError::new("valid targets", format!("an invalid value ({reason})"))),
         _ => Err(TypeError::new("an array", "another value")),
     }
 }
