@@ -81,10 +81,11 @@ impl World {
             sizes.iter().filter(|(name, _)| name.starts_with(prefix)).map(|file| file.1).sum()
         };
         // The log holds what is retained and what the checkpoint does not cover, each up to one entry
-        // more. The disk adds framing and Raft's state to it, and partly used and spare segments.
+        // more. The disk adds framing and Raft's state to it, and partly used and spare segments. The
+        // largest entry is a deploy, beside which the framing is small.
         let uncovered_bytes = self.config.log_retention_bytes.max(state_bytes / 8);
-        let log_bytes = self.config.log_retention_bytes + uncovered_bytes + 2 * entry_bytes;
-        let max_wal_bytes = 4 * log_bytes + 4 * self.config.wal.max_segment_bytes;
+        let log_bytes = self.config.log_retention_bytes + uncovered_bytes;
+        let max_wal_bytes = 4 * log_bytes + 4 * entry_bytes + 4 * self.config.wal.max_segment_bytes;
         // The current checkpoint, the one in progress, and one that is pinned or was fetched.
         sum_sizes("wal-") <= max_wal_bytes && sum_sizes("checkpoint-") <= 3 * state_bytes
     }
