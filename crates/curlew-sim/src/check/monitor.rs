@@ -32,7 +32,8 @@ impl World {
             .filter(|status| status.membership.get_members().filter(|member| member.is_voter).count() > 1)?;
         let network_delay = Duration::from_millis(MAX_EXTRA_DELAY_MS);
         let late_until = self.network.delay.until.max(self.network.duplication.until) + network_delay;
-        let undisturbed_at = server.process.as_ref()?.disturbed_until;
+        let undisturbed_at =
+            server.process.as_ref()?.disturbed_until.max(server.get_replica()?.observations.sole_voter_at);
         self.get_nodes().filter(|peer| *peer != host).try_fold(undisturbed_at, |since, peer| {
             let closed_at = self.network.get_closed_at(peer, host)?;
             Some(since.max(closed_at).max(late_until.min(closed_at + network_delay)))

@@ -29,6 +29,10 @@ impl Checker {
         (self.restored_backup, self.may_change_epoch) = (Some(position), true);
     }
 
+    pub fn is_restored(&self) -> bool {
+        self.restored_backup.is_some()
+    }
+
     /// Starts a history if `id`, at which a node has loaded its state, is the founding entry of a new restore.
     pub fn record_loaded_entry(&mut self, id: EntryId) {
         let is_founding = id.index == LogIndex(1) && !self.epochs.contains_key(&id.epoch);

@@ -276,10 +276,11 @@ impl World {
         true
     }
 
-    /// Restarts each unready gateway that lists only members, because its `--nodes` may be outdated.
+    /// Restarts each unready gateway whose `--nodes` may be outdated, or that may have missed a restore and can no
+    /// longer hear the new cluster at every old member's address.
     fn update_gateway_addresses(&mut self) {
         for host in self.get_standalone_gateways() {
-            if !self.config.lists_spare && !self.is_gateway_ready(host) {
+            if (!self.config.lists_spare || self.checker.is_restored()) && !self.is_gateway_ready(host) {
                 self.restart_process(host, Exit::Kill, Duration::from_millis(10));
             }
         }

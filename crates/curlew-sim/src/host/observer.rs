@@ -29,6 +29,8 @@ pub(crate) struct Observations {
     pub status: Option<Status>,
     /// When it last changed its role, its reason for not being ready, or whether it takes writes.
     pub settled_at: Duration,
+    /// When it was last the only voter, and so a majority by itself.
+    pub sole_voter_at: Duration,
     pub is_ready: bool,
     pub is_serving: bool,
     pub is_ready_to_exit: bool,
@@ -160,6 +162,11 @@ impl World {
         }
         let previous = replica.observations.status.take();
         let previous = previous.as_ref();
+        let count_voters =
+            |status: &Status| status.membership.get_members().filter(|member| member.is_voter).count();
+        if previous.is_some_and(|status| status.role == Role::Leader && count_voters(status) == 1) {
+            replica.observations.sole_voter_at = self.now;
+        }
         let (previous_role, coverage) = (previous.map(|status| status.role), &mut self.checker.coverage);
         let previous_reason = previous.and_then(|status| status.not_ready_reason.as_deref());
         let reason = status.not_ready_reason.as_deref();
