@@ -270,6 +270,8 @@ export class Transport {
       this.tryFinishMove();
     } else if (!frame.heartbeat) {
       this.abandonMove();
+    } else if (this.standby?.welcome && frame.heartbeat.branch !== undefined) {
+      this.standby.welcome.frame = { ...this.standby.welcome.frame, branch: frame.heartbeat.branch };
     }
   }
 

@@ -53,7 +53,11 @@ impl ClientCore {
                 (standby.welcome, standby.deadline) = (Some((frame, now)), now + ANSWER_TIMEOUT);
                 self.flush_requests(now);
             }
-            ServerFrame::Heartbeat { .. } => {}
+            ServerFrame::Heartbeat { branch: new_branch, .. } => {
+                if let Some((ServerFrame::Welcome { branch, .. }, _)) = &mut standby.welcome {
+                    *branch = new_branch.or(*branch);
+                }
+            }
             _ => self.handle_standby_disconnected(now),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_client::{ClientCore, Command, CoreConfig, RequestOptions};
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
-use curlew_types::Payload;
+use curlew_types::{Branch, Payload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -171,4 +171,35 @@ fn short_heartbeat_keeps_its_node_for_half_an_hour_on_a_100_ms_link_with_1_perce
             );
         }
     }
+}
+
+#[test]
+fn events_after_a_move_have_the_branch_that_the_standby_last_named() {
+    let mut harness = Harness::connect();
+    let join_id = harness.start_join(&["a"]);
+    harness.deliver_frame(create_joined(join_id, 10));
+    let mutation_id = harness.start_unrepeatable_mutation();
+    harness.advise_move(false);
+    harness.welcome_standby();
+    let mut heartbeat = create_heartbeat(None);
+    let ServerFrame::Heartbeat { branch, .. } = &mut heartbeat else { unreachable!() };
+    *branch = Some(Branch(7));
+    harness.core.handle_standby_frame(harness.now, heartbeat);
+    harness.deliver_frame(create_reply(mutation_id, None, Some(10)));
+    let [Command::PromoteStandby, Command::Send(ClientFrame::Resume { id, .. })] =
+        harness.take_commands()[..]
+    else {
+        panic!("the standby resumes")
+    };
+    harness.deliver_frame(create_joined(id, 10));
+    harness.deliver_frame(create_event("a", 11));
+
+    harness.advise_move(true);
+    harness.welcome_standby();
+    let [Command::PromoteStandby, Command::Send(ClientFrame::Resume { cursor, .. })] =
+        harness.take_commands()[..]
+    else {
+        panic!("the second standby resumes")
+    };
+    assert_eq!((cursor.position.seq.0, cursor.branch), (11, Some(Branch(7))));
 }

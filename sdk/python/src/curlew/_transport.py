@@ -277,6 +277,9 @@ class Transport:
             self._try_finish_move()
         elif name != "heartbeat":
             self._abandon_move()
+        elif standby.welcome is not None and "branch" in fields:
+            welcome, received_at_s = standby.welcome
+            standby.welcome = {**welcome, "branch": fields["branch"]}, received_at_s
 
     def _try_finish_move(self) -> None:
         """An advised move waits for the connection's answers, so it resends no request and fails none."""
