@@ -4,6 +4,7 @@ mod endpoints;
 mod gateway_credential;
 #[cfg(target_os = "linux")]
 mod hostile_input;
+mod link_budget;
 mod malformed_links;
 mod outside_logins;
 mod refusals;
