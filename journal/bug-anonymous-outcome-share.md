@@ -37,3 +37,4 @@ End to end: `a_caller_without_a_token_leaves_outcome_storage_to_other_addresses`
 
 The flood's own group is still refused: `a_caller_without_a_token_leaves_outcome_storage_to_its_own_address_group` is expected to fail. More groups would only make that rarer, and a
 proxy hides the addresses anyway. Below 16 GiB the table is smaller, and so is the number of subjects that fills it.
+That is a stated limit, not a bug: the table is a documented share of the memory, a full one refuses calls clearly and loses nothing, and the sizing rule gives the 8 GB of the 200,000-client workload over 16 GiB.

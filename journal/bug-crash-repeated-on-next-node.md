@@ -30,4 +30,5 @@ One hash of each query's arguments, and one of each mutation's id. A recurring t
 ## Open: gateway threads, applying and `verify`
 
 No fix was built. A committed record cannot be skipped without losing it, so blame cannot help the applier. `verify` hashes on all nodes at once, before any could warn another. A gateway thread may crash before it has
-parsed what would identify the request. `the_hash_of_a_verification_runs_as_work_that_a_crash_blames` is expected to fail; the other two have no test, since no input is known to crash them.
+parsed what would identify the request. No input is known to crash any of them, so three tests that are expected to fail check only for an id of the running work:
+`the_hash_of_a_verification_runs_as_work_that_a_crash_blames`, `a_crash_in_the_applier_names_its_work` and `a_gateway_handles_a_request_as_work_that_a_crash_blames`.

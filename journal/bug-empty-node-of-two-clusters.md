@@ -26,7 +26,8 @@ Two independent model testers, of the core and of the operator's tools, reproduc
 | UO2 | A node that had recognized another cluster's directory served that cluster through its gateway. | Only the node stopped. Its status still bound the gateway. | It then reports a random cluster id, so its gateway leaves that cluster and uses no other. |
 | UO3 | `restore` on three of five machines was refused for good, if one of the others had stopped after the three were emptied. | The empty nodes remembered the old members until all of those answered. | Once all of `--peers` answer and no holder of that cluster has for 10 s, `restore` ignores the others. `init` still awaits them. |
 
-Until a peer of the other cluster answers, a node on a foreign directory has no evidence, and its gateway serves the directory's cluster.
+Until a peer of the other cluster answers, a node on a foreign directory has no evidence, and its gateway serves the directory's cluster. It looks exactly like a member whose `--peers` are stale.
+`a_gateway_on_a_foreign_directory_does_not_serve_while_its_peers_are_silent` shows it on real processes, and is expected to fail.
 
 **Tests.** `emptied_node_with_other_peers_shows_its_gateway_nothing_of_its_former_cluster`, `node_on_a_foreign_directory_reports_neither_cluster` and
-`restore_ignores_members_outside_its_peers_once_their_cluster_has_been_silent`. The second id has no test of its own.
+`restore_ignores_members_outside_its_peers_once_their_cluster_has_been_silent`. `empty_node_offers_another_raft_id_to_each_cluster` has the second id.

@@ -14,7 +14,7 @@ A caller that fetches a new token for each attempt, from an issuer that is over 
 
 **The rest of TG3.** A gateway that has not yet heard from a node that serves has only its own clock, and holds the requests that it accepts. When a shard first learns
 the cluster time, it now refuses with `unavailable` the connections and held calls whose tokens were issued after it. Nothing has run under them by then. Admins stay exempt, for `init` and `recover`.
-`fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known` shows it for a WebSocket.
+`fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known` shows it for a WebSocket, and `held_http_call_is_refused_if_its_token_is_ahead_of_the_first_cluster_time` for HTTP.
 
 **What remains of TG8.** If the old token expires before the new one's issue time, neither may be used in between, and the connection closes: one would outlive its `exp`, or the other a revocation. The TypeScript client refreshes
 at least 60 s early, unless a token lives under 4 minutes. `refresh_keeps_the_connection_if_the_issuers_lead_exceeds_the_old_tokens_lifetime` is expected to fail. The reproduction of TG8 has such a token,

@@ -31,8 +31,9 @@ Test: `reading_a_past_row_takes_no_time_for_the_writes_to_other_rows`.
 A refusal runs the rule once more, or up to about 17 times if the hold is not the withdrawal. The link format changes. None of this was benchmarked.
 
 **What remains.** The listener still loses those events if the node does not know the state at its hold. The log starts at the node's checkpoint, reaches back over one deploy and 8 MiB,
-and lacks what a deploy dropped. It also lacks all rows once the application has no access function on a room. A rule whose scans cover over 1,024 later writes gets no past state either. `a_past_state_outlasts_large_writes` is expected to fail.
-If a token refresh and a withdrawal overlap, the listener gets the events only up to the refresh.
+and lacks what a deploy dropped. It also lacks all rows once the application has no access function on a room. A rule whose scans cover over 1,024 later writes gets no past state either. `a_past_state_outlasts_large_writes` and `a_past_state_outlasts_many_writes_in_a_scanned_range` are expected to fail.
+If a token refresh and a withdrawal overlap, the listener gets the events only up to the refresh, because that check judges only the newest version, and the earlier events would need a verdict on past states.
+The simulator's `a_withdrawal_during_a_token_refresh_loses_no_earlier_event` is expected to fail. No fix was tried.
 A listener that is between two connections at the withdrawal misses them too (UG4, from the same tester), because a resume judges only the newest version. A fix would admit a refused
 caller to a room for part of its history. It was not tried, and `a_resume_after_a_withdrawal_gets_the_events_before_it` is expected to fail.
 

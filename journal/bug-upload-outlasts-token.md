@@ -24,3 +24,7 @@ does if a room's access function has to run again while it is suspended. A relea
 
 **Tests.** `tokens::upload_that_outlasts_its_token_and_the_next_one_runs_under_a_third`, `upload_that_outlasts_its_token_gains_nothing_from_that_token`, and for each library
 `an upload that outlasts each token arrives`, which was expected to fail before.
+
+**Open.** Three tests in `tokens` are expected to fail: `upload_outlasts_a_token_that_expires_during_a_join`, `upload_outlasts_a_token_that_expires_during_the_check_of_the_next` and
+`upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access`. The last injects the verdict that a node gives for an expired token. No fix was tried: each would let an operation or a check
+finish under a token that has expired, or park it until the next one, and the loss is one repeated upload.

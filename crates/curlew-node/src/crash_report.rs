@@ -67,3 +67,65 @@ fn handle_crash() {
         std::thread::sleep(REPORT_DURATION);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::sync::{Arc, mpsc};
+
+    use curlew_gateway::token::Identity;
+    use curlew_gateway::{
+        Connector, Gateway, GatewayConfig, GatewaySink, LinkSender, LinkTarget, TokenAuthority,
+        TokenVerifier, Topology,
+    };
+    use curlew_protocol::link::LinkRequest;
+    use curlew_replica::WorkId;
+    use curlew_types::{CallError, ClusterSecret, SystemCode};
+
+    struct SilentNode;
+
+    impl Connector for SilentNode {
+        fn connect(&self, _: LinkTarget, _: Arc<dyn GatewaySink>) -> Box<dyn LinkSender> {
+            Box::new(Self)
+        }
+    }
+
+    impl LinkSender for SilentNode {
+        fn send(&mut self, _: Vec<LinkRequest>) {}
+    }
+
+    /// Reports what a crash would blame while a gateway's thread verifies a token.
+    struct WorkReporter(mpsc::Sender<Option<WorkId>>);
+
+    impl TokenAuthority for WorkReporter {
+        fn verify_token(&self, _: &str, _: u64) -> Result<Identity, CallError> {
+            self.0.send(WorkId::get_running()).unwrap();
+            Err(CallError::system(SystemCode::InvalidToken, "the test accepts no token"))
+        }
+
+        fn get_generation(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a crash in a gateway thread blames no request")]
+    fn a_gateway_handles_a_request_as_work_that_a_crash_blames() {
+        let (sender, work_ids) = mpsc::channel();
+        let tokens =
+            TokenVerifier::new(ClusterSecret::generate([7; 32]), Some(Arc::new(WorkReporter(sender))));
+        let config = GatewayConfig {
+            shard_count: 1,
+            ..GatewayConfig::new("gateway".into(), tokens, Topology::Embedded)
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let gateway = Gateway::start(config, listener, Arc::new(SilentNode)).unwrap();
+        let mut stream = TcpStream::connect(gateway.get_local_address()).unwrap();
+        // The token's header is `{"alg":"RS256"}`.
+        let headers = "Host: test\r\nAuthorization: Bearer eyJhbGciOiJSUzI1NiJ9.e30.AA\r\nContent-Length: 2";
+        write!(stream, "POST /v1/call/save HTTP/1.1\r\n{headers}\r\n\r\n{{}}").unwrap();
+        let work_id = work_ids.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+        assert!(work_id.is_some(), "known issue: a crash in a gateway thread blames no request");
+    }
+}

@@ -110,6 +110,30 @@ fn empty_node_joins_the_cluster_of_most_of_its_peers() {
 }
 
 #[test]
+fn empty_node_offers_another_raft_id_to_each_cluster() {
+    let (other, mut cluster) = (start_sole_voter(), Cluster::start(5, 3));
+    cluster.accepts_data_loss = true;
+    cluster.isolate(&[0]);
+    cluster.nodes[0].peers.retain(|name, _| *name < get_name(3));
+    start_on_foreign_directory(&mut cluster, &other, 0);
+    cluster.wait_until("n0 serves alone", |cluster| cluster.is_ready(0));
+    cluster.heal();
+    cluster.isolate(&[0, 1]);
+    wipe(&mut cluster, 1);
+    let get_admitted_id =
+        |cluster: &Cluster| cluster.get_status(0).membership.members[&get_name(1)].learner_id;
+    let previous_id = get_admitted_id(&cluster);
+    cluster.wait_until("n0 admits n1", |cluster| get_admitted_id(cluster) != previous_id);
+    let foreign_id = get_admitted_id(&cluster).unwrap();
+    // n1 never learns of that admission.
+    cluster.kill(0);
+    cluster.heal();
+    cluster.wait_until("n1 joins", |cluster| cluster.is_ready(1));
+    assert_eq!(get_cluster_id(&cluster, 1), get_cluster_id(&cluster, 2));
+    assert_ne!(cluster.get_raft_id(1), foreign_id);
+}
+
+#[test]
 fn empty_node_does_not_join_a_cluster_without_any_of_its_peers() {
     let mut cluster = Cluster::start(3, 1);
     // The machine of n0 is reused for a cluster with n3, while n1 and n2 still list it.

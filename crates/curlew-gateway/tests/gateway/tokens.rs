@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use curlew_gateway::core::Output;
 use curlew_gateway::token::{Identity, read_unix_time_ms};
 use curlew_gateway::{GatewayConfig, TokenAuthority, TokenVerifier, Topology};
+use curlew_protocol::access::{AccessResponse, AccessVerdict};
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
-use curlew_types::{CallError, ClusterSecret, Payload};
+use curlew_protocol::link::{Call, CallMode, LinkResponse};
+use curlew_types::{Arguments, CallError, CallId, ClusterSecret, Dialect, Epoch, Payload};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::json;
@@ -204,6 +207,28 @@ fn fast_gateway_clock_does_not_activate_a_token_before_the_cluster_time_is_known
     simulation.join(1, &["a"]);
     assert_eq!(simulation.read_transcript(0, 10), ["unavailable unreachable"]);
     assert_eq!(simulation.read_transcript(1, 0), ["joined 0"]);
+}
+
+#[test]
+fn held_http_call_is_refused_if_its_token_is_ahead_of_the_first_cluster_time() {
+    let mut simulation = create_simulation_with_fast_clock(60_000);
+    for (number, issue_time_ms) in [(1, START_UNIX_TIME_MS + 60_000), (2, OLD_TIME_MS)] {
+        let claims = json!({"sub": "ann", "iat_ms": issue_time_ms, "exp": u32::MAX});
+        let auth = Identity::from_claims(&claims, START_UNIX_TIME_MS + 60_000).unwrap().auth;
+        let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
+        let (call_id, epoch) = (CallId::Generated(number), Epoch::default());
+        let mode = CallMode::Any { call_id, after: None, fingerprint: 0, epoch, sent_ms: 0 };
+        simulation
+            .core
+            .start_call(simulation.now, Call { auth, name: "emit".into(), arguments, mode, refusal: None });
+    }
+    simulation.run_for_ms(100);
+    assert_eq!(Vec::from_iter(simulation.cluster.outcomes.keys()), [&CallId::Generated(2)]);
+    assert!(matches!(
+        &simulation.http_replies[..],
+        [Output::CallReply { result: Err(error), .. }, Output::CallReply { result: Ok(_), .. }]
+            if error.http_status() == 503
+    ));
 }
 
 #[test]
@@ -476,4 +501,86 @@ fn occasional_calls_do_not_keep_a_connection_without_a_token_suspended() {
         simulation.run_for_ms(1_000);
     }
     assert_eq!(simulation.read_transcript(0, 0), ["closed token_expired"]);
+}
+
+/// Returns whether the large query of a listener of `guarded` runs, although its token expires halfway through it.
+/// `before_expiry` runs ahead of the upload, and `after_expiry` ahead of its second half.
+fn is_upload_answered(before_expiry: fn(&mut Simulation), after_expiry: fn(&mut Simulation)) -> bool {
+    let token = mint_token("ann", &[], START_UNIX_TIME_MS, Duration::from_secs(2));
+    let mut simulation = start_listener(token, "guarded");
+    before_expiry(&mut simulation);
+    let args = Payload::from_value(&json!({ "text": "x".repeat(20_000) })).unwrap();
+    let query = ClientFrame::Query { id: 9, name: "readSeq".into(), args, after: None };
+    let mut message = simulation.encode_message(0, &query);
+    simulation.send_encoded(0, &mut message[..10_000]);
+    simulation.run_for_ms(2_500);
+    after_expiry(&mut simulation);
+    simulation.run_for_ms(100);
+    if simulation.clients[0].needs_connection() {
+        return false;
+    }
+    simulation.send_encoded(0, &mut message[10_000..]);
+    let token = mint_token("ann", &[], START_UNIX_TIME_MS, HOUR);
+    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+    simulation.read_transcript(0, 100).iter().any(|line| line.starts_with("result"))
+}
+
+fn resume_node(simulation: &mut Simulation) {
+    simulation.cluster.nodes[0].is_busy = false;
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upload restarts if its token expires during a join")]
+fn upload_outlasts_a_token_that_expires_during_a_join() {
+    assert!(is_upload_answered(|simulation| simulation.join(0, &["b"]), resume_node));
+    let start_slow_join = |simulation: &mut Simulation| {
+        simulation.cluster.nodes[0].is_busy = true;
+        simulation.join(0, &["b"]);
+    };
+    assert!(
+        is_upload_answered(start_slow_join, resume_node),
+        "known issue: an upload restarts if its token expires during a join"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upload restarts if its token expires during a token check")]
+fn upload_outlasts_a_token_that_expires_during_the_check_of_the_next() {
+    let start_slow_check = |simulation: &mut Simulation| {
+        simulation.cluster.nodes[0].is_busy = true;
+        simulation
+            .send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
+    };
+    assert!(
+        is_upload_answered(start_slow_check, resume_node),
+        "known issue: an upload restarts if its token expires during a token check"
+    );
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: an upload restarts if a node refuses its expired token in an access check"
+)]
+fn upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access() {
+    assert!(is_upload_answered(
+        |_| {},
+        |simulation| _ = simulation.cluster.commit(&["guarded"], &json!(null))
+    ));
+    // A node verifies the token of each check of such a gateway, and answers `Failed` for an expired one.
+    let fail_next_check = |simulation: &mut Simulation| {
+        let mut failure = Some(vec![AccessVerdict::Failed]);
+        simulation.map_response = Box::new(move |mut response| {
+            if let LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) = &mut response
+                && let Some(failure) = failure.take()
+            {
+                *verdicts = failure;
+            }
+            vec![response]
+        });
+        simulation.cluster.commit(&["guarded"], &json!(null));
+    };
+    assert!(
+        is_upload_answered(|_| {}, fail_next_check),
+        "known issue: an upload restarts if a node refuses its expired token in an access check"
+    );
 }

@@ -1,19 +1,22 @@
 //! Admins' reads in which a node has crashed fail on the other nodes, without running.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
 use curlew_protocol::admin::{BulkSessionId, LogPage, TableRequest};
 use curlew_protocol::link::LinkResponse;
 use curlew_script::Interpreter;
-use curlew_state::{BatchId, Overlay};
+use curlew_state::{BatchId, Overlay, StateConfig};
 use curlew_types::parallel::{RunParallel, run_serially};
-use curlew_types::{CallError, Seq};
+use curlew_types::{CallError, LogIndex, Seq, Term};
 
 use super::{EPOCH, START_MS, TestHost, create_now, create_state};
 use crate::{
-    BLAME_RETENTION, Inspector, InspectorInput, LinkId, Outbox, Output, ReplyAddress, StateMachine, WorkId,
+    Applier, ApplierInput, BLAME_RETENTION, Inspector, InspectorInput, LinkId, Outbox, Output, ReplyAddress,
+    StateMachine, WorkId,
 };
 
 /// Returns the answer to `input` at `now`, of an inspector that was told at time 0 to blame `id`.
@@ -81,4 +84,17 @@ fn the_hash_of_a_verification_runs_as_work_that_a_crash_blames() {
         (InspectorInput::ComputeHash(create_state().publish()), Outbox::new("n1".into()));
     Inspector::new(run_parallel, interpreter).handle_input(create_now(Duration::ZERO), input, &mut outbox);
     assert!(HAS_WORK_ID.get().unwrap(), "known issue: a crash in `verify` blames no request");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crash in the applier blames no request")]
+fn a_crash_in_the_applier_names_its_work() {
+    let (now, outbox) = (create_now(Duration::ZERO), &mut Outbox::new("n1".into()));
+    let mut applier = Applier::new(create_state(), AppliedState::default(), StateConfig::default(), outbox);
+    let payload = EntryPayload::Data(b"not a batch".to_vec().into());
+    let entry = CommittedEntry { index: LogIndex(1), term: Term(1), payload, membership: None };
+    applier.handle_input(now, ApplierInput::Entries(vec![entry]), outbox);
+    catch_unwind(AssertUnwindSafe(|| applier.run_step(now, outbox))).unwrap_err();
+    // A panic leaves the id that its hook has seen.
+    assert!(WorkId::get_running().is_some(), "known issue: a crash in the applier blames no request");
 }

@@ -1,6 +1,8 @@
 //! A gateway's stream stops at one record, the next withdraws its listeners' access, and the stream moves to
 //! a node that knows nothing of what their access function read. That node replays the later events.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use curlew_gateway::token::TokenKey;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 
@@ -62,33 +64,62 @@ fn a_withdrawal_by_a_deploy_is_not_missed() {
     });
 }
 
+/// Returns whether a guest gets the event that precedes its withdrawal, if its gateway is stalled meanwhile.
+/// `start_check` runs first during that stall, with the guest's index and token.
+fn is_last_event_delivered(
+    world: &mut World,
+    [leader, follower, _]: [HostId; 3],
+    start_check: impl FnOnce(&mut World, usize, String),
+) -> bool {
+    let token = TokenKey::new(&SECRET)
+        .mint(&GUEST.to_string(), &[], world.get_time_ms() - 10_000, ms(600_000))
+        .unwrap();
+    let client = world.add_scripted_client(follower, token.clone());
+    world.send_scripted_frame(
+        client,
+        ClientFrame::Join { id: 1, rooms: vec![format_room(0)], query: None, after: None },
+    );
+    let has_frame = |world: &World, matches: fn(&ServerFrame) -> bool| {
+        world.clients.scripted[client].frames.iter().any(matches)
+    };
+    world.wait_until("the guest has joined", |world| {
+        has_frame(world, |frame| matches!(frame, ServerFrame::Joined { .. }))
+    });
+    world.stall_threads(follower, &[ThreadKind::Gateway], ms(500));
+    start_check(world, client, token);
+    for mutation in [Mutation::Post { zones: vec![0], padding_bytes: 0 }, accept_job(0, 1)] {
+        let call = world.start_mutation(leader, mutation);
+        assert_eq!(world.wait_for_commit(call), None);
+    }
+    world.wait_until("the guest has left", |world| {
+        has_frame(world, |frame| matches!(frame, ServerFrame::Left { .. }))
+    });
+    has_frame(world, |frame| matches!(frame, ServerFrame::Events { .. }))
+}
+
 /// A deploy that keeps the guest's access makes a check pending, and the check runs only after the withdrawal.
 #[test]
 fn a_withdrawal_during_a_pending_check_loses_no_earlier_event() {
-    run_scenario::<3>(|world, [leader, follower, _]| {
-        let token =
-            TokenKey::new(&SECRET).mint(&GUEST.to_string(), &[], world.get_time_ms() - 10_000, ms(600_000));
-        let client = world.add_scripted_client(follower, token.unwrap());
-        world.send_scripted_frame(
-            client,
-            ClientFrame::Join { id: 1, rooms: vec![format_room(0)], query: None, after: None },
-        );
-        let has_frame = |world: &World, matches: fn(&ServerFrame) -> bool| {
-            world.clients.scripted[client].frames.iter().any(matches)
-        };
-        world.wait_until("the guest has joined", |world| {
-            has_frame(world, |frame| matches!(frame, ServerFrame::Joined { .. }))
-        });
-        world.stall_threads(follower, &[ThreadKind::Gateway], ms(500));
-        let call = world.deploy_version(leader, FIELD_VERSION);
-        assert_eq!(world.wait_for_commit(call), None);
-        for mutation in [Mutation::Post { zones: vec![0], padding_bytes: 0 }, accept_job(0, 1)] {
-            let call = world.start_mutation(leader, mutation);
+    run_scenario(|world, members| {
+        assert!(is_last_event_delivered(world, members, |world, _, _| {
+            let call = world.deploy_version(members[0], FIELD_VERSION);
             assert_eq!(world.wait_for_commit(call), None);
-        }
-        world.wait_until("the guest has left", |world| {
-            has_frame(world, |frame| matches!(frame, ServerFrame::Left { .. }))
-        });
-        assert!(has_frame(world, |frame| matches!(frame, ServerFrame::Events { .. })));
+        }));
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withdrawal during a token refresh loses the events before it")]
+fn a_withdrawal_during_a_token_refresh_loses_no_earlier_event() {
+    let has_lost_event = AtomicBool::new(false);
+    run_scenario(|world, members| {
+        let is_delivered = is_last_event_delivered(world, members, |world, client, token| {
+            world.send_scripted_frame(client, ClientFrame::Authenticate { token });
+        });
+        has_lost_event.fetch_or(!is_delivered, Ordering::Relaxed);
+    });
+    assert!(
+        !has_lost_event.into_inner(),
+        "known issue: a withdrawal during a token refresh loses the events before it"
+    );
 }

@@ -153,3 +153,21 @@ fn a_past_state_outlasts_large_writes() {
         "known issue: the state before 8 MiB of replaced rows is unknown"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a scan over more than 1,024 later writes has no past state")]
+fn a_past_state_outlasts_many_writes_in_a_scanned_range() {
+    let mut fixture = create_guarded_fixture();
+    let seq = fixture.drain().seq();
+    let mut count_past_rows = |ids: std::ops::Range<u32>| {
+        fixture.execute(|transaction| {
+            ids.for_each(|id| _ = transaction.insert_json("jobs", json!({ "id": id, "zone": 1 })).unwrap());
+        });
+        fixture.drain().read_past_state(seq, |past| past.scan_json("jobs", &ScanOptions::default()).len())
+    };
+    assert_eq!(count_past_rows(0..1_000), Some(0));
+    assert!(
+        count_past_rows(1_000..1_100).is_some(),
+        "known issue: a scan over more than 1,024 later writes has no past state"
+    );
+}

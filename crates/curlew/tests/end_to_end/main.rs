@@ -7,6 +7,7 @@ mod data;
 mod deploys;
 mod durability;
 mod failures;
+mod foreign_directories;
 mod import_checks;
 mod imports;
 mod local;
