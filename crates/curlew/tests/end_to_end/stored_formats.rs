@@ -59,10 +59,11 @@ impl Fixture {
             cluster.start_all().unwrap();
         };
 
-        // The second deploy adds an index to a table with rows, so the log holds a backfill.
+        // The second deploy adds an index and a task's argument, so the log holds a backfill of rows and of tasks.
         let source = fs::read_to_string(Path::new(STORED_DIRECTORY).join("app.ts")).unwrap();
-        let first_source = source.replace(r#", byNote: { fields: ["note"] }"#, "");
-        assert_ne!(first_source, source);
+        let additions = [r#", byNote: { fields: ["note"] }"#, ", count: t.int().default(1)"];
+        assert!(additions.iter().all(|addition| source.contains(addition)));
+        let first_source = additions.iter().fold(source, |source, addition| source.replace(addition, ""));
         let first_app = TempDir::new().unwrap();
         fs::write(first_app.path().join("app.ts"), first_source).unwrap();
         cluster.deploy(first_app.path()).unwrap();
@@ -76,6 +77,8 @@ impl Fixture {
         store_data_directory(&mut cluster, "log");
         assert!(!fixture.get_path("log/checkpoint-manifest").exists());
 
+        // The first write after the restart starts a branch.
+        admin.call("visit", "{}");
         // A backup also leaves a checkpoint on its node. The last call is only in the log after it.
         store_contents("backup");
         cluster.run_admin_command(["backup".into(), fixture.get_path("backup")]).unwrap();

@@ -31,7 +31,7 @@ export const articles = table(
   },
 );
 
-export const restock = task({ args: { name: t.string() }, handler() {} });
+export const restock = task({ args: { name: t.string(), count: t.int().default(1) }, handler() {} });
 
 export const openShop = mutation({
   args: { name: t.string(), articleCount: t.int() },
