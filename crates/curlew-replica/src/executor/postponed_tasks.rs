@@ -25,11 +25,15 @@ pub(super) struct PostponedTasks(BTreeMap<u64, TaskList>);
 
 impl PostponedTasks {
     /// Removes the first task of the millisecond of `position`, which is about to run, whose declaration `is_eligible`.
+    ///
+    /// It omits each task that `is_blocked`. The state still has those, so each reread list would run them again, and
+    /// `position` might never have its turn.
     pub fn pop_first(
         &mut self,
         overlay: &Overlay,
         position: &TaskPosition,
         is_eligible: impl Fn(TaskId) -> bool,
+        is_blocked: impl Fn(&TaskPosition, TaskId) -> bool,
     ) -> Option<(TaskPosition, TaskId)> {
         let run_at_ms = position.get_run_at_ms();
         let is_current = |list: &TaskList| !list.skipped_handlers.iter().any(|handler| is_eligible(*handler));
@@ -42,13 +46,14 @@ impl PostponedTasks {
             self.0.insert(run_at_ms, TaskList { tasks, skipped_handlers: BTreeSet::new() });
         }
         let TaskList { tasks, skipped_handlers } = self.0.get_mut(&run_at_ms)?;
-        tasks.filter(|(other, handler)| overlay.get_task_handler(other) == Some(*handler)).find(
-            |(_, handler)| {
-                let is_found = is_eligible(*handler);
-                skipped_handlers.extend((!is_found).then_some(*handler));
-                is_found
-            },
-        )
+        let is_pending = |(other, handler): &(TaskPosition, TaskId)| {
+            !is_blocked(other, *handler) && overlay.get_task_handler(other) == Some(*handler)
+        };
+        tasks.filter(is_pending).find(|(_, handler)| {
+            let is_found = is_eligible(*handler);
+            skipped_handlers.extend((!is_found).then_some(*handler));
+            is_found
+        })
     }
 
     /// Notes that the task at `position` has had its turn without running.

@@ -96,6 +96,12 @@ impl TaskQueue {
         self.listed.len() > count || self.unlisted.is_some()
     }
 
+    /// Returns whether `position` is listed, or in the range that [`Self::refill`] will read.
+    pub fn may_contain(&self, position: &TaskPosition) -> bool {
+        self.listed.contains(position)
+            || self.unlisted.as_ref().is_some_and(|(first, last)| (first..=last).contains(&position))
+    }
+
     pub fn insert(&mut self, position: TaskPosition) {
         if let Some((_, last)) = self.unlisted.as_mut().filter(|(first, _)| *first <= position) {
             *last = position.max(last.clone());

@@ -229,7 +229,12 @@ impl TaskSelector {
         if let Some((_, handler)) = self.find_earliest(&is_eligible).filter(|(start, _)| *start < position) {
             return self.pop_earliest(handler);
         }
-        let (earlier, handler) = self.postponed.pop_first(overlay, position, is_eligible)?;
+        let is_blocked = |other: &TaskPosition, handler| {
+            let declaration = self.declarations.get(&handler);
+            declaration
+                .is_some_and(|tasks| tasks.blocked.may_contain(other) || tasks.retries.may_contain(other))
+        };
+        let (earlier, handler) = self.postponed.pop_first(overlay, position, is_eligible, is_blocked)?;
         (earlier != *position).then_some(SelectedTask {
             position: earlier,
             handler,

@@ -178,7 +178,7 @@ const APPLICATION: &str = r#"
       handler(ctx, { name, prefix, count, atMs, perMs }) {
         for (let id = 0; id < count; id++) {
           const options = { key: prefix + id, atMs: atMs + Math.floor(id / perMs) };
-          ctx.tasks.schedule({ work, otherWork, thirdWork, resize, seedOverdue }[name], {}, options);
+          ctx.tasks.schedule({ work, otherWork, thirdWork, resize, seedOverdue, seedGrowth }[name], {}, options);
         }
       },
     });
@@ -186,6 +186,11 @@ const APPLICATION: &str = r#"
       ["b", "a"].forEach((key, index) => ctx.tasks.schedule(work, {}, { key, atMs: ctx.now - 9_000 + index }));
     export const scheduleOverdue = mutation({ access: "public", handler: scheduleInThePast });
     export const seedOverdue = task({ handler: scheduleInThePast });
+    export const seedGrowth = task({
+      handler(ctx) {
+        for (let id = 0; id < 1_500; id++) ctx.tasks.schedule(resize, {}, { key: "grow" + id, atMs: ctx.now - 1_000 - id });
+      },
+    });
     export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });
     export const scheduleOnce = mutation({
       access: "public",

@@ -282,3 +282,23 @@ fn retries_of_blocked_tasks_take_a_tenth_of_the_time() {
     fixture.run_until(6_000);
     assert!((200..400).contains(&(fixture.run_count - first_count)), "{}", fixture.run_count - first_count);
 }
+
+#[test]
+fn blocked_tasks_that_a_task_has_scheduled_for_past_times_do_not_starve_later_tasks() {
+    let mut fixture = Fixture::start();
+    let names = ["resize", "otherWork"];
+    names.into_iter().for_each(|name| fixture.commit_call("$pause", json!({ "name": name })));
+    fixture.schedule_tasks("seedGrowth", "seed", 1, 0, 1);
+    fixture.schedule_tasks("otherWork", "other", 1, 1_000, 1);
+    fixture.run_until(100);
+    fixture.set_free_bytes(0);
+    // After a long pause, `other0` does not overtake. Each of the 1,500 blocked tasks takes at most two turns before it.
+    fixture.leader.now = Duration::from_secs(10);
+    names.into_iter().for_each(|name| fixture.commit_call("$resume", json!({ "name": name })));
+    fixture.run_until(15_000);
+    assert!(fixture.has_committed("other0") && !fixture.has_committed("grow0"));
+
+    fixture.set_free_bytes(1 << 30);
+    fixture.run_until(25_000);
+    assert_eq!(fixture.leader.committed.iter().filter(|key| key.starts_with("grow")).count(), 1_500);
+}
