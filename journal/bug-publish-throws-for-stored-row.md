@@ -14,3 +14,4 @@ The bundle's own code catches the exception, so a time limit still ends the call
 The first fix missed a view or room key that cannot be encoded, such as NaN (UE5, from an independent model tester of the executor), because the targets of all rows were encoded together. Each row's are now encoded separately.
 
 **Tests.** `deploys::a_stored_row_for_which_a_new_publish_throws_can_be_deleted`, end to end, and `schema::a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table` in `curlew-script`.
+`stored_bundles::an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws` there is expected to fail.

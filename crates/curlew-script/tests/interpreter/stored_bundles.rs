@@ -1,4 +1,4 @@
-//! Bundles that were deployed when `crypto.randomUUID` was the only global of the web platform.
+//! Bundles of earlier releases. At first, `crypto.randomUUID` was the only global of the web platform.
 
 use crate::fixture::Fixture;
 use crate::{check_result, format_result};
@@ -57,4 +57,28 @@ fn a_handler_that_detects_a_newer_global_still_runs() {
         r#"["a","b"]"#,
         "known issue: a handler of a stored bundle detects Intl"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an earlier bundle cannot delete a row for which publish throws")]
+fn an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = "import { mutation, t, table } from '@curlew/server';
+        export const jobs = table({ id: t.int() }, { primaryKey: 'id', publish: PUBLISH });
+        export const insert = mutation({ handler: (ctx) => void ctx.db.insert(jobs, { id: 1 }) });
+        export const remove = mutation({ handler: (ctx) => ctx.db.delete(jobs, 1) });";
+    let mut fixture = Fixture::create_empty();
+    for (publish, name) in [("() => null", "insert"), ("() => { throw new Error('no zone'); }", "remove")] {
+        std::fs::write(directory.path().join("app.ts"), source.replace("PUBLISH", publish)).unwrap();
+        let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
+        // The `mapRows` of a382b02 passes on every exception.
+        let code = bundle.code.replace("if (isPrevious) return null;", "");
+        assert_ne!(code, bundle.code);
+        let manifest = fixture.interpreter.describe_bundle(&code, &bundle.source_map).unwrap();
+        fixture.store_bundle(manifest, &code, &bundle.source_map).unwrap();
+        if let Err(error) = fixture.call(name, "{}") {
+            assert!(name == "remove" && &*error.code == "procedure_failed", "{error}");
+            panic!("known issue: an earlier bundle cannot delete a row for which publish throws");
+        }
+    }
 }
