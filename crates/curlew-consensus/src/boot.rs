@@ -183,6 +183,7 @@ impl Consensus {
         }
 
         (self.rejoin.is_forked, self.rejoin.boot_last_index) = (state.is_forked, last.index);
+        self.rejoin.protected_write = state.protected_write;
         self.peers.sync_records = state.sync_records;
         self.writes.resume(state.term, state.vote, sync_count);
         self.writes.are_files_copied = is_copied;

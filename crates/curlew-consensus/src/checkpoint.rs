@@ -150,6 +150,7 @@ impl Consensus {
         if self.catch_up.replacement.is_some() {
             // The WAL stays until a new id replaces it. A start finds that it does not connect to the checkpoint.
             (self.condition, self.identity, self.rejoin.is_forked) = (Condition::Damaged, None, false);
+            self.rejoin.protected_write = None;
             self.writes.abandon_wal();
         }
         let leader_id = self.raft.leader_id;

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::api::AdminError;
 use crate::checkpoint::Replacement;
 use crate::log::{Fingerprint, build_entry};
-use crate::membership::{History, LogPosition, Membership, MembershipVersion, RaftId};
+use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 4;
+pub const MESSAGE_VERSION: u32 = 5;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -270,8 +270,10 @@ pub(crate) struct Report {
     pub replacement: Option<Replacement>,
     /// See [`crate::rejoin::Rejoin::resumption_term`].
     pub resumption_term: u64,
-    /// See [`crate::rejoin::Rejoin::protected_position`].
-    pub protected_position: LogPosition,
+    /// See [`crate::rejoin::Rejoin::running_since_term`].
+    pub running_since_term: u64,
+    /// See [`crate::rejoin::Rejoin::protected_write`].
+    pub protected_write: Option<Fork>,
     /// How long the sender has known the history of `membership_key`, which is at least that old.
     pub history_age: Duration,
     /// Identifies the newest committed configuration that the sender knows of.

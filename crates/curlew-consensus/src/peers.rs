@@ -212,7 +212,8 @@ impl Consensus {
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
             resumption_term: self.rejoin.resumption_term,
-            protected_position: self.rejoin.protected_position,
+            running_since_term: self.rejoin.running_since_term,
+            protected_write: self.rejoin.protected_write,
             history_age: self.now.saturating_sub(self.history_learned_at),
             membership_key: self.newest_membership.get_key(),
             membership: None,
@@ -260,7 +261,10 @@ impl Consensus {
         }
         if report.condition.has_valid_id() && report.log_end.0 == self.get_log_end_membership().history {
             self.rejoin.resumption_term = self.rejoin.resumption_term.max(report.resumption_term);
-            self.rejoin.protected_position = self.rejoin.protected_position.max(report.protected_position);
+            self.rejoin.running_since_term = self.rejoin.running_since_term.min(report.running_since_term);
+            if let Some(write) = report.protected_write {
+                self.protect_write(write);
+            }
         }
         if let Some((id, sync_count)) = report.remembered_sync_count {
             self.check_remembered_sync_count(from, id, sync_count);
@@ -309,7 +313,10 @@ impl Consensus {
             if membership.is_empty() || self.get_cluster_id().is_some_and(|own_id| own_id != cluster_id) {
                 false
             } else if self.get_cluster_id().is_none() && !self.config.peers.keys().any(is_member) {
-                // It concerns only a former use of this node's address.
+                // It concerns only a former use of this node's address, and so do the configurations before it.
+                if newest.history == membership.history && newest.position < membership.position {
+                    self.set_newest_membership(&Arc::default());
+                }
                 false
             } else if newest.is_empty() {
                 true

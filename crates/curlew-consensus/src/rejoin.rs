@@ -59,9 +59,12 @@ pub(crate) struct Rejoin {
     /// The highest term before this history last resumed without a leader while a present or former member was
     /// silent, or 0. That node may hold a forced recovery from during the outage.
     pub resumption_term: u64,
-    /// A write that a forced recovery lacks although this history's majority outlived the command, or the default.
-    /// No recovery without it supersedes this history.
-    pub protected_position: LogPosition,
+    /// The earliest term whose leader this boot has known, or any node of its history that it has heard from, or
+    /// `u64::MAX`. It survives restarts as long as one of those nodes keeps running.
+    pub running_since_term: u64,
+    /// A write that a forced recovery lacks although its history's majority outlived the command. It is stored, and
+    /// no history without it replaces this node's data.
+    pub protected_write: Option<Fork>,
     /// The term of the first leader that this boot has known, or 0 if its history started during this boot.
     first_leader_term: Option<u64>,
     /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
@@ -83,7 +86,8 @@ impl Rejoin {
             boot_last_index: 0,
             fence_index: 0,
             resumption_term: 0,
-            protected_position: LogPosition::default(),
+            running_since_term: u64::MAX,
+            protected_write: None,
             first_leader_term: None,
             unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
@@ -154,6 +158,7 @@ impl Consensus {
     pub(crate) fn maintain_identity(&mut self) {
         if self.raft.leader_id != raft::INVALID_ID {
             self.rejoin.first_leader_term.get_or_insert(self.raft.term);
+            self.rejoin.running_since_term = self.rejoin.running_since_term.min(self.raft.term);
         }
         let newest = Arc::clone(&self.newest_membership);
         if let Some(identity) = self.identity
@@ -344,7 +349,8 @@ impl Consensus {
         self.condition = Condition::Trusted;
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
         (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
-        self.rejoin.protected_position = LogPosition::default();
+        self.rejoin.running_since_term = u64::MAX;
+        self.rejoin.protected_write.take_if(|write| !membership.keeps_write(Some(*write)));
         let member = &membership.members[&self.config.name];
         if member.is_awaited || member.voter_id == Some(id) {
             self.rejoin.first_leader_term = Some(0);

@@ -6,7 +6,8 @@
 //!
 //! A history whose nodes return after a recovery, and take writes without hearing of it, is a rival too. Its leader
 //! repeats the configuration before the first of those writes, so the recovery is from before that configuration.
-//! A majority that was only cut off does the same when it hears of a recovery that lacks one of its writes.
+//! A majority that was only cut off stores a *protected write* when it hears of a recovery that lacks one. No node
+//! gives up its data for a history without that write, and the recovered side sees it in the reports.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,13 +17,18 @@ use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::consensus::Consensus;
-use crate::membership::{History, Membership};
+use crate::membership::{Fork, History, Membership};
 use crate::peers::View;
 
 impl Membership {
     /// Returns whether an operator recovered this history from that of `other`, and not from before `other`.
     fn supersedes(&self, other: &Self) -> bool {
         self.history != other.history && self.extends(other.history, other.position)
+    }
+
+    /// Returns whether this history continues `protected_write`, if there is one.
+    pub(crate) fn keeps_write(&self, protected_write: Option<Fork>) -> bool {
+        protected_write.is_none_or(|write| self.extends(write.history, write.last))
     }
 }
 
@@ -46,7 +52,20 @@ impl Consensus {
             && (other.forks.iter())
                 .any(|fork| fork.history == own.history && fork.last.term >= own.position.term);
         other.supersedes(if follows_resumption { &self.membership } else { own })
-            && other.extends(own.history, self.rejoin.protected_position)
+            && self.is_protection_satisfied(other)
+    }
+
+    /// Returns whether `other` keeps this node's protected write. A recovery that this node answered need not keep
+    /// one that the node has only heard of.
+    fn is_protection_satisfied(&self, other: &Membership) -> bool {
+        let protected_write = self.rejoin.protected_write;
+        other.keeps_write(protected_write)
+            || (self.is_awaited_by(other)
+                && protected_write.is_some_and(|write| self.get_log().get_last() < write.last))
+    }
+
+    fn is_awaited_by(&self, other: &Membership) -> bool {
+        other.members.get(&self.config.name).is_some_and(|member| member.is_awaited)
     }
 
     /// Protects this node's last write if `other`, which is at least `age` old, was recovered without it while this
@@ -55,23 +74,38 @@ impl Consensus {
         let own = &self.membership;
         let max_proof_age = age.max(Duration::from_millis(MAJORITY_TIMEOUT_MS));
         // A recovery awaits the nodes that answered it, and starts at once if all do, while their proofs still last.
-        let has_answered = other.members.get(&self.config.name).is_some_and(|member| member.is_awaited);
         if other.supersedes(own)
-            && !has_answered
+            && !self.is_awaited_by(other)
             && self.majority_proof_at.is_some_and(|at| self.now < at + max_proof_age)
         {
             let last_write = self.get_log().find_last_entry(0, |entry| !entry.is_membership);
-            // A write from before an outage may have preceded the command too.
-            if last_write.term > self.rejoin.resumption_term && !other.extends(own.history, last_write) {
-                self.rejoin.protected_position = self.rejoin.protected_position.max(last_write);
+            // A write from before all nodes stopped may have preceded the command too.
+            if last_write.term >= self.rejoin.running_since_term && !other.extends(own.history, last_write) {
+                self.protect_write(Fork { history: own.history, last: last_write });
             }
         }
     }
 
-    /// Returns whether this leader must repeat the configuration, so that the protection survives restarts.
+    /// Stores `write` unless a later one is protected, and turns back from a recovery that lacks it.
+    pub(crate) fn protect_write(&mut self, write: Fork) {
+        let get_rank = |write: Fork| (write.history.recovery_count, write.last);
+        if self.catch_up.is_installing || self.rejoin.protected_write.map(get_rank) >= Some(get_rank(write)) {
+            return;
+        }
+        self.rejoin.protected_write = Some(write);
+        self.writes.is_state_changed = true;
+        if self.newest_membership.supersedes(&self.membership) && !self.may_join(&self.newest_membership) {
+            self.set_newest_membership(&Arc::clone(&self.membership));
+        }
+    }
+
+    /// Returns whether this leader must repeat the configuration, so that nodes without data see the rivalry too.
     pub(crate) fn is_protection_unrecorded(&self) -> bool {
-        let protected = self.rejoin.protected_position;
-        self.membership.position < protected && protected.term <= self.raft.term
+        self.rejoin.protected_write.is_some_and(|Fork { history, last }| {
+            history == self.membership.history
+                && self.membership.position < last
+                && last.term <= self.raft.term
+        })
     }
 
     /// Returns whether `other`, of another history of the same cluster, replaces `newest_membership`.
@@ -105,7 +139,7 @@ impl Consensus {
             other.history == view.report.log_end.0
                 && other.history != newest.history
                 && other.history.cluster_id == newest.history.cluster_id
-                && !newest.supersedes(other)
+                && !(newest.supersedes(other) && newest.keeps_write(view.report.protected_write))
         })
     }
 
@@ -170,9 +204,10 @@ impl Consensus {
             let has_holder = self.get_recent_views().any(|(_, view)| {
                 view.report.condition.has_valid_id() && view.report.membership_key.0 == newest.history
             });
-            let is_awaited = rival.members.get(&self.config.name).is_some_and(|member| member.is_awaited);
             return self.find_reported_leader().is_none()
-                && (!has_holder || is_awaited || self.find_majority_rival() == Some(rival.history))
+                && (!has_holder
+                    || self.is_awaited_by(rival)
+                    || self.find_majority_rival() == Some(rival.history))
                 && (self.may_join(rival) || self.holds_only_inherited_data(rival));
         }
         // At most one of two sides passes this test, so they never yield to each other.
@@ -192,7 +227,9 @@ impl Consensus {
     /// continues or supersedes.
     fn holds_only_inherited_data(&self, rival: &Membership) -> bool {
         let (own, log) = (self.get_log_end_membership(), self.get_log());
-        let Some(last_fork) = own.forks.last() else { return false };
+        let Some(last_fork) = own.forks.last().filter(|_| self.is_protection_satisfied(rival)) else {
+            return false;
+        };
         let max_data_index = if own.is_forming() { last_fork.last.index } else { u64::MAX };
         let data_index = log.find_last_entry(0, |entry| !entry.is_membership).index.min(max_data_index);
         own.forks.iter().filter(|fork| fork.last.index >= data_index).any(|fork| {

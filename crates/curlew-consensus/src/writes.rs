@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Output, StartError, WriteId};
 use crate::consensus::Consensus;
-use crate::membership::{LogPosition, RaftId};
+use crate::membership::{Fork, LogPosition, RaftId};
 use crate::message::{Condition, GroupMessage};
 use crate::peers::SyncRecord;
 use crate::rejoin::Identity;
@@ -18,6 +18,8 @@ use crate::rejoin::Identity;
 const STATE_VERSION: u8 = 1;
 /// The version of a state with `is_forked`. It has the same fields.
 const FORKED_STATE_VERSION: u8 = 2;
+/// The version of a state with a `protected_write`. `is_forked` and that write follow the other fields.
+const PROTECTED_STATE_VERSION: u8 = 3;
 /// How often a write of entries also refreshes the commit index and the peers' sync counts.
 const STATE_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// How long entries that the leader does not wait for are collected into one write.
@@ -34,6 +36,9 @@ pub(crate) struct StoredState {
     /// The log has contradicted a leader's. The version byte stores this.
     #[serde(skip)]
     pub is_forked: bool,
+    /// See [`crate::rejoin::Rejoin::protected_write`].
+    #[serde(skip)]
+    pub protected_write: Option<Fork>,
     pub term: u64,
     pub vote: RaftId,
     /// A lower bound.
@@ -45,19 +50,24 @@ pub(crate) struct StoredState {
 impl StoredState {
     fn encode(&self) -> Bytes {
         let version = if self.is_forked { FORKED_STATE_VERSION } else { STATE_VERSION };
-        postcard::to_extend(self, vec![version]).expect("the state is serializable").into()
+        let bytes = match self.protected_write {
+            Some(write) => postcard::to_extend(&(self, self.is_forked, write), vec![PROTECTED_STATE_VERSION]),
+            None => postcard::to_extend(self, vec![version]),
+        };
+        bytes.expect("the state is serializable").into()
     }
 
     /// Returns `None` for bytes that are not a state.
     pub fn decode(bytes: &[u8]) -> Result<Option<Self>, StartError> {
-        match bytes.split_first() {
-            Some((&version @ (STATE_VERSION | FORKED_STATE_VERSION), rest)) => Ok(postcard::from_bytes(rest)
-                .ok()
-                .map(|state| Self { is_forked: version == FORKED_STATE_VERSION, ..state })
-                .filter(|state: &Self| state.identity.id != raft::INVALID_ID)),
-            Some((&version, _)) => Err(StartError::UnknownStateVersion(version)),
-            None => Ok(None),
-        }
+        let state = match bytes.split_first() {
+            Some((&version @ (STATE_VERSION | FORKED_STATE_VERSION), rest)) => postcard::from_bytes(rest)
+                .map(|state| Self { is_forked: version == FORKED_STATE_VERSION, ..state }),
+            Some((&PROTECTED_STATE_VERSION, rest)) => postcard::from_bytes(rest)
+                .map(|(state, is_forked, write)| Self { is_forked, protected_write: Some(write), ..state }),
+            Some((&version, _)) => return Err(StartError::UnknownStateVersion(version)),
+            None => return Ok(None),
+        };
+        Ok(state.ok().filter(|state| state.identity.id != raft::INVALID_ID))
     }
 }
 
@@ -326,6 +336,7 @@ impl Consensus {
                 identity,
                 is_distrusted: self.condition == Condition::Damaged,
                 is_forked: self.rejoin.is_forked,
+                protected_write: self.rejoin.protected_write,
                 term: self.raft.term,
                 vote: self.raft.vote,
                 commit_index: self.raft.raft_log.committed,

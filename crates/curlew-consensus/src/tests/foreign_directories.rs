@@ -143,6 +143,11 @@ fn empty_node_does_not_join_a_cluster_without_any_of_its_peers() {
     wipe(&mut cluster, 0);
     assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
     assert!(get_reason(&cluster, 0).contains("none of the other nodes in --peers"));
+
+    assert_eq!(remove_member(&mut cluster, 1, 0), Ok(()));
+    cluster.heal();
+    cluster.run_for(seconds(2));
+    assert_eq!(get_reason(&cluster, 0), "waiting for `curlew init`");
 }
 
 #[test]

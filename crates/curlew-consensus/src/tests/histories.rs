@@ -373,14 +373,88 @@ fn leader_whose_first_write_after_an_outage_did_not_commit_rejoins() {
 fn recover_beside_running_majority<const N: usize>(entry_count: usize) -> (Cluster, [usize; N]) {
     let (mut cluster, mut nodes) = start_cluster::<N>();
     nodes.rotate_right(1);
+    split_by_recovery(&mut cluster, &nodes, entry_count);
+    (cluster, nodes)
+}
+
+/// Cuts off and recovers `nodes[0]`, with `entry_count` further entries. The leader `nodes[1]` commits five entries.
+fn split_by_recovery(cluster: &mut Cluster, nodes: &[usize], entry_count: usize) {
     cluster.isolate(&nodes[..1]);
     cluster.run_for(seconds(2));
-    recover_on(&mut cluster, nodes[0]);
+    recover_on(cluster, nodes[0]);
     for (index, count) in [(nodes[0], entry_count), (nodes[1], 5)] {
         (0..count).for_each(|_| _ = cluster.propose(index).unwrap());
     }
     cluster.run_for(seconds(5));
+}
+
+/// Heals the network, and checks that `founder` stops as a rival, and that no node replaces its data.
+fn check_both_sides_keep_data(cluster: &mut Cluster, founder: usize) {
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_count("state replaced"), 0);
+    assert!(get_reason(cluster, founder).contains("a rival history"));
+}
+
+#[test]
+fn cut_off_majority_keeps_writes_of_a_term_in_which_a_node_left_quarantine_unconfirmed() {
+    let (mut cluster, [leader, follower, founder]) = start_cluster();
+    cluster.blocked_links.extend([(leader, founder), (founder, leader)]);
+    cluster.restart(founder);
+    cluster.run_for(seconds(6));
+    cluster.heal();
+    cluster.commit(1);
+    cluster.wait_until_converged();
+    split_by_recovery(&mut cluster, &[founder, leader], 5);
+    check_both_sides_keep_data(&mut cluster, founder);
+    assert!(cluster.is_ready(leader) && cluster.is_ready(follower));
+}
+
+#[test]
+fn cut_off_majority_keeps_its_writes_through_a_rolling_restart() {
+    let (mut cluster, [founder, a, b]) = recover_beside_running_majority(5);
+    for index in [a, b] {
+        cluster.restart(index);
+        cluster.run_for(seconds(10));
+    }
+    check_both_sides_keep_data(&mut cluster, founder);
+    assert!(cluster.is_ready(a) && cluster.is_ready(b));
+}
+
+/// Returns the founder, the last running node of the cut-off majority, which has met it, and the stopped node.
+fn meet_recovery_without_leader(entry_count: usize) -> (Cluster, [usize; 3]) {
+    let (mut cluster, nodes @ [_, _, stopped]) = recover_beside_running_majority(entry_count);
+    cluster.kill(stopped);
+    cluster.run_for(seconds(2));
+    cluster.heal();
+    cluster.run_for(seconds(2));
     (cluster, nodes)
+}
+
+#[test]
+fn side_without_a_leader_keeps_its_writes_after_a_restart() {
+    let (mut cluster, [founder, survivor, stopped]) = meet_recovery_without_leader(5);
+    cluster.restart(survivor);
+    check_both_sides_keep_data(&mut cluster, founder);
+    assert!(get_reason(&cluster, survivor).contains("a rival history"));
+    cluster.restart(stopped);
+    check_both_sides_keep_data(&mut cluster, founder);
+}
+
+#[test]
+fn recovery_of_a_side_with_protected_writes_does_not_yield_to_the_rival() {
+    let (mut cluster, [founder, survivor, stopped]) = meet_recovery_without_leader(5);
+    cluster.isolate(&[survivor]);
+    cluster.restart(founder);
+    cluster.restart(stopped);
+    cluster.wait_until("the stopped node joins the founder", |cluster| cluster.is_ready(stopped));
+    recover_on(&mut cluster, survivor);
+    let epoch = cluster.get_epoch(survivor);
+    cluster.restart(survivor);
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_epoch(survivor), epoch);
+    assert!(get_reason(&cluster, survivor).contains("a rival history"));
 }
 
 #[test]

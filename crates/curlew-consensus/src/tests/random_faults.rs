@@ -151,14 +151,17 @@ fn heal_transient_faults(cluster: &mut Cluster) {
 }
 
 /// Checks that two nodes need an operator: their histories differ, and neither was recovered from a log that held
-/// the other's committed configuration.
+/// the other's committed configuration and its protected write.
 fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
     let [first, second] = indexes.map(|index| cluster.get_status(index).membership);
     assert_ne!(first.history, second.history, "{indexes:?} are rivals in one history");
-    for (recovered, other) in [(&first, &second), (&second, &first)] {
+    for (recovered, other, other_index) in [(&first, &second, indexes[1]), (&second, &first, indexes[0])] {
+        let protected_write = cluster.get_process(other_index).consensus.rejoin.protected_write;
+        let protected_write = protected_write.filter(|write| write.history == other.history);
+        let position = protected_write.map_or(other.position, |write| write.last.max(other.position));
         for fork in recovered.forks.iter().filter(|fork| fork.history == other.history) {
-            let is_kept = other.position.index <= fork.last.index && other.position.term <= fork.last.term;
-            assert!(!is_kept, "{indexes:?} are rivals, although {fork:?} keeps {:?}", other.position);
+            let is_kept = position.index <= fork.last.index && position.term <= fork.last.term;
+            assert!(!is_kept, "{indexes:?} are rivals, although {fork:?} keeps {position:?}");
         }
     }
 }

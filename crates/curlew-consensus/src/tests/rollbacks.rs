@@ -184,3 +184,28 @@ fn former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone() {
         "known issue: a former sole voter with its old disk and peers serves alone"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a restored tail and the records that replaced it share a branch")]
+fn records_that_replace_an_uncommitted_tail_have_another_branch() {
+    let (mut cluster, nodes @ [leader, ..]) = start_cluster::<3>();
+    cluster.isolate(&[leader]);
+    let tail_index = (0..10).filter_map(|_| cluster.propose(leader)).last().unwrap();
+    let tail_term = cluster.get_status(leader).term;
+    cluster.run_for(milliseconds(20));
+    let images = nodes.map(|index| cluster.nodes[index].capture_image());
+    cluster
+        .wait_until("the others elect", |cluster| cluster.find_leader().is_some_and(|index| index != leader));
+    let (_, min_continued_term) = cluster.get_process(cluster.get_leader()).consensus.get_boot_branch();
+    cluster.commit(5);
+
+    nodes.into_iter().for_each(|index| cluster.kill(index));
+    cluster.hashes.clear();
+    cluster.heal();
+    nodes.into_iter().zip(&images).for_each(|(index, image)| roll_back(&mut cluster, index, image));
+    cluster.wait_until("the tail commits", |cluster| cluster.get_status(leader).commit_index >= tail_index);
+    assert!(
+        min_continued_term > tail_term,
+        "known issue: a restored tail and the records that replaced it share a branch"
+    );
+}
