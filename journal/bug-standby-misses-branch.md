@@ -9,4 +9,5 @@ the move, the client built its events' cursors with the old branch, until the ne
 
 **Fix.** In the Rust, TypeScript and Python clients, a standby's heartbeat updates the branch of its stored `welcome`. It costs nothing.
 
-**Test.** `events_after_a_move_have_the_branch_that_the_standby_last_named`, for the Rust client. The same change in the other two has no test of its own.
+**Test.** `events_after_a_move_have_the_branch_that_the_standby_last_named`, for the Rust client. The conformance test
+`events after a move have the branch that the new node named while the move waited` runs on all three. Without the fix, Python and both TypeScript codecs resume from `e-2-0` in place of `e-2-0-7`.

@@ -94,6 +94,32 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     expect(listStatuses(client)).toEqual(["connected"]);
   });
 
+  test("events after a move have the branch that the new node named while the move waited", async (context) => {
+    const { client, oldNode, newNode, values, sendEvent } = await startScenario(name, context);
+    newNode.answersHello = false;
+    // A move is abandoned if it waits 500 ms for the answer, as it may on a busy machine.
+    while (!newNode.hasFrame("resume")) {
+      const result = client.sendRequest({ op: "mutate", name: "locate", args: {}, retry: false });
+      const call = await oldNode.receiveCall();
+      oldNode.sendFrame({ move: { reason: "shutting_down" } });
+      await newNode.receiveFrame("hello");
+      newNode.sendWelcome();
+      newNode.sendFrame({ heartbeat: { timeMs: 0, branch: 7 } });
+      newNode.sendFrame({ heartbeat: { timeMs: 0 } });
+      await newNode.waitForDelivery();
+      oldNode.answerCall(call);
+      await result;
+      await vi.waitUntil(() => newNode.hasFrame("resume") || oldNode.hasFrame("stay"), WAIT_OPTIONS);
+      if (oldNode.hasFrame("stay")) await oldNode.receiveFrame("stay");
+    }
+    const { id, cursor } = await newNode.receiveFrame("resume");
+    newNode.sendFrame({ joined: { id, seq: 1, cursor } });
+    sendEvent(newNode, 2);
+    await vi.waitUntil(() => values.includes(2), WAIT_OPTIONS);
+    newNode.sendFrame({ move: { reason: "no_majority", urgent: true } });
+    expect(await oldNode.receiveFrame("resume")).toMatchObject({ cursor: "e-2-0-7" });
+  });
+
   test("an urgent move resends the unanswered mutations in order", async (context) => {
     const { client, oldNode, newNode } = await startScenario(name, context);
     const results = Promise.all([client.appendValue(0), client.appendValue(1)]);

@@ -79,6 +79,14 @@ export class ScriptedNode {
     this.failCall(call, "overloaded", "not_executed", { data: { retryAfterMs } });
   }
 
+  /** Resolves once the client's socket has received every earlier frame, or has closed. */
+  waitForDelivery(): Promise<unknown> {
+    const { socket } = this;
+    if (socket === undefined || socket.readyState === socket.CLOSED) return Promise.resolve();
+    socket.ping();
+    return new Promise((resolve) => socket.once("pong", resolve).once("close", resolve));
+  }
+
   dropConnection(): void {
     this.socket?.terminate();
   }
