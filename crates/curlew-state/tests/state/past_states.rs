@@ -54,7 +54,7 @@ fn write_randomly(transaction: &mut Transaction<'_>, random: &mut ChaCha8Rng) {
 fn each_past_state_equals_the_one_that_its_record_left() {
     let (mut fixture, mut random) = (create_guarded_fixture(), ChaCha8Rng::seed_from_u64(1));
     let (first_seq, mut expected_states) = (fixture.drain().seq(), Vec::new());
-    for _ in 0..150 {
+    for _ in 0..300 {
         fixture.time_ms += 1;
         let state = fixture.execute(|transaction| {
             let state = read_everything(transaction);

@@ -113,6 +113,7 @@ test.concurrent.for(DRIVER_NAMES)("%s: an upload that outlasts each token arrive
   await client.waitForStatus("connected");
   const args = { key: client.key, text: LARGE_TEXT.repeat(2), count: 0 };
   await client.sendRequest({ op: "mutate", name: "emitText", args });
+  expect(client.states.filter(({ status }) => status === "reconnecting").length).toBeLessThan(2);
 });
 
 test("a browser sends and receives a large message without a reconnect or a timeout", async (context) => {

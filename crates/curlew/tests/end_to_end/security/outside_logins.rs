@@ -253,8 +253,11 @@ fn remove_key_of_open_connection(has_gateway_credential: bool) -> Value {
     wait_until("the key is removed", || get_status(node_url, &keys[0].sign(json!({}))) == 401);
     new_socket.send(json!({"query": {"id": 1, "name": "getContext"}}));
     assert_eq!(new_socket.read_frame("reply")["result"]["subject"], "ann");
-    let mut frame = Value::Null;
+    let (mut frame, mut ping_count) = (Value::Null, 0);
     wait_until("the connection gets another frame than a heartbeat", || {
+        // Only a gateway with a credential has to wait for a node's verdict on the key.
+        assert!(has_gateway_credential || ping_count < 20, "the node keeps the connection open");
+        ping_count += 1;
         // The connection may be closed already.
         drop(old_socket.0.send(json!({"ping": {}}).to_string().into()));
         frame = serde_json::from_slice(&old_socket.0.read().unwrap().into_data()).unwrap();
