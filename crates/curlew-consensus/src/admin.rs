@@ -39,6 +39,7 @@ enum Step {
 #[derive(Clone)]
 struct RecoveryRequest {
     superseded: History,
+    founder: NodeName,
     /// The members whose logs it gives up.
     silent_names: Vec<NodeName>,
 }
@@ -172,6 +173,9 @@ impl Consensus {
             // A founder that crashed before it adopted its files reports the new history, but cannot lead it.
             return (founder == Err(AdminError::RecoveryNotNeeded)).then_some(Ok(()));
         }
+        if request.as_ref().is_some_and(|request| self.has_founded_without_this_node(&request.founder)) {
+            return Some(Ok(()));
+        }
         let silent_names = self.list_silent_names(views);
         let is_survey_complete = match request {
             // A member that has answered may hold the newest log, and may have founded the new history already.
@@ -184,7 +188,8 @@ impl Consensus {
             Err(error) => Some(Err(error)),
             Ok(founder) => {
                 let silent_count = silent_names.len();
-                *request = Some(RecoveryRequest { superseded: history, silent_names });
+                *request =
+                    Some(RecoveryRequest { superseded: history, founder: founder.clone(), silent_names });
                 self.ask_to_found(
                     views,
                     &founder,
@@ -193,6 +198,15 @@ impl Consensus {
                 None
             }
         }
+    }
+
+    /// Returns whether this node is no member, and `founder` leads a history that it cannot adopt. A founder's log
+    /// may end before this node's removal. The new history is then a rival here, and its nodes count as silent.
+    fn has_founded_without_this_node(&self, founder: &NodeName) -> bool {
+        !self.newest_membership.members.contains_key(&self.config.name)
+            && (self.get_recent_views()).any(|(name, view)| {
+                name == founder && view.report.is_leader && self.find_rival(view).is_some()
+            })
     }
 
     fn advance_change(&mut self, request_id: u64, change: &MemberChange) -> Progress {

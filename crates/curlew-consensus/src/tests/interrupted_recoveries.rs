@@ -1,6 +1,6 @@
 //! Forced recoveries that a further fault interrupts.
 
-use super::cluster::{milliseconds, seconds};
+use super::cluster::{get_name, milliseconds, seconds};
 use super::disk_faults::{move_to_new_disk, start_cluster};
 use super::histories::recover_on;
 use super::node::Checkpoint;
@@ -66,4 +66,30 @@ fn entries_that_only_a_lost_recovery_committed_are_not_kept_in_the_next() {
     cluster.commit(1);
     cluster.wait_until_converged();
     assert_eq!(cluster.get_process(learner).state.hash, cluster.get_process(founder).state.hash);
+}
+
+/// The founder's log ends before the removal, so the removed node takes the new history for a rival.
+#[test]
+fn recovery_through_a_removed_node_succeeds_when_the_founder_lacks_the_removal() {
+    let (mut cluster, [wiped, founder, removed]) = start_cluster();
+    let image = cluster.nodes[founder].capture_image();
+    let result =
+        cluster.run_admin(wiped, |consensus, now, id| consensus.remove_member(now, id, get_name(removed)));
+    assert_eq!(result, Ok(()));
+    cluster.wait_until("the node knows of its removal", |cluster| cluster.get_status(removed).is_removed);
+    let removal_index = cluster.get_status(removed).membership.position.index;
+    assert_eq!(cluster.get_process(removed).consensus.membership.position.index, removal_index);
+    let old_epoch = cluster.get_epoch(removed);
+
+    cluster.accepts_data_loss = true;
+    cluster.nodes[wiped].wipe();
+    cluster.nodes[founder].restore_image(&image, false);
+    [wiped, founder].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.run_admin(removed, Consensus::recover), Ok(()));
+    cluster.wait_until_converged();
+    cluster.commit(1);
+    assert_ne!(cluster.get_epoch(founder), old_epoch);
+    assert!(cluster.get_status(removed).is_removed);
+    assert_eq!(cluster.get_epoch(removed), old_epoch);
 }
