@@ -236,15 +236,18 @@ pub(crate) struct PastState {
     /// One for each scan of a range that has changed, since its cursor borrows the restored values.
     stores: [OnceCell<Box<PendingStore>>; MAX_CHANGED_RANGE_COUNT],
     scanned_entry_count: Cell<usize>,
-    /// Whether a read may have returned a later value.
+    /// Whether a read has needed a value that is not known. From then on every tree is empty, since later values would
+    /// contradict the earlier rows and catalog.
     pub(crate) has_read_lost_tree: Cell<bool>,
 }
 
 impl PastState {
-    fn check_tree(&self, tree: TreeId) {
+    /// Returns whether `tree` and all earlier reads are known.
+    fn check_tree(&self, tree: TreeId) -> bool {
         if self.has_lost_values || self.lost_trees.contains(&tree) {
             self.has_read_lost_tree.set(true);
         }
+        !self.has_read_lost_tree.get()
     }
 
     /// Returns the earlier values of the changed keys in `range`, or `None` past [`MAX_SCANNED_ENTRY_COUNT`].
@@ -276,7 +279,9 @@ impl PastState {
 
 impl ReadStore for PastState {
     fn get(&self, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
-        self.check_tree(tree);
+        if !self.check_tree(tree) {
+            return None;
+        }
         let replaced_value = self.segments.iter().find_map(|segment| {
             let (entry_key, value) =
                 segment.read_entry(segment.list_entries_from((tree, key), self.seq).first()?);
@@ -286,10 +291,9 @@ impl ReadStore for PastState {
     }
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
-        self.check_tree(tree);
-        let free_cell = self.stores.iter().find(|cell| cell.get().is_none());
-        match (self.list_replaced_values(tree, range), free_cell) {
-            (Some(values), _) if values.is_empty() => {}
+        let values = self.check_tree(tree).then(|| self.list_replaced_values(tree, range)).flatten();
+        match (values, self.stores.iter().find(|cell| cell.get().is_none())) {
+            (Some(values), _) if values.is_empty() => self.version.store().range(tree, range, direction),
             (Some(values), Some(cell)) => {
                 let mut store = Box::new(PendingStore::new(self.version.clone()));
                 for (key, value) in values {
@@ -298,10 +302,12 @@ impl ReadStore for PastState {
                         None => store.delete(tree, key),
                     }
                 }
-                return cell.get_or_init(|| store).range(tree, range, direction);
+                cell.get_or_init(|| store).range(tree, range, direction)
             }
-            _ => self.has_read_lost_tree.set(true),
+            _ => {
+                self.has_read_lost_tree.set(true);
+                self.version.store().range(tree, KeyRange::between(range.start, range.start), direction)
+            }
         }
-        self.version.store().range(tree, range, direction)
     }
 }

@@ -105,6 +105,41 @@ fn rows_that_were_written_without_an_access_function_have_no_past() {
 }
 
 #[test]
+fn an_index_scan_past_the_limits_returns_no_later_entry() {
+    for (scan_count, row_count) in [(1, 1_100), (40, 1)] {
+        let mut fixture = create_guarded_fixture();
+        let seq = fixture.drain().seq();
+        fixture.execute(|transaction| {
+            for id in 0..row_count {
+                transaction.insert_json("jobs", json!({ "id": id, "zone": 1 })).unwrap();
+            }
+        });
+        let by_zone = ScanOptions { index: Some("byZone"), ..ScanOptions::default() };
+        let scan_index = |past: &mut Transaction<'_>| {
+            (0..scan_count).for_each(|_| assert!(past.scan_json("jobs", &by_zone).is_empty()))
+        };
+        assert_eq!(fixture.drain().read_past_state(seq, scan_index), None);
+    }
+}
+
+#[test]
+fn a_state_whose_values_were_not_kept_returns_no_later_row_or_task() {
+    let mut fixture = create_guarded_fixture();
+    let previous = fixture.drain();
+    fixture.execute(|transaction| transaction.insert_json("jobs", json!({ "id": 0, "zone": 1 })).unwrap());
+    fixture.deploy(create_manifest(), &[]).unwrap();
+    fixture.drain();
+    fixture.execute(|transaction| {
+        transaction.delete(transaction.get_table_id("jobs"), &encode(json!(0))).unwrap();
+        transaction.insert_json("jobs", json!({ "id": 0, "zone": 2 })).unwrap();
+        schedule_task(transaction, ScheduleOptions { delay_ms: Some(1_000), ..KEYED }).unwrap();
+    });
+    let expected = read_everything(&mut previous.begin(0));
+    let check_reads = |past: &mut Transaction<'_>| assert_eq!(read_everything(past), expected);
+    assert_eq!(fixture.drain().read_past_state(previous.seq(), check_reads), None);
+}
+
+#[test]
 fn reading_a_past_row_takes_no_time_for_the_writes_to_other_rows() {
     let mut fixture = create_guarded_fixture();
     fixture.execute(|transaction| transaction.insert_json("jobs", json!({ "id": 0, "zone": 1 })).unwrap());
