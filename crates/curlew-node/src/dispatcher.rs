@@ -264,10 +264,6 @@ impl Dispatcher {
                 let ends = Arc::clone(self.links.read().get(&link)?);
                 ends.start_relay(self.transport.get()?.get_config().clone(), address);
             }
-            Output::CloseLink(link) => {
-                let ends = Arc::clone(self.links.read().get(&link)?);
-                ends.sink.close();
-            }
             Output::Checkpointer(input) => mailboxes.checkpointer.send(input),
             Output::Inspector(input) => mailboxes.inspector.send(input),
             Output::Peer(peer, message) => {

@@ -107,10 +107,6 @@ pub(crate) struct IdentityDecoder {
 }
 
 impl IdentityDecoder {
-    pub fn get_size_bytes(&self) -> usize {
-        self.size_bytes
-    }
-
     pub fn decode_requests(&mut self, requests: Vec<WireRequest>) -> Result<Vec<LinkRequest>, LinkError> {
         requests.into_iter().map(|request| self.decode_request(request)).collect()
     }

@@ -66,12 +66,6 @@ impl NodeLink {
         self.id
     }
 
-    /// Counts the link against the budget of gateway credentials, with stored identities of `identity_bytes`.
-    fn report_untrusted(&self, identity_bytes: usize) {
-        let input = RouterInput::UntrustedLinkMeasured(self.id, identity_bytes);
-        self.dispatcher.wake_threads(self.dispatcher.deliver_input(Output::Router(input)));
-    }
-
     /// See [`LinkReceiver::receive_requests`](curlew_replica::LinkReceiver::receive_requests).
     pub fn receive_requests(&self, requests: Vec<LinkRequest>, outbox: &mut Outbox) {
         match self.ends.relay.get() {
@@ -127,26 +121,18 @@ pub(crate) fn serve_remote_link(
     let sink = Arc::new(RemoteSink::new(sender.clone()));
     match connection.get_purpose() {
         Purpose::TokenChecks => serve_token_checks(tokens, connection),
-        purpose @ (Purpose::GatewayLink | Purpose::RelayedLink) => {
-            let link = NodeLink::open(dispatcher, sink);
-            // A follower relays the links of gateway credentials too.
-            if purpose == Purpose::RelayedLink {
-                link.report_untrusted(0);
-            }
-            if let Err(error) = dispatcher.poller.add_link(connection.into_polled(), link) {
+        Purpose::GatewayLink | Purpose::RelayedLink => {
+            if let Err(error) =
+                dispatcher.poller.add_link(connection.into_polled(), NodeLink::open(dispatcher, sink))
+            {
                 tracing::warn!(%error, "cannot poll a gateway's link");
             }
         }
         _ => {
             let mut link = HandOffLink::open(dispatcher, sink);
             let mut identities = IdentityDecoder::default();
-            link.link.report_untrusted(0);
             receive_messages(connection, |requests| {
-                let previous_bytes = identities.get_size_bytes();
                 let Ok(mut requests) = identities.decode_requests(requests) else { return sender.close() };
-                if identities.get_size_bytes() != previous_bytes {
-                    link.link.report_untrusted(identities.get_size_bytes());
-                }
                 let now_ms = read_unix_time_ms();
                 requests.retain_mut(|request| {
                     let Err(refusal) = check_request(tokens, request, now_ms) else { return true };

@@ -16,9 +16,6 @@ use crate::NodeError;
 use crate::logging::LogFormat;
 use crate::memory_limit::read_memory_limit_bytes;
 
-/// The links of gateway credentials get the node's memory divided by this.
-const UNTRUSTED_LINK_MEMORY_DIVISOR: u64 = 8;
-
 /// The flags of `curlew node`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -162,8 +159,6 @@ impl NodeOptions {
             log_retention_bytes: self.log_retention.as_u64(),
             size_limit: self.compute_size_limit(),
             query_worker_count: self.get_query_thread_count(),
-            max_untrusted_link_bytes: (self.read_memory_bytes())
-                .map_or(usize::MAX, |memory_bytes| (memory_bytes / UNTRUSTED_LINK_MEMORY_DIVISOR) as usize),
             ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
         })
     }

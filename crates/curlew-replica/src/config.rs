@@ -40,9 +40,6 @@ pub struct ReplicaConfig {
     pub size_limit: SizeLimit,
     /// The number of queries that run at once.
     pub query_worker_count: usize,
-    /// The memory for the subscriptions, access watches, waiting history reads and stored identities of all links
-    /// of gateway credentials.
-    pub max_untrusted_link_bytes: usize,
 }
 
 impl ReplicaConfig {
@@ -61,7 +58,6 @@ impl ReplicaConfig {
             state: StateConfig::default(),
             size_limit: SizeLimit::NONE,
             query_worker_count: 2,
-            max_untrusted_link_bytes: usize::MAX,
         }
     }
 

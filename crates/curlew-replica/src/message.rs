@@ -99,8 +99,6 @@ pub enum Output {
     ///
     /// [`LinkRequest::RelayToLeader`]: curlew_protocol::link::LinkRequest::RelayToLeader
     RelayLink(LinkId, String),
-    /// Closes a link that was named in [`RouterInput::UntrustedLinkMeasured`].
-    CloseLink(LinkId),
     /// The complete set of peers to keep connections to, with their addresses.
     SetPeers(BTreeMap<NodeName, String>),
     /// After [`DriverInput::BeginShutdown`]: the node no longer leads, so it can exit without a stall.

@@ -153,11 +153,6 @@ impl Dependencies {
         self.reads.is_empty() && !self.has_read_time
     }
 
-    /// Returns the number of keys and ranges that it read.
-    pub fn get_read_count(&self) -> usize {
-        self.reads.len()
-    }
-
     /// Returns the trees that it read.
     pub fn get_trees(&self) -> TreeSet {
         self.reads.iter().map(|read| read.tree).collect()

@@ -8,7 +8,6 @@ mod bulk;
 mod census;
 mod handicap;
 mod lag;
-mod link_budget;
 mod members;
 mod replies;
 mod requests;
@@ -34,7 +33,6 @@ use self::barriers::Barriers;
 use self::census::GatewayCensus;
 use self::handicap::Handicap;
 use self::lag::LagMonitor;
-use self::link_budget::LinkBudget;
 use self::members::Members;
 pub(crate) use self::replies::ExecutedMutation;
 use self::replies::PendingReplies;
@@ -57,8 +55,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
 pub enum RouterInput {
     /// A gateway has connected.
     LinkOpened(LinkId),
-    /// A link may be of a gateway credential's holder, and its stored identities now have this size in bytes.
-    UntrustedLinkMeasured(LinkId, usize),
     /// A gateway's next requests.
     LinkRequests(LinkId, Vec<LinkRequest>),
     /// A gateway has disconnected.
@@ -141,7 +137,6 @@ pub struct Router {
     watches: AccessWatches,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
-    link_budget: LinkBudget,
     verifications: Verifications,
     census: GatewayCensus,
 }
@@ -194,10 +189,6 @@ impl Router {
             handicap: Handicap::default(),
             watches: AccessWatches::default(),
             deferred_history: Vec::new(),
-            link_budget: LinkBudget {
-                max_bytes: config.max_untrusted_link_bytes,
-                identity_bytes: Default::default(),
-            },
             verifications: Verifications::default(),
             census: GatewayCensus::default(),
         }
@@ -430,10 +421,12 @@ impl StateMachine for Router {
                 self.update_availability(now, outbox);
                 requests.into_iter().for_each(|request| self.handle_link_request(now, link, request, outbox));
             }
-            RouterInput::UntrustedLinkMeasured(link, size_bytes) => {
-                self.link_budget.identity_bytes.insert(link, size_bytes);
+            RouterInput::LinkClosed(link) => {
+                self.streams.close(link);
+                self.balancer.remove_link(link);
+                self.watches.close_link(link);
+                self.deferred_history.retain(|request| request.link != link);
             }
-            RouterInput::LinkClosed(link) => self.release_link(link),
             RouterInput::Executed(executed) => self.replies.insert_all(executed),
             RouterInput::Refused(refusals) => {
                 refusals.into_iter().for_each(|refusal| self.confirm_refusal(now, refusal, outbox));
@@ -484,7 +477,6 @@ impl StateMachine for Router {
             self.tick(now, outbox);
         }
         self.advance_requests(now, outbox);
-        self.enforce_link_budget(outbox);
         let has_more_history = self.unavailable != Some(UnavailableReason::NoMajority)
             && self.streams.advance(&self.version, self.unavailable.is_none(), outbox);
         self.streams.send_events(outbox);

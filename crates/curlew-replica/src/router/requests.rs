@@ -135,9 +135,7 @@ impl Router {
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
             LinkRequest::Acknowledge { window_bytes } => return self.streams.acknowledge(link, window_bytes),
             LinkRequest::ReadHistory { id, rooms, after, max_bytes } => {
-                let request = HistoryRequest { link, id, rooms, after, max_bytes };
-                self.streams.count_history_request(&request);
-                return self.deferred_history.push(request);
+                return self.deferred_history.push(HistoryRequest { link, id, rooms, after, max_bytes });
             }
         };
         let mut address = ReplyAddress::new(link, id);

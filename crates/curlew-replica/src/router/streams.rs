@@ -22,10 +22,6 @@ const MAX_EXAMINED_EVENTS: usize = 2048;
 const EVENT_OVERHEAD_BYTES: u64 = 64;
 /// What a revocation counts against the window besides its subject.
 const REVOCATION_OVERHEAD_BYTES: u64 = 32;
-/// The memory of a subscription besides its address, which both tables may hold.
-const SUBSCRIPTION_OVERHEAD_BYTES: usize = 192;
-/// The memory of a waiting `ReadHistory`, and of each of its rooms besides the address.
-const HISTORY_OVERHEAD_BYTES: usize = 128;
 /// A live stream stops inside a version at this size. The margin lets it finish any one call's events.
 const MAX_UNACKNOWLEDGED_BYTES: u64 = STREAM_WINDOW_BYTES + MAX_OUTPUT_BYTES_PER_CALL as u64 + (1 << 20);
 
@@ -38,8 +34,6 @@ pub(super) struct Streams {
 #[derive(Default)]
 struct Stream {
     rooms: HashSet<RoomAddress>,
-    /// The memory of its subscriptions, and of the link's unanswered history reads.
-    retained_bytes: usize,
     phase: Phase,
     /// Notices and events up to the frontier that have not been sent yet.
     gaps: Vec<Gap>,
@@ -88,18 +82,6 @@ impl Streams {
         self.streams.keys().copied()
     }
 
-    /// Returns the memory of the subscriptions and unanswered history reads of `link`.
-    pub fn get_retained_bytes(&self, link: LinkId) -> usize {
-        self.streams.get(&link).map_or(0, |stream| stream.retained_bytes)
-    }
-
-    /// Counts `request` as retained until `read_history` answers it.
-    pub fn count_history_request(&mut self, request: &HistoryRequest) {
-        if let Some(stream) = self.streams.get_mut(&request.link) {
-            stream.retained_bytes += measure_history_request(request);
-        }
-    }
-
     pub fn request_start(&mut self, link: LinkId, after: Option<Cursor>) {
         if let Some(stream) = self.streams.get_mut(&link)
             && matches!(stream.phase, Phase::Idle)
@@ -113,7 +95,6 @@ impl Streams {
         stream.send_frontier(link, outbox);
         for room in rooms {
             if stream.rooms.insert(room.clone()) {
-                stream.retained_bytes += measure_subscription(&room);
                 self.subscribers.entry(room).or_default().push(link);
             }
         }
@@ -124,12 +105,9 @@ impl Streams {
         let Some(stream) = self.streams.get_mut(&link) else { return };
         for room in rooms {
             if stream.rooms.remove(room) {
-                stream.retained_bytes -= measure_subscription(room);
                 remove_subscriber(&mut self.subscribers, room, link);
             }
         }
-        // `retained_bytes` does not cover the capacity that ended subscriptions leave.
-        stream.rooms.shrink_to(2 * stream.rooms.len());
     }
 
     pub fn acknowledge(&mut self, link: LinkId, window_bytes: u64) {
@@ -222,7 +200,6 @@ impl Streams {
     pub fn read_history(&mut self, request: &HistoryRequest, version: &Version, outbox: &mut Outbox) {
         let HistoryRequest { link, id, ref rooms, after, max_bytes } = *request;
         let Some(stream) = self.streams.get_mut(&link) else { return };
-        stream.retained_bytes -= measure_history_request(request);
         let Phase::Started { frontier, .. } = stream.phase else { return };
         stream.send_frontier(link, outbox);
         let response = if after >= frontier.position {
@@ -243,14 +220,6 @@ pub(super) struct HistoryRequest {
     pub rooms: Vec<RoomAddress>,
     pub after: Position,
     pub max_bytes: u32,
-}
-
-fn measure_subscription(room: &RoomAddress) -> usize {
-    SUBSCRIPTION_OVERHEAD_BYTES + 2 * room.len()
-}
-
-fn measure_history_request(request: &HistoryRequest) -> usize {
-    request.rooms.iter().fold(HISTORY_OVERHEAD_BYTES, |sum, room| sum + HISTORY_OVERHEAD_BYTES + room.len())
 }
 
 fn measure_event(event: &Event) -> u64 {

@@ -21,9 +21,6 @@ const MAX_LOGGED_VERSIONS: usize = 1024;
 const MAX_LOGGED_KEY_BYTES: usize = 1 << 20;
 /// How long the applier goes on listing the keys of a tree without watchers, since they usually return.
 const TREE_RETENTION: Duration = Duration::from_secs(10);
-/// The memory of a watch, and of each read that it depends on.
-const WATCH_BYTES: usize = 128;
-const READ_BYTES: usize = 96;
 
 type WatchKey = (LinkId, GrantId);
 
@@ -31,12 +28,6 @@ struct Watch {
     dependencies: Dependencies,
     /// When its verdict expires, if the function read the time.
     expires_ms: u64,
-}
-
-impl Watch {
-    fn get_size_bytes(&self) -> usize {
-        WATCH_BYTES + READ_BYTES * self.dependencies.get_read_count()
-    }
 }
 
 /// The writes of the records between two versions.
@@ -96,8 +87,6 @@ struct WatchTable {
     watches: BTreeMap<WatchKey, Watch>,
     index: WatchIndex<WatchKey>,
     expiries: BTreeSet<(u64, WatchKey)>,
-    /// The memory of each link's watches.
-    link_bytes: BTreeMap<LinkId, usize>,
 }
 
 impl WatchTable {
@@ -105,7 +94,6 @@ impl WatchTable {
         self.remove(key);
         self.index.insert(key, &watch.dependencies);
         self.expiries.extend(watch.dependencies.has_read_time.then_some((watch.expires_ms, key)));
-        *self.link_bytes.entry(key.0).or_default() += watch.get_size_bytes();
         self.watches.insert(key, watch);
     }
 
@@ -113,7 +101,6 @@ impl WatchTable {
         if let Some(watch) = self.watches.remove(&key) {
             self.index.remove(key, &watch.dependencies);
             self.expiries.remove(&(watch.expires_ms, key));
-            self.link_bytes.entry(key.0).and_modify(|size_bytes| *size_bytes -= watch.get_size_bytes());
         }
     }
 
@@ -177,12 +164,6 @@ impl AccessWatches {
         for key in watches.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.table.remove(key);
         }
-        self.table.link_bytes.remove(&link);
-    }
-
-    /// Returns the memory of the watches of `link`.
-    pub fn get_retained_bytes(&self, link: LinkId) -> usize {
-        self.table.link_bytes.get(&link).copied().unwrap_or(0)
     }
 
     /// Handles `request`, and returns the job that a query worker must run on `version`, if any.

@@ -326,7 +326,6 @@ impl World {
                 }
             }
             Output::RelayLink(link, address) => self.relay_link(host, link, parse_host(&address)),
-            Output::CloseLink(_) => unreachable!("every simulated gateway has the cluster secret"),
             Output::SetPeers(peers) => replica.peers = peers.keys().map(|name| parse_host(name)).collect(),
             Output::ReadyToExit => replica.observations.is_ready_to_exit = true,
             Output::Fatal(reason) => self.handle_fatal_error(host, &reason),

@@ -15,7 +15,7 @@ const SLOW_CONNECTION_COUNT: usize = 300;
 const MAX_GROWTH_KIB: u64 = 192 << 10;
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(1);
 
-fn read_peak_memory_kib(pid: u32) -> u64 {
+pub(super) fn read_peak_memory_kib(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim().trim_end_matches(" kB").parse().unwrap()

@@ -4,7 +4,8 @@ mod endpoints;
 mod gateway_credential;
 #[cfg(target_os = "linux")]
 mod hostile_input;
-mod link_budget;
+#[cfg(target_os = "linux")]
+mod link_memory;
 mod malformed_links;
 mod outside_logins;
 mod refusals;
