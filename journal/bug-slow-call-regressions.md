@@ -14,3 +14,6 @@ Making a task always wait for its time was rejected: after one long run, a quick
 
 **Tests.** In `curlew-replica`, `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies` and `an_overdue_successor_that_waits_for_a_reservation_keeps_its_order`.
 In `curlew-script`, `a_run_with_priority_waits_ahead_of_earlier_calls` shows the order. Only the tester's script shows that a reserved run uses it.
+
+**Open.** On a loaded machine, another independent model tester still saw UE1's task lose 1 to 4 of 39 occurrences, and a382b02 none. A run that far exceeds the estimate is repeated, and the two can span two occurrences, which coalesce.
+There was no time for a fix. `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_one_run_nearly_fills_its_interval` is expected to fail. The fix of UE2 caused [UD1](bug-blocked-tasks-livelock.md).

@@ -40,7 +40,7 @@ That comparison was wrong: a serial run delays every task too, so holding the la
 A slow result that writes to another call's reservation counts as a conflict, so it reaches the same queue.
 
 With the serial run's pause of three run times, six callers of a contended mutation had 18 of 52 calls refused after 5 s, where none had been before. A reservation delays less work, so its pause is one run time.
-That left 6 of 46, because each call took three runs on the worker in place of two. So a call reserves after its first conflict. The reservation then delays only a writer that would have caused the second conflict, and with it the serial run.
+That left 6 of 46, because each call took three runs on the worker in place of two. So a call reserves after its first conflict, since [UD2](bug-shared-row-serializes-slow-calls.md) only if its procedure has lately conflicted twice. The reservation then delays only a writer that would have caused the second conflict, and with it the serial run.
 
 **Open.** If the reserved run reads other rows than the run before it, and those change too, the call runs on the executor's thread. What it will read is not known before it runs, and further
 reservations would delay the same writers again without a bound. Built-in commands and deploys ignore reservations, with the same result.

@@ -9,6 +9,7 @@ use curlew_state::SerialCounts;
 use curlew_types::{Catalog, TaskId};
 use hashbrown::HashMap;
 
+use super::reruns::ConflictHistory;
 use crate::ReceivedMutation;
 
 /// The speculations over which the share of valid ones is measured.
@@ -38,6 +39,7 @@ pub(super) struct Profile {
     pub run_time: Option<Duration>,
     /// The durations of its last few first runs on workers that depended on their times, newest first.
     timed_run_times: [Option<Duration>; 4],
+    pub conflicts: ConflictHistory,
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
     pub serial_counts: SerialCounts,
     serial_lead: u8,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use curlew_state::{Reservation, Speculation};
 
-/// After this many conflicts, a call's next run has a reservation. After one more, it runs on the executor's thread.
-const RESERVING_CONFLICT_COUNT: u8 = 1;
+/// After a call's second conflict, this many calls of its procedure reserve after their first.
+const EARLY_RESERVATION_COUNT: u8 = 32;
 /// After this many results that missed their time, a call runs on the executor's thread.
 const MAX_MISS_COUNT: u8 = 4;
 /// Covers the passage of a job and its result between threads.
@@ -22,8 +22,15 @@ pub(super) enum RerunCause {
     Deploy,
 }
 
+/// Whether the second runs of a procedure's calls are likely to conflict. Otherwise they run in parallel, without reservations.
+#[derive(Default)]
+pub(super) struct ConflictHistory {
+    early_reservation_count: u8,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Reruns {
+    has_early_reservation: bool,
     pub conflict_count: u8,
     miss_count: u8,
     /// The cluster time at which the first run started. A recurring task misses no occurrence that follows it.
@@ -36,18 +43,35 @@ pub(super) struct Reruns {
 
 impl Reruns {
     /// Counts a run that took `run_time` and is to be repeated.
-    pub fn add_run(self, cause: RerunCause, run_time: Duration, speculation: Option<&Speculation>) -> Self {
+    pub fn add_run(
+        mut self,
+        cause: RerunCause,
+        run_time: Duration,
+        speculation: Option<&Speculation>,
+        history: &mut ConflictHistory,
+    ) -> Self {
+        if cause == RerunCause::Conflict && self.conflict_count == 0 {
+            self.has_early_reservation = history.early_reservation_count > 0;
+            history.early_reservation_count = history.early_reservation_count.saturating_sub(1);
+        } else if cause == RerunCause::Conflict {
+            history.early_reservation_count = EARLY_RESERVATION_COUNT;
+        }
         let conflict_count = self.conflict_count + u8::from(cause == RerunCause::Conflict);
         let miss_count = self.miss_count + u8::from(cause == RerunCause::MissedTime);
         let reservation = speculation
-            .filter(|_| conflict_count == RESERVING_CONFLICT_COUNT && miss_count < MAX_MISS_COUNT)
+            .filter(|_| conflict_count == self.get_reserving_conflict_count() && miss_count < MAX_MISS_COUNT)
             .map(|speculation| Rc::new(speculation.create_reservation()));
         Self { conflict_count, miss_count, last_run: Some((cause, run_time)), reservation, ..self }
     }
 
+    /// After this many conflicts, the next run has a reservation. After one more, it runs on the executor's thread.
+    fn get_reserving_conflict_count(&self) -> u8 {
+        if self.has_early_reservation { 1 } else { 2 }
+    }
+
     /// Returns whether the next run must delay other work, by a reservation or on the executor's thread.
     pub fn is_contended(&self) -> bool {
-        self.conflict_count >= RESERVING_CONFLICT_COUNT || self.miss_count >= MAX_MISS_COUNT
+        self.conflict_count >= self.get_reserving_conflict_count() || self.miss_count >= MAX_MISS_COUNT
     }
 
     pub fn is_first_run(&self) -> bool {

@@ -545,7 +545,9 @@ impl Scheduler {
                 }
                 let ending =
                     work.commit_slow_result(overlay, inputs.time_ms, &result, reservation.map(Rc::as_ref));
-                ending.map_err(|cause| reruns.add_run(cause, run_time, result.speculation.as_ref()))
+                ending.map_err(|cause| {
+                    reruns.add_run(cause, run_time, result.speculation.as_ref(), &mut profile.conflicts)
+                })
             }
             _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(Reruns::default()),
             _ => {

@@ -228,9 +228,9 @@ fn a_slow_call_that_keeps_conflicting_delays_only_the_calls_that_write_what_it_r
     let mut leader = run_conflicting_call();
     leader.send_call(create_add(12, 1));
     leader.send_call(create_json_call("add", 3, 20, r#"{"id":2,"line":""}"#));
-    assert_eq!(leader.list_outcomes(), [(10, "1"), (20, "1")]);
+    assert_eq!(leader.list_outcomes(), [(10, "1"), (11, "2"), (20, "1")]);
     leader.run_job();
-    assert_eq!(leader.list_outcomes()[2..], [(1, "2"), (12, "3")]);
+    assert_eq!(leader.list_outcomes()[3..], [(1, "3"), (12, "4")]);
     assert_eq!((leader.jobs.len(), leader.serial_time.get()), (0, SLOW_TIME));
 }
 
@@ -240,7 +240,7 @@ fn a_reservation_ends_with_its_permit() {
     leader.send_call(create_add(12, 1));
     leader.grant_permit(2);
     leader.send_call(create_add(12, 1));
-    assert_eq!((leader.list_outcomes()[1], leader.redirect_count), ((12, "2"), 2));
+    assert_eq!((leader.list_outcomes()[2], leader.redirect_count), ((12, "3"), 2));
 }
 
 /// Returns a leader on which a slow task has committed, although each of its runs read another row that then changed.
@@ -248,7 +248,7 @@ fn run_task_with_moving_reads() -> Leader {
     let mut leader = Leader::start();
     leader.send_call(create_json_call("scheduleSpinAtCursor", 3, 1, "{}"));
     // Each run reads the counter that counter 0 names.
-    for id in 0..2 {
+    for id in 0..3 {
         leader.send_call(create_add(10 + 2 * id, 100 + id));
         leader.send_call(create_add(11 + 2 * id, 0));
         leader.run_job();
@@ -270,12 +270,36 @@ fn slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread(
     assert!(serial_time == SLOW_TIME, "known issue: slow work whose reads keep moving delays all others");
 }
 
-/// Returns a leader on which the first run of slow call 1 on a worker has conflicted.
-fn run_conflicting_call() -> Leader {
+#[test]
+fn one_conflict_of_a_slow_call_delays_no_writer() {
     let mut leader = Leader::start();
     leader.send_call(create_spin(1, 1));
     leader.send_call(create_add(10, 1));
     leader.run_job();
+    leader.send_call(create_add(11, 1));
+    assert_eq!(leader.list_outcomes(), [(10, "1"), (11, "2")]);
+}
+
+#[test]
+fn a_procedure_that_has_conflicted_twice_reserves_after_its_first_conflict() {
+    let mut leader = run_conflicting_call();
+    leader.run_job();
+    leader.send_call(create_spin(2, 1));
+    leader.send_call(create_add(12, 1));
+    leader.run_job();
+    leader.send_call(create_add(13, 1));
+    leader.run_job();
+    assert_eq!(leader.list_outcomes()[3..], [(12, "4"), (2, "5"), (13, "6")]);
+}
+
+/// Returns a leader on which two runs of slow call 1 on a worker have conflicted.
+fn run_conflicting_call() -> Leader {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    for number in [10, 11] {
+        leader.send_call(create_add(number, 1));
+        leader.run_job();
+    }
     leader
 }
 
@@ -284,9 +308,9 @@ fn a_fast_task_that_writes_what_a_conflicting_slow_call_reads_keeps_its_order() 
     let mut leader = run_conflicting_call();
     leader.send_call(create_json_call("scheduleWriterAndSuccessor", 3, 20, "{}"));
     leader.send_call(create_add(21, 2));
-    assert_eq!((leader.list_outcomes()[2], leader.task_outcomes.len()), ((21, "1"), 0));
+    assert_eq!((leader.list_outcomes()[3], leader.task_outcomes.len()), ((21, "1"), 0));
     leader.run_job();
-    assert_eq!(leader.list_outcomes()[3], (1, "2"));
+    assert_eq!(leader.list_outcomes()[4], (1, "3"));
     assert_eq!(leader.task_outcomes, ["writer", "successor"]);
 }
 
@@ -438,8 +462,10 @@ fn a_slow_task_that_keeps_conflicting_commits_ahead_of_the_conflicting_calls() {
         leader.send_call(create_add(number, 1));
         leader.run_job();
     }
+    leader.send_call(create_add(12, 1));
+    leader.run_job();
     assert_eq!(leader.task_outcomes, ["spin1"]);
-    assert_eq!((leader.list_outcomes()[2], leader.serial_time.get()), ((11, "3"), SLOW_TIME));
+    assert_eq!((leader.list_outcomes()[3], leader.serial_time.get()), ((12, "4"), SLOW_TIME));
 }
 
 #[test]
@@ -578,13 +604,27 @@ fn a_slow_recurring_task_that_fits_its_interval_skips_no_occurrence_beside_other
 
 #[test]
 fn a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies() {
+    // The runs of every second occurrence take about 700 ms.
+    let outcomes = run_timed_task(|index| if index % 2 == 1 { SLOW_TIME * 11 / 2 } else { SLOW_TIME });
+    assert_eq!(outcomes, ["timed"; 10]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a repeated run of a recurring task skips an occurrence")]
+fn a_recurring_task_that_reads_the_time_skips_no_occurrence_if_one_run_nearly_fills_its_interval() {
+    let outcomes = run_timed_task(|index| if index == 4 { SLOW_TIME * 17 / 2 } else { SLOW_TIME });
+    assert!(outcomes.len() >= 8 && outcomes.iter().all(|outcome| outcome == "timed"), "{outcomes:?}");
+    assert_eq!(outcomes.len(), 10, "known issue: a repeated run of a recurring task skips an occurrence");
+}
+
+/// Returns the outcomes of a task that reads the time, and is due each second through 10 s. `get_run_time` gets their count so far.
+fn run_timed_task(get_run_time: impl Fn(usize) -> Duration) -> Vec<String> {
     let mut leader = Leader::start();
     leader.send_call(create_json_call("scheduleTimedSpin", 3, 1, "{}"));
     let mut number = 10;
-    // The tenth occurrence is due at 10 s, and the runs of every second one take about 700 ms.
     while leader.now < Duration::from_millis(11_000) {
         if !leader.jobs.is_empty() {
-            leader.now += if leader.task_outcomes.len() % 2 == 1 { SLOW_TIME * 11 / 2 } else { SLOW_TIME };
+            leader.now += get_run_time(leader.task_outcomes.len());
             leader.send_call(create_add(number, 2));
             number += 1;
             leader.run_job();
@@ -592,7 +632,7 @@ fn a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_vari
             leader.send_input(ExecutorInput::Calls(Vec::new()));
         }
     }
-    assert_eq!(leader.task_outcomes, ["timed"; 10]);
+    leader.task_outcomes
 }
 
 #[test]
