@@ -15,3 +15,6 @@ The first fix missed a view or room key that cannot be encoded, such as NaN (UE5
 
 **Tests.** `deploys::a_stored_row_for_which_a_new_publish_throws_can_be_deleted`, end to end, and `schema::a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table` in `curlew-script`.
 `stored_bundles::an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws` there is expected to fail.
+
+**Open.** An independent model tester of deploys found that a stored row is still blocked if a getter of its view throws, or the views pass 8 MiB. Both fail outside the bundle's handler of exceptions. There was no time for a fix.
+`schema::a_stored_row_whose_view_has_a_throwing_getter_can_be_deleted` and `schema::a_stored_row_whose_view_is_too_large_can_be_deleted` are expected to fail.

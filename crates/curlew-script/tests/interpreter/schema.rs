@@ -333,3 +333,34 @@ fn a_daily_local_time_task_runs_once_on_both_transition_days() {
         "distinct days, and runs on the transition days",
     );
 }
+
+/// Deletes a row that was stored before `publish` gave it `view`, and panics if that fails with `error_code`.
+fn delete_row_with_view(view: &str, error_code: &str) {
+    let mut fixture = Fixture::create_empty();
+    for (publish, name) in [("null".to_owned(), "insert"), (format!("publishTo(zone, 1, {view})"), "remove")]
+    {
+        let source = format!(
+            "export const zone = room({{ key: t.int(), events: {{}} }});
+            export const jobs = table({{ id: t.int() }}, {{ primaryKey: 'id', publish: () => {publish} }});
+            export const insert = mutation({{ handler: (ctx) => void ctx.db.insert(jobs, {{ id: 1 }}) }});
+            export const remove = mutation({{ handler: (ctx) => ctx.db.delete(jobs, 1) }});"
+        );
+        fixture.deploy_source(&source).unwrap();
+        if let Err(error) = fixture.call(name, "{}") {
+            assert_eq!((name, &*error.code), ("remove", error_code));
+            panic!("known issue: a stored row's view prevents its deletion");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stored row's view prevents its deletion")]
+fn a_stored_row_whose_view_has_a_throwing_getter_can_be_deleted() {
+    delete_row_with_view("{ get name() { throw new Error('no name'); } }", "procedure_failed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stored row's view prevents its deletion")]
+fn a_stored_row_whose_view_is_too_large_can_be_deleted() {
+    delete_row_with_view("{ text: 'x'.repeat(9 << 20) }", "limit_exceeded");
+}

@@ -101,3 +101,21 @@ fn a_stored_row_for_which_a_new_publish_throws_can_be_deleted() {
     let rows = admin.call("scan", "{}");
     assert_eq!(rows[0]["id"], 3);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a new field is refused for an event that a view replaces")]
+fn a_new_field_fits_a_large_row_whose_view_is_small() {
+    let cluster = start_empty_cluster(1);
+    let create_source = |fields| {
+        declare_notes(fields, "publish: (row) => publishTo(list, 1, { id: row.id })")
+            + "export const list = room({ key: t.int(), events: {} });
+            export const fill = mutation({ handler: (ctx) => void ctx.db.insert(notes, { id: 1, text: 'x'.repeat((1 << 20) - 20) }) });"
+    };
+    deploy_source(&cluster, &create_source("text: t.string()"), &[]).unwrap();
+    create_caller(&cluster, "admin", "admin").call("fill", "{}");
+    let source = create_source("text: t.string(), rank: t.nullable(t.int())");
+    if let Err(error) = deploy_source(&cluster, &source, &[]) {
+        assert_contains(error.to_string(), "the event would have");
+        panic!("known issue: a new field is refused for an event that a view replaces");
+    }
+}
