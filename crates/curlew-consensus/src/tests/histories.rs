@@ -604,3 +604,86 @@ fn majority_that_resumed_keeps_its_writes_against_a_recovery_on_a_removed_node()
     cluster.run_for(seconds(10));
     assert!([a, b].into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
 }
+
+/// The sides meet when only the leader of the cut-off majority runs. Returns whether it keeps its epoch.
+fn is_epoch_kept_after_majority_ends(restarts_founder: bool) -> bool {
+    let (mut cluster, [founder, leader, follower]) = recover_beside_running_majority(5);
+    let epoch = cluster.get_epoch(leader);
+    cluster.kill(follower);
+    cluster.run_for(seconds(5));
+    if restarts_founder {
+        cluster.restart(founder);
+        cluster.wait_until("the founder is ready", |cluster| cluster.is_ready(founder));
+    }
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    cluster.get_epoch(leader) == epoch
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart resets the age of a recovery")]
+fn last_node_of_a_cut_off_majority_keeps_its_writes_after_the_founder_restarts() {
+    assert!(is_epoch_kept_after_majority_ends(false));
+    assert!(is_epoch_kept_after_majority_ends(true), "known issue: a restart resets the age of a recovery");
+}
+
+/// The sides meet when only a restarted follower of the cut-off majority runs. Returns whether it keeps its epoch.
+fn is_epoch_kept_through_rolling_restart(waits_until_ready: bool) -> bool {
+    let (mut cluster, [_, leader, follower]) = recover_beside_running_majority(5);
+    let epoch = cluster.get_epoch(follower);
+    cluster.kill(follower);
+    cluster.run_for(seconds(2));
+    cluster.restart(follower);
+    cluster.run_for(seconds(1));
+    assert!(!cluster.is_ready(follower));
+    if waits_until_ready {
+        cluster.wait_until("the follower is ready", |cluster| cluster.is_ready(follower));
+    }
+    cluster.kill(leader);
+    cluster.heal();
+    cluster.run_for(seconds(4));
+    cluster.restart(leader);
+    cluster.run_for(seconds(10));
+    cluster.get_epoch(follower) == epoch
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node in quarantine protects no write")]
+fn cut_off_majority_keeps_its_writes_through_overlapping_restarts() {
+    assert!(is_epoch_kept_through_rolling_restart(true));
+    assert!(
+        is_epoch_kept_through_rolling_restart(false),
+        "known issue: a node in quarantine protects no write"
+    );
+}
+
+/// Three of five nodes have no majority during a recovery, and regain it without a write before the sides meet.
+/// Returns whether all nodes then serve the recovered epoch.
+fn is_recovery_kept_after_majority_returns(stops_all: bool) -> bool {
+    let (mut cluster, nodes @ [a, b, c, founder, other]) = start_cluster();
+    cluster.isolate(&[founder, other]);
+    cluster.commit(1);
+    let stopped_indexes = if stops_all { vec![a, b, c] } else { vec![a, b] };
+    stopped_indexes.iter().for_each(|&index| cluster.kill(index));
+    cluster.run_for(seconds(3));
+    recover_on(&mut cluster, founder);
+    cluster.commit(5);
+    let epoch = cluster.get_epoch(founder);
+    stopped_indexes.iter().for_each(|&index| cluster.restart(index));
+    cluster.wait_until("the majority is ready", |cluster| {
+        [a, b, c].iter().all(|&index| cluster.is_ready(index))
+    });
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    nodes.into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a regained majority counts as one that outlived the recovery")]
+fn majority_that_returns_without_a_write_joins_the_recovery() {
+    assert!(is_recovery_kept_after_majority_returns(true));
+    assert!(
+        is_recovery_kept_after_majority_returns(false),
+        "known issue: a regained majority counts as one that outlived the recovery"
+    );
+}
