@@ -687,3 +687,37 @@ fn majority_that_returns_without_a_write_joins_the_recovery() {
         "known issue: a regained majority counts as one that outlived the recovery"
     );
 }
+
+/// Starts the stopped node of a protected majority, which at first hears only one of the two sides. Returns whether
+/// the cluster converges without an operator. In either case it ends with the majority's writes.
+fn is_converged_after_late_start(hears_founder_first: bool) -> bool {
+    let (mut cluster, [founder, survivor, stopped]) = meet_recovery_without_leader(0);
+    let process = cluster.get_process(survivor);
+    let (history, last_write) =
+        (process.consensus.membership.history, process.consensus.get_log().get_last());
+    cluster.blocked_links.insert((if hears_founder_first { survivor } else { founder }, stopped));
+    cluster.restart(stopped);
+    cluster.run_for(milliseconds(30));
+    cluster.heal();
+    let is_converged = cluster.run_until(seconds(30), Cluster::is_converged);
+    if !is_converged {
+        wipe(&mut cluster, founder);
+        cluster.run_for(seconds(2));
+        recover_on(&mut cluster, survivor);
+        cluster.wait_until_converged();
+    }
+    assert!(cluster.get_status(cluster.get_leader()).membership.extends(history, last_write));
+    is_converged
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a starting node gives up its id before it hears of the protected write"
+)]
+fn protected_majority_resumes_when_its_stopped_node_hears_the_recovery_first() {
+    assert!(is_converged_after_late_start(false));
+    assert!(
+        is_converged_after_late_start(true),
+        "known issue: a starting node gives up its id before it hears of the protected write"
+    );
+}
