@@ -4,7 +4,7 @@
 
 **How it showed.** Two of five nodes were cut off and missed a write. Two others crashed, and the fifth kept running, unreachable. The first two were recovered, and acknowledged
 20 writes. The crashed nodes returned, and the link healed once they were ready. The recovered side stopped, and the other three served data without those writes. No disk lost anything.
-The tester also has a script for three nodes, in which the missing write is a call that was never answered.
+Three nodes suffice, and the missing write may be a call that was never answered. That variant has no test of its own.
 
 **Cause.** The running node spreads its old `running_since_term`, and the regained majority gives a fresh proof. So `protect_writes_from` takes the side for one that
 outlived the command, and protects its write from before the outage.
