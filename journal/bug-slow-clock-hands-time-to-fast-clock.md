@@ -8,7 +8,7 @@
 takes a peer's. The rule of C8 applies only while no reachable voter has one. So the rest of C8 and TR2 now needs both voters to have restarted: before, a restart of the slow one was enough.
 
 Applying the rule only before a node's first estimate would not have worked. That estimate can precede the replay of the log, and so the knowledge that a clock is slow.
-A node takes a peer's estimate only once, because nodes that kept taking the greater of each other's would creep ahead by their rounding.
+A node took a peer's estimate only once, because nodes that kept taking the greater of each other's would creep ahead by their rounding. That [left a lowered estimate behind](bug-delayed-reports-slow-cluster-time.md).
 
 **What is left.** Both voters restart, the third stays away, one clock is over 1 s behind the last record and the other is fast. The time then follows the fast one. That takes two wrong clocks, one of
 them wrong by more than the outage, and gives the same reports as C8. Limiting the jump to the slow clock's lag was rejected, since tasks would be late again with one wrong clock.

@@ -15,6 +15,9 @@ use crate::peer_message::MemberReport;
 
 /// A member that has been silent for this long is unreachable.
 const REPORT_LIFETIME: Duration = Duration::from_millis(MAJORITY_TIMEOUT_MS);
+/// A confirmed estimate takes a peer's only if that is further ahead than this, which exceeds any rounding error.
+/// Otherwise two nodes would raise each other's estimates without end.
+const MAX_ESTIMATE_LAG_MS: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Members {
@@ -62,7 +65,9 @@ impl Members {
         };
         let peer_estimate = reports().filter_map(read_estimate).max();
         let previous = if self.is_clock_confirmed {
-            previous
+            // Delayed reports can have lowered this estimate. No delay raises a peer's.
+            let max_time_ms = previous.to_time_ms(now).saturating_add(MAX_ESTIMATE_LAG_MS);
+            peer_estimate.filter(|estimate| estimate.to_time_ms(now) > max_time_ms).unwrap_or(previous)
         } else if let Some(peer_estimate) = peer_estimate {
             previous.max(peer_estimate)
         } else {
@@ -265,6 +270,51 @@ mod tests {
             assert_eq!(compute_error_ms(&mut members, 0, &errors_ms, record_age_ms, true), 0);
             assert_eq!(compute_error_ms(&mut members, 100, &errors_ms, record_age_ms, false), 0);
         }
+    }
+
+    /// Updates `members` at `elapsed_ms` as the voter `n1`, whose clock has `own_error_ms`, and returns the error of
+    /// the cluster time. `n2` reports a clock and a confirmed estimate that have `peer_errors_ms` on arrival.
+    fn compute_error_with_peer_ms(
+        members: &mut Members,
+        elapsed_ms: u64,
+        own_error_ms: i64,
+        peer_errors_ms: [i64; 2],
+    ) -> i64 {
+        let (template, member) = report_one_leader();
+        let voters = ["n1", "n2", "n3"].map(|name| MemberStatus { name: name.into(), ..member.clone() });
+        let (now, time_ms) = (Duration::from_millis(elapsed_ms), 10_000_000 + elapsed_ms);
+        let [peer_wall_ms, peer_estimate_ms] =
+            peer_errors_ms.map(|error_ms| time_ms.saturating_add_signed(error_ms));
+        let times_ms = [
+            (time_ms.saturating_add_signed(own_error_ms), members.get_confirmed_time_ms(now)),
+            (peer_wall_ms, Some(peer_estimate_ms)),
+        ];
+        for (voter, (wall_ms, confirmed_time_ms)) in voters.iter().zip(times_ms) {
+            let report = template.reports[&member.name].report.clone();
+            members.insert(now, voter.name.clone(), MemberReport { wall_ms, confirmed_time_ms, ..report });
+        }
+        members.update_clock(now, &voters, true, 0).unwrap().to_time_ms(now).cast_signed()
+            - time_ms.cast_signed()
+    }
+
+    #[test]
+    fn the_estimate_of_a_node_with_a_slow_clock_recovers_from_delayed_reports() {
+        let mut members = Members::default();
+        assert_eq!(compute_error_with_peer_ms(&mut members, 0, -3_600_000, [0, 0]), 0);
+        for elapsed_ms in (100..=2_000).step_by(100) {
+            assert!(compute_error_with_peer_ms(&mut members, elapsed_ms, -3_600_000, [-5_000, -5_000]) <= 0);
+        }
+        assert_eq!(compute_error_with_peer_ms(&mut members, 2_100, -3_600_000, [0, 0]), 0);
+    }
+
+    #[test]
+    fn rounding_errors_of_a_peer_do_not_move_cluster_time_towards_its_fast_clock() {
+        let (mut members, mut error_ms) = (Members::default(), 0);
+        assert_eq!(compute_error_with_peer_ms(&mut members, 0, 0, [3_600_000, 0]), 0);
+        for elapsed_ms in (100..=2_000).step_by(100) {
+            error_ms = compute_error_with_peer_ms(&mut members, elapsed_ms, 0, [3_600_000, error_ms + 2]);
+        }
+        assert_eq!(error_ms, 0);
     }
 
     #[test]
