@@ -9,8 +9,8 @@ The new token passes the usual checks, and the upload and the rooms' rules then 
 and the three libraries fetch another. The connection closes 10 s after the last part of a large message, if no token has taken effect.
 
 An independent model tester of the gateway found the fix incomplete (UG3). With 250 small calls between the upload and `authenticate`, the gateway was silent while it deferred them, and the client
-gave up. Each deferred message now gets `progress`, and extends the suspension by 1 ms a byte. A full 10 s for each would have let a client with a fixed token stay suspended by calling now and then.
-Tests: `small_calls_between_an_upload_and_its_new_token_get_progress_and_run` and `occasional_calls_do_not_keep_a_connection_without_a_token_suspended`.
+gave up, and sent the upload again. That is open: its fix [caused a worse bug](bug-suspended-without-token.md), and was undone.
+`small_calls_between_an_upload_and_its_new_token_get_progress_and_run` is expected to fail.
 
 | Option | Why not |
 |---|---|

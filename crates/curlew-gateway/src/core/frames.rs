@@ -67,18 +67,12 @@ impl Core {
         if connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES
             && connection.features.progress
             && connection.phase == Phase::Open
+            && self.now >= connection.progress_at
         {
+            connection.progress_at = self.now + PROGRESS_INTERVAL;
             if let Some(suspension) = &mut connection.suspension {
                 suspension.deadline = self.now + self.config.hello_timeout;
             }
-            self.send_progress(id);
-        }
-    }
-
-    pub(super) fn send_progress(&mut self, id: ConnectionId) {
-        let connection = &mut self.connections[id];
-        if self.now >= connection.progress_at {
-            connection.progress_at = self.now + PROGRESS_INTERVAL;
             self.send_frame(id, &ServerFrame::Progress { needs_token: false });
         }
     }

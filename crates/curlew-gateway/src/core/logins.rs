@@ -26,9 +26,6 @@ use crate::verifier::{MAX_ACTIVATION_DELAY, MAX_REFRESH_DELAY};
 /// What a waiting message counts besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 const MAX_WAITING_BYTES: usize = 4 * MAX_REQUEST_BYTES;
-/// How much a deferred message extends a [`Suspension`]. A client that has no new token and keeps calling
-/// must not stay suspended.
-const SUSPENSION_PER_BYTE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Logins {
@@ -55,7 +52,7 @@ pub(super) enum PendingToken {
 pub(super) struct Suspension {
     /// The frontier at the expiry.
     pub since: Position,
-    /// When the connection closes, unless more of the client's backlog arrives.
+    /// When the connection closes, unless more of a large message arrives.
     pub deadline: Duration,
 }
 
@@ -287,12 +284,6 @@ impl Core {
             && self.input_pool.resize(&mut deferred.reservation, deferred.size_bytes, identify_caller)
         {
             deferred.messages.push_back((encoding, bytes.to_vec()));
-            // The client's `authenticate` and pings may be behind any number of small messages.
-            if let Some(suspension) = &mut connection.suspension {
-                let extended = suspension.deadline + SUSPENSION_PER_BYTE * bytes.len() as u32;
-                suspension.deadline = extended.min(self.now + self.config.hello_timeout);
-                self.send_progress(id);
-            }
         } else {
             self.disconnect(id, DisconnectReason::Overloaded);
         }
