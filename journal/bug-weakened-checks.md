@@ -1,7 +1,7 @@
 # Checks that were weakened, or were missing (K31, K32, K33)
 
 **Found by** a model's reading of the journal and of the tests' history, and for the faults during a recovery by an independent model tester.
-**No second reader has checked the changes below.** Together they found four bugs of the product:
+A second model [checked the changes that replaced or narrowed a check](changed-tests.md#a-later-reading), and tightened three. Together they found four bugs of the product:
 [a loss in a recovery](bug-recovery-falls-back-to-older-log.md), [a livelock of the executor](bug-parked-attempts-livelock.md),
 [a stalled handover](bug-handover-request-sent-once.md) and [a false gap notice](bug-standby-misses-branch.md).
 

@@ -71,3 +71,34 @@ them or a random part of the servers.
 
 The last three failed in those runs, or under load alone. The others were found by reading. A stopped Rust test also gets `EINTR` from a socket with a read
 timeout, which takes a signal and not just a busy machine, so those tests are unchanged.
+
+## A later reading
+
+Another model, which wrote none of these changes, read the replaced tests that the sections above leave out, up to f6a44b9. They include the simulator's.
+The verdicts are model-labelled. The corrections in the last column are that reader's own, and only narrow an exception or restore an old value.
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The simulator's check of elections | The end of any fault excused an election for 200 ms, also a client's fault, or a timer of the flood. | Only the end of a partition that held messages between nodes does. |
+| The simulated operator's restart of gateways | After a member change beside one member or after a restore, every unready gateway was restarted. That would hide one that fails to follow its own cluster. | Only a gateway that has never served this cluster is restarted. |
+| The loss that the simulator accepts after a move | Any `recover` that took 2 s excused a loss, even if every member could answer. | A member must also have been down or stalled, or the network faulty. This still accepts more than the command promises, since such a member may have answered. |
+| `each_past_state_equals_the_one_that_its_record_left` | Half of its 300 records | It has 300 again, with the newer reads and segments. |
+| `a_removed_key_closes_only_its_own_connections` | A node had to close the connection within 20 pings. The shared helper waited until the timeout. | The bound holds again for a node. A gateway with a credential asks a node once a second, so it keeps the wait. |
+| `an upload that outlasts each token arrives` | It had to commit before a second reconnect. | It asserts that again. Its tokens keep 4 s in place of 3 s: the upload of 10 s still outlasts both the first and the queued one. |
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The simulator's P5 monitor | The second counts from when a node stopped being the sole voter. | The old check was wrong: a sole voter is a majority, so P5's second had not begun. The bound and all other cases are unchanged. |
+| The simulator's settling time | 1.5 s in place of 1 s | A node is unfit to lead for 1 s after a stall. The same change made the check count handovers. |
+| The simulator's one-member seeds | `--nodes` has only the members. | Those gateways never served before, and every run now requires them to. The old set-up keeps a test that is expected to fail. |
+| `session_under_overload` | Bursts of 12 calls | The workload is heavier, and the required refusal and all checks are unchanged. |
+| The consensus tests' early end after a rollback | It needs a contradicted promise. | Runs end later than before, never earlier. |
+| `calls_that_were_lent_a_credit_do_not_make_their_caller_heavy` | Another caller, and later calls | Without a flood, a light call is now refused after 1 s, so the old times could not tell light from heavy. It fails if lent calls are counted, which was run. |
+| `work_in_which_a_node_crashed_does_not_run_again_…` | No run after the crash report, in place of exactly two runs | Only the crashing node logs that line, before it exits, so any later run on any node fails. The task keeps its exact count. |
+| `status_verify_and_member_…` | It repeats one refusal. | Any other error fails. `removed_leader_hands_over_…` requires a healthy cluster to accept the first attempt, in simulated time. |
+| `each_later_run_of_a_backlog_…` | 12 runs in place of 10, and a session for each call | The extra runs are the [fix's cost](bug-slow-call-time.md), and the count is exact. The old calls shared a session without naming a `previous`, so one can lawfully be overtaken. With that set-up, call 9 got `call_skipped`, and the others took the same 12 runs. |
+| `slow_calls_that_schedule_tasks_without_keys_…` | One missed time for each call | The second runs still have a record committed beside them, and the counts are exact. |
+| `a_withdrawal_during_a_pending_check_…`, and the message `new fields of` | A helper, and a new wording | The steps and assertions are the same. |
+
+`session_under_rate_limit` stays looser on purpose: it requires 54 commits where it once required 72, for [this reason](bug-weakened-checks.md#k32).
+The tests of reservations and the total of 96 rows have their verdicts above.

@@ -29,6 +29,8 @@ struct Route {
     closed_at: Duration,
     opened_at: Duration,
     is_dropping: bool,
+    /// Whether `held` has a datagram.
+    has_held_datagram: bool,
     held: Vec<Action>,
     last_arrival: Duration,
 }
@@ -55,14 +57,16 @@ pub(crate) struct Network {
     pub loss: Disturbance,
     pub delay: Disturbance,
     pub duplication: Disturbance,
+    /// When a route last opened with datagrams that it had held.
+    pub datagrams_released_at: Duration,
     /// Only scenarios set it.
     pub long_distance: Option<LongDistance>,
 }
 
 impl Network {
     pub fn new(host_count: usize) -> Self {
-        let (loss, delay, duplication) = Default::default();
-        Self { routes: BTreeMap::new(), host_count, loss, delay, duplication, long_distance: None }
+        let (routes, loss, delay, duplication, datagrams_released_at) = Default::default();
+        Self { routes, host_count, loss, delay, duplication, datagrams_released_at, long_distance: None }
     }
 
     pub fn add_host(&mut self) -> HostId {
@@ -117,7 +121,11 @@ impl World {
             let route = self.network.get_route(from, to);
             route.closure_count -= 1;
             route.opened_at = self.now;
-            for action in std::mem::take(&mut route.held) {
+            let held = std::mem::take(&mut route.held);
+            if route.closure_count == 0 && std::mem::take(&mut route.has_held_datagram) {
+                self.network.datagrams_released_at = self.now;
+            }
+            for action in held {
                 self.send_in_order(from, to, Duration::ZERO, action);
             }
         }
@@ -139,6 +147,7 @@ impl World {
         if (is_closed && route.is_dropping) || self.is_disturbed(self.network.loss, 1.0) {
             return;
         }
+        self.network.get_route(from, to).has_held_datagram |= is_closed;
         if !is_closed && self.is_disturbed(self.network.duplication, 1.0) {
             let delay = self.random.draw_millis(1, MAX_EXTRA_DELAY_MS);
             self.schedule_after(delay, deliver.clone());

@@ -2,7 +2,7 @@
 
 use curlew_consensus::{CommittedEntry, EntryPayload};
 use curlew_protocol::admin::BackupSummary;
-use curlew_types::{Cursor, LogIndex};
+use curlew_types::{Cursor, Epoch, LogIndex};
 
 use super::{Checker, EntryId, ReadFloor};
 use crate::coverage::Path;
@@ -31,6 +31,11 @@ impl Checker {
 
     pub fn is_restored(&self) -> bool {
         self.restored_backup.is_some()
+    }
+
+    /// Returns whether `epoch` is known, and no restore has replaced its cluster.
+    pub fn is_of_current_cluster(&self, epoch: Epoch) -> bool {
+        self.epochs.get(&epoch).is_some_and(|&index| index >= self.restored_history_index)
     }
 
     /// Starts a history if `id`, at which a node has loaded its state, is the founding entry of a new restore.

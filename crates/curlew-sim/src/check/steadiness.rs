@@ -9,7 +9,7 @@ use crate::world::{HostId, World};
 
 /// How long after a fault its effects may cause an election. A node stays unfit to lead for 1 s after a stall.
 const SETTLING_TIME: Duration = Duration::from_millis(1500);
-/// How long after a fault's end the pre-votes that it held back can raise a node's term, and so depose the leader.
+/// How long after a partition's end the pre-votes that it held back can raise a node's term, and so depose the leader.
 const HELD_VOTE_TIME: Duration = Duration::from_millis(200);
 /// How long a healthy majority may take to commit a task that is due.
 const MAX_TASK_LATENESS: Duration = Duration::from_millis(1000);
@@ -46,7 +46,7 @@ impl World {
     pub fn check_end_of_leadership(&self, leader: HostId) {
         let steady_time = self.measure_steady_time(leader, |_| true).unwrap_or_default();
         assert!(
-            steady_time < SETTLING_TIME || self.now < self.faults.undone_at + HELD_VOTE_TIME,
+            steady_time < SETTLING_TIME || self.now < self.network.datagrams_released_at + HELD_VOTE_TIME,
             "n{leader} lost its leadership, although it had a healthy majority for {steady_time:?}"
         );
     }

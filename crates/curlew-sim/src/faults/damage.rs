@@ -227,16 +227,28 @@ impl World {
     }
 
     /// Accepts a loss if the `curlew recover` that starts now has chosen no founder when it stops waiting for silent
-    /// members. The caller clears the returned flag when the command ends.
+    /// members, and a fault may have silenced one. The caller clears the returned flag when the command ends.
     fn watch_survey(&mut self) -> Rc<Cell<bool>> {
         let (is_running, epoch_count) = (Rc::new(Cell::new(true)), self.checker.count_epochs());
-        let flag = Rc::clone(&is_running);
+        let (flag, started_at) = (Rc::clone(&is_running), self.now);
         self.schedule_after(RECOVERY_SURVEY_TIMEOUT, move |world| {
-            if flag.get() && world.checker.count_epochs() == epoch_count {
+            let is_surveying = flag.get() && world.checker.count_epochs() == epoch_count;
+            if is_surveying && !world.were_members_reachable_since(started_at) {
                 world.accept_loss();
             }
         });
         is_running
+    }
+
+    /// Returns whether every member has run without a stall, and with reliable routes to the others, since `time`.
+    fn were_members_reachable_since(&self, time: Duration) -> bool {
+        let members = &self.faults.members;
+        members.iter().all(|&host| {
+            let is_reachable =
+                |&peer| self.network.get_reliable_since(host, peer).is_some_and(|since| since <= time);
+            self.servers[host].process.as_ref().is_some_and(|process| process.disturbed_until <= time)
+                && members.iter().all(is_reachable)
+        })
     }
 
     fn accept_loss(&mut self) {
@@ -277,10 +289,13 @@ impl World {
     }
 
     /// Restarts each unready gateway whose `--nodes` may be outdated, or that may have missed a restore and can no
-    /// longer hear the new cluster at every old member's address.
+    /// longer hear the new cluster at every old member's address. One that has served this cluster must follow it.
     fn update_gateway_addresses(&mut self) {
         for host in self.get_standalone_gateways() {
-            if (!self.config.lists_spare || self.checker.is_restored()) && !self.is_gateway_ready(host) {
+            let epoch = self.servers[host].process.as_ref().and_then(|process| process.gateway.ready_epoch);
+            let has_served = epoch.is_some_and(|epoch| self.checker.is_of_current_cluster(epoch));
+            let may_be_outdated = !self.config.lists_spare || self.checker.is_restored();
+            if may_be_outdated && !has_served && !self.is_gateway_ready(host) {
                 self.restart_process(host, Exit::Kill, Duration::from_millis(10));
             }
         }

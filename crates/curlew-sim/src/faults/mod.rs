@@ -21,8 +21,6 @@ pub(crate) struct FaultState {
     pub members: Vec<HostId>,
     /// The faults that are not yet undone.
     pub active_count: usize,
-    /// When one was last undone.
-    pub undone_at: Duration,
     /// Since when each node has lacked data that it once confirmed, or has not yet got it.
     damaged_since: BTreeMap<HostId, Duration>,
     /// An old copy of each node's files.
@@ -46,7 +44,6 @@ impl FaultState {
         Self {
             members: (0..member_count).collect(),
             active_count: 0,
-            undone_at: Duration::ZERO,
             damaged_since: BTreeMap::new(),
             images: BTreeMap::new(),
             changing_member: None,
@@ -73,7 +70,6 @@ impl World {
         self.faults.active_count += 1;
         self.schedule_after(duration, move |world| {
             world.faults.active_count -= 1;
-            world.faults.undone_at = world.now;
             undo(world);
         });
     }
